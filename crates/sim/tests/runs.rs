@@ -90,6 +90,21 @@ fn a_calm_hour_keeps_every_promise_and_stops_once_all_is_settled() {
     assert!(run.busiest_handset.is_some_and(|(_, work)| work.pairings >= 2 * work.checks && work.checks > 0));
 }
 
+/// Upkeep never ends, and nor do its acks. Most runs have one in any quarter of an hour.
+#[test]
+fn a_run_stops_after_a_quarter_of_an_hour_of_nothing_but_upkeep_and_its_acks() {
+    let recipe = Recipe { handsets: 20, members: 20, minutes: 5, payments: 3, texts: 3, ..Recipe::HAMLET };
+    let runs = (1..=12).map(|seed| play(&recipe.draw(seed)));
+    let stops_among_acks = runs.filter(|(scenario, run)| run.ended < scenario.end).any(|(_, run)| {
+        let last = run.record.frames.iter().filter(|frame| run.ended.since(frame.at).as_secs() < 900);
+        let used = Vec::from_iter(last.flat_map(|frame| &frame.purposes).map(|(it, _)| it.purpose));
+        let upkeep = [Purpose::Upkeep, Purpose::Routing, Purpose::HopAcks];
+        assert!(run.unsettled.is_empty() && used.iter().all(|it| upkeep.contains(it)), "{used:?}");
+        used.contains(&Purpose::HopAcks)
+    });
+    assert!(stops_among_acks, "the acks of upkeep keep a run going");
+}
+
 #[test]
 fn a_crowd_leaves_the_same_record_on_any_number_of_threads() {
     let mut draft =
