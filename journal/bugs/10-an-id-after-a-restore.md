@@ -39,3 +39,6 @@ account's past, and any payment in closed books. Refusing a sum that matches a f
 
 The page keeps `start` for each origin. So does the address that holds the payment's id, so the two part only if that address is copied to another browser, or the browser's storage is cleared.
 The browser test once timed out for that very reason, and not by chance: a test handset has a new port at each start. It now carries the storage over.
+
+A third reader agrees, and notes what the argument rests on: no id goes on the air, and the whole folder may be lost. A list of ids beside `node.redb` would pass the test above, which puts back that one file, and would do nothing for a lost handset
+or a backup, which are the usual cases. It was not built.

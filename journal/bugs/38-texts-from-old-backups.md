@@ -38,3 +38,6 @@ A second reader agrees that the two histories cannot be told apart. The same sym
 That takes a sender who lost one handset, had delivered nothing to that member from the next, and then restored a backup of it or had its disk salvaged. It can also befall a restored sender whose recipient has gone back
 to a backup from over 16 of the sender's lives ago. The member is shown that the text was not sent. With no restore, salvage or second device on the sender's side, no text is held back: the latest stored is then always of its lineage.
 The new bytes in `wire.rs` pin the proof as strictly as the old, and the other five messages are unchanged.
+
+A third reader asked whether the relays' date could part the two histories, as it does in [bug 88](88-two-backups-out-of-order.md). It cannot where A wrote out of every relay's reach, which is the likeliest reason that its text never left.
+Elsewhere each proof would have to carry a date, and a wrong one would stop a sound text after a plain restart. To hold the text back in both histories would do that to every member who has replaced a handset. Neither was built.

@@ -19,3 +19,4 @@ None.
 ## Review
 A second reader found nothing in the fix, by reading. The test had demanded one blank notice, and now allows a second, since the sender's backup may repeat the first text too.
 It is as strict about what is promised, which is that no body is left. A limit of two notices was added.
+A third reader agreed, but for one thing that the first test had shown: two notices could now have been the same text twice. The test now reads the feed before the deletion too, and demands each text once and the same notices afterwards.

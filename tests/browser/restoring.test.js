@@ -162,15 +162,16 @@ test("a text that came both to a blank handset and with a late backup leaves the
   await recover(valley, "Ines", "--backup", file("ines.harrow"));
   await expect.poll(() => ada("inbox")).toContain("a secret");
   await recover(valley, "Ada", "--backup", file("ada.harrow"));
+  const { session } = (await valley.api("Ada", "/v1/unlock", { member: "Ada", pin: "2468" })).body;
+  const feed = async () => (await valley.api("Ada", "/v1/feed", undefined, { "Harrow-Session": session })).body.notices;
+  const stored = async () => (await feed()).filter(({ saw }) => saw === "stored").map(({ body }) => body);
+  const before = await stored();
+  // The first text comes again too, if Ines had no ack for it when she made her backup.
+  expect([["a secret"], ["only in the backup", "a secret"]]).toContainEqual(before);
+
   await ada("delete-texts", "Ines");
   expect(await ada("inbox")).not.toContain("a secret");
-
-  const { session } = (await valley.api("Ada", "/v1/unlock", { member: "Ada", pin: "2468" })).body;
-  const { notices } = (await valley.api("Ada", "/v1/feed", undefined, { "Harrow-Session": session })).body;
-  const stored = notices.filter(({ saw }) => saw === "stored");
-  // The first text comes again too, if Ines had no ack for it when she made her backup.
-  expect(new Set(stored.map(({ body }) => body))).toEqual(new Set([""]));
-  expect(stored.length).toBeLessThanOrEqual(2);
+  expect(await stored()).toEqual(before.map(() => ""));
 });
 
 test("a damaged handset keeps what can be read, says so until it is dismissed, and takes a backup", async ({ valley }) => {
