@@ -30,3 +30,4 @@ An audit that suspects something goes round twice. Its time still grows with the
 ## Review
 A second reader added the test of the second pass, and found no false accusation. Both replaced tests are sound, but the first had been the only one in which a witness that disagrees
 kept an audit from being in order, so it now checks that too.
+A later reading found that the journal of an incomplete audit still called itself every certified payment. It is marked now: `the_journal_of_an_incomplete_audit_says_so` in `crates/daemon/tests/upgrade.rs`.

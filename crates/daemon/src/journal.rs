@@ -16,6 +16,11 @@ pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
     let mut lines =
         format!("; {}: every certified payment\n\ncommodity 1000.00 {unit}\n", plain(&charter.name));
     let mut line = |words: String| writeln!(lines, "{words}").expect("memory takes any write");
+    if !audit.is_complete {
+        line(
+            "; INCOMPLETE: too few witnesses agreed, so payments may be missing and balances wrong\n".into(),
+        );
+    }
     audit.balances.keys().for_each(|&member| line(format!("account {}", account(member, charter))));
 
     if !audit.brought_forward.is_empty() {

@@ -14,7 +14,7 @@ pub mod driver;
 pub mod expected;
 mod folder;
 pub mod format;
-mod journal;
+pub mod journal;
 pub mod money;
 pub mod names;
 pub mod phones;

@@ -416,14 +416,8 @@ async fn a_backup_of_one_part_with_no_certificate_is_refused_in_another_exchange
     );
 }
 
-/// The payee keeps its text and its taking, though its disk is damaged and has these rows that cannot be used.
-/// Its feed names a member whom it no longer knows.
-async fn assert_it_is_salvaged(unusable: Writes) {
-    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-    let folder = folder(&valley, "payee");
-    let text = harrow_node::Text { sender: MemberId(900), recipient: MemberId(1), body: String::new() };
-    let notices = [harrow_node::Notice::Stored(text)];
-    Store::open(&folder.database()).unwrap().save(&unusable, harrow_base::Time::ZERO, &notices).unwrap();
+/// With one bit of its database flipped.
+async fn start_damaged(folder: Folder) -> Client {
     let mut file = fs::read(folder.database()).unwrap();
     file[0] ^= 1;
     fs::write(folder.database(), file).unwrap();
@@ -434,6 +428,18 @@ async fn assert_it_is_salvaged(unusable: Writes) {
         assert!(matches!(error, ClientError::Unreachable(_)), "{error}");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+    client
+}
+
+/// The payee keeps its text and its taking, though its disk is damaged and has these rows that cannot be used.
+/// Its feed names a member whom it no longer knows.
+async fn assert_it_is_salvaged(unusable: Writes) {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let folder = folder(&valley, "payee");
+    let text = harrow_node::Text { sender: MemberId(900), recipient: MemberId(1), body: String::new() };
+    let notices = [harrow_node::Notice::Stored(text)];
+    Store::open(&folder.database()).unwrap().save(&unusable, harrow_base::Time::ZERO, &notices).unwrap();
+    let client = start_damaged(folder).await;
     assert!(client.status().await.unwrap().troubles.concat().contains("may be lost"));
     assert_eq!(get(&client, "/v1/inbox").await[0]["body"], "Any cheddar left?");
     assert_eq!(get(&client, "/v1/takings").await[0]["amount"], 320);
@@ -451,6 +457,38 @@ async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment
 async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
     let payment = (vec![0x20, 0], Some(Vec::new()));
     assert_it_is_salvaged(Writes([payment].into())).await;
+}
+
+/// Its database does not say what format it is.
+#[tokio::test]
+async fn a_database_of_the_first_format_is_mended_as_it_is_upgraded() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let payee = start_damaged(folder(&valley, "payee")).await;
+    assert!(payee.status().await.unwrap().troubles.concat().contains("nothing lost"));
+    assert_eq!(get(&payee, "/v1/inbox").await[0]["body"], "Any cheddar left?");
+}
+
+#[test]
+fn the_journal_of_an_incomplete_audit_says_so() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let folder = folder(&valley, "payer");
+    for is_complete in [false, true] {
+        let audit = harrow_steward::desk::Audit {
+            as_of: harrow_base::Time::ZERO,
+            is_finished: true,
+            is_complete,
+            brought_forward: [].into(),
+            payments: Vec::new(),
+            balances: [].into(),
+            findings: Vec::new(),
+            witnesses: Vec::new(),
+        };
+        let (charter, clock) = (folder.charter().unwrap(), folder.settings().unwrap().clock);
+        assert_eq!(
+            harrow_daemon::journal::journal(&audit, &charter, &clock).contains("INCOMPLETE"),
+            !is_complete
+        );
+    }
 }
 
 /// A client that gets fewer than 500 asks next for those after `last`.

@@ -98,7 +98,8 @@ impl Reader<'_> {
         // A table's definition says at byte 9 whether it has a root, and the link follows.
         let root = |name: &str| tables.get(name.as_bytes()).map(|it| Link::at(it, 10).filter(|_| it[9] != 0));
         let entries = root("rows")?.map_or(Vec::new(), |link| self.entries(link, None));
-        let format = root("format").flatten().and_then(|link| self.sole_value(link)).map(u32::from_le_bytes);
+        // The first format has no such table.
+        let format = root("format").map_or(Some(1), |link| self.sole_value(link?).map(u32::from_le_bytes));
         let exchange = root("exchange").flatten().and_then(|link| self.sole_value(link));
         let feed =
             root("feed").flatten().map_or(Vec::new(), |link| self.entries(link, Some(NOTICE_KEY_BYTES)));
