@@ -226,12 +226,19 @@ def a_text_arrives_once(history):
     return ((words(text) not in held, f"{row['node']} stored {text} again") for row, text, held in inboxes(history))
 
 
+def disks(history, member):
+    """For tracing a breach: when that member's handsets had a new disk. A `.copy` was put back by hand, and a `.backup` restored."""
+    nodes = {node for node, members in history.holders.items() if member in members}
+    losses = (row for row in history.rows if row.get("fault") == "new disk" and row["node"] in nodes and row["t"] > 0)
+    return f"{member}'s disks: " + (", ".join(f"{row['copy'] or 'another'} at {row['t']:.0f} s" for row in losses) or "one")
+
+
 @promise("T3")
 def texts_arrive_in_order(history):
     written = {words(request.sent): request.began for request in history.texts.values()}
     for row, text, held in inboxes(history):
         ahead = [it[2][:40] for it, number in held.items() if it[:2] == words(text)[:2] and number < text["number"] and written.get(it, 0) > written.get(words(text), 0)]
-        yield not ahead, f"{row['node']} stored {text['body'][:40]!r} after {ahead}, which was written later"
+        yield not ahead, ahead and f"{row['node']} stored {text['body'][:40]!r} after {ahead}, which was written later ({disks(history, text['sender'])})"
 
 
 def is_rightly_overtaken(history, text, at):
@@ -249,7 +256,8 @@ def in_the_end_every_text_is_delivered(history):
     """Or is overtaken, when its arrival would break T3."""
     for look in history.looks("/v1/texts", "/v1/texts?archived=true"):
         for text in (it for it in look["answer"] if it.get("overtaken")):
-            yield is_rightly_overtaken(history, text, look["t"]), f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not"
+            holds = is_rightly_overtaken(history, text, look["t"])
+            yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not ({disks(history, text['sender'])})"
     for look in history.at_the_end("/v1/texts"):
         yield from ((it["delivered"] or it.get("overtaken"), f"{it['sender']}'s text {it['id']} to {it['recipient']} is not delivered") for it in look["answer"])
 

@@ -1,5 +1,6 @@
 """What the nodes' radios are given, and what the air's diary says that they sent."""
 
+import base64
 import contextlib
 import json
 import math
@@ -30,6 +31,8 @@ duty_window_s = 3600
 fading_db = 3.0
 """
 FEND, FESC, DATA, SET_RADIO = b"\xc0", 0xdb, b"\0", b"\6\x09"
+# Two kinds of datagram in Semtech's protocol, which has the kind in its fourth byte: frames that were heard, and a frame to send.
+PUSH_DATA, PULL_RESP = 0, 3
 # The places of `Sent` and `Refused` among the kinds of line in the air's diary.
 SENT, REFUSED = 5, 6
 
@@ -63,6 +66,33 @@ def garbler(modem_port, is_lost):
 
 def spoil(frame):
     return frame[:-2] + b"\1" if frame[-2] == FESC else frame[:-1] + (b"\2" if frame[-1] == 1 else b"\1")
+
+
+def tap_modem(modem_port, lost_way):
+    """Spoils all that a handset hears while `lost_way()` is "in", and all that it sends while that is "out". Returns the port for it."""
+    def lose(way):
+        return lambda frame: spoil(frame) if frame[:1] == DATA and lost_way() == way else frame
+
+    return tap(modem_port, lose("out"), lose("in"))
+
+
+def tap_forwarder(port, relay_port, lost_way):
+    """The same for a relay that listens at `relay_port`, and whose packet forwarder calls `port`."""
+    middle, relay = socket.socket(type=socket.SOCK_DGRAM), ("127.0.0.1", relay_port)
+    middle.bind(("127.0.0.1", port))
+
+    def carry(forwarder=None):
+        while True:
+            datagram, source = middle.recvfrom(4096)
+            forwarder = forwarder if source == relay else source
+            if datagram[3] == PULL_RESP and lost_way() == "out":
+                order = json.loads(datagram[4:])
+                order["txpk"]["data"] = base64.b64encode(bytes(order["txpk"]["size"])).decode()
+                datagram = datagram[:4] + json.dumps(order).encode()
+            if datagram[3] != PUSH_DATA or lost_way() != "in":
+                middle.sendto(datagram, forwarder if source == relay else relay)
+
+    threading.Thread(target=carry, daemon=True).start()
 
 
 def recorder(modem_port, tape):

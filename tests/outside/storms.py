@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 
 from stories import PLACES
 from valley import DAY, HOUR, Member, together
@@ -11,7 +12,8 @@ STALLS, GUESTS = 3, 3
 
 
 class Storm:
-    def __init__(self, make_valley, seed, villages, members, payments, texts, faults, hours, calm_s=900, wrong_clocks=False, liar=False, relays_apart_s=0, mishaps=0):
+    def __init__(self, make_valley, seed, villages, members, payments, texts, faults, hours, calm_s=900, wrong_clocks=False, liar=False, relays_apart_s=0, mishaps=0,
+                 crashes=0, freezes=0, one_way_cuts=0):
         dice = self.dice = random.Random(seed)
         self.calm_s, self.span, self.wrong_clocks, self.has_liar = calm_s, calm_s + hours * HOUR, wrong_clocks, liar
         # Each price is used once, so a certificate names its request. One less is a short payment or a part refund.
@@ -37,8 +39,11 @@ class Storm:
         self.valley = make_valley(places, people, spares=[(f"guest{n}", "market") for n in range(GUESTS)], events=events)
         for relay in self.valley.relays.values() if relays_apart_s else []:
             relay.clock_error_s = dice.randint(-relays_apart_s, relays_apart_s)
+        for node in self.valley.nodes() if one_way_cuts else []:
+            node.tap()
         self.guests = dict(zip(self.names[5:], (self.valley.handsets[f"guest{n}"] for n in range(GUESTS))))
         self.acts = [(self.purchase, payments), (self.sale, payments // 5), (self.conversation, texts // 3), (self.curb, 4), (self.fault, faults), (self.mishap, mishaps)]
+        self.acts += [(self.crash_loop, crashes), (self.crash_in_a_restore, crashes // 3), (self.long_freeze, freezes), (self.one_way_cut, one_way_cuts)]
 
     def after(self, share):
         return self.calm_s + share * (self.span - self.calm_s)
@@ -185,6 +190,71 @@ class Storm:
         node.set_room() if kind == "full" else node.add_backup(backup) if dice.random() < 0.8 else None
         self.busy[node].release()
 
+    def seize(self, dice):
+        """A member's handset, or any number of one ward's relays, but for those that another fault has."""
+        member = dice.choice(self.names[1:] + self.stalls * 3)
+        relays = dice.sample(self.valley.witnesses(member), dice.choice([1, 1, 2, 3, 7]))
+        nodes = relays if dice.random() < 0.3 else [self.valley.home[member]]
+        return member, [node for node in nodes if self.busy[node].acquire(blocking=False)]
+
+    def crash_loop(self, dice):
+        """They are killed again and again, with no regard for a start or a request that is under way, while a member pays and writes."""
+        def loop(node):
+            for _ in range(dice.randint(5, 25)):
+                time.sleep(dice.uniform(0, dice.choice([0.03, 0.3, 1])))
+                node.kill()
+                node.start(waits=False)
+            node.restart()
+            self.busy[node].release()
+
+        def trade():
+            device = self.valley.home[member]
+            for _ in range(3):
+                device.pay(other, next(self.prices), member)
+                device.text(other, f"{dice.getrandbits(32)} did that arrive", member)
+                device.insist("GET", "/v1/backup", member=member, raw=True)
+
+        member, nodes = self.seize(dice)
+        other = dice.choice([name for name in self.names if name != member])
+        together(lambda node: loop(node) if node else trade(), [*nodes, None])
+
+    def crash_in_a_restore(self, dice):
+        """A handset is killed as it takes its backup: as a blank one, or while it is in use."""
+        node = self.valley.home[dice.choice(self.names[1:])]
+        if not self.busy[node].acquire(blocking=False):
+            return
+        backup, crashes = node.save_backup(), sorted(dice.uniform(0, dice.choice([0.01, 0.05, 0.25])) for _ in range(4))
+        self.valley.sleep(dice.uniform(60, 900))
+        if dice.random() < 0.5:
+            node.recover(backup, crashes=crashes)
+        else:
+            for real_s in crashes:
+                node.add_backup(backup, real_s)
+        self.busy[node].release()
+
+    def long_freeze(self, dice):
+        """They are stopped for up to three hours, and wake with all that they knew. Requests wait."""
+        def freeze(node):
+            with node.talking:
+                node.pause()
+                self.valley.sleep(frozen_s)
+                node.resume()
+            self.busy[node].release()
+
+        frozen_s = dice.uniform(1200, dice.choice([HOUR, 3 * HOUR]))
+        together(freeze, self.seize(dice)[1])
+
+    def one_way_cut(self, dice):
+        """They hear and are not heard, or the reverse, for up to an hour."""
+        (_, nodes), way = self.seize(dice), dice.choice(["in", "out"])
+        for node in nodes:
+            node.lost_way = way
+            node.did("one-way cut", way=way)
+        self.valley.sleep(dice.uniform(300, HOUR))
+        for node in nodes:
+            node.lost_way = None
+            self.busy[node].release()
+
 
 def old_copies_in_a_ward_that_shares_fences(make_valley, seed):
     """While the relays are idle, handsets come back from copies that lack a payment: made, taken, or left half done."""
@@ -223,6 +293,9 @@ STORMS = {
     "storm_with_a_liar": storm(villages=2, members=24, payments=120, texts=90, faults=40, hours=3, liar=True),
     "storm_in_a_ward_that_shares_fences": storm(villages=2, members=120, payments=200, texts=120, faults=100, hours=3, calm_s=3 * HOUR),
     "storm_of_mishaps": storm(villages=2, members=16, payments=120, texts=150, faults=10, hours=4, mishaps=70),
+    "storm_of_crashes": storm(villages=2, members=16, payments=60, texts=60, faults=10, hours=4, crashes=36),
+    "storm_of_long_freezes": storm(villages=3, members=24, payments=120, texts=90, faults=20, hours=5, freezes=24),
+    "storm_of_one_way_cuts": storm(villages=3, members=24, payments=120, texts=90, faults=20, hours=4, one_way_cuts=40),
     "old_copies_in_a_ward_that_shares_fences": old_copies_in_a_ward_that_shares_fences,
 }
 # It is played only when it is named.

@@ -199,11 +199,13 @@ class Node:
         # Held through each request, so that the record says which disk answered it.
         self.talking, self.sessions, self.shown, self.disks_lost = threading.RLock(), {}, {}, 0
         self.environment, self.more_settings, self.status, self.unlock_status = None, "", None, 200
+        # After `tap`, this may be set to "in" or "out", and all frames are then lost that way.
+        self.lost_way = None
 
     def did(self, fault, **details):
         self.valley.note(node=self.name, fault=fault, **details)
 
-    def start(self):
+    def start(self, waits=True):
         valley = self.valley
         # A clock that is further behind than the exchange is old has lost the date, and reads zero.
         reading_s = max(FIRST_READING_S + valley.date_shift_s + self.clock_error_s, -valley.now())
@@ -211,7 +213,7 @@ class Node:
         (self.folder / "address").unlink(missing_ok=True)
         self.did("start", clock_error_s=self.clock_error_s)
         self.sessions, self.process = {}, valley.spawn(self.name, self.COMMAND, self.folder, environment=self.environment)
-        while self.process.poll() is None and not (self.folder / "address").exists():
+        while waits and self.process.poll() is None and not (self.folder / "address").exists():
             time.sleep(0.01)
 
     def kill(self):
@@ -226,6 +228,14 @@ class Node:
         self.kill()
         self.clock_error_s = self.clock_error_s if clock_error_s is None else clock_error_s
         self.start()
+
+    def crash_in(self, real_s, path, body, headers=()):
+        """Posts a request, and restarts the node so long after, whatever it is doing. Returns the request's status."""
+        timer = threading.Timer(real_s, self.restart)
+        timer.start()
+        status, _ = self.call("POST", path, body, headers)
+        timer.join()
+        return status
 
     def get_own_system_clock(self):
         """Restarts it with a system clock that `step_clock` can set."""
@@ -345,9 +355,15 @@ class Relay(Node):
     def __init__(self, valley, name, port):
         super().__init__(valley, name, port)
         shutil.copytree(valley.founded / "relays" / name, self.folder)
+        self.listening_port = port
 
     def part(self):
-        return f'[relay]\nlisten = "127.0.0.1:{self.port}"\ntx_delay_ms = 10\nfault_tests = true\n'
+        return f'[relay]\nlisten = "127.0.0.1:{self.listening_port}"\ntx_delay_ms = 10\nfault_tests = true\n'
+
+    def tap(self):
+        """It takes a port beyond those of the valley's radios."""
+        self.listening_port = self.port + len(self.valley.nodes())
+        radio.tap_forwarder(self.port, self.listening_port, lambda: self.lost_way)
 
     def replace(self):
         """The steward puts a relay with a new key and an empty disk in the place of this one, which is gone."""
@@ -377,6 +393,9 @@ class Handset(Node):
         """From its next start, the frames that it sends are lost if `is_lost(length)`."""
         self.modem_port = radio.garbler(self.port, is_lost)
 
+    def tap(self):
+        self.modem_port = radio.tap_modem(self.port, lambda: self.lost_way)
+
     def record_frames(self, tape):
         """From its next start, each frame that it sends or hears is added to `tape`."""
         self.modem_port = radio.recorder(self.port, tape)
@@ -390,8 +409,11 @@ class Handset(Node):
             shutil.copytree(self.valley.founded / ("steward-handset" if self is self.valley.desk else "blank-handset"), self.folder)
             self.start()
 
-    def recover(self, backup=None, first=False, members=None, charter=None, leavers=()):
-        """A blank handset takes this one's place. The household types its words, and perhaps gives a backup."""
+    def recover(self, backup=None, first=False, members=None, charter=None, leavers=(), crashes=()):
+        """A blank handset takes this one's place. The household types its words, and perhaps gives a backup.
+
+        For each of `crashes` it is killed so many real seconds into the last step, and they begin again if it is still blank.
+        """
         with self.talking:
             self.start_blank()
             self.members = members or self.members
@@ -399,10 +421,19 @@ class Handset(Node):
             self.did("holds", members=self.members, guest=False)
             steps = [("charter", charter)] if charter else []
             steps += [("words", {"words": self.valley.words[member], "new_pin": PIN}) for member in [*self.members, *leavers]]
-            for step, body in [*steps, (f"finish?first={str(first).lower()}", backup.read_bytes() if backup else b"")]:
-                status, data = self.call("POST", f"/v1/recovery/{step}", body)
-                if status != 200:
-                    self.valley.expect("R1", f"{self.name} is given its {step}: {data}", status, 200)
+            last, last_body = f"finish?first={str(first).lower()}", backup.read_bytes() if backup else b""
+            for real_s in [*crashes, None]:
+                for step, body in steps + [(last, last_body)] * (real_s is None):
+                    status, data = self.call("POST", f"/v1/recovery/{step}", body)
+                    if status != 200:
+                        self.valley.expect("R1", f"{self.name} is given its {step}: {data}", status, 200)
+                if real_s is not None:
+                    status = self.crash_in(real_s, f"/v1/recovery/{last}", last_body)
+                    self.valley.stage(f"{self.name} is back", lambda: self.call("GET", "/v1/household")[0] == 200, hours=2)
+                    is_blank = json.loads(self.call("GET", "/v1/household")[1])["blank"]
+                    self.valley.expect("A1", f"{self.name} answered {status} to its recovery, and is blank", status == 200 and is_blank, False)
+                    if not is_blank:
+                        break
             self.valley.stage(f"{self.name} has started", lambda: self.call("GET", "/v1/status")[0] == 200, hours=2)
 
     def become_guest(self, member):
@@ -421,8 +452,8 @@ class Handset(Node):
             self.did("backup", copy=copy.name)
         return copy
 
-    def add_backup(self, backup):
-        """That numbers the inbox afresh, so the record takes it for a new disk. What must be kept is asked here."""
+    def add_backup(self, backup, crash_real_s=None):
+        """That numbers the inbox afresh, so the record takes it for a new disk. What must be kept is asked here, even if it crashes."""
         def contents():
             self.valley.stage(f"{self.name} answers", lambda: self.look(fully=True))
             lists = itertools.product(self.members, ["payments", "takings", "texts", "inbox"])
@@ -431,7 +462,8 @@ class Handset(Node):
 
         with self.talking:
             before = contents()
-            status, _ = self.call("POST", "/v1/backup", backup.read_bytes(), {"Harrow-Session": self.session(self.members[0])})
+            request = "/v1/backup", backup.read_bytes(), {"Harrow-Session": self.session(self.members[0])}
+            status = self.call("POST", *request)[0] if crash_real_s is None else self.crash_in(crash_real_s, *request) or 200
             self.valley.expect("R10", f"{self.name} takes its backup while in use", status, 200)
             self.forget(None)
             self.did("start", clock_error_s=self.clock_error_s)
