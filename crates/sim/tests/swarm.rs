@@ -6,7 +6,7 @@ use harrow_scenario::fates::Fates;
 use harrow_scenario::{Draft, Scenario};
 use harrow_sim::Simulation;
 use harrow_sim::mischief::{Mischief, Prank};
-use harrow_sim::swarm::{Business, Coverage, Trial, replay_command};
+use harrow_sim::swarm::{Business, Coverage, Trial, Verdict, replay_command};
 use rayon::prelude::*;
 
 #[test]
@@ -69,6 +69,17 @@ fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_stew
     };
     let failures: Vec<_> = (1..=8u64).into_par_iter().flat_map_iter(failed).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn the_promises_hold_in_a_ward_that_is_large_enough_to_share_fences() {
+    let verdicts: Vec<_> =
+        (1..=8u64).into_par_iter().map(|seed| Trial::draw_in_a_crowd(seed).with_tills().play(())).collect();
+    for (seed, Verdict { failures, .. }) in (1..).zip(&verdicts) {
+        assert!(failures.is_empty(), "{failures:?}\n  replay: {} --crowd --tills", replay_command(seed));
+    }
+    // The bystanders pay nothing, so only their fences can have used so many numbers.
+    assert!(verdicts.iter().any(|verdict| verdict.coverage.numbers > 100));
 }
 
 /// Its seven relays stand in a line and share one channel. They start with no airtime in hand, and those in the middle

@@ -49,6 +49,9 @@ pub struct Args {
     /// Have two witnesses of one ward lie, and an old copy of a handset sign a rival order after each storm
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities", "wrong_clocks"])]
     liars: bool,
+    /// Play a longer storm in a ward of over a hundred members, which shares fences and is seldom scrubbed
+    #[arg(long, conflicts_with_all = ["business", "days", "deaths", "calamities", "wrong_clocks", "liars"])]
+    crowd: bool,
     /// Have each payment pay a sale at its payee's till, and have some refunded
     #[arg(long, conflicts_with_all = ["steward", "growth"])]
     tills: bool,
@@ -73,6 +76,8 @@ impl Args {
             Trial::draw_with_wrong_clocks(seed)
         } else if self.liars {
             Trial::draw_with_liars(seed)
+        } else if self.crowd {
+            Trial::draw_in_a_crowd(seed)
         } else {
             Trial::draw_for(seed, self.business().0, self.days)
         };
@@ -150,6 +155,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 Args { calamities: true, .. } => " --calamities",
                 Args { wrong_clocks: true, .. } => " --wrong-clocks",
                 Args { liars: true, .. } => " --liars",
+                Args { crowd: true, .. } => " --crowd",
                 _ => args.business().1,
             };
             let days = args.days.map(|days| format!(" --days {days}")).unwrap_or_default();

@@ -7,6 +7,7 @@ mod balances;
 mod calamities;
 mod clocks;
 mod cold;
+mod crowds;
 mod deaths;
 mod growth;
 mod liars;
@@ -72,6 +73,7 @@ enum Hardship {
     Calamity,
     WrongClocks,
     Liars,
+    Crowd,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -162,17 +164,22 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Liars))
     }
 
+    /// A longer storm, in a ward that has a hundred more members.
+    pub fn draw_in_a_crowd(seed: u64) -> Self {
+        Self::draw_any(seed, Business::None, None, Some(Hardship::Crowd))
+    }
+
     fn draw_any(seed: u64, business: Business, days: Option<u32>, hardship: Option<Hardship>) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         // The drawer and the simulation have streams of their own.
         dice.set_stream(1);
-        let handsets = dice.random_range(3..=6);
+        let (handsets, is_crowded) = (dice.random_range(3..=6), hardship == Some(Hardship::Crowd));
         let recipe = Recipe {
             relays: dice.random_range(7..=9) + if dice.random_bool(0.2) { 9 } else { 0 },
             handsets,
             members: handsets + dice.random_range(0..=1),
             channels: if dice.random_bool(0.2) { 1 } else { 8 },
-            minutes: dice.random_range(5..=40),
+            minutes: dice.random_range(5..=40) * if is_crowded { crowds::STRETCH } else { 1 },
             payments: dice.random_range(4..=14),
             texts: dice.random_range(2..=12),
             faults: dice.random_range(2..=14),
@@ -195,7 +202,7 @@ impl Trial {
             Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
             Some(Hardship::WrongClocks) => clocks::add(&mut draft, &mut dice),
             Some(Hardship::Liars) => liars::add(&mut draft, &mut dice),
-            None => {}
+            Some(Hardship::Crowd) | None => {}
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
         let storm_s = || calm_s..calm_s + 60.0 * f64::from(recipe.minutes);
@@ -207,6 +214,9 @@ impl Trial {
             cold::restart_desk(&mut draft, desk, copied_s.round(), &mut dice);
         }
         send_coin_round(&mut draft);
+        if is_crowded {
+            crowds::add_bystanders(&mut draft);
+        }
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
