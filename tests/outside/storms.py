@@ -205,6 +205,7 @@ class Storm:
                 node.kill()
                 node.start(waits=False)
             node.restart()
+            self.valley.stage(f"{node.name} answers again", lambda: node.name in self.valley.relays or node.look())
             self.busy[node].release()
 
         def trade():
