@@ -1,38 +1,39 @@
 # 96. A market day on which every handset had restarted jammed
-**State:** open. Most likely one of the fixes between `2c74402` and `8fbe2e3` brought it.
+**State:** fixed
 
 ## How it showed
-In `market-day` with `harrow scale --restarts`, one run each. The second valley is `--seed 2 --valley 6`.
-
-| build | first valley: payments' p50, p99 | second valley | payments and texts left at 36 hours in the second |
-|---|---|---|---|
-| `c985e28` | 72 s, 883 s | 78 s, 1,011 s | 0 and 20 |
-| `bfc4955` | 90 s, 1,032 s | 90 s, 1,264 s | none |
-| `8fbe2e3` | 300 s, 16,674 s | 819 s, never | 1,913 and 3,311 |
-
-The rough days, on which half of the handsets are off until morning, became slower too.
+In `market-day` with `harrow scale --restarts`, and with `--rough`, where half of the handsets are off until morning. In the second valley (`--seed 2 --valley 6`)
+the restarted day left 1,913 payments and 3,311 texts at hour 36, where `c985e28` had left 0 and 20.
 
 ## Cause
-It is not traced. That morning has [little margin](../two-phases.md#what-a-market-can-bear), since each marked order puts its batch through two laps.
-The second valley was played to 10:30, which takes a few minutes, once with each of these builds. Neither of the two fixes that were suspected accounts for it.
+A bisection found no one commit: `2c74402` jams with one seed and not with another. Counting the relays' airtime by message did find the cause.
 
-| build | payments not yet paid, of about 13,450 |
-|---|--:|
-| `2c74402` | 209 |
-| `a9f2ec3` | 1,107 |
-| The same, but [an unchecked till](30-till-with-a-wrong-clock.md) never asks for a mark because the air is quiet | 1,107 |
-| The same, with [four summaries](20-abandoned-payments.md) for five | 1,272 |
+A handset that has started cannot refuse a payment until five witnesses' summaries have borne out its disk. Some fifty members an hour key in a payment that they cannot afford.
+An earlier fix had such a handset ask for its summaries at a payment's urgency, once a later payment was waiting behind that one. Each question is five parcels each way.
+For a stallholder who has just been paid, each of the five witnesses must also ask every other ward. Those few dozen questions took 15 to 20% of the fourteen busiest relays.
+That is about what they had been saving for the rush, so the rush ran them dry, and the backlog then fed on its own retries.
 
-The next step is to bisect between those two commits, with several seeds, since luck is large.
+Stallholders with little credit were meant to ask first, on starting. But the shared fences of that morning keep the relays from being idle, and a question that was put off once waited for hours.
 
 ## Fix
-None yet.
+Both rules hold only in a ward of 100 members or more that has a market (`wallet/purse/checking.rs`).
+- While the relays are busy, a payment that waits for summaries lets later ones that the disk covers go first, and hurries nothing. That is the rule that [bug 20](20-abandoned-payments.md) already had.
+- A member with under a quarter of the usual credit left asks before the market unless the relays are queueing, and looks again within minutes.
+
+Each figure is the payments not yet paid at 11:00, of about 15,500, in one run. About 90 are always on their way. The runs of a cell differ in `harrow sim --seed`.
+
+| build | restarted, second valley | rough | rough, second valley |
+|---|---|---|---|
+| Before | 1,950 and 2,722 | 1,155 and 706 | not run |
+| The second rule alone | 1,119 and 1,707 | 963 | not run |
+| The first alone | 104 and 97 | 97, 973 and 329 | 87 |
+| **Both** | 59 and 103 | 97, 93 and 90 | 78 |
+| Both, and members with ample credit ask hours later (dropped) | 100 and 97 | 88, 81 and 735 | 98 |
 
 ## Tests
-A whole market day is too long for CI, and `scripts/bench` plays it. `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` shows a backlog that outlasts its scenario, but not this cause.
+In `crates/ledger/tests/stories/restarting_handsets.rs`: `at_a_large_market_it_lets_later_payments_pass_and_hurries_nothing`, `and_the_one_that_was_passed_is_paid_once…` and
+`a_member_with_little_credit_left_is_checked…`. A whole market day is too long for CI, and `scripts/bench` plays it.
 
 ## Cost
-Nothing was changed.
-
-## What is left
-All of it. Nothing unsafe was seen, and what is late stays pending. Members should leave their handsets on during the night before a market.
+A payment that cannot be afforded can stay pending for hours on such a day before it is refused, as at `c985e28`. Those that pass it are marked, and take up to five minutes longer.
+If the disk was in truth an old one, and the account can cover either payment but not both, it is the earlier one that is refused. No format changed.

@@ -162,6 +162,68 @@ fn in_a_market_it_asks_urgently_once_it_holds_up_a_payment_that_credit_covers() 
     assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
 }
 
+/// Ann starts from a disk that shows no takings, at a market where no errand gets through.
+fn at_a_large_market(mut exchange: Exchange) -> Exchange {
+    exchange.market = Some(0.0);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { is_urgent: false, .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange
+}
+
+#[test]
+fn at_a_large_market_it_lets_later_payments_pass_and_hurries_nothing() {
+    let mut exchange = at_a_large_market(Exchange::with_market(NEIGHBOURS));
+    let beyond = exchange.pay(ANN, BEN, LIMIT + 1);
+    let covered = [10, 20].map(|sum| exchange.pay(ANN, BEN, sum));
+    exchange.wait_s(900);
+    assert_eq!(
+        (covered.map(|it| exchange.outcome(it)), exchange.outcome(beyond)),
+        ([Some(Completed); 2], None)
+    );
+    let is_dear = |it: &Message| {
+        matches!(it, Message::AskSummary { is_urgent: true, .. } | Message::AskStatement { .. })
+    };
+    assert!(!exchange.said.iter().any(|(.., it)| is_dear(it)));
+
+    exchange.market = None;
+    exchange.heal();
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!((exchange.outcome(beyond), exchange.balance(BEN)), (Some(Refused), 30));
+}
+
+#[test]
+fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.pay(CAT, ANN, 700);
+    exchange.wait_s(300);
+    let mut exchange = at_a_large_market(exchange);
+    exchange.pay(ANN, BEN, LIMIT + 1);
+    exchange.pay(ANN, BEN, 10);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.wait_s(900);
+    exchange.market = None;
+    exchange.heal();
+    for disk in [exchange.disks[&handset(ANN)].clone(), backup] {
+        exchange.restart_from(handset(ANN), disk);
+        exchange.wait_s(SUMMARIES_S);
+        assert!(exchange.payments(ANN).iter().all(|it| it.outcome == Some(Completed)));
+        assert_eq!(exchange.balance(BEN), i128::from(LIMIT) + 11);
+    }
+}
+
+#[test]
+fn a_member_with_little_credit_left_is_checked_before_a_large_market_though_the_relays_are_not_idle() {
+    for (spent, is_checked) in [(1, false), (LIMIT, true)] {
+        let mut exchange = Exchange::with_market(NEIGHBOURS);
+        exchange.pay(ANN, BEN, spent);
+        exchange.wait_s(300);
+        exchange.scarcity_at_home = 0.7;
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(1800);
+        assert_eq!(exchange.is_balance_checked(handset(ANN), ANN), is_checked);
+    }
+}
+
 #[test]
 fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);

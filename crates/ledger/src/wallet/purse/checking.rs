@@ -9,6 +9,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, SEATS, WardId};
 use rand::Rng;
 
+use super::shared_fence::has_large_market;
 use super::{FENCE_DELAY, Purse};
 use crate::message::{Checksum, Message, Nonce, Summary};
 use crate::papers::Seat;
@@ -32,6 +33,10 @@ const ANSWER_WAIT: Duration = Duration::from_secs(1200);
 const IDLE_SCARCITY_MAX: f32 = 0.5;
 /// But some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
 const PUT_OFFS_MAX: u32 = 30;
+/// A member of a large market with under this share of the usual credit left will need the answer there, where it is
+/// dear. So they ask beforehand unless the relays are queueing, and look again within `NEEDY_SPREAD`.
+const NEEDY_SHARE: f64 = 0.25;
+const NEEDY_SPREAD: Duration = Duration::from_secs(500);
 /// An answer counts if it is to one of the last so many repeats, which is days of them in a large ward.
 const REPEATS_KEPT: usize = 64;
 
@@ -41,6 +46,7 @@ pub(super) struct Check {
     ask_at: Time,
     scrub_at: Time,
     put_offs: u32,
+    is_needy: bool,
     /// How often they have been asked at a payment's urgency.
     urgent_asks: u32,
     /// Once a payment has waited for them, when it turns to statements even though the relays are busy.
@@ -86,6 +92,7 @@ impl Check {
             ask_at: within(turn, spread(turn, ward, ASK_SPREAD).mul_f64(leisure)),
             scrub_at: within(turn, spread(turn, ward, SCRUB_SPREAD) * (wards * wards) as u32),
             put_offs: 0,
+            is_needy: leisure < NEEDY_SHARE && has_large_market(turn, member),
             urgent_asks: 0,
             statements_at: None,
         }
@@ -104,9 +111,9 @@ impl Purse {
     /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
     /// statements for each such payment can jam a market. So it first asks for the summaries. They go at a payment's
     /// urgency only while the relays are idle, since they cross the valley and would jam a market too, or if the payment
-    /// holds up another that the member's credit covers. A stallholder who lives on takings seldom has one of those.
+    /// holds up another that the member's credit covers, and has not [let it pass](Self::spares_summaries).
     pub(super) fn seek_takings(&mut self, turn: &mut Turn) {
-        let has_cause = self.fence_at.is_some() || !self.till.is_certain();
+        let has_cause = self.has_cause();
         let credit_left = self.credit_left(turn);
         let holds_up_another =
             self.payments.line().skip(1).any(|(_, keyed)| i128::from(keyed.purchase.amount) <= credit_left);
@@ -139,6 +146,17 @@ impl Purse {
         self.ask_summaries(turn, is_urgent);
     }
 
+    /// Whether a payment that waits for summaries is to let later ones pass, and not hurry them. Where there is a large
+    /// market, one member's urgent summaries cost the relays as much as several batches, and a few dozen jam it.
+    pub(super) fn spares_summaries(&self, turn: &Turn) -> bool {
+        self.awaits_summaries() && !self.has_cause() && !is_idle(turn) && has_large_market(turn, self.member)
+    }
+
+    /// For thinking that the disk is old.
+    pub(super) fn has_cause(&self) -> bool {
+        self.fence_at.is_some() || !self.till.is_certain()
+    }
+
     /// For how many minutes the till has been as it is. Totals that a witness has fetched since then will do.
     pub(super) fn unchanged_min(&self, turn: &Turn) -> u32 {
         let changed_at = self.till.takings().map(|it| it.received_at).fold(self.till.started_at, Time::max);
@@ -168,9 +186,12 @@ impl Purse {
 
     pub(super) fn tend_check(&mut self, turn: &mut Turn) {
         let Some(check) = self.check.as_mut().filter(|check| check.due() <= turn.now) else { return };
-        let spread = spread(turn, self.ward, ASK_SPREAD);
         let is_in_crowd = turn.carrier.is_in_crowd();
-        let is_busy = !is_idle(turn) || turn.is_any_jam_on();
+        let (spread, is_busy) = match check.is_needy {
+            true => (NEEDY_SPREAD, is_in_crowd || turn.is_queueing()),
+            false => (spread(turn, self.ward, ASK_SPREAD), !is_idle(turn)),
+        };
+        let is_busy = is_busy || turn.is_any_jam_on();
         // Summaries are tagged for the account's present key.
         if self.is_retired || is_busy && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
             check.put_offs += u32::from(!is_in_crowd);

@@ -312,7 +312,7 @@ impl Purse {
     }
 
     fn is_in_doubt(&self) -> bool {
-        self.awaits_summaries() || self.fence_at.is_some() || !self.till.is_certain()
+        self.awaits_summaries() || self.has_cause()
     }
 
     /// A fence that nothing gave cause for is upkeep, and counts only once it has had to be tried again.

@@ -41,13 +41,13 @@ pub(in crate::wallet) struct Appointment {
 impl Appointment {
     /// `None` for a member whose marks would not slow any market.
     pub(super) fn first(turn: &mut Turn, member: MemberId) -> Option<Self> {
-        do_marks_matter(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
+        has_large_market(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
 
     /// `None` for a payment that is to go at once, having waited so long.
     pub fn for_left_over(turn: &mut Turn, member: MemberId, waited: Duration) -> Option<Self> {
         let is_jammed_at_home = turn.carrier.is_jammed() && !turn.carrier.is_in_square();
-        (is_jammed_at_home && waited > LEFT_OVER_AGE && do_marks_matter(turn, member)).then(|| {
+        (is_jammed_at_home && waited > LEFT_OVER_AGE && has_large_market(turn, member)).then(|| {
             let begins = beginning_after(turn, member, LEFT_OVER_PERIOD, turn.now - OFFERING);
             let spread = (OFFERING / 2).mul_f32(if begins > turn.now { turn.dice.random() } else { 0.0 });
             Self { offer_at: begins + spread, leaves_at: begins + GATHERING }
@@ -60,7 +60,7 @@ impl Appointment {
     }
 }
 
-fn do_marks_matter(turn: &Turn, member: MemberId) -> bool {
+pub(super) fn has_large_market(turn: &Turn, member: MemberId) -> bool {
     let ward = turn.charter.ward(turn.charter.member(member).ward);
     ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN
 }
@@ -81,7 +81,7 @@ fn beginning_after(turn: &Turn, member: MemberId, period: Duration, earliest: Ti
 pub(in crate::wallet) fn put_off_marked(turn: &mut Turn, member: MemberId) -> Option<Time> {
     let date = turn.date() + phase(MARKED_PERIOD, turn.charter.member(member).ward.0);
     let past = Duration::from_secs(date.as_secs() % MARKED_PERIOD.as_secs());
-    let is_busy = do_marks_matter(turn, member) && turn.carrier.scarcity() >= SCARCITY_MAX;
+    let is_busy = has_large_market(turn, member) && turn.carrier.scarcity() >= SCARCITY_MAX;
     (is_busy && past > MARKED_OFFERING)
         .then(|| turn.now + (MARKED_PERIOD - past) + (MARKED_OFFERING / 2).mul_f32(turn.dice.random()))
 }

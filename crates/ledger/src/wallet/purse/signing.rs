@@ -48,10 +48,11 @@ impl Purse {
         }
     }
 
-    /// A payment may need takings that the witnesses can neither prove nor rule out (`open_votes.rs`). That can last
-    /// for good, so the next request that can be decided goes before it.
+    /// A payment may need takings that the witnesses can neither prove nor rule out (`open_votes.rs`), which can last for
+    /// good, or that the relays are too busy to be asked about. The next request that can be decided goes before it.
     fn give_way(&mut self, turn: &mut Turn) {
-        let Some(spendable) = self.till.spendable_at_most() else { return };
+        let on_disk = || self.spares_summaries(turn).then(|| self.till.at_least());
+        let Some(spendable) = self.till.spendable_at_most().or_else(on_disk) else { return };
         let is_stuck = |keyed: &Keyed| {
             let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
             amount > self.credit_left(turn) + spendable
