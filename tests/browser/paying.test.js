@@ -142,7 +142,7 @@ test("a payment from a deadlocked account says that it waits for the steward", a
   const made = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", keyed_s: 0, state: "pending", waiting: "steward" };
   await ada.route("**/v1/payments", (route) => route.fulfill({ json: [made] }));
   await ada.evaluate(() => (location.hash = "/payment?id=7"));
-  await expect(ada.getByText("until the steward replaces a relay")).toBeVisible();
+  await expect(ada.getByText("until the steward moves your account")).toBeVisible();
   await inspect(ada, "deadlocked");
 });
 

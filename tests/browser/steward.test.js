@@ -80,21 +80,6 @@ test("a steward broadcasts a notice, and sees the relays on a map", async ({ val
   await inspect(desk, "steward-replace");
 });
 
-test("a relay in a deadlock says whose, and what replacing it risks", async ({ valley, context }) => {
-  const desk = await openDesk(valley, context);
-  // A deadlock takes altered firmware, so that part of the desk's answer is made up.
-  const { body } = await valley.api("Sam", "/v1/steward/relays");
-  const json = body.map((it) => ({ ...it, deadlocked: it.relay === "mill" ? [MALLORY] : [] }));
-  await desk.route("**/v1/steward/relays", (route) => route.fulfill({ json }));
-  await tab(desk, "Relays");
-  await expect(desk.getByText("In a deadlock", { exact: true })).toHaveCount(1);
-  await follow(desk, "mill");
-  const advice = desk.getByRole("row", { name: "Deadlock" }).getByRole("cell");
-  await expect(advice).toContainText(`${MALLORY} cannot pay`);
-  await expect(advice).toContainText("spent twice");
-  await inspect(desk, "steward-deadlock");
-});
-
 test("an audit over the radio sums to zero, and hledger accepts its journal", async ({ valley, context }) => {
   await pays(valley, "Ada", MALLORY, "12.50");
   await pays(valley, "Hugo", "Ada", "3");

@@ -5,7 +5,7 @@
 //! Where a ward has closed its books, the totals that five of it signed stand in for the older certificates.
 //!
 //! The verdict is the list of findings. The checks are that every certificate verifies, that no number has two
-//! certificates or none, that no balance is below its limit, and that credits equal debits.
+//! certificates, or none and no bypass, that no balance is below its limit, and that credits equal debits.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
@@ -42,7 +42,7 @@ pub fn audit<'a>(
     let (mut findings, mut shortfalls) = (Vec::new(), Vec::new());
     let mut verified = BTreeMap::new();
     let mut settled: BTreeMap<(MemberId, Seq), Order> = BTreeMap::new();
-    let mut rivals = BTreeSet::new();
+    let (mut rivals, mut bypassed) = (BTreeSet::new(), BTreeSet::new());
     let mut closed: BTreeMap<WardId, ClosedBooks> = BTreeMap::new();
     for (relay, disk) in disks {
         let relay = charter.relay_name(relay);
@@ -60,6 +60,9 @@ pub fn audit<'a>(
             }
         }
         for (_, record) in rows {
+            if let Record::Bypass(bypass) = &record {
+                bypassed.extend(bypass.is_proof(charter, verifier).then(|| bypass.number()));
+            }
             let Record::Certificate(certificate) = &record else { continue };
             let key = (record.key(), certificate.tally.signature);
             if !*verified.entry(key).or_insert_with(|| record.is_proof(charter, verifier)) {
@@ -84,8 +87,9 @@ pub fn audit<'a>(
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
     settled.retain(|&(payer, seq), _| seq >= carried(payer).open_from);
     for (&(payer, seq), order) in &settled {
-        if seq > carried(payer).open_from && !settled.contains_key(&(payer, seq - 1)) {
-            shortfalls.push(format!("no relay holds {}'s number {}", charter.member(payer).name, seq - 1));
+        let before = (carried(payer).open_from..seq).rev().find(|&it| !bypassed.contains(&(payer, it)));
+        if let Some(missing) = before.filter(|&it| !settled.contains_key(&(payer, it))) {
+            shortfalls.push(format!("no relay holds {}'s number {missing}", charter.member(payer).name));
         }
         if let Some((payee, _)) = order.payment() {
             *balances.entry(payer).or_default() -= order.amount();

@@ -92,7 +92,7 @@ messages! {
     22 Cry Certificates { certificate: Certificate, spare: Option<Spare> }
     /// A witness to the clerk: some signature in the batch is false.
     12 Spoiled Retries { batch: Reference }
-    /// A certificate or a statement, from anyone to anyone who may lack it.
+    /// A record, from anyone to anyone who may lack it.
     7 Show Certificates { record: Record }
     /// A payee to a payer.
     8 Receipt Acks { tag: Nonce }
@@ -100,7 +100,8 @@ messages! {
     28 Receipts Acks { paid: Vec<Paid> }
     /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
     21 WantReceipt Retries { payer: MemberId, seq: Seq, payee: MemberId }
-    /// A payer to those nearby or to their ward, or a payee to the payer: does anyone hold the certificate for this number?
+    /// A payer to those nearby or to their ward, a payee to the payer, or a witness to the payee of an undecided order:
+    /// does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
     /// A payer who has skipped closed numbers, to a payee: was this request paid? If so the answer is `Show`.
     42 Trace Retries { sought: Sought, challenge: Nonce }

@@ -7,11 +7,12 @@
 //! Votes that are split between two values in one round can lock a number for good, since either may have a certificate
 //! that two liars hide. So wherever the key may have signed two, a round has two phases, as in PBFT. Five witnesses first
 //! *prevote* for the value, which makes nothing final. Those prevotes are its *clearance*, and the votes follow on that.
-//! Only round 0 can do without one.
+//! Only round 0 can do without one. A key that splits that round all the same has the number bypassed: see [`undecided`].
 //!
 //! Nothing here checks a signature. The caller has made sure that the account's key signed the value
 //! for the round, and that each report and prevote was signed by a different witness.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_charter::{QUORUM, SEATS};
@@ -24,6 +25,9 @@ pub type Opener = u32;
 
 /// More witnesses than can be lying.
 pub const VOUCHERS: usize = SEATS - QUORUM + 1;
+
+/// Nobody votes in it, so a witness that has promised it has cast its last vote at the number.
+pub const LAST_ROUND: Round = Round::MAX;
 
 /// Why a witness turns an order down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -109,7 +113,7 @@ impl<V: Clone + Eq> Lock<V> {
             return if voted == value { Ok(()) } else { Err(Objection::Locked) };
         }
         let is_open_to_it = is_cleared || round == 0 && !self.backs_a_rival(round, value);
-        if round < self.promised || !is_open_to_it {
+        if round < self.promised || round == LAST_ROUND || !is_open_to_it {
             return Err(Objection::Locked);
         }
         (self.promised, self.prevote) = (round, None);
@@ -175,4 +179,16 @@ impl<V: Eq> Proof<'_, V> {
         let voters = |(_, rival): &(Round, V)| rivals().filter(|(_, voted)| voted == rival).count();
         sworn().count() - rivals().map(voters).max().unwrap_or(0)
     }
+}
+
+/// The only values that can ever have a certificate, by different witnesses' reports on the last round. As in a
+/// [`Proof`], five oaths rule a value out. `None` until each value that is left has more voters than can be lying, so
+/// that liars cannot make one up. Seven reports are always enough.
+pub fn undecided<V: Clone + Ord>(reports: &[Report<V>]) -> Option<Vec<V>> {
+    let sworn = || reports.iter().filter(|report| report.promised == LAST_ROUND);
+    let voters = |value: &V| sworn().filter(|report| report.is_for(value)).count();
+    let voted = sworn().filter_map(|report| Some(report.vote.clone()?.1));
+    let left: BTreeSet<_> = voted.filter(|value| sworn().count() - voters(value) < QUORUM).collect();
+    let is_proof = sworn().count() >= QUORUM && left.iter().all(|value| voters(value) >= VOUCHERS);
+    is_proof.then(|| left.into_iter().collect())
 }

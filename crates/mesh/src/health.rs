@@ -35,10 +35,9 @@ pub enum Trouble {
     KeyRetired {
         name: String,
     },
-    /// This member's witnesses are split between two orders, until one of these relays is replaced.
+    /// This member's witnesses are split between two orders, until the account is moved to a new key.
     Deadlock {
         name: String,
-        relays: Vec<String>,
     },
 }
 
@@ -52,7 +51,7 @@ impl Trouble {
             Self::OutOfAirtime => "airtime".into(),
             Self::NotVoting { .. } => "voting".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
-            Self::Deadlock { name, .. } => ["deadlock ", name].concat(),
+            Self::Deadlock { name } => ["deadlock ", name].concat(),
         }
     }
 }
@@ -91,13 +90,11 @@ impl fmt::Display for Trouble {
                 "The account of {name} has been moved to a new key, so it can neither pay nor receive here. \
                  Enter its recovery words again, under More or with `harrow recover`."
             ),
-            Self::Deadlock { name, relays } => write!(
+            Self::Deadlock { name } => write!(
                 out,
                 "The account of {name} cannot pay: someone who had its key signed two payments at once, and the witnesses \
-                 are split between them. The steward can end that by replacing one of these relays, if they trust \
-                 the others: {}. One of the two payments will then be made. \
-                 If the key may still be in other hands, move to a new one first.",
-                relays.join(", ")
+                 are split between them. Have the steward move the account to a new key. It then pays again, \
+                 but the larger of the two sums counts as spent."
             ),
             Self::OutOfAirtime => {
                 write!(out, "This relay's airtime is spent, and payments are waiting for it.")

@@ -324,11 +324,8 @@ impl Node for Handset {
         let moved = listed.filter(|(member, key)| member.key != **key);
         let mut troubles =
             Vec::from_iter(moved.map(|(member, _)| Trouble::KeyRetired { name: member.name.clone() }));
-        let charter = self.charter();
-        troubles.extend(self.wallet.deadlocks().filter_map(|it| {
-            let relays = it.relays_to_replace(charter)?.into_iter().map(|it| charter.relay_name(it).into());
-            Some(Trouble::Deadlock { name: charter.member(it.payer).name.clone(), relays: relays.collect() })
-        }));
+        let deadlocked = self.wallet.deadlocked().map(|member| self.charter().member(member).name.clone());
+        troubles.extend(deadlocked.map(|name| Trouble::Deadlock { name }));
         troubles.extend(self.chassis.mesh.troubles(now));
         troubles
     }

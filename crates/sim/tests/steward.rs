@@ -1,7 +1,7 @@
 //! A steward at work in a small valley, over the simulated radio.
 
-#[path = "steward/deadlock.rs"]
-mod deadlock;
+#[path = "steward/bypass.rs"]
+mod bypass;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 

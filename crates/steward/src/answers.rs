@@ -25,8 +25,6 @@ const PROMISED: Table<(), Ballot> = Table::new(0x78);
 const SESSIONS_MAX: usize = 64;
 /// An answer to the auditor stops at the certificate that takes it past this: about three frames.
 const PAGE_BYTES: usize = 320;
-/// So many make a report about as long.
-const DEADLOCKS_MAX: usize = 3;
 
 /// How hard the relay's radio is working, and on how much charge.
 #[derive(Clone, Copy, Debug)]
@@ -144,15 +142,7 @@ impl Answerer {
         Some(match *question {
             Question::Report | Question::Promise { .. } | Question::Reserve { .. } => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
-                let deadlocks = witnesses.iter().flat_map(Witness::deadlocks).take(DEADLOCKS_MAX);
-                let deadlocks = deadlocks.map(|reports| reports.to_bytes(charter)).collect();
-                Answer::Report(
-                    report(charter, witnesses, load),
-                    self.head(charter),
-                    promise,
-                    vitals,
-                    deadlocks,
-                )
+                Answer::Report(report(charter, witnesses, load), self.head(charter), promise, vitals)
             }
             // One that is waking may have been wiped, and five such would agree that there is nothing.
             Question::Books { ward, from, until, ref held } => Answer::Books(page(
@@ -197,12 +187,12 @@ fn page(
     until: Position,
     held: Option<&[[u8; 4]]>,
 ) -> Page {
-    let stretch = || witness.certificates(from, until);
+    let stretch = || witness.own_records(from, until);
     let is_wanted = |key| held.is_some_and(|held| !held.contains(&short(key)));
-    let (mut certificates, mut bytes) = (Vec::new(), 0);
-    for certificate in stretch().filter(|(key, _)| is_wanted(key)).map(|(_, it)| it.to_bytes(charter)) {
-        bytes += certificate.len();
-        certificates.push(certificate);
+    let (mut records, mut bytes) = (Vec::new(), 0);
+    for record in stretch().filter(|(key, _)| is_wanted(key)).map(|(_, it)| it.to_bytes(charter)) {
+        bytes += record.len();
+        records.push(record);
         if bytes >= PAGE_BYTES {
             break;
         }
@@ -211,9 +201,9 @@ fn page(
         ward: witness.ward(),
         summary: Summary::of(stretch().map(|(key, _)| key)),
         settled: (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it))),
-        certificates,
+        records,
         end: (from == 0)
-            .then(|| witness.certificates(until, LOG_END).last())
+            .then(|| witness.own_records(until, LOG_END).last())
             .flatten()
             .map(|(key, _)| position(key) + 1),
         closing: witness.closed_books().filter(|_| from == 0).map(|it| it.closing.clone()),

@@ -8,7 +8,7 @@ use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, Urgency, WardId};
 use harrow_ledger::message::{Nonce, Position};
-use harrow_ledger::papers::{Certificate, Closing, RecordKey, Stamp};
+use harrow_ledger::papers::{Closing, Record, RecordKey, Stamp};
 use harrow_ledger::{NetPosition, Turn};
 use serde::{Deserialize, Serialize};
 
@@ -100,8 +100,7 @@ impl Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
-    /// Last come the witnesses' signed reports on any accounts that are deadlocked, as they go on the air.
-    Report(Report, LogHead, Option<Promise>, Vitals, Vec<Vec<u8>>),
+    Report(Report, LogHead, Option<Promise>, Vitals),
     Books(Page),
     Totals {
         ward: WardId,
@@ -136,10 +135,11 @@ pub struct Page {
     pub ward: WardId,
     /// Of the certificates in the stretch.
     pub summary: Summary,
-    /// Of the orders that they certify, for a stretch that starts where the log does. One order can have
+    /// Of the orders that they certify and the numbers that are bypassed, for a stretch that starts where the log does. One order can have
     /// several certificates, and a liar can make more, so it is by this that books are judged.
     pub settled: Option<Summary>,
-    pub certificates: Vec<Vec<u8>>,
+    /// Certificates, and any bypasses, as they go on the air.
+    pub records: Vec<Vec<u8>>,
     /// For the same: a place just past its last certificate, if that is later than the stretch.
     pub end: Option<Position>,
     /// The witness's latest, for a stretch that starts where the log does.
@@ -197,12 +197,18 @@ impl Summary {
         Self::of_items(keys.map(|key| key.hash))
     }
 
-    pub fn of_orders<'a>(certificates: impl Iterator<Item = &'a Certificate>) -> Self {
-        let orders: BTreeSet<_> =
-            certificates.flat_map(Certificate::certified).map(|(_, order)| order).collect();
-        Self::of_items(
-            orders.into_iter().map(|order| postcard::to_allocvec(order).expect("an order is plain data")),
-        )
+    pub fn of_orders<'a>(records: impl Iterator<Item = &'a Record>) -> Self {
+        let mut numbers = BTreeSet::new();
+        for record in records {
+            match record {
+                Record::Certificate(it) => {
+                    numbers.extend(it.certified().map(|(_, it)| (it.payer, it.seq, Some(it))))
+                }
+                Record::Bypass(it) => _ = numbers.insert((it.0.payer, it.0.seq, None)),
+                Record::Statement(_) => {}
+            }
+        }
+        Self::of_items(numbers.iter().map(|it| postcard::to_allocvec(it).expect("an order is plain data")))
     }
 
     fn of_items(items: impl Iterator<Item: AsRef<[u8]>>) -> Self {

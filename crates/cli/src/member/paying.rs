@@ -139,7 +139,7 @@ fn state(state: State) -> &'static str {
         State::Released => "released",
         State::Unreceipted => "paid, but the payee left the exchange without confirming it",
         State::Lapsed => {
-            "lapsed: it is from an old backup and will not be paid now, so ask the payee whether it was"
+            "lapsed: it is from an old backup or a deadlock, and will not be paid now, so ask the payee whether it was"
         }
     }
 }
@@ -153,7 +153,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Lapsed | Waiting::LapsedUnpaid | Waiting::PayeeLeft => "",
         Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
-        Waiting::Steward => " (the account is deadlocked until the steward replaces a relay)",
+        Waiting::Steward => " (the account is deadlocked until the steward moves it to a new key)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
     });
     let why = match payment {

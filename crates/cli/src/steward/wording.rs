@@ -45,7 +45,7 @@ pub fn member(Member { member, village, limit, frozen, left, leaving }: &Member)
     )
 }
 
-pub fn relay(Relay { relay, village, awaited, report, vitals, deadlocked, .. }: &Relay) -> String {
+pub fn relay(Relay { relay, village, awaited, report, vitals, .. }: &Relay) -> String {
     let said = report.as_ref().map_or("no report yet".into(), |report| {
         let Report { heard_s, airtime_left_percent, queued, awake, behind, differs } = *report;
         let troubles = [(!awake, ", catching up"), (behind > 0, ", lacks amendments"), (differs, ", HOLDS OTHER AMENDMENTS")];
@@ -58,9 +58,6 @@ pub fn relay(Relay { relay, village, awaited, report, vitals, deadlocked, .. }: 
         )
     });
     let said = said + &vitals.as_ref().map_or(String::new(), machine);
-    let said = deadlocked
-        .iter()
-        .fold(said, |said, member| format!("{said}; REPLACING IT WOULD LET {member} PAY AGAIN (unsafe if two other relays lie: see docs/steward.md)"));
     format!("{relay}, {village}: {said}{}", if *awaited { " (asked, and no answer yet)" } else { "" })
 }
 

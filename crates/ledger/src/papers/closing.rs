@@ -14,7 +14,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, Endorsement, Order, Seat, Stamp, Wire, witness_heading};
+use super::{Certificate, Endorsement, Order, Record, Seat, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Records are kept for this many whole days. A witness that was away for less can do the sums itself, and a
@@ -181,6 +181,16 @@ impl ClosedBooks {
     pub fn cover(&self, certificate: &Certificate) -> bool {
         certificate.batch.stamp < self.closing.until
             && certificate.certified().all(|(_, order)| self.totals.counts(order))
+    }
+
+    /// Whether the ward has no more need of a record that it holds.
+    pub fn supplant(&self, record: &Record) -> bool {
+        match record {
+            Record::Certificate(it) if it.batch.ward == self.closing.ward => self.cover(it),
+            Record::Certificate(it) => it.batch.stamp < self.closing.until,
+            Record::Statement(it) => it.figures.until < self.closing.until,
+            Record::Bypass(it) => it.0.seq < self.totals.account(it.0.payer).open_from,
+        }
     }
 }
 

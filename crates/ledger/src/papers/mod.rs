@@ -1,10 +1,10 @@
 //! Everything that is signed, and how it is written on the air. `docs/protocol.md` specifies the same.
 
 mod batch;
+mod bypass;
 mod certificate;
 mod closing;
 mod columns;
-mod deadlock;
 mod endorsement;
 mod marks;
 mod order;
@@ -17,10 +17,10 @@ mod unlocking;
 use alloc::vec::Vec;
 
 pub use batch::{Batch, Reference, Stamp, Submission};
+pub use bypass::Bypass;
 pub use certificate::{Certificate, Objections, Phase, Tally};
 pub(crate) use closing::DAY;
 pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
-pub use deadlock::Deadlock;
 pub use endorsement::Endorsement;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::SigningKey;

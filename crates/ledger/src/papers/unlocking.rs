@@ -10,18 +10,19 @@ use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, MemberId, QUORUM};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Order, Phase, Seat, Seats, Tally, Wire, heading, seat_key, witness_heading};
-use crate::rules::{Opener, Report, Round, Seq};
+use super::{Batch, Bypass, Order, Phase, Seat, Seats, Tally, Wire, heading, seat_key, witness_heading};
+use crate::rules::{LAST_ROUND, Opener, Report, Round, Seq};
 
 /// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
 const ROUNDS_PER_KEY: usize = 4096;
 
 pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool {
     usize::from(round) < ROUNDS_PER_KEY * (1 + charter.moves(payer))
+        || round == LAST_ROUND && Bypass::allowance(payer, charter) > 0
 }
 
 /// The first round that the account's present key should open. No earlier key can have been there, until sixteen
-/// keys have taken up all the rounds. Later ones start from the beginning.
+/// keys have taken up all the rounds. Later ones start from the beginning, and bypass a number that has none left.
 pub fn first_round(payer: MemberId, charter: &Charter) -> Round {
     (ROUNDS_PER_KEY * charter.moves(payer)).max(1).try_into().unwrap_or(1)
 }

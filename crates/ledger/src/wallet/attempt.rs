@@ -15,7 +15,7 @@ use super::proposer::{Proposer, Step};
 use super::purse::shared_fence::Appointment;
 use super::purse::{Purse, rivals, shared_fence};
 use crate::message::Message;
-use crate::papers::{Deadlock, Order, Reports, Stamp, Submission};
+use crate::papers::{Order, Reports, Stamp, Submission};
 use crate::rules::Objection;
 use crate::turn::{Backoff, Turn, rest_after};
 
@@ -162,8 +162,8 @@ pub fn ask_nearby(turn: &mut Turn, order: &Order) {
 }
 
 impl Purse {
-    pub(super) fn deadlock(&self) -> Option<Deadlock> {
-        self.attempt.as_ref()?.proposer.as_ref()?.deadlock
+    pub(super) fn is_deadlocked(&self) -> bool {
+        self.attempt.as_ref().and_then(|it| it.proposer.as_ref()).is_some_and(|it| it.is_deadlocked)
     }
 
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {

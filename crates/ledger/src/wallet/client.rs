@@ -81,12 +81,12 @@ pub enum Waiting {
     Witnesses,
     /// The witnesses' reports, to finish or release it.
     Unlocking,
-    /// The steward, to replace a relay and so end a [`Deadlock`](crate::papers::Deadlock).
+    /// The steward, to move the account to a new key, which can [bypass](crate::papers::Bypass) a deadlocked number.
     Steward,
     /// It is final, and the payee has yet to say that they hold the certificate.
     Receipt,
     /// Nothing. It came back with a backup older than the witnesses' records, and the payee cannot tell whether it was
-    /// paid. It will not be paid now.
+    /// paid. Or its number was bypassed while it may have had a certificate. It will not be paid now.
     Lapsed,
     /// Nothing. It is final, and its payee has left the exchange without saying that they hold the certificate.
     PayeeLeft,

@@ -53,7 +53,7 @@ pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
 use crate::message::{Message, Ticket};
-use crate::papers::{Certificate, Deadlock, NOTE_BYTES_MAX, Record};
+use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
@@ -370,9 +370,9 @@ impl Wallet {
         self.purses.iter().find(|purse| purse.member == seller).map(|purse| purse.till.next_tick())
     }
 
-    /// Those that keep this handset's members from paying.
-    pub fn deadlocks(&self) -> impl Iterator<Item = Deadlock> {
-        self.purses.iter().filter_map(Purse::deadlock)
+    /// The members whose open number no key can settle.
+    pub fn deadlocked(&self) -> impl Iterator<Item = MemberId> {
+        self.purses.iter().filter(|purse| purse.is_deadlocked()).map(|purse| purse.member)
     }
 
     /// Whether nothing is pending, and the balances are known to be true.

@@ -27,6 +27,7 @@ pub enum Stage {
     Certified,
     Done(Outcome),
     /// The books were closed before this device learnt what became of it. Its payee may yet tell.
+    /// Or else its number was bypassed.
     Lapsed,
     /// Final, and its payee has left without a receipt.
     PayeeLeft,

@@ -9,10 +9,10 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 
 use crate::papers::{
-    Batch, Clearance, Deadlock, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
+    Batch, Bypass, Clearance, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
 };
 use crate::proposal::{self, Evidence, Grant, Proposal};
-use crate::rules::{Opener, Round, Seq};
+use crate::rules::{LAST_ROUND, Opener, Round, Seq, VOUCHERS};
 
 /// What to do next.
 pub enum Step {
@@ -30,6 +30,8 @@ struct Shown {
     /// By the account's present key.
     is_signed: bool,
     clearance: Option<Clearance>,
+    /// Some key of the account signed it behind another order, so that it needed no clearance.
+    is_chained: bool,
 }
 
 pub struct Proposer {
@@ -48,8 +50,8 @@ pub struct Proposer {
     papers: BTreeMap<(Round, Order), Shown>,
     /// Papers are asked for once for each opening that is sent.
     has_fetched: bool,
-    /// The last that any reports have shown. Later ones may have left a seat out.
-    pub deadlock: Option<Deadlock>,
+    /// Nothing can be certified at the number, so it has to be bypassed.
+    pub is_deadlocked: bool,
 }
 
 impl Proposer {
@@ -65,7 +67,7 @@ impl Proposer {
             reports: None,
             papers: BTreeMap::new(),
             has_fetched: false,
-            deadlock: None,
+            is_deadlocked: false,
         }
     }
 
@@ -73,7 +75,6 @@ impl Proposer {
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
-        self.deadlock.take_if(|it| it.relays_to_replace(charter).is_none());
         let round = *self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
         Opening::sign(self.payer, self.seq, round, self.opener, secret, charter)
     }
@@ -87,11 +88,10 @@ impl Proposer {
         let votes = reports.latest_votes();
         self.papers.retain(|vote, _| votes.contains_key(vote));
         self.reports = Some(reports.clone());
-        self.deadlock = Deadlock::shown_by(reports, charter).or(self.deadlock);
         true
     }
 
-    /// Says whether the paper was wanted, and shows that the key signed an order for this number, or that it was cleared.
+    /// Says whether the paper was wanted, and shows that an order for this number was signed, cleared or chained.
     /// `settled_before` is the order that the number before was settled by.
     pub fn hear_paper(
         &mut self,
@@ -110,15 +110,19 @@ impl Proposer {
         let is_signed = |then: &Charter| {
             then.member(self.payer).key == charter.member(self.payer).key && paper.is_signed(then, verifier)
         };
-        if has_lapsed || !self.missing_papers().contains_key(&vote) {
+        if !self.missing_papers().contains_key(&vote) {
             return false;
         }
-        let is_signed = charter.ever(paper.batch.ward, &others, is_signed);
+        let is_signed = !has_lapsed && charter.ever(paper.batch.ward, &others, is_signed);
+        let payers = [&others[..], &[self.payer]].concat();
+        let is_chained = paper.batch.before(place).is_some()
+            && (is_signed || charter.ever(paper.batch.ward, &payers, |then| paper.is_signed(then, verifier)));
         let clearance = paper.clearance().filter(|it| it.clears(order) && it.is_genuine(charter, verifier));
-        let is_evidence = is_signed || clearance.is_some();
+        let is_evidence = is_signed || is_chained || clearance.is_some();
         // A liar may show half of a paper, which must not shut out the whole.
         let shown = self.papers.entry(vote).or_default();
         shown.is_signed |= is_signed;
+        shown.is_chained |= is_chained;
         shown.clearance = shown.clearance.take().or(clearance);
         is_evidence
     }
@@ -136,6 +140,12 @@ impl Proposer {
     /// Called after anything was heard. `wish` is what the member would like the number to be settled by.
     pub fn step(&mut self, wish: &Order, stamp: Stamp, secret: &Secret, charter: &Charter) -> Step {
         let (Some(round), Some(reports)) = (self.opened, &self.reports) else { return Step::Wait };
+        let is_split = self.is_split(reports);
+        // These reports are too few for a bypass, or the account may have no more under this key.
+        if round == LAST_ROUND {
+            self.is_deadlocked |= is_split;
+            return Step::Wait;
+        }
         match proposal::grant(round, self.opener, self.signed.is_some(), &reports.to_vec()) {
             Grant::Held => {}
             Grant::Awaited => return Step::Wait,
@@ -146,6 +156,7 @@ impl Proposer {
                 return self.give_up_for(round.saturating_add(1));
             }
             (self.signed, self.is_asking, self.reports) = (Some(order), false, None);
+            self.is_deadlocked = false;
             Step::Submit(Submission {
                 batch: Batch { ward: charter.member(self.payer).ward, stamp, round, orders: [order].into() },
                 signature: secret.sign(&order.claim(round, charter).message),
@@ -154,9 +165,22 @@ impl Proposer {
             })
         } else if core::mem::replace(&mut self.has_fetched, true) {
             Step::Wait
+        } else if is_split && self.is_deadlocked && Bypass::allowance(self.payer, charter) > 0 {
+            self.give_up_for(LAST_ROUND)
         } else {
+            // A paper may yet show a clearance that ends the split.
+            self.is_deadlocked |= is_split;
             Step::Fetch(self.missing_papers().into_iter().map(|((round, _), seats)| (round, seats)).collect())
         }
+    }
+
+    /// Whether two orders that needed no clearance have three votes or more each. An honest key signs one such at most.
+    fn is_split(&self, reports: &Reports) -> bool {
+        let is_direct = |vote: &(Round, Order)| {
+            vote.0 == 0 && (vote.1.mark.is_none() || self.papers.get(vote).is_some_and(|it| it.is_chained))
+        };
+        let votes = reports.latest_votes();
+        votes.iter().filter(|(vote, seats)| seats.count() >= VOUCHERS && is_direct(vote)).count() > 1
     }
 
     /// A witness has turned down a ballot of this round as locked. Reports do not show prevotes, so it may be for good.

@@ -26,7 +26,7 @@ use super::sales::{Memory, SaleOpening, Tick, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, SaleLink, Scope, Statement, Wire};
+use crate::papers::{Certificate, Order, Record, SaleLink, Scope, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -232,6 +232,8 @@ impl Till {
                 // Only its payer's word says that it was counted.
                 (drawer.ceiling, drawer.seems_current) = (None, false);
                 drawer.doubt(turn, FIRST_ASK);
+                // If its number was bypassed, the ward cannot state it unseen.
+                show_ward(turn, certificate.clone());
             } else if is_new {
                 let seats = turn.charter.witnesses(order.payer);
                 let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
@@ -276,10 +278,12 @@ impl Till {
         }
     }
 
+    fn certificate(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Certificate> {
+        Certificate::from_bytes(&self.held(payer, seq)?.taking.certificate, turn.charter).ok()
+    }
+
     fn certified_order(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Order> {
-        let held = self.held(payer, seq)?;
-        let certificate = Certificate::from_bytes(&held.taking.certificate, turn.charter).ok()?;
-        certificate.order_of(payer, seq).map(|(_, order)| *order)
+        self.certificate(turn, payer, seq)?.order_of(payer, seq).map(|(_, order)| *order)
     }
 
     /// Sends a receipt again, or says that the certificate never came.
@@ -302,22 +306,19 @@ impl Till {
         }
     }
 
-    /// Shows a payer nearby the certificate of a payment that they made to this member.
+    /// Shows a payer nearby, or their ward, the certificate of a payment that they made to this member.
     pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
+        if matches!(from, Address::Relay(_)) {
+            return self.certificate(turn, payer, seq).into_iter().for_each(|it| show_ward(turn, it));
+        }
         // The clerk answers too, unless it is in a room.
         if bustle.is_rush(turn.now) && turn.dice.random()
             || bustle.is_thronged(turn) && !has_ample_airtime(turn)
         {
             return;
         }
-        let member = turn.charter.member(payer);
-        let held = self.drawers[member.ward.index()]
-            .held
-            .get(&(payer, seq))
-            .filter(|_| from == Address::Handset(member.handset));
-        if let Some(certificate) =
-            held.and_then(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter).ok())
-        {
+        let is_payer = from == Address::Handset(turn.charter.member(payer).handset);
+        if let Some(certificate) = is_payer.then(|| self.certificate(turn, payer, seq)).flatten() {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare: None });
         }
     }
@@ -479,4 +480,9 @@ impl Till {
             self.drawers.iter().filter_map(Drawer::detour_due).min(),
         ])
     }
+}
+
+fn show_ward(turn: &mut Turn, certificate: Certificate) {
+    let ward = Address::Ward(certificate.batch.ward);
+    turn.send(ward, Urgency::Text, &Message::Show { record: Record::Certificate(certificate) });
 }

@@ -12,7 +12,7 @@ use super::Witness;
 use super::lobby::Aside;
 use super::paper::Paper;
 use crate::message::{Message, Trip};
-use crate::papers::{Deadlock, Opening, Reference, Reports, Seats};
+use crate::papers::{Opening, Reference, Reports, Seats};
 use crate::rules::Report;
 use crate::turn::Turn;
 
@@ -28,11 +28,6 @@ fn is_unanimous(reports: &Reports, opening: &Opening) -> bool {
 }
 
 impl Witness {
-    /// Reports that show a [`Deadlock`] at a number which is still open.
-    pub fn deadlocks(&self) -> impl Iterator<Item = &Reports> {
-        self.deadlocks.values().filter(|it| it.seq == self.books.account(it.payer).next)
-    }
-
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
         let Some(mut trip) = self.begin_trip(turn, Some(Aside::Inquiry)) else { return };
         // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
@@ -66,7 +61,7 @@ impl Witness {
         let report = if self.is_lying() {
             Some(Report { promised: round, vote: None, opener: opening.opener })
         } else if self.is_awake() {
-            self.locks.promise(&opening, &self.books, turn.writes())
+            self.locks.promise(&opening, &self.books, turn.charter, &mut turn.effects.writes)
         } else {
             None
         };
@@ -88,8 +83,6 @@ impl Witness {
                 turn.charter,
             );
         }
-        let deadlocked = reports.iter().filter(|it| Deadlock::shown_by(it, turn.charter).is_some());
-        self.deadlocks.extend(deadlocked.map(|it| (payer, it.clone())));
         let (trip, signatures) =
             (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.by_seat.len()));
         let Reference([a, b, c]) = Paper::Opening(opening).reference();

@@ -14,8 +14,8 @@ use super::books::Books;
 use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Objections, Opening, Order, Pledge, Reference, Seat, Stamp, Submission};
-use crate::rules::{Lock, Objection, Proof, Report, Round, Seq};
+use crate::papers::{Bypass, Objections, Opening, Order, Pledge, Reference, Seat, Stamp, Submission};
+use crate::rules::{LAST_ROUND, Lock, Objection, Proof, Report, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
 const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
@@ -55,11 +55,17 @@ impl Open {
         Ok(())
     }
 
-    /// What is left once this number is settled: the next vote of a chain becomes an ordinary lock, if its
-    /// condition was met. If not, no certificate can ever hold that vote.
-    fn after(&self, settled: Option<&Order>) -> Option<Self> {
+    /// What is left once this number is settled or bypassed: the next vote of a chain becomes an ordinary lock, if its
+    /// condition may have been met. If not, no certificate can ever hold that vote.
+    fn after(&self, books: &Books) -> Option<Self> {
+        // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
+        let may_be_certified = |order: &Order| {
+            order.seq < books.open_from(order.payer)
+                || books.settled(order.payer, order.seq) == Some(order)
+                || books.undecided().any(|it| it == order)
+        };
         let (&(order, batch), ahead) =
-            self.ahead.split_first().filter(|_| self.lock.vote_in(0) == settled)?;
+            self.ahead.split_first().filter(|_| self.lock.vote_in(0).is_some_and(may_be_certified))?;
         let lock = Lock { promised: 0, votes: [(0, order)].into(), prevote: None };
         Some(Self {
             seq: order.seq,
@@ -246,13 +252,15 @@ impl Locks {
         &mut self,
         opening: &Opening,
         books: &Books,
+        charter: &Charter,
         writes: &mut Writes,
     ) -> Option<Report<Order>> {
         if books.account(opening.payer).next != opening.seq {
             return None;
         }
         let mut open = self.opened(opening.payer, opening.seq);
-        if open.lock.promised < opening.round {
+        let may_bypass = books.bypassed(opening.payer).count() < Bypass::allowance(opening.payer, charter);
+        if open.lock.promised < opening.round && (opening.round < LAST_ROUND || may_bypass) {
             let paper = Paper::Opening(*opening);
             open.lock.promise(opening.round);
             let key = self.key_for(&paper);
@@ -291,12 +299,7 @@ impl Locks {
                     OUTRUN.put(writes, &(self.ward, payee), &(*order, books.paid_to(payee).until));
                 }
             }
-            // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
-            let after = |open: &Open| {
-                let is_closed = open.seq < books.open_from(payer);
-                open.after(if is_closed { open.lock.vote_in(0) } else { books.settled(payer, open.seq) })
-            };
-            let mut left = core::iter::successors(Some(open), after);
+            let mut left = core::iter::successors(Some(open), |open| open.after(books));
             match left.find(|open| !is_settled(&payer, open)) {
                 Some(open) => self.save(payer, open, writes),
                 None => LOCKS.remove(writes, &(self.ward, payer)),
@@ -424,10 +427,10 @@ impl Locks {
         self.open.values().flat_map(Open::orders)
     }
 
-    /// The most that the votes at open numbers could yet bring `payee`.
-    pub fn voted_to(&self, payee: MemberId) -> i128 {
+    /// The most that the votes at open and bypassed numbers could yet bring `payee`.
+    pub fn voted_to(&self, payee: MemberId, books: &Books) -> i128 {
         let doubted = self.doubts.pledges().filter_map(Pledge::vote);
-        let payments = self.voted().chain(doubted).filter_map(Order::payment);
+        let payments = self.voted().chain(doubted).chain(books.undecided()).filter_map(Order::payment);
         payments.filter(|(to, _)| *to == payee).map(|(_, amount)| i128::from(amount)).sum()
     }
 }

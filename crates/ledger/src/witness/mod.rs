@@ -26,8 +26,6 @@ mod tour;
 mod trips;
 pub(crate) mod upgrade;
 
-use alloc::collections::BTreeMap;
-
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
@@ -51,7 +49,7 @@ use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
-use crate::papers::{Certificate, ClosedBooks, Record, RecordKey, Reports, Scope, Seat};
+use crate::papers::{ClosedBooks, Order, Record, RecordKey, Scope, Seat};
 
 use crate::turn::{Turn, earliest};
 
@@ -77,8 +75,6 @@ pub struct Witness {
     closer: Closer,
     copyist: Option<Copyist>,
     nudges: Nudges,
-    /// The reports that have shown a deadlock, for the steward.
-    deadlocks: BTreeMap<MemberId, Reports>,
     summaries: Summaries,
     allowances: Allowances,
     payers_allowances: Allowances,
@@ -122,7 +118,6 @@ impl Witness {
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
             nudges: Nudges::default(),
-            deadlocks: BTreeMap::new(),
             summaries: Summaries::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
@@ -157,18 +152,19 @@ impl Witness {
         self.books.closed()
     }
 
-    /// For an auditor: the certificates of this ward's own batches in one stretch of the log, in order.
-    pub fn certificates(
+    /// For an auditor: the certificates of this ward's own batches in one stretch of the log, and its bypasses, in order.
+    pub fn own_records(
         &self,
         from: Position,
         until: Position,
-    ) -> impl Iterator<Item = (&RecordKey, &Certificate)> {
+    ) -> impl Iterator<Item = (&RecordKey, &Record)> {
         let (from, until) = (from.min(until).min(LOG_END), until.min(LOG_END));
-        self.books.stretch(from, Some(until)).filter_map(|key| match self.books.record(key)? {
-            Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
-                Some((key, certificate))
-            }
-            _ => None,
+        let records =
+            self.books.stretch(from, Some(until)).filter_map(|key| Some((key, self.books.record(key)?)));
+        records.filter(|(_, record)| match record {
+            Record::Certificate(certificate) => certificate.batch.ward == self.ward,
+            Record::Statement(_) => false,
+            Record::Bypass(_) => true,
         })
     }
 
@@ -376,7 +372,13 @@ impl Witness {
             }
             _ => None,
         };
+        let bypass = if let Record::Bypass(it) = &record { Some(it.clone()) } else { None };
         self.books.enter(key, record, turn.charter, &mut turn.effects.writes);
+        if let Some(bypass) = bypass {
+            self.locks.release(&self.books, turn.writes());
+            self.watch(turn, bypass.0.payer);
+            bypass.undecided().iter().for_each(|order| ask_payee(turn, order));
+        }
         if let Some(batch) = batch {
             self.locks.release(&self.books, turn.writes());
             self.lobby.hear_end(batch.reference());
@@ -388,11 +390,24 @@ impl Witness {
         true
     }
 
+    /// For a member whose takings seem to fall short.
+    fn ask_after_undecided(&self, turn: &mut Turn, payee: MemberId) {
+        self.books.undecided_to(payee).for_each(|order| ask_payee(turn, order));
+    }
+
     fn seat_of(&self, address: Address) -> Option<Seat> {
         (0..SEATS).find(|&seat| seat != self.seat && self.address_of(seat) == address)
     }
 
     fn address_of(&self, seat: Seat) -> Address {
         Address::Relay(self.seats[seat])
+    }
+}
+
+/// An undecided payment may have a certificate that only its payee holds.
+fn ask_payee(turn: &mut Turn, order: &Order) {
+    if let Some((payee, _)) = order.payment().filter(|(payee, _)| turn.charter.is_member(*payee)) {
+        let handset = Address::Handset(turn.charter.member(payee).handset);
+        turn.send(handset, Urgency::Text, &Message::Missed { payer: order.payer, seq: order.seq });
     }
 }

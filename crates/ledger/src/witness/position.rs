@@ -17,11 +17,12 @@ pub struct NetPosition {
 }
 
 impl Witness {
-    /// `None` while the witness is waking, or has a vote open on a payment from or to the member.
+    /// `None` while the witness is waking, or has a vote open on a payment from or to the member, or one is undecided.
     pub fn net_position(&self, member: MemberId, charter: &Charter) -> Option<NetPosition> {
         let concerns =
             |order: &&Order| order.payment().is_some_and(|(payee, _)| [order.payer, payee].contains(&member));
-        if !self.is_awake() || self.locks.voted().any(|order| concerns(&order)) {
+        if !self.is_awake() || self.locks.voted().chain(self.books.undecided()).any(|order| concerns(&order))
+        {
             return None;
         }
         let (mut net, mut hasher) = (0, blake3::Hasher::new());

@@ -42,6 +42,7 @@ impl Witness {
         is_urgent: bool,
     ) {
         let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
+        self.ask_after_undecided(turn, member);
         let sought = if turn.charter.member(member).ward == self.ward { sought } else { Marks::default() };
         let mut figures = self.figures(member, Scope::of(challenge), sought);
         if self.is_lying() {
@@ -55,7 +56,7 @@ impl Witness {
     fn figures(&self, member: MemberId, scope: Scope, sought: Marks) -> Figures {
         let (takings, resume_at) = (self.books.paid_to(member), self.books.resume_at(member, sought));
         let carried = self.books.carried(member);
-        let voted = if scope == Scope::Certificates { 0 } else { self.locks.voted_to(member) };
+        let voted = if scope == Scope::Certificates { 0 } else { self.locks.voted_to(member, &self.books) };
         Figures {
             least: takings.certified,
             most: takings.certified + voted,
@@ -95,7 +96,7 @@ impl Witness {
         if scope == Scope::Certificates && self.is_awake() {
             self.finish_abandoned(turn, member, errand.asker);
         }
-        let stands_aside = scope == Scope::NonVoters && self.locks.voted_to(member) > 0;
+        let stands_aside = scope == Scope::NonVoters && self.locks.voted_to(member, &self.books) > 0;
         if self.is_awake() && !stands_aside || self.is_lying() {
             // Figures that nobody has signed, or whose signature is false, deserve no weight.
             let is_signed = statement.is_genuine(turn.charter, turn.verifier);

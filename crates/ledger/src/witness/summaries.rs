@@ -228,7 +228,7 @@ impl Witness {
 
     /// What this ward has paid a member or voted to. A liar denies it all, which would leave an old backup in peace.
     fn total(&self, member: MemberId) -> Checksum {
-        let total = self.books.paid_to(member).certified + self.locks.voted_to(member);
+        let total = self.books.paid_to(member).certified + self.locks.voted_to(member, &self.books);
         Checksum::of(if self.is_lying() { 0 } else { total })
     }
 

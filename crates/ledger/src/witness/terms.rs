@@ -59,7 +59,11 @@ impl Books {
                 Standing { room: -1, ..standing_under(binding) }
             }
             Deed::Pay { .. } => standing_under(binding.min(charter.member(payer).credit_limit)),
-            Deed::Void(_) => standing_under(binding),
+            // Several bypasses can hold back more than the account has, and it must still be able to refuse a request.
+            Deed::Void(_) => {
+                let (standing, held) = (standing_under(binding), self.bypassed(payer).map(|(_, it)| it.held));
+                Standing { room: standing.room + held.sum::<i128>(), ..standing }
+            }
             Deed::Heed { amendment, limit } if charter.limits(payer).contains(&(amendment, limit)) => {
                 standing_under(limit)
             }

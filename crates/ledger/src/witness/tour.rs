@@ -220,6 +220,9 @@ impl Witness {
             Phase::Vote => self.locks.vote(submission, |_| Footing::Signed, books, turn.charter, writes),
         };
         submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+        for (&place, _) in objections.iter().filter(|(_, it)| **it == Objection::Funds) {
+            self.ask_after_undecided(turn, submission.batch.orders[usize::from(place)].payer);
+        }
         Some(objections)
     }
 

@@ -1,4 +1,4 @@
-//! Whatever has been signed, and by whom, the key holder can settle the number, unless a cheat has split round 0.
+//! Whatever has been signed, and by whom, the key holder can settle the number, or bypass it if a cheat has split round 0.
 //!
 //! The honest *survivors* are modelled. The other witnesses may sign anything or nothing at any time, which covers one
 //! that has died, lied or forgotten. In each round any value that can get a clearance may get one, and any of the
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_charter::{QUORUM, SEATS};
 use harrow_ledger::proposal::{Evidence, Grant, Proposal, grant, propose};
-use harrow_ledger::rules::{Proof, Round, VOUCHERS};
+use harrow_ledger::rules::{LAST_ROUND, Proof, Round, VOUCHERS, undecided};
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
@@ -86,6 +86,18 @@ impl State {
         self
     }
 
+    /// Their reports on the last round, after which none of them casts a new vote.
+    fn last_reports(&self) -> Vec<Report> {
+        let report = |mut lock: Lock| {
+            lock.promise(LAST_ROUND);
+            for (round, value) in iproduct!([0, 1, LAST_ROUND - 1, LAST_ROUND], VALUES) {
+                assert!(lock.vote_in(round) == Some(&value) || lock.vote(round, &value, true).is_err());
+            }
+            lock.report(0)
+        };
+        self.survivors.iter().cloned().map(report).collect()
+    }
+
     /// Whether a new device gets every survivor's vote, whatever it wishes.
     fn settles(&self, round: Round, other: Option<&Report>, papers: Papers) -> bool {
         let votes: Vec<Vote> = self.reports().into_iter().filter_map(|report| report.vote).collect();
@@ -147,6 +159,43 @@ fn five_honest_witnesses_settle_whatever_four_half_done_rounds_have_left() {
 fn without_the_papers_or_their_clearances_one_half_done_round_would_stick() {
     assert!(find_stuck(honest_starts(), 1, Papers::Unseen).is_some());
     assert!(find_stuck(honest_starts(), 1, Papers::WithoutClearances).is_some());
+}
+
+/// Every state that a thief can leave so many honest witnesses in, after one, two and three half-done rounds.
+fn after_a_thief(honest: usize) -> Vec<State> {
+    let starts =
+        [None, Some(Cheese), Some(Eggs), Some(Void)].into_iter().combinations_with_replacement(honest);
+    let (mut states, mut all) =
+        (BTreeSet::from_iter(starts.map(|it| State::after_unmarked(&it))), Vec::new());
+    for round in 0..3 + more_rounds() {
+        states = states.par_iter().flat_map_iter(|state| state.successors(round)).collect();
+        all.extend(states.iter().cloned());
+    }
+    all
+}
+
+/// Each honest report in it may be from the last round or from before any vote, and two liars may say anything.
+#[test]
+fn no_bypass_leaves_out_a_value_that_is_certified_or_takes_in_one_that_liars_made_up() {
+    let votes = VALUES.map(|it| Some((0, it))).into_iter().chain([None]);
+    let lies = votes.map(|vote| Report { promised: LAST_ROUND, vote, opener: 0 });
+    let lies = (0..=2).flat_map(|liars| lies.clone().combinations_with_replacement(liars)).collect_vec();
+    let gists: BTreeSet<_> =
+        after_a_thief(QUORUM).iter().map(|it| (it.last_reports(), it.certified)).collect();
+    gists.par_iter().for_each(|(truths, certified)| {
+        for (heard, lies) in iproduct!(truths.iter().cloned().powerset(), &lies) {
+            let early = vec![Lock::default().report(0); QUORUM - heard.len()];
+            let Some(values) = undecided(&[&heard[..], &early, lies].concat()) else { continue };
+            assert!(certified.is_none_or(|it| values.contains(&it)), "{certified:?}: {heard:?} {lies:?}");
+            assert!(values.iter().all(|value| truths.iter().any(|it| it.is_for(value))));
+        }
+    });
+    println!("{} states", gists.len());
+}
+
+#[test]
+fn seven_can_bypass_whatever_a_thief_has_left() {
+    assert!(after_a_thief(SEATS).par_iter().all(|state| undecided(&state.last_reports()).is_some()));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! An exhaustive check of one sequence number, which drives `rules.rs` and `proposal.rs` themselves.
 //!
 //! - `safety`: with two liars, no order of events certifies two values, and one does as soon as a threshold is lower.
-//! - `liveness`: whatever is signed in later rounds, five honest witnesses can settle the number.
+//! - `liveness`: whatever is signed in later rounds, five honest witnesses can settle the number. Seven can
+//!   bypass any, and two liars cannot keep a certified value out of the bypass.
 //! - `chains`: at each number of a chain, a real witness acts as it does at one number alone.
 //! - `payer`: two liars cannot talk an honest payer into anything.
 //!

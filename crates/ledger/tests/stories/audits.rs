@@ -32,10 +32,14 @@ fn forge(orders: &[Order]) -> Exchange {
     exchange
 }
 
+fn held(exchange: &Exchange) -> Vec<Record> {
+    exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).map(Record::Certificate).collect()
+}
+
 /// The sum of the balances and the findings, by each of the two audits.
 fn verdicts(orders: &[Order]) -> [(i128, String); 2] {
     let exchange = forge(orders);
-    let held: Vec<_> = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).collect();
+    let held = held(&exchange);
     let by_desk = reckon(&exchange.charter, true, &[], &BTreeMap::new(), held.iter().map(|it| (it, true)));
     let by_disks = exchange.audit();
     [(by_disks.balances, by_disks.findings), (by_desk.balances, by_desk.findings)]
@@ -46,7 +50,7 @@ fn verdicts(orders: &[Order]) -> [(i128, String); 2] {
 #[test]
 fn the_desk_holds_a_gap_against_a_member_only_once_it_has_gathered_all_that_could_fill_it() {
     let exchange = forge(&[order(ANN, 1, BEN, 300)]);
-    let held: Vec<_> = exchange.disks.values().flat_map(|disk| certificates(disk).unwrap()).collect();
+    let held = held(&exchange);
     let findings = |(is_complete, is_judged)| {
         let held = held.iter().map(|it| (it, is_judged));
         reckon(&exchange.charter, is_complete, &[], &BTreeMap::new(), held).findings.len()

@@ -12,7 +12,7 @@ const WHY = {
   funds: "The handset is asking the witnesses how much you have.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
-  steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward replaces a relay. The home page says which.",
+  steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward moves your account to a new key.",
   receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
   payee: "It may have been paid already, longer ago than the witnesses remember. The handset is asking the payee’s, so do not pay again.",
 };
@@ -22,7 +22,7 @@ const VERDICTS = {
   completed: ["good", "Paid", "They have confirmed it."],
   refused: ["bad", "Refused, not paid", "You did not have that much left to spend, your key was frozen, or one of you is leaving the exchange or has left. No money has moved. If a second try is refused too, ask the steward."],
   released: ["quiet", "Released, not paid", "It was cancelled in time. No money has moved."],
-  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, and will not be paid now. Ask the payee whether it was paid then."],
+  lapsed: ["quiet", "Too old to trace", "It came back with an old backup, or was caught in a deadlock, and will not be paid now. Ask the payee whether it was paid then."],
   unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
 

@@ -18,9 +18,8 @@ const CLOCKS_APART_S = 4;
 const isClockWrong = ([least, most]) => least > CLOCKS_APART_S || most < -CLOCKS_APART_S;
 
 /** A tone and its words. */
-function health({ awaited, report, vitals, deadlocked }) {
+function health({ awaited, report, vitals }) {
   if (report?.differs) return ["bad", "Other amendments"];
-  if (deadlocked.length) return ["bad", "In a deadlock"];
   if (awaited) return ["waiting", "Report awaited"];
   if (!report) return ["quiet", "Not asked yet"];
   if ((vitals?.battery_percent ?? 100) < BATTERY_LOW_PERCENT) return ["bad", "Battery low"];
@@ -76,13 +75,12 @@ function clockWords([least, most]) {
   return `Agrees with this handset’s, to within ${duration(doubt)}.${doubt > CLOCKS_APART_S ? " A quicker report would tell more." : ""}`;
 }
 
-function facts({ village, x_km, y_km, witness, report, vitals, deadlocked, ago }) {
+function facts({ village, x_km, y_km, witness, report, vitals, ago }) {
   const fact = (name, words) => h("tr", {}, h("th", { scope: "row" }, name), h("td", {}, words));
   return h("table.facts", {}, h("tbody", {},
     fact("Place", [theirs(village), `, at ${x_km}, ${y_km} on the map`]),
     fact("Work", witness ? "Witnesses payments, and forwards" : "Forwards"),
     fact("Heard", report ? ago : "No report yet"),
-    deadlocked.map((member) => fact("Deadlock", [theirs(member), " cannot pay: their key signed two payments at once, and the witnesses are split. Replace one relay that says this, and the other payment is made. If two other relays of the ward are lying, that can let the same money be spent twice. Read docs/steward.md first."])),
     vitals && [
       fact("Battery", vitals.battery_percent === null ? "It has no gauge" : `${vitals.battery_percent}%`),
       fact("Clock", clockWords(vitals.clock_ahead_s)),

@@ -14,7 +14,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
 use harrow_ledger::message::Position;
 use harrow_ledger::papers::{
-    Certificate, ClosedBooks, Closing, Copying, Record, RecordKey, Seat, Stamp, Wire,
+    Bypass, Certificate, ClosedBooks, Closing, Copying, Record, RecordKey, Seat, Stamp, Wire,
 };
 use harrow_ledger::{Backoff, Turn, position};
 
@@ -24,6 +24,7 @@ use crate::message::{Page, Question, Summary, short};
 use crate::pace::{after_patience, if_idle};
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
+const BYPASSES: Table<(WardId, RecordKey), Bypass> = Table::new(0x7b);
 const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
 
 /// The books are compared as of this long ago, by when every witness should have heard of a certificate.
@@ -87,7 +88,7 @@ impl Visit {
 }
 
 pub struct Auditor {
-    pile: BTreeMap<(WardId, RecordKey), Certificate>,
+    pile: BTreeMap<(WardId, RecordKey), Record>,
     closed: BTreeMap<WardId, ClosedBooks>,
     /// The witnesses are compared on what was stamped before this.
     moment: Option<Stamp>,
@@ -102,8 +103,11 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn load(disk: &Disk) -> Result<Self, Damaged> {
+        let certificates =
+            PILE.load::<Vec<_>>(disk)?.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
+        let bypasses = BYPASSES.load::<Vec<_>>(disk)?.into_iter().map(|(key, it)| (key, Record::Bypass(it)));
         Ok(Self {
-            pile: PILE.load(disk)?,
+            pile: certificates.chain(bypasses).collect(),
             closed: CLOSED.load(disk)?,
             moment: None,
             had_left: Vec::new(),
@@ -207,7 +211,7 @@ impl Auditor {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
-        let Page { ward, summary, settled, ref certificates, end, ref closing } = *page;
+        let Page { ward, summary, settled, ref records, end, ref closing } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
@@ -233,7 +237,7 @@ impl Auditor {
             (visit.stretches, visit.due, visit.tries) = (Vec::new(), turn.now, 0);
             return;
         }
-        let reached = certificates.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
+        let reached = records.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
 
         let held: Vec<_> = self.held(ward, (from, until)).collect();
         let mut next = Vec::new();
@@ -271,8 +275,11 @@ impl Auditor {
         let copied = visit.copying.take_if(|copying| copying.is_whole());
         let is_later = |it: &ClosedBooks| self.closed.get(&ward).is_none_or(|held| it.supersede(held));
         let Some(closed) = copied.and_then(|mut copying| copying.finish()).filter(is_later) else { return };
-        for (key, _) in self.pile.extract_if(.., |(of, _), it| *of == ward && closed.cover(it)) {
-            PILE.remove(turn.writes(), &key);
+        for (key, record) in self.pile.extract_if(.., |(of, _), it| *of == ward && closed.supplant(it)) {
+            match record {
+                Record::Bypass(_) => BYPASSES.remove(turn.writes(), &key),
+                _ => PILE.remove(turn.writes(), &key),
+            }
         }
         CLOSED.put(turn.writes(), &ward, &closed);
         self.closed.insert(ward, closed);
@@ -280,21 +287,24 @@ impl Auditor {
         self.visits.insert(ward, Visit::new(itinerary(turn.charter, ward)[0], self.moment(), turn.now));
     }
 
-    /// Keeps a certificate if it is new and proves something, and returns its place in the log.
+    /// Keeps a certificate or a bypass of the ward's if it is new and proves something, and returns its place in the log.
     fn add(&mut self, turn: &mut Turn, ward: WardId, bytes: &[u8]) -> Option<Position> {
-        let certificate =
-            Certificate::from_bytes(bytes, turn.charter).ok().filter(|it| it.batch.ward == ward)?;
-        let record = Record::Certificate(certificate.clone());
+        let record = Record::from_bytes(bytes, turn.charter).ok()?;
         let key = (ward, record.key());
-        let is_closed = self.closed.get(&ward).is_some_and(|closed| closed.cover(&certificate));
-        (!is_closed && !self.pile.contains_key(&key) && record.is_proof(turn.charter, turn.verifier)).then(
-            || {
-                PILE.put(turn.writes(), &key, &certificate);
-                self.pile.insert(key, certificate);
-                self.second_pass.iter_mut().for_each(|added| _ = added.insert(key));
-                position(&key.1)
-            },
-        )
+        let is_closed = self.closed.get(&ward).is_some_and(|closed| closed.supplant(&record));
+        if is_closed || self.pile.contains_key(&key) || !record.is_proof(turn.charter, turn.verifier) {
+            return None;
+        }
+        match &record {
+            Record::Certificate(it) if it.batch.ward == ward => PILE.put(turn.writes(), &key, it),
+            Record::Bypass(it) if turn.charter.member(it.0.payer).ward == ward => {
+                BYPASSES.put(turn.writes(), &key, it)
+            }
+            _ => return None,
+        }
+        self.pile.insert(key, record);
+        self.second_pass.iter_mut().for_each(|added| _ = added.insert(key));
+        Some(position(&key.1))
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -315,8 +325,8 @@ impl Auditor {
             witnesses.extend(seats.into_iter().zip(verdicts).map(|(relay, verdict)| (ward, relay, verdict)));
         }
         let is_judged = |key| self.second_pass.as_ref().is_none_or(|added| !added.contains(key));
-        let certificates = self.pile.iter().map(|(key, certificate)| (certificate, is_judged(key)));
-        let sums = reckon(charter, is_complete, &self.had_left, &self.closed, certificates);
+        let records = self.pile.iter().map(|(key, record)| (record, is_judged(key)));
+        let sums = reckon(charter, is_complete, &self.had_left, &self.closed, records);
         Some(Audit { as_of, is_finished, witnesses, ..sums })
     }
 }

@@ -6,7 +6,7 @@ mod notices;
 mod reckoning;
 mod reports;
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -19,7 +19,6 @@ use harrow_charter::{
     Address, Charter, HandsetId, MemberId, QUORUM, RelayId, SEATS, SiteId, Urgency, WardId,
 };
 use harrow_ledger::Turn;
-use harrow_ledger::papers::{self, Deadlock, Wire};
 use rand::Rng;
 
 use self::auditor::Auditor;
@@ -125,8 +124,6 @@ pub struct Desk {
     /// The relay that reported last.
     last_heard: Option<RelayId>,
     vitals: BTreeMap<RelayId, Sample>,
-    /// What each relay's last report since the desk's start has proved.
-    deadlocks: BTreeMap<RelayId, Vec<Deadlock>>,
     auditor: Auditor,
     notices: Notices,
 }
@@ -151,7 +148,6 @@ impl Desk {
             reports: Reports::load(turn, disk, start)?,
             last_heard: None,
             vitals: VITALS.load(disk)?,
-            deadlocks: BTreeMap::new(),
             auditor: Auditor::load(disk)?,
             notices: Notices::load(disk)?,
         };
@@ -360,14 +356,12 @@ impl Desk {
         answer: &Answer,
     ) {
         match *answer {
-            Answer::Report(report, head, promise, vitals, ref deadlocks) => {
+            Answer::Report(report, head, promise, vitals) => {
                 if let Some(asked_at) = self.reports.hear(turn, relay, serial, report, (head, promise)) {
                     let (asked_s, heard_s) = (asked_at.as_secs(), turn.date().as_secs());
                     let sample = Sample { vitals, asked_s: asked_s.min(heard_s), heard_s };
                     VITALS.put(turn.writes(), &relay, &sample);
                     self.vitals.insert(relay, sample);
-                    self.deadlocks
-                        .insert(relay, deadlocks.iter().filter_map(|it| proven_deadlock(turn, it)).collect());
                     self.level_with(turn, reader, relay, report.edition);
                     self.last_heard = Some(relay);
                     self.release(turn, reader, self.reports.reserved(turn.charter));
@@ -451,12 +445,6 @@ impl Desk {
         self.vitals.get(&relay).copied()
     }
 
-    /// The members whose accounts are deadlocked, and would pay again if this relay were replaced.
-    pub fn deadlocked_by(&self, relay: RelayId, charter: &Charter) -> BTreeSet<MemberId> {
-        let is_ended = |it: &&Deadlock| it.relays_to_replace(charter).is_some_and(|it| it.contains(&relay));
-        self.deadlocks.values().flatten().filter(is_ended).map(|it| it.payer).collect()
-    }
-
     /// Whether the relay has been asked for a report, and has not answered yet.
     pub fn awaits(&self, relay: RelayId) -> bool {
         self.reports.awaits(relay)
@@ -526,10 +514,4 @@ fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId> {
             .filter(|&ward| charter.ward(ward).seats.contains(&relay))
             .collect(),
     }
-}
-
-/// One relay's word will not do, since a liar could have sound relays replaced.
-fn proven_deadlock(turn: &Turn, bytes: &[u8]) -> Option<Deadlock> {
-    let reports = papers::Reports::from_bytes(bytes, turn.charter).ok()?;
-    Deadlock::shown_by(&reports, turn.charter).filter(|_| reports.are_genuine(turn.charter, turn.verifier))
 }

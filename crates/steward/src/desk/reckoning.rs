@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
 use harrow_ledger::audit::{bring_forward, carried, credit_rivals};
-use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
+use harrow_ledger::papers::{ClosedBooks, Order, Record, Stamp};
 use harrow_ledger::rules::Seq;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,14 +63,14 @@ impl Audit {
     }
 }
 
-/// The closed books and the certificates must have been verified. Each certificate comes with whether all that it
+/// The closed books and the records must have been verified. Each record comes with whether all that it
 /// rested on has been gathered. If not, it is counted, but held against nobody. `is_complete` says the same of the books.
 pub fn reckon<'a>(
     charter: &Charter,
     is_complete: bool,
     had_left: &[MemberId],
     closed: &BTreeMap<WardId, ClosedBooks>,
-    certificates: impl Iterator<Item = (&'a Certificate, bool)>,
+    records: impl Iterator<Item = (&'a Record, bool)>,
 ) -> Audit {
     let name = |member| &charter.member(member).name;
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
@@ -78,9 +78,13 @@ pub fn reckon<'a>(
     let mut findings: Vec<_> =
         closed.values().filter_map(|books| bring_forward(books, &mut brought_forward)).collect();
     let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();
-    let mut rivals = BTreeSet::new();
+    let (mut rivals, mut bypassed) = (BTreeSet::new(), BTreeSet::new());
     let mut judged_until: BTreeMap<MemberId, Seq> = BTreeMap::new();
-    for (certificate, is_judged) in certificates {
+    for (record, is_judged) in records {
+        if let Record::Bypass(bypass) = record {
+            bypassed.insert(bypass.number());
+        }
+        let Record::Certificate(certificate) = record else { continue };
         for (_, &order) in certificate.certified().filter(|(_, it)| it.seq >= carried(it.payer).open_from) {
             if is_judged {
                 let end = judged_until.entry(order.payer).or_default();
@@ -114,7 +118,8 @@ pub fn reckon<'a>(
 
     for (&member, account) in accounts.iter().filter(|_| is_complete) {
         let end = judged_until.get(&member).copied().unwrap_or(0);
-        if let Some(missing) = (carried(member).open_from..end).find(|seq| !account.contains_key(seq)) {
+        let is_missing = |seq: &Seq| !account.contains_key(seq) && !bypassed.contains(&(member, *seq));
+        if let Some(missing) = (carried(member).open_from..end).find(is_missing) {
             findings.push(format!("no witness has shown {}'s number {missing}", name(member)));
         }
         let spent_since: i128 = account.range(end..).map(|(_, (order, _))| order.amount()).sum();

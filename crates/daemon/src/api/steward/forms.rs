@@ -220,9 +220,6 @@ pub struct Relay {
     pub awaited: bool,
     pub report: Option<Report>,
     pub vitals: Option<Vitals>,
-    /// The members who cannot pay until this relay, or another that lists them, is replaced.
-    #[serde(default)]
-    pub deadlocked: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -276,11 +273,6 @@ impl Relay {
             village: village_near(charter, id.into()),
             x_km: site.x_km,
             y_km: site.y_km,
-            deadlocked: desk
-                .deadlocked_by(id, charter)
-                .into_iter()
-                .map(|it| charter.member(it).name.clone())
-                .collect(),
             witness: charter.wards.iter().any(|ward| ward.seats.contains(&id)),
             awaited: desk.awaits(id),
             vitals: report.as_ref().and(desk.vitals(id)).map(Into::into),

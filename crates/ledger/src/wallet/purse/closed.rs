@@ -174,12 +174,15 @@ impl Purse {
         }
     }
 
+    pub(super) fn traced_as(&self, order: &Order) -> Option<RequestId> {
+        self.traces.iter().find(|(_, trace)| trace.sought.is(order)).map(|(&request, _)| request)
+    }
+
     /// A certificate ends a trace, whether the payee has shown it or the walk has come to it. Says whether it did.
     pub(super) fn find_traced(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
         let mut is_found = false;
         for (_, order) in heard.certificate.certified() {
-            let found =
-                self.traces.iter().find(|(_, trace)| trace.sought.is(order)).map(|(&request, _)| request);
+            let found = self.traced_as(order);
             let Some(request) = found.filter(|_| order.seq < self.account.next && heard.is_genuine(turn))
             else {
                 continue;

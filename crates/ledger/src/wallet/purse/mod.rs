@@ -14,6 +14,7 @@
 //! - After every start it marks its orders until one of them is settled. Nothing that it signed before and has
 //!   forgotten can be certified after that. With nothing to pay, it signs a *fence* once `freshness.rs` says so.
 
+mod bypassing;
 mod checking;
 mod closed;
 mod lookout;
@@ -50,7 +51,7 @@ use super::payments::{Keyed, Means, Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::till::Till;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Deed, Order, Reason, Record, Statement};
+use crate::papers::{Bypass, Certificate, Deed, Order, Reason, Record, Statement};
 use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
@@ -99,6 +100,8 @@ pub struct Purse {
     /// The number at which a curb has overtaken the payment that was signed.
     pub(super) curbed_at: Option<Seq>,
     pub(super) account: Account,
+    /// The latest that this device has met.
+    bypass: Option<Bypass>,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
@@ -178,6 +181,7 @@ impl Purse {
             heeded: super::terms::load_heeded(member, disk)?,
             curbed_at: None,
             account,
+            bypass: bypassing::load_bypass(member, disk)?,
             payments,
             attempt: None,
             handover: None,
@@ -352,7 +356,13 @@ impl Purse {
             Message::Traced { payer, is_unpaid, sure_min, tag } if *payer == self.member => {
                 self.hear_traced(turn, *tag, *is_unpaid, *sure_min);
             }
-            Message::Reported { reports } if reports.payer == self.member => self.hear_reports(turn, reports),
+            Message::Reported { reports } if reports.payer == self.member => {
+                self.hear_bypass(turn, &Bypass(reports.clone()));
+                self.hear_reports(turn, reports);
+            }
+            Message::Show { record: Record::Bypass(bypass) } if bypass.0.payer == self.member => {
+                self.hear_bypass(turn, bypass);
+            }
             Message::Paper { submission } => return self.hear_paper(turn, submission),
             Message::Summary { member, tag, summary } if *member == self.member => {
                 self.hear_summary(turn, from, *tag, summary);
@@ -403,8 +413,10 @@ impl Purse {
     }
 
     pub(super) fn show_last(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
-        if let Some(certificate) = self.account.last.clone() {
-            turn.send(to, urgency, &Message::Show { record: Record::Certificate(certificate) });
+        let bypass =
+            || self.bypass.clone().filter(|it| it.0.seq + 1 == self.account.next).map(Record::Bypass);
+        if let Some(record) = self.account.last.clone().map(Record::Certificate).or_else(bypass) {
+            turn.send(to, urgency, &Message::Show { record });
         }
     }
 
@@ -429,7 +441,7 @@ impl Purse {
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
-                Stage::InLine if self.deadlock().is_some() => (None, Some(Waiting::Steward)),
+                Stage::InLine if self.is_deadlocked() => (None, Some(Waiting::Steward)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),
                 Stage::InLine if self.attempt.as_ref().is_some_and(Attempt::is_unlocking) => {
                     (None, Some(Waiting::Unlocking))

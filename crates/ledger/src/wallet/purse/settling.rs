@@ -37,7 +37,7 @@ impl Purse {
     }
 
     /// The request that a certified order stands for, if it is one that this device knows.
-    fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
+    pub(super) fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
         let is_same_sum = |keyed: &Keyed| {
             order.payment().is_none_or(|sum| sum == (keyed.purchase.payee, keyed.purchase.amount))
         };

@@ -1,5 +1,6 @@
 //! A witness's log of records, and the accounts that follow from it.
 
+mod bypasses;
 mod totals;
 
 use alloc::collections::BTreeMap;
@@ -9,6 +10,7 @@ use core::ops::Bound;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 
+use self::bypasses::Bypassed;
 pub use self::totals::CLOSED;
 use crate::message::Position;
 use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp};
@@ -19,10 +21,11 @@ pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
 /// How many of a member's latest takings can be found again for a peer that is short of them.
 const TAKINGS_REMEMBERED: usize = 3;
 
-/// One of the ward's own accounts, as far as its numbers are settled without a gap.
+/// One of the ward's own accounts, as far as its numbers are settled or bypassed without a gap.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Account {
     pub next: Seq,
+    /// With what is held back at bypassed numbers.
     pub spent: i128,
     /// The last number whose order said that all before it were receipted.
     pub resume_at: Seq,
@@ -48,6 +51,7 @@ pub struct Books {
     log: BTreeMap<RecordKey, Record>,
     /// A payment is known by its payer and number, however many certificates hold it.
     settled: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
+    bypassed: BTreeMap<(MemberId, Seq), Bypassed>,
     accounts: BTreeMap<MemberId, Account>,
     takings: BTreeMap<(MemberId, WardId), Takings>,
     latest_takings: BTreeMap<MemberId, Vec<RecordKey>>,
@@ -73,6 +77,7 @@ impl Books {
             }),
             // The ward's own statements say no more than its certificates do.
             Record::Statement(statement) => is_ours(statement.member) && statement.ward != self.ward,
+            Record::Bypass(bypass) => is_ours(bypass.0.payer),
         }
     }
 
@@ -95,6 +100,7 @@ impl Books {
                 self.remember_taking(statement.member, key);
             }
             Record::Statement(_) => {}
+            Record::Bypass(bypass) => self.bypass(bypass, key),
         }
         self.log.insert(key, record);
     }
@@ -109,15 +115,34 @@ impl Books {
             self.takings.entry((payee, payers_ward)).or_default().certified += i128::from(amount);
             self.remember_taking(payee, key);
         }
-        if payers_ward == self.ward {
-            let account = self.accounts.entry(order.payer).or_default();
-            while let Some((order, _)) = self.settled.get(&(order.payer, account.next)) {
+        if self.bypassed.remove(&(order.payer, order.seq)).is_some() {
+            self.recount(order.payer);
+        } else if payers_ward == self.ward {
+            self.count_on(order.payer);
+        }
+    }
+
+    /// After a change at a number that may have been counted already.
+    fn recount(&mut self, payer: MemberId) {
+        self.accounts.insert(payer, self.carried(payer).into());
+        self.count_on(payer);
+    }
+
+    fn count_on(&mut self, payer: MemberId) {
+        let account = self.accounts.entry(payer).or_default();
+        loop {
+            if let Some((order, _)) = self.settled.get(&(payer, account.next)) {
                 account.resume_at = if order.all_receipted { order.seq } else { account.resume_at };
                 account.guest_was_last = order.is_from_guest();
                 account.heeded = account.heeded.max(order.heeded());
                 account.spent += order.amount();
-                account.next += 1;
+            } else if let Some(Bypassed { undecided, held, .. }) = self.bypassed.get(&(payer, account.next)) {
+                account.heeded = account.heeded.max(undecided.iter().filter_map(Order::heeded).max());
+                account.spent += held;
+            } else {
+                return;
             }
+            account.next += 1;
         }
     }
 
@@ -170,12 +195,13 @@ impl Books {
     /// What `member` had paid before a number, if a blank handset may start from there.
     pub fn spent_before_resuming(&self, member: MemberId, seq: Seq) -> Option<i128> {
         let account = self.account(member);
-        let mut since =
-            self.settled.range((member, seq)..(member, account.next.max(seq))).map(|(_, (order, _))| order);
-        let open_from = self.open_from(member);
-        let may_resume = seq == open_from
-            || seq > open_from && since.clone().next().is_some_and(|order| order.all_receipted);
-        may_resume.then(|| account.spent - since.by_ref().map(Order::amount).sum::<i128>())
+        let may_resume = seq == self.open_from(member)
+            || self.settled(member, seq).is_some_and(|it| it.all_receipted) && seq < account.next;
+        let cost = |seq| match self.settled(member, seq) {
+            Some(order) => order.amount(),
+            None => self.bypassed.get(&(member, seq)).map_or(0, |it| it.held),
+        };
+        may_resume.then(|| account.spent - (seq..account.next).map(cost).sum::<i128>())
     }
 
     pub fn settled(&self, payer: MemberId, seq: Seq) -> Option<&Order> {
@@ -191,13 +217,13 @@ impl Books {
         self.log.get(key)
     }
 
-    /// The records that settle this payer's numbers from `seq` on. None if the books are closed on that one.
+    /// The records that settle this payer's numbers from `seq` on, after any that bypasses that one. None if the books
+    /// are closed on it.
     pub fn settling(&self, payer: MemberId, seq: Seq) -> impl Iterator<Item = RecordKey> {
         let is_open = seq >= self.open_from(payer);
-        self.settled
-            .range((payer, seq)..=(payer, Seq::MAX))
-            .take_while(move |_| is_open)
-            .map(|(_, (_, key))| *key)
+        let settled = self.settled.range((payer, seq)..=(payer, Seq::MAX)).map(|(_, (_, key))| *key);
+        let bypass = self.bypassed.get(&(payer, seq)).map(|it| it.key);
+        bypass.into_iter().chain(settled).take_while(move |_| is_open)
     }
 
     pub fn latest_takings(&self, member: MemberId) -> impl Iterator<Item = RecordKey> {

@@ -12,6 +12,12 @@ use crate::rules::Seq;
 
 pub const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x13);
 
+impl From<Carried> for Account {
+    fn from(Carried { open_from, spent, heeded }: Carried) -> Self {
+        Self { next: open_from, spent, resume_at: open_from, guest_was_last: false, heeded }
+    }
+}
+
 impl Books {
     /// Books with nothing in the log yet.
     pub(super) fn carried_forward(ward: WardId, closed: Option<ClosedBooks>) -> Self {
@@ -20,16 +26,13 @@ impl Books {
             closed: None,
             log: BTreeMap::new(),
             settled: BTreeMap::new(),
+            bypassed: BTreeMap::new(),
             accounts: BTreeMap::new(),
             takings: BTreeMap::new(),
             latest_takings: BTreeMap::new(),
         };
         let Some(ClosedBooks { closing, totals }) = &closed else { return books };
-        for (&member, &Carried { open_from, spent, heeded }) in &totals.accounts {
-            let account =
-                Account { next: open_from, spent, resume_at: open_from, guest_was_last: false, heeded };
-            books.accounts.insert(member, account);
-        }
+        books.accounts.extend(totals.accounts.iter().map(|(&member, &carried)| (member, carried.into())));
         for (&payee, &paid) in &totals.paid {
             let takings = books.takings.entry((payee, ward)).or_default();
             (takings.certified, takings.until) = (paid, closing.until);
@@ -60,7 +63,11 @@ impl Books {
     /// Whether the record is one that a closing has made needless. Evidence of takings never is: a member
     /// may show an old piece again, to have it added to a new one.
     pub fn has_outlived(&self, record: &Record) -> bool {
-        matches!((record, self.closed()), (Record::Certificate(it), Some(closed)) if closed.cover(it))
+        self.closed().is_some_and(|closed| match record {
+            Record::Certificate(it) => closed.cover(it),
+            Record::Statement(_) => false,
+            Record::Bypass(_) => closed.supplant(record),
+        })
     }
 
     fn stamped_before(&self, until: Stamp) -> impl Iterator<Item = &Record> {
@@ -79,6 +86,7 @@ impl Books {
         for record in self.stamped_before(until) {
             match record {
                 Record::Statement(it) => prove((it.member, it.ward), it.figures.least),
+                Record::Bypass(_) => {}
                 Record::Certificate(it) if it.batch.ward != self.ward => {
                     shown.extend(
                         it.certified().map(|(_, order)| ((order.payer, order.seq), (it.batch.ward, order))),
@@ -86,7 +94,7 @@ impl Books {
                 }
                 Record::Certificate(it) => {
                     for (_, order) in it.certified() {
-                        if order.all_receipted && order.seq < self.account(order.payer).next {
+                        if order.all_receipted && order.seq < self.closable_until(order.payer) {
                             let from = open_from.entry(order.payer).or_default();
                             *from = order.seq.max(*from);
                         }
@@ -121,7 +129,7 @@ impl Books {
 
     /// How many records the books would be rid of.
     pub fn count_dropped_by(&self, closed: &ClosedBooks) -> usize {
-        self.stamped_before(closed.closing.until).filter(|record| is_dropped(record, closed)).count()
+        self.stamped_before(closed.closing.until).filter(|record| closed.supplant(record)).count()
     }
 
     /// Goes on from totals that five have signed, and that follow the last. No account moves back.
@@ -129,7 +137,7 @@ impl Books {
         CLOSED.put(writes, &self.ward, &closed);
         let old = mem::replace(self, Self::carried_forward(self.ward, Some(closed)));
         for (key, record) in old.log {
-            if self.closed().is_some_and(|closed| is_dropped(&record, closed)) {
+            if self.closed().is_some_and(|closed| closed.supplant(&record)) {
                 LOG.remove(writes, &(self.ward, key));
             } else {
                 self.apply(key, record, charter);
@@ -140,13 +148,5 @@ impl Books {
             let takings = self.takings.entry(source).or_default();
             takings.until = takings.until.max(was.until);
         }
-    }
-}
-
-fn is_dropped(record: &Record, closed: &ClosedBooks) -> bool {
-    match record {
-        Record::Certificate(it) if it.batch.ward == closed.closing.ward => closed.cover(it),
-        Record::Certificate(it) => it.batch.stamp < closed.closing.until,
-        Record::Statement(it) => it.figures.until < closed.closing.until,
     }
 }

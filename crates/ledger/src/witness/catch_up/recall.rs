@@ -198,7 +198,9 @@ impl Witness {
                 false => alone,
             };
             match paper {
-                Paper::Opening(opening) => _ = self.locks.promise(&opening, &self.books, turn.writes()),
+                Paper::Opening(opening) => {
+                    _ = self.locks.promise(&opening, &self.books, turn.charter, &mut turn.effects.writes)
+                }
                 Paper::Submission(it) => {
                     self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
                     signed.extend((alone == Footing::Signed).then_some(it));

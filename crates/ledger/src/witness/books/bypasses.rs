@@ -1,0 +1,48 @@
+//! The numbers that have been [bypassed](Bypass), and for which no certificate has turned up since.
+
+use alloc::vec::Vec;
+
+use harrow_charter::MemberId;
+
+use super::Books;
+use crate::papers::{Bypass, Deed, Order, RecordKey};
+use crate::rules::Seq;
+
+pub struct Bypassed {
+    pub undecided: Vec<Order>,
+    pub held: i128,
+    pub key: RecordKey,
+}
+
+impl Books {
+    /// Liars can help to make several for one number. Each is true, so all witnesses go by the one that holds least.
+    pub(super) fn bypass(&mut self, bypass: &Bypass, key: RecordKey) {
+        let (number @ (payer, seq), held) = (bypass.number(), bypass.held());
+        let is_better = self.bypassed.get(&number).is_none_or(|known| (held, key) < (known.held, known.key));
+        if is_better && seq >= self.open_from(payer) && !self.settled.contains_key(&number) {
+            self.bypassed.insert(number, Bypassed { undecided: bypass.undecided(), held, key });
+            self.recount(payer);
+        }
+    }
+
+    pub fn bypassed(&self, payer: MemberId) -> impl Iterator<Item = (Seq, &Bypassed)> {
+        self.bypassed.range((payer, 0)..=(payer, Seq::MAX)).map(|(&(_, seq), it)| (seq, it))
+    }
+
+    /// The orders at bypassed numbers that may have a certificate.
+    pub fn undecided(&self) -> impl Iterator<Item = &Order> {
+        self.bypassed.values().flat_map(|it| &it.undecided)
+    }
+
+    pub fn undecided_to(&self, payee: MemberId) -> impl Iterator<Item = &Order> {
+        self.undecided().filter(move |order| order.payment().is_some_and(|(to, _)| to == payee))
+    }
+
+    /// The totals would have no place for a certificate that turned up later, so no closing goes past a number that may
+    /// have one which matters.
+    pub(super) fn closable_until(&self, payer: MemberId) -> Seq {
+        let matters = |order: &Order| !matches!(order.deed, Deed::Void(_));
+        let first = self.bypassed(payer).find(|(_, it)| it.undecided.iter().any(matters));
+        first.map_or(Seq::MAX, |(seq, _)| seq).min(self.account(payer).next)
+    }
+}
