@@ -1,38 +1,15 @@
 # 27. A thief could lock an account for good, even under a new key
-**State:** partly fixed. No pile of votes or rounds locks it now, but one kind of split does until a relay is replaced, and no rule can settle that number safely. The handset and the desk say so, and name the relay, whose replacement is safe with one liar and not with two. An account that has had over sixteen keys can still be locked.
+**State:** fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better.
 
 ## How it showed
-A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
+- A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
+- Once [bug 2](02-two-faulty-witnesses.md) was fixed, a thief could sign two unmarked orders and get three votes or more for each. That *deadlock* outlasted any key.
+- The sixteenth key of an account could use up the last of the 65,536 rounds.
 
 ## Cause
-A lock and a report held every vote, up to 64, since the rule for a later round had to look at each earlier one.
+A lock and a report held every vote, up to 64. And an account could go on only by settling its open number, which is not always possible.
 
-## Fix
-A vote in a later round now rests on a clearance, which settles all the rounds before it ([two-phases.md](../two-phases.md)). So a report holds one vote and a lock two, and the cap on votes is gone.
-A new key opens its first round above the last that the old key could use. Before, it had to climb there one round at a time if only two of five witnesses had been taken so far.
-
-## Tests
-`crates/ledger/tests/stories/clogging.rs`. The first case is there, with the thief's moves as they now have to be, over 70 rounds.
-In the model, `seven_settle_whatever_a_thief_has_left_unless_two_unmarked_orders_have_three_votes_each`.
-
-## Cost
-See [bug 2](02-two-faulty-witnesses.md). A relay's report to the desk is one byte longer, and carries the witnesses' reports while there is a deadlock. The API has a new field, `deadlocked`, and a new value of `waiting`.
-
-## Review
-A second reader found that the key after a sixteenth move began in the last round that there is, so that one half-done round locked it for good. Such a key now begins in round 1
-(`the_key_after_sixteen_moves_has_more_than_one_round`).
-Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). The reader agrees that no safe rule settles the split below.
-
-A third reader found that six reports were enough to name relays. An inquiry holds six at its last step but one, and a split of four to three can look even there, so the larger side could be named too.
-One liar is enough to hide a certificate of that side's. It now takes all seven (`no_reports_on_their_way_round_name_a_relay_of_the_larger_side`). With one faulty witness a certified order has four
-honest votes, so its side is never named. Liars alone cannot show a deadlock, since each side needs an honest vote for an order that the key signed.
-The advice now says that two liars make it unsafe. `tests/browser/steward.test.js` and `paying.test.js` show its wording.
-
-## What is left
-**A deadlock.** A key holder with altered firmware can sign two unmarked orders at one number, and get three votes or more for each. That number then cannot be settled, under any key, as in FastPay.
-**This is new.** The lower thresholds used to settle it, and they were the double spend of bug 2, which is worse.
-
-*No rule can settle the number.* Say that seats 1 to 4 report X, of sum x, and seats 5 to 7 report Y, of sum y. Three histories lead there.
+*No rule can settle a deadlock.* Say that seats 1 to 4 report X, of sum x, and seats 5 to 7 report Y, of sum y. Three histories lead there.
 
 | history | who lies | what is final |
 |---|---|---|
@@ -41,25 +18,56 @@ The advice now says that two liars make it unsafe. `tests/browser/steward.test.j
 | C | Seats 1 and 2 have also voted for Y | Y, by the votes of 1, 2, 5, 6 and 7 |
 
 The payee keeps the certificate quiet for as long as they like, and the liars do all else just as honest witnesses would. So every other node holds and hears the same in all three, and any rule acts alike in them.
-If it certifies X, then C has two certificates. If it certifies Y, then B has. If it certifies anything else, both have. No wait helps, since a certificate never expires, and a new key tells nothing about the past.
+If it certifies X, then C has two certificates. If it certifies Y, then B has. If it certifies anything else, both have.
 
-*Passing over the number cannot give the money back either.* A rule may leave the number open and certify later ones. Let F be the account's limit and takings, less what it had paid before.
-The later payments are the same in all three histories, so they must come to no more than F − x in B and F − y in C. The larger sum is thus held back for good, even in A, where nothing was paid.
-A thief who signs for all of F leaves an account that pays nothing until it earns more. Nor can a statement ever be exact for either payee, since the same statement must be true in A and in B, or in A and in C.
-So none of the three could leave, and neither payee's balance could be checked after a lost till.
+*Nor can any rule give the money back.* Later payments are the same in all three histories, so they must leave room for x in B and for y in C. The larger sum is thus held back even in A, where nothing was paid.
+And no statement can be exact for either payee, since the same one must be true in A and in B, or in A and in C.
 
-*Within those bounds it is possible, and it was not built.* Each witness would hold back the sum that it voted for, which keeps the limit, since any two quorums share an honest witness. But closings, audits, statements and a handset's walk
-all take an account's numbers to have no gaps. Admitting the member afresh gives the same result with none of those changes: the old account keeps the doubt, and the new one pays.
-Settling the number by a *hold*, which X or Y may later replace, is the same thing under another name. Prevotes for every order would prevent the split, but double the cost of all tours, which market day cannot bear.
+## Fix
+A vote in a later round rests on a clearance, which settles all the rounds before it ([two-phases.md](../two-phases.md)). So a report holds one vote and a lock two, and the cap on votes is gone.
+A new key opens its first round above the last that the old key could use.
 
-*Replacing a relay is a wager that history C is not the true one.* The successor forgets a vote for Y, so X is finished. That is safe with one liar. With two, the replaced relay is a third fault, and both orders are certified.
-Two liars and a cheat can arrange that on purpose. `replacing_a_relay_that_is_named_undoes_no_payment_that_two_liars_hide` shows it, and is expected to fail.
+A number that cannot be settled is *bypassed* ([protocol.md](../../docs/protocol.md#bypasses)). Nobody votes in the last round, and the witnesses' reports on it show which orders may have a certificate.
+The account goes on with the largest of those sums held back. Nothing is certified at the number, so a hidden certificate is still the only one there, and is covered when it turns up.
+The last round is open to every key after a move, so this also frees a key that finds no other round left.
 
-**What a steward should do.** The member's payments wait for `steward`, and the handset's home page says what has happened. It and the desk name the three relays of the smaller side, on all seven witnesses' signed reports.
-Replacing any one of them is enough. If two relays of the ward may be lying, admit the member afresh instead: [steward.md](../../docs/steward.md#a-deadlocked-account). If the two orders are marked ones that were chained behind a common first, reports alone cannot tell the deadlock from an ordinary race.
-Nothing is named then, and the payments stay at *unlocking* until a relay of the smaller side happens to be replaced.
-`a_new_key_pays_after_a_thief_has_split_the_first_round` is expected to fail. `such_a_split_ends_when_any_relay_that_the_handset_names_is_replaced` and `crates/sim/tests/steward/deadlock.rs` show the remedy.
+*Why nothing is paid twice or dropped.* A certificate has three honest voters, who report it in every later round and cast no vote once they have promised the last. So at most four reports leave it out, and it is undecided in every bypass.
+A handset, or any copy of its disk, passes the number only by a certificate or a bypass. In one write it then lapses each request whose order is undecided. Any other request's order can never be certified there, and is signed again.
+Votes that were chained to an undecided order stay as locks, so the same holds at the next number.
 
-**After sixteen moves.** A round has 16 bits in every certificate, and each key has 4,096 of them. So the sixteenth key can reach the last round, and if a thief splits the prevotes there, no later key has one left.
-Smaller shares would only move that limit, and shares counted afresh at each number would need the witnesses to agree on which key was current when it opened. Admit such a member afresh.
-`the_key_after_sixteen_moves_pays_though_a_thief_has_used_the_last_round` is expected to fail.
+| also tried | why it was not kept |
+|---|---|
+| The steward replaces a relay of the smaller side | Built first, and removed. The successor forgets a vote, so it is a third fault beside two liars, and both orders were certified |
+| Each witness holds back the sum that it voted for | Unsound, on paper. With two bypassed numbers and a later payment, no honest witness need have voted for all three |
+| A void or a *hold* that is certified at the number | A hidden certificate would be a second one there |
+| Any key may bypass, as often as it likes | One cheat could leave every member's statement inexact for good, at a hundredth each. It now takes a move, for every four numbers |
+| Bypassing a chained order that the account no longer covers | Built, and removed. The account can pay no sooner than if it waits and finishes that order |
+
+## Tests
+`crates/ledger/tests/stories/clogging.rs` has the three first cases, and `bypasses.rs` the rest: a hidden certificate that turns up after a closing, chains, the member's own request, dead and wiped relays, and false bypasses.
+`crates/sim/tests/steward/bypass.rs` has the desk's audit. In the model: `seven_settle_whatever_a_thief…`, `seven_can_bypass_whatever_a_thief_has_left` and `no_bypass_leaves_out_a_value_that_is_certified…`.
+No handset of the simulator splits its witnesses, so neither the swarm nor real processes have played a bypass.
+
+These tested the advice to replace a relay, and went with it:
+
+| was | is |
+|---|---|
+| `replacing_a_relay_that_is_named_undoes_no_payment_that_two_liars_hide`, expected to fail | `a_payment_that_two_liars_hid_outlives_the_bypass_and_weeks_of_closings` |
+| `such_a_split_ends_when_any_relay_that_the_handset_names_is_replaced` | `a_deadlock_waits_for_a_new_key…` and `a_deadlock_is_bypassed_with_a_relay_dead_wiped_or_replaced…` |
+| `no_reports_on_their_way_round_name_a_relay_of_the_larger_side`, the desk's `deadlock.rs`, and the desk's page about a deadlock | Nothing names a relay any more |
+
+## Cost
+See [bug 2](02-two-faulty-witnesses.md) for the rounds. A bypass changes no message of an ordinary payment. The audit's pages carry records, which are one bit longer than certificates.
+A witness's log has a new kind of record, and a handset and the desk each have a new table. The API has a new value of `waiting`.
+
+After a bypass with an undecided payment, and unless its certificate turns up:
+
+- The sum is held back for good, at up to four numbers if two chains were split. The member's handset counts it as spent and an audit does not. If a smaller payment turns up, the handset goes on counting the larger until it is restored.
+- The payer and those payees cannot leave. A payee that restarts has no checked balance, and asks for a statement about every hour.
+- The account's later certificates are never closed.
+
+A thief with a key after the first can also put witnesses out of a number's voting, by opening the last round at them. The next key may then need all seven.
+
+## Review
+A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).
+Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). That reading came before bypasses.

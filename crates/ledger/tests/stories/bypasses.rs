@@ -11,7 +11,7 @@ use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::Waiting;
 use itertools::iproduct;
 
-use crate::cheats::{order, signed_by};
+use crate::cheats::{chain, order, signed_by};
 use crate::clogging::{move_key, pay_after};
 use crate::dead_witnesses::{half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
@@ -27,9 +27,8 @@ fn half_steal(exchange: &mut Exchange, payments: &[(MemberId, u64)], seats: &[us
     submit_chain(exchange, &Vec::from_iter(orders), seats);
 }
 
-fn submit_chain(exchange: &mut Exchange, chain: &[Order], seats: &[usize]) {
-    let signed = chain[0].sign_with(&chain[1..], &secret(ANN), &exchange.charter);
-    let submission = Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap();
+fn submit_chain(exchange: &mut Exchange, orders: &[Order], seats: &[usize]) {
+    let submission = chain(exchange, orders);
     submit_only_to(exchange, &submission, seats);
 }
 
@@ -161,8 +160,8 @@ fn a_payment_that_was_chained_to_an_undecided_one_is_made_once() {
     let requests = [(BEN, 300), (CAT, 7)].map(|(payee, sum)| exchange.pay(ANN, payee, sum));
     exchange.wait_s(600);
     exchange.switch_off(handset(ANN));
-    let chain = [order(ANN, 0, BEN, 300), Order { all_receipted: false, ..order(ANN, 1, CAT, 7) }];
-    submit_chain(&mut exchange, &chain, FOUR);
+    let orders = [order(ANN, 0, BEN, 300), Order { all_receipted: false, ..order(ANN, 1, CAT, 7) }];
+    submit_chain(&mut exchange, &orders, FOUR);
     half_steal(&mut exchange, &[(DAN, 200)], THREE);
     exchange.heal();
     move_key(&mut exchange, 1..=1);
