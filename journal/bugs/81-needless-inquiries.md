@@ -17,6 +17,7 @@ Never reading first saved about 7% more airtime in the same replays. It was not 
 
 ## Tests
 `a_guest_and_the_members_own_handset_take_turns_without_an_inquiry`, `a_replacement_that_restarts_with_a_queue_reads_first_only_once` and `a_ballot_that_is_kept_waiting_is_mostly_sent_again_without_an_inquiry` in `crates/ledger/tests/stories/jams.rs`.
+`such_a_ward_sends_a_ballot_round_before_an_older_batch_of_four` in `restarting_relays.rs` shows the ballot's place in the queue.
 `a_guest_finishes_what_a_lost_handset_began_and_then_pays` demanded that the guest sign nothing in the lost handset's round. It now demands that what the guest signs there gets no vote.
 
 ## Cost

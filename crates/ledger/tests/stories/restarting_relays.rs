@@ -6,7 +6,7 @@ use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Stamp, Submission};
 use harrow_ledger::wallet::Outcome::Completed;
 
-use crate::cheats::{order, submission};
+use crate::cheats::{chain, order, submission};
 use crate::exchange::*;
 
 /// Ann's payment has four votes, one of them this witness's, and she has gone.
@@ -191,6 +191,29 @@ fn a_ward_that_has_next_to_no_airtime_begins_no_tour_while_one_is_held_up_and_lo
     exchange.heal();
     exchange.wait_s(600);
     assert!(certificates(&exchange.disks[&first]).unwrap().len() >= 2);
+}
+
+/// A ballot has one order, so by its size it would go last, and meanwhile its payer would repeat the inquiry.
+#[test]
+fn such_a_ward_sends_a_ballot_round_before_an_older_batch_of_four() {
+    let mut exchange = Exchange::new();
+    exchange.reserve = Duration::from_secs(1);
+    [ANN, BEN, CAT].into_iter().for_each(|payer| exchange.switch_off(handset(payer)));
+    let lone = submission(&exchange, order(CAT, 0, VENDOR, 1), CAT);
+    let four = chain(&exchange, &[0, 1, 2, 3].map(|seq| order(BEN, seq, VENDOR, 1)));
+    let mut ballot = submission(&exchange, order(ANN, 0, VENDOR, 1), ANN);
+    ballot.batch.round = 1;
+    ballot.signature = secret(ANN).sign(&ballot.batch.orders[0].claim(1, &exchange.charter).message);
+    for submission in [lone, four, ballot] {
+        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(10);
+    }
+    exchange.wait_s(900);
+    let called = exchange.said.iter().filter_map(|(.., it)| match it {
+        Message::Call { submission, .. } => Some(submission.batch.orders[0].payer),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(called), [CAT, ANN, BEN]);
 }
 
 #[test]
