@@ -32,7 +32,7 @@ The account goes on with the largest of those sums held back. Nothing is certifi
 The last round is open to every key after a move, so this also frees a key that finds no other round left.
 
 *Why nothing is paid twice or dropped.* A certificate has three honest voters, who report it in every later round and cast no vote once they have promised the last. So at most four reports leave it out, and it is undecided in every bypass.
-A handset, or any copy of its disk, passes the number only by a certificate or a bypass. In one write it then lapses each request whose order is undecided. Any other request's order can never be certified there, and is signed again.
+A handset, or any copy of its disk, passes the number only by a certificate or a bypass, or by a statement that rules its requests out. In one write it then lapses each request whose order is undecided. Any other request's order can never be certified there, and is signed again.
 Votes that were chained to an undecided order stay as locks, so the same holds at the next number.
 
 | also tried | why it was not kept |

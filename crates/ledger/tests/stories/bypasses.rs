@@ -280,6 +280,39 @@ fn is_taken_up(exchange: &mut Exchange, reports: Reports) -> bool {
 }
 
 #[test]
+fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_undecided() {
+    let mut exchange = exchange();
+    move_key(&mut exchange, 1..=1);
+    let pay_from_blank = |exchange: &mut Exchange, times| {
+        exchange.heal();
+        exchange.restart_from(handset(ANN), Default::default());
+        for _ in 0..times {
+            exchange.pay(ANN, CAT, 1);
+            exchange.wait_s(80);
+        }
+    };
+    exchange.lose(|_, _, _| true);
+    exchange.restart_from(handset(ANN), Default::default());
+    let request = exchange.pay(ANN, BEN, 300);
+    let copy = exchange.disks[&handset(ANN)].clone();
+    exchange.wait_s(1);
+    pay_from_blank(&mut exchange, 20);
+    exchange.lose(|_, _, it| {
+        matches!(it, Message::Tour { step, .. } if step.prevotes.is_some() && step.tally.votes.len() == 4)
+    });
+    exchange.restart_from(handset(ANN), copy.clone());
+    exchange.wait_s(HOUR_S);
+    exchange.switch_off(handset(ANN));
+    let key = exchange.moved_keys[&ANN].clone();
+    assert!(try_to_bypass(&mut exchange, 20, &key));
+    pay_from_blank(&mut exchange, 5);
+    exchange.restart_from(handset(ANN), copy);
+    exchange.wait_s(HOUR_S);
+    assert_eq!(waiting(&mut exchange, request), Some(Waiting::Lapsed));
+    assert_eq!(balances(&exchange), [-25, 0, 25, 0]);
+}
+
+#[test]
 fn a_cheat_can_bypass_four_numbers_for_each_move_and_no_more() {
     let mut exchange = exchange();
     exchange.switch_off(handset(ANN));

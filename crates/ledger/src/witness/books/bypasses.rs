@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_charter::MemberId;
 
 use super::Books;
-use crate::papers::{Bypass, Deed, Order, RecordKey};
+use crate::papers::{Bypass, Order, RecordKey};
 use crate::rules::Seq;
 
 pub struct Bypassed {
@@ -38,11 +38,9 @@ impl Books {
         self.undecided().filter(move |order| order.payment().is_some_and(|(to, _)| to == payee))
     }
 
-    /// The totals would have no place for a certificate that turned up later, so no closing goes past a number that may
-    /// have one which matters.
+    /// The totals have no place for a late certificate, so no closing goes past a number that may have one.
     pub(super) fn closable_until(&self, payer: MemberId) -> Seq {
-        let matters = |order: &Order| !matches!(order.deed, Deed::Void(_));
-        let first = self.bypassed(payer).find(|(_, it)| it.undecided.iter().any(matters));
+        let first = self.bypassed(payer).find(|(_, it)| !it.undecided.is_empty());
         first.map_or(Seq::MAX, |(seq, _)| seq).min(self.account(payer).next)
     }
 }

@@ -183,6 +183,8 @@ impl Books {
         if sought.is_empty() {
             return latest;
         }
+        let is_sought = |order: &&Order| order.payer == member && sought.may_be_ended_by(order);
+        let latest = self.undecided().find(is_sought).map_or(latest, |order| order.seq.min(latest));
         for (order, _) in self.settled.range((member, 0)..=(member, latest)).map(|(_, settled)| settled) {
             resume_at = if order.all_receipted { order.seq } else { resume_at };
             if sought.may_be_ended_by(order) {
