@@ -12,6 +12,7 @@ After a start the desk asked only its own ward, an amendment could spread from a
 
 The long wait was a wait for a jam to end. The desk asked the wards only with a second of airtime in hand, and a handset whose own payments are
 being retried has none. The answers then queued among the texts. Also, each request for reports began the count of a dead relay's silence again.
+A desk that was not ready half an hour after a cold start on one channel was [bug 108](108-replays-and-the-time.md).
 
 ## Fix
 The two phases of Flexible Paxos (`steward/src/desk/reports.rs`, `answers.rs`).
@@ -60,10 +61,6 @@ So does a payment or a text from that handset to the newcomer, which can answer 
 ## What is left
 A desk that is lost in the seconds between a reservation and the amendment's leaving keeps its successor waiting. No fix is possible: the seats would say the same if the amendment had gone out in a file,
 and then its number must not be used. Check the log, and `proceed`. `a_blank_desk_signs_though_the_last_one_was_lost…` shows it.
-
-When a whole valley on one channel starts at once, the desk may not be ready in half an hour ([bug 62](62-blind-spots.md), seed 190). The relays in the middle spend the little airtime that they have
-on catching up and on looking for each other, and the desk's questions do not get past them. The desk says to try again, and did sign four minutes after it had refused.
-`a_desk_is_ready_half_an_hour_after_a_whole_valley…` in `sim/tests/swarm.rs` shows it.
 
 The rule also assumes that at most one seat of a ward hides a reservation or a promise, or has lost its disk (none, with three dead), and that `proceed` is used truthfully.
 

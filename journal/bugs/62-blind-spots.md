@@ -67,7 +67,7 @@ These are gaps in the checks, and no known wrong answer, so no failing test show
 - `--tills --days 9` is not in CI. Two of its first 30 seeds failed, which is [bug 92](92-slow-walk-after-a-restore.md), and seeds 11 to 40 passed with its first fix. That fix has since been narrowed, and they have not been played again. Seed 19 of an earlier build never signed a payment, and could not be played again.
   Of the first 12 seeds of `--steward --days 12`, seed 5 does the same: a blank handset loses power just after a payment is keyed in, which [bug 23](23-lapsed-with-no-outcome.md#what-is-left) leaves open.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
-  In 190, on one channel, it is not ready 36 minutes after the whole valley's start, since the relays have no airtime to pass its questions on. Bug 13 has an expected failure for each. The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
-- At `1e976a1`, seeds 40022 and 40251 of `--steward --cold` fail because the desk is not ready after its start and turns tasks away, as in seed 190. Their other findings seem to follow from that, and were not traced. The other 298 from 40001 pass, as do those 300 seeds in ten other modes.
+  Bug 13 has an expected failure for that. In 190, on one channel, it was not ready 36 minutes after the whole valley's start, which was [bug 108](108-replays-and-the-time.md). The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
+- At `1e976a1`, seeds 40022 and 40251 of `--steward --cold` failed as seed 190 did, and pass with its fix. The other 298 from 40001 pass, as do those 300 seeds in ten other modes.
 - `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
 - `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.

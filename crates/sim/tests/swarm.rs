@@ -82,11 +82,8 @@ fn the_promises_hold_in_a_ward_that_is_large_enough_to_share_fences() {
     assert!(verdicts.iter().any(|verdict| verdict.coverage.numbers > 100));
 }
 
-/// Its seven relays stand in a line and share one channel. They start with no airtime in hand, and those in the middle
-/// spend what they earn on catching up and on looking for each other, so the desk's questions do not reach the far ones.
-/// Most throws of the nodes' dice go that way, and the test needs only one.
+/// Its seven relays stand in a line and share one channel. They start with no airtime in hand, and frames are played again.
 #[test]
-#[should_panic(expected = "the desk is not ready")]
 fn a_desk_is_ready_half_an_hour_after_a_whole_valley_has_started_on_one_channel() {
     let Trial { scenario, mut mischief, .. } = Trial::draw_cold(190, Business::Growing);
     let desk = scenario.handset_of(scenario.charter.named("steward").unwrap());

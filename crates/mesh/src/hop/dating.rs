@@ -17,6 +17,10 @@ use crate::wire::{self, Header, Opened, STAMP_CYCLE, Speaker, TICK};
 const CYCLES_TRIED: u32 = 32;
 /// Those who fail to open one frame spread their questions over this.
 const QUESTION_SPREAD: Duration = Duration::from_secs(10);
+/// A relay with less airtime than this in hand gives a neighbour that it knows so long to be heard at its old date again.
+/// Else a few recordings take all that a valley earns after a power cut.
+const EASY_HEADROOM: Duration = Duration::from_secs(1);
+const DRY_QUESTION_WAIT: Duration = Duration::from_secs(120);
 
 impl Core {
     /// Opens a frame or a copy of one, unless it has been heard before: the strength of a replay, and all else about it,
@@ -25,8 +29,8 @@ impl Core {
         let frame = self.open_by_date(now, site, heard)?;
         // A handset learns nothing from the strength of its neighbours in a market, and hears too many to remember.
         let is_chatter = site == frame.speaker.site() && self.atlas.markets.contains(&site);
-        let name = frame.name() ^ frame.copies_left.map_or(0, |left| u64::from(left) + 1) << 60;
-        (is_chatter || self.frames_heard.insert(now, name, patience::REPLAY_MEMORY)).then_some(frame)
+        (is_chatter || self.frames_heard.insert(now, name_of(&frame), patience::REPLAY_MEMORY))
+            .then_some(frame)
     }
 
     /// Also learns what it can of the time.
@@ -51,6 +55,7 @@ impl Core {
             spans.flat_map(|span| [date + span, date - span]).find_map(open_at)
         });
         let is_believed = match &opened {
+            Some(frame) if self.frames_heard.contains(now, name_of(frame)) => return None,
             // A copy is late, and a frame from afar may have been recorded there. Neither is worth a question.
             Some(frame) if frame.copies_left.is_some() => return opened.filter(|_| !is_guess),
             _ if is_relay && atlas.link(relay, site).is_none() && self.clock.is_confirmed() => return opened,
@@ -61,7 +66,9 @@ impl Core {
             None => false,
         };
         if !is_believed {
-            let wait = self.jitter(QUESTION_SPREAD);
+            let is_dry = self.shares.allowance(now, false).headroom < EASY_HEADROOM;
+            let can_wait = is_relay && is_dry && self.clock.has_vote_of(relay);
+            let wait = self.jitter(QUESTION_SPREAD) + DRY_QUESTION_WAIT * can_wait.into();
             self.clock.hear_unreadable(&self.atlas.seniority, now, relay, heard.tuning.sf, wait);
             self.wake_at(now);
         }
@@ -118,4 +125,9 @@ impl Core {
         self.await_answer();
         Command::Send(Frame { tuning, bytes, purposes: [Portion::overhead(Purpose::Routing, 1)].into() })
     }
+}
+
+/// Each copy of a frame has a name of its own.
+fn name_of(frame: &Opened) -> u64 {
+    frame.name() ^ frame.copies_left.map_or(0, |left| u64::from(left) + 1) << 60
 }

@@ -130,3 +130,31 @@ fn a_recording_is_not_believed_because_some_neighbour_has_its_date() {
         valley.run(30);
     }
 }
+
+/// Relay 3 has just restarted, and hears its neighbour every half minute. Each time, it hears again what it heard so much earlier.
+fn questions_after_replays(late_s: u64, for_s: u64) -> usize {
+    let valley = &mut Valley::new(0);
+    valley.run(7200);
+    valley.switch_off(3);
+    valley.switch_on(3);
+    let (began, since) = (valley.now, valley.frames.len());
+    while valley.now.since(began) < Duration::from_secs(for_s) {
+        valley.hear(3, &valley.beacon(2, valley.now), Sf7, 6.0);
+        if valley.now.since(began) >= Duration::from_secs(late_s) {
+            valley.hear(3, &valley.beacon(2, valley.now - Duration::from_secs(late_s)), Sf7, 6.0);
+        }
+        valley.run(30);
+    }
+    let sent = valley.frames[since..].iter().filter(|(_, node, _)| *node == 3);
+    sent.filter(|(.., frame)| wire::open_time_question(&valley.atlas, &frame.bytes).is_some()).count()
+}
+
+#[test]
+fn a_frame_that_is_known_again_is_no_cause_to_ask_the_time() {
+    assert_eq!(questions_after_replays(30, 900), 0);
+}
+
+#[test]
+fn nor_is_an_older_one_while_the_relay_is_short_of_airtime_and_hears_that_neighbour() {
+    assert_eq!(questions_after_replays(90, 150), 0);
+}
