@@ -41,7 +41,7 @@ macro_rules! messages {
             pub fn purpose(&self) -> Purpose {
                 match self {
                     // An order is waiting for it.
-                    Self::AskStatement { is_urgent: true, .. } => Purpose::Orders,
+                    Self::AskStatement { is_urgent: true, .. } | Self::Draft { is_urgent: true, .. } => Purpose::Orders,
                     $(Self::$name { .. } => Purpose::$purpose,)*
                 }
             }

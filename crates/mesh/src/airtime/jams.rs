@@ -8,6 +8,9 @@ use crate::Port;
 use crate::wire::JamAges;
 
 const LIFE: Duration = JamAges::STEP.saturating_mul(JamAges::AGES as u32);
+/// Word of a jam that only a piece's wait has shown is for a small valley, and has few relays to pass. Whatever was put off
+/// for it waits this long after the queue has gone.
+const SHORT_LIFE: Duration = Duration::from_secs(1200);
 
 /// When the word of each port's jam dies.
 #[derive(Default)]
@@ -21,6 +24,11 @@ impl Jams {
     /// This relay has such a backlog itself.
     pub fn note(&mut self, now: Time, port: Port) {
         self.0[port as usize] = now + LIFE;
+    }
+
+    /// It has a backlog that is short, and slow to move.
+    pub fn note_slow(&mut self, now: Time, port: Port) {
+        self.0[port as usize] = self.0[port as usize].max(now + SHORT_LIFE);
     }
 
     pub fn hear(&mut self, now: Time, ages: JamAges) {

@@ -106,20 +106,21 @@ impl Held {
     }
 
     /// Word of a move goes ahead of texts, since every text that it is late for is carried twice. And a
-    /// ward's answers go ahead of what it has yet to be asked. First of all come the brief words by
-    /// which a witness catches up, since the rest may be in vain until it has. The ledger's pieces pass the post's,
+    /// ward's answers go ahead of what it has yet to be asked. First of all come the words by which a witness
+    /// catches up, since the rest may be in vain until it has. A relay knows its own, and others' by their being brief.
+    /// The ledger's pieces pass the post's,
     /// except in [the post's turn](Custody::is_posts_turn): they are asked for again, so hours in a queue would multiply them.
     fn rank(&self) -> (Urgency, bool, bool, bool, bool, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
             || self.is_for_earshot && self.piece.is_handed_out
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
-        let is_brief = self.urgency == Urgency::Payment
+        let is_catching_up = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
-            && self.piece.bytes.len() <= BRIEF_BYTES_MAX;
+            && (self.piece.bytes.len() <= BRIEF_BYTES_MAX || self.own && self.purpose == Purpose::Upkeep);
         (
             self.urgency,
             self.is_aside,
-            !is_brief,
+            !is_catching_up,
             !goes_ahead,
             self.piece.port == Port::Post,
             self.since + self.handicap,
@@ -233,6 +234,11 @@ impl Custody {
     /// ledger gets more.
     pub fn is_posts_turn(&self, now: Time) -> bool {
         self.ledger_lead > 0 && self.waiting.iter().any(|held| held.due <= now && held.is_text_of(Port::Post))
+    }
+
+    /// Whether one of this port's pieces has long been waiting its turn among the texts.
+    pub fn is_starving(&self, now: Time, port: Port) -> bool {
+        self.waiting.iter().any(|held| held.is_text_of(port) && held.due + UNTRIED < now)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Held> {

@@ -15,7 +15,8 @@ pub const BAG_LIFE: Duration = Duration::from_secs(3000);
 /// How long a text is parked when the relays on its way are spending all that they have. Between 12 and 23 minutes,
 /// longer was a little better.
 const PARKING: Duration = Duration::from_secs(1000);
-/// And how many times longer when they have a backlog.
+/// And how many times longer when they have a backlog. In a small valley no traveller may come for hours, and the piece
+/// would still be parked long after the backlog had gone.
 const JAM_FACTOR: f32 = 4.0;
 /// Below this scarcity the relays are left to carry everything.
 const BY_HAND_SCARCITY: f32 = 0.4;
@@ -34,7 +35,8 @@ impl Parked {
         let share = (scarcity.share() - BY_HAND_SCARCITY)
             / (Scarcity::from_level(Scarcity::BUSY).share() - BY_HAND_SCARCITY);
         let share = if scarcity.level() > Scarcity::BUSY + 1 { JAM_FACTOR } else { share };
-        let span = PARKING.mul_f32(share.clamp(0.0, JAM_FACTOR) * (journey.km(atlas) / FAR_KM).min(1.0));
+        let most = if atlas.has_travellers() { JAM_FACTOR } else { 1.0 };
+        let span = PARKING.mul_f32(share.clamp(0.0, most) * (journey.km(atlas) / FAR_KM).min(1.0));
         Self { journey, until: now + span }
     }
 

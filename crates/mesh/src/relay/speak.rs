@@ -104,6 +104,11 @@ impl Relay {
                 self.core.jams.note(now, port);
             }
         }
+        // A small valley has too few senders to make a long backlog. But where a ward takes all the airtime, a short one
+        // lasts for hours, and payers in quiet villages would go on asking after receipts that are in it.
+        if !self.core.atlas.has_travellers() && self.core.custody.is_starving(now, Port::Ledger) {
+            self.core.jams.note_slow(now, Port::Ledger);
+        }
         draft.body.jams = self.core.jams.ages(now);
         if !draft.fits(&self.core.atlas, allowed) {
             draft.body.jams = JamAges::default();

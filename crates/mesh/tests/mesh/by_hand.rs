@@ -169,6 +169,23 @@ fn an_errand_for_a_small_market_waits_no_longer_than_a_text() {
 }
 
 #[test]
+fn a_text_at_a_small_market_is_not_parked_for_long_after_a_backlog_has_gone() {
+    let mut valley = market_day(0);
+    for relay in 2..6 {
+        (0..80u8).for_each(|number| valley.send(relay, address(relay ^ 1), Text, &[number; 160]));
+    }
+    bustle(&mut valley, 900);
+    write(&mut valley, SHOPPER, STAYER);
+    // A relay keeps nothing through a restart.
+    for relay in 0..RELAYS {
+        valley.switch_off(relay);
+        valley.switch_on(relay);
+    }
+    valley.run(3600);
+    assert!(valley.has(STAYER, LETTER));
+}
+
+#[test]
 fn an_errand_that_is_sent_again_after_the_market_does_not_wait_behind_its_parked_twin() {
     let mut valley = market_day_among(LARGE_VALLEY, 0);
     valley.send(STAYER, address(SHOPPER), Errand, LETTER);
