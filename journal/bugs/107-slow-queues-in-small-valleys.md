@@ -15,6 +15,7 @@ The ordeal's own requests and faults were played in `harrow sim`, and each parce
 
 ## Fix
 - In a valley with fewer than 60 handsets in the mean village, a relay tells of a jam of the ledger's once one of the ledger's pieces has waited ten minutes among the texts. That word lives 20 minutes and not 48.
+- A certificate that set out in a jam is asked after when the jam has gone. It had also waited one to four hours, whatever the relays said, which with the new word left one payment two hours behind the rest.
 - In such a valley a piece is parked for 17 minutes at most. If the relays are still backlogged then, it is handed out again.
 - A relay's own upkeep for another relay goes first among payments, whatever its length. A statement that a payment waits for no longer counts as upkeep.
 
@@ -23,7 +24,8 @@ Also tried, with no gain that ten runs could show: keeping overheard papers whil
 
 ## Tests
 `in_a_small_valley_a_short_queue_that_hardly_moves…` and `a_witness_that_has_restarted_asks_its_peers…` in `crates/mesh/tests/mesh/backlogs.rs`, and `a_text_at_a_small_market_is_not_parked…` in `by_hand.rs`.
+`and_is_asked_after_as_soon_as_the_jam_has_gone` in `crates/ledger/tests/stories/jams.rs`.
 
 ## Cost
 In a small valley, what waits for a jam now does so sooner and more often: summaries, scrubs and a lost receipt's repair wait until 20 minutes after the queue has gone. Fewer of its texts may go by hand.
-A large valley has only the third change. No format changes. Reports count an urgent statement's draft among orders.
+A large valley has only the second change and the last. No format changes. Reports count an urgent statement's draft among orders.

@@ -139,6 +139,10 @@ impl Delivery {
         let searches = self.searches;
         let is_likely_held = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
         self.search_as_text(turn, payer, seq, is_likely_held && !self.is_from_guest);
+        if !bustle.is_aftermath(turn) {
+            // It is the jam that keeps the next try back, and a small valley's can be over long before an hour is.
+            return SLOW_AGAIN;
+        }
         narrow::SEARCH_AGAIN.after(if turn.carrier.scarcity() < AT_REST { 0 } else { searches })
     }
 

@@ -206,6 +206,20 @@ fn such_a_certificate_waits_its_turn_in_a_jam_with_no_question_behind_it() {
     assert_eq!(count_said(&exchange, 0, is_try), 1);
 }
 
+#[test]
+fn and_is_asked_after_as_soon_as_the_jam_has_gone() {
+    let mut exchange = Exchange::with_neighbours(20);
+    exchange.is_jammed = true;
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    announce(&mut exchange, VENDOR, 8);
+    let request = exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(900);
+    exchange.is_jammed = false;
+    exchange.heal();
+    exchange.wait_s(1200);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
 /// The sizes of the batches in which four neighbours' payments leave, once they have been stuck for an hour.
 fn batches_of_left_overs(is_jammed: bool) -> Vec<usize> {
     let mut exchange = Exchange::with_market(150);
