@@ -9,7 +9,7 @@ and its sales kept a later backup's payments out. The feed likewise showed a mem
 The database was checked only if a backup was given, or the handset was called the first. And the feed was not filtered for a caller who could see every member whose key was on the handset.
 
 ## Fix
-Every recovery sets aside a database that another household or exchange has used, as `node.redb.earlier-…`. One that shows no sign of any member is kept, since a blank handset may hold payments before it has a row for the account.
+Every recovery sets aside a database that another household or exchange has used, as `node.redb.earlier-…`. Payments, takings and sales count as signs of use, since a blank handset may hold those before it has a row for the account.
 A damaged one is now tried out as it is repaired, as at any start. The feed always leaves out a text or a taking whose recipient the caller cannot see.
 
 ## Tests

@@ -3,12 +3,13 @@
 //! Each member's texts are sealed with that member's seed, and the rest with all the seeds together. So one member
 //! can keep the file for all and cannot read the others' part of it, and nobody's texts depend on a housemate's words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::MemberId;
+use harrow_node::rows::of_member;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::entropy;
@@ -21,6 +22,9 @@ const OLD_HEADING: &str = "harrow backup ";
 const NONCE_BYTES: usize = 24;
 
 type Seed = [u8; 32];
+/// Every seed that each member may have had when a backup was made.
+pub type Seeds = BTreeMap<MemberId, Vec<Seed>>;
+type Makers = BTreeMap<MemberId, Seed>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackupError {
@@ -50,6 +54,8 @@ struct Parts {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Opened {
     pub rows: Disk,
+    /// Those whose seeds opened it. Any one of them could have made up the rows of a member who is not among them.
+    pub makers: BTreeSet<MemberId>,
     /// If not, a housemate's seed was missing, and these are only the texts of those whose seeds were given.
     pub is_whole: bool,
     /// If not, it is an earlier version's, and may be from any exchange.
@@ -58,12 +64,12 @@ pub struct Opened {
 
 pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -> Result<Vec<u8>, Damaged> {
     let (mut rest, mut members) = (disk.clone(), Vec::new());
-    for (&member, &seed) in seeds {
-        let rows = harrow_node::rows::of_member(disk, member)?;
+    for (&member, seed) in seeds {
+        let rows = of_member(disk, member)?;
         rest.retain(|key, _| !rows.contains_key(key));
-        members.push(seal_part(&rows, &cipher(&exchange, &[seed])));
+        members.push(seal_part(&rows, &cipher(&exchange, [seed])));
     }
-    let rest = seal_part(&rest, &cipher(&exchange, &Vec::from_iter(seeds.values().copied())));
+    let rest = seal_part(&rest, &cipher(&exchange, seeds.values()));
     let heading = format!("{HEADING}{FORMAT}\n").into_bytes();
     Ok(postcard::to_extend(&Parts { exchange, members, rest }, heading).expect("parts are plain data"))
 }
@@ -73,49 +79,55 @@ pub fn is_backup(file: &[u8]) -> bool {
     file.starts_with(OLD_HEADING.as_bytes())
 }
 
-/// `seeds` has a list for each member, of every seed that they may have had when it was made.
-pub fn open(file: &[u8], exchange: [u8; 16], seeds: &[Vec<Seed>]) -> Result<Opened, BackupError> {
+pub fn open(file: &[u8], exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, BackupError> {
     let heading = split_heading(file, HEADING);
     let (found, body) = heading.or(split_heading(file, OLD_HEADING)).ok_or(BackupError::NotABackup)?;
     if found > FORMAT {
         return Err(BackupError::Format(FormatError::Newer(found)));
+    } else if heading.is_some() {
+        return open_parts(body, found, exchange, seeds);
     }
-    let (rows, is_whole) = match heading {
-        Some(_) => open_parts(body, exchange, seeds)?,
-        None => {
-            let opened = households(seeds).iter().find_map(|seeds| open_part(body, &cipher(&[], seeds)));
-            (opened.ok_or(BackupError::NotOurs)?, true)
-        }
-    };
-    let rows = format::upgrade(rows, found, format::STEPS).map_err(BackupError::Format)?;
-    Ok(Opened { rows, is_whole, names_exchange: heading.is_some() })
+    let open = |makers: Makers| Some((open_part(body, &cipher(&[], makers.values()))?, makers));
+    let (rows, makers) = households(seeds).into_iter().find_map(open).ok_or(BackupError::NotOurs)?;
+    let (rows, makers) = (upgrade(rows, found)?, makers.into_keys().collect());
+    Ok(Opened { rows, makers, is_whole: true, names_exchange: false })
 }
 
-fn open_parts(body: &[u8], exchange: [u8; 16], seeds: &[Vec<Seed>]) -> Result<(Disk, bool), BackupError> {
+fn open_parts(body: &[u8], format: u32, exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, BackupError> {
     let parts: Parts = postcard::from_bytes(body).map_err(|_| BackupError::NotOurs)?;
     if parts.exchange != exchange {
         return Err(BackupError::Foreign);
     }
     let open = |part: &Vec<u8>| {
-        seeds.iter().flatten().find_map(|&seed| Some((seed, open_part(part, &cipher(&exchange, &[seed]))?)))
+        let mut each = seeds.iter().flat_map(|(&member, own)| own.iter().map(move |&seed| (member, seed)));
+        each.find_map(|(member, seed)| Some((member, seed, open_part(part, &cipher(&exchange, [&seed]))?)))
     };
-    let (makers, mut opened): (Vec<_>, Vec<_>) = parts.members.iter().filter_map(open).unzip();
+    let (mut makers, mut rows) = (Makers::new(), Disk::new());
+    for (member, seed, part) in parts.members.iter().filter_map(open) {
+        makers.insert(member, seed);
+        // The member can rewrite their part alone, and leave the others as they were.
+        rows.extend(of_member(&upgrade(part, format)?, member).map_err(|_| BackupError::NotOurs)?);
+    }
     let is_whole = makers.len() == parts.members.len();
     if makers.is_empty() {
         return Err(BackupError::NotOurs);
     } else if is_whole {
-        opened.push(open_part(&parts.rest, &cipher(&exchange, &makers)).ok_or(BackupError::NotOurs)?);
+        let rest = open_part(&parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;
+        rows.extend(upgrade(rest, format)?);
     }
-    Ok((opened.into_iter().flatten().collect(), is_whole))
+    Ok(Opened { rows, makers: makers.into_keys().collect(), is_whole, names_exchange: true })
+}
+
+fn upgrade(rows: Disk, from: u32) -> Result<Disk, BackupError> {
+    format::upgrade(rows, from, format::STEPS).map_err(BackupError::Format)
 }
 
 /// Every way to take one seed or none from each member, but for none at all.
-fn households(seeds: &[Vec<Seed>]) -> Vec<Vec<Seed>> {
-    let mut all = vec![Vec::new()];
-    for own in seeds {
-        let with_own =
-            |others: &Vec<Seed>| Vec::from_iter(own.iter().map(|&seed| [others, &[seed][..]].concat()));
-        all.extend(Vec::from_iter(all.iter().flat_map(with_own)));
+fn households(seeds: &Seeds) -> Vec<Makers> {
+    let mut all = vec![Makers::new()];
+    for (&member, own) in seeds {
+        let with = |others: &Makers, &seed| others.clone().into_iter().chain([(member, seed)]).collect();
+        all.extend(Vec::from_iter(all.iter().flat_map(|others| own.iter().map(move |it| with(others, it)))));
     }
     all.split_off(1)
 }
@@ -137,8 +149,8 @@ fn split_heading<'a>(file: &'a [u8], heading: &str) -> Option<(u32, &'a [u8])> {
     Some((str::from_utf8(parts.next()?).ok()?.parse().ok()?, parts.next()?))
 }
 
-fn cipher(exchange: &[u8], seeds: &[Seed]) -> XChaCha20Poly1305 {
-    let mut seeds = seeds.to_vec();
+fn cipher<'a>(exchange: &[u8], seeds: impl IntoIterator<Item = &'a Seed>) -> XChaCha20Poly1305 {
+    let mut seeds = Vec::from_iter(seeds.into_iter().copied());
     seeds.sort_unstable();
     let material = [exchange, seeds.as_flattened()].concat();
     XChaCha20Poly1305::new(&blake3::derive_key("harrow 2027 backup", &material).into())

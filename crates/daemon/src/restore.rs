@@ -9,7 +9,7 @@ use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId};
-use harrow_node::{Atlas, Handset, Owner, rows};
+use harrow_node::{Atlas, Handset, Owner, latest_charter, rows};
 
 use crate::backup::{BackupError, Opened};
 use crate::{Folder, Store, StoreError, run};
@@ -26,12 +26,14 @@ pub struct Restored {
     pub left_out: Option<String>,
 }
 
-/// The rows of `disk` with those of the backup, for a handset that holds these seeds.
+/// The rows of `disk` with those of the backup, for a handset that holds these seeds. A backup speaks only for its
+/// makers, for those who have left, and for whoever `is_present` by their PIN or their words.
 pub fn restore(
     disk: &Disk,
     backup: Opened,
     charter: &Arc<Charter>,
     seeds: &BTreeMap<MemberId, [u8; 32]>,
+    is_present: impl Fn(MemberId) -> bool,
 ) -> Result<Restored, BackupError> {
     let try_out = |rows: &Disk| trial(rows, charter, seeds).ok().filter(knows_everyone);
     if !backup.names_exchange {
@@ -48,7 +50,17 @@ pub fn restore(
     let has_sales = disk.keys().any(|key| key.starts_with(&[harrow_node::pairing::TABLE]));
     let has_own_past = has_sales || rows::has_own_past(disk).unwrap_or(true);
 
-    let (mut rows, Opened { rows: backed_up, is_whole, .. }) = (disk.clone(), backup);
+    let (mut rows, Opened { rows: mut backed_up, mut makers, is_whole, .. }) = (disk.clone(), backup);
+    let latest = latest_charter(charter, &Pairings, [&backed_up]);
+    let latest = latest.as_ref().unwrap_or(charter);
+    let household = seeds.keys().take(1).flat_map(|&own| &latest.handset(latest.member(own).handset).members);
+    makers.extend(household.filter(|&&own| is_present(own) || latest.has_left(own)));
+    let absent = rows::keep_only(&mut backed_up, &makers).map_err(|_| BackupError::NotOurs)?;
+    let absent = absent.first().filter(|&&it| latest.is_member(it)).map(|&it| {
+        let name = &latest.member(it).name;
+        format!("The backup has texts or payments of {name}, who did not seal it. Those were left out, and so were any payments and sales with them: have {name} restore it.")
+    });
+
     let has_all_texts = rows::add_backup(&mut rows, backed_up, is_whole && !has_own_past);
     let has_all_texts = has_all_texts.map_err(|_| BackupError::NotOurs)?;
     try_out(&rows).ok_or(BackupError::Unplaced)?;
@@ -56,6 +68,7 @@ pub fn restore(
         (!is_whole, ONLY_TEXTS),
         (is_whole && has_own_past, HAS_OWN_PAYMENTS),
         (!has_all_texts, HAS_OWN_TEXTS),
+        (absent.is_some(), absent.as_deref().unwrap_or_default()),
     ];
     let reasons = Vec::from_iter(reasons.into_iter().filter_map(|(is_so, words)| is_so.then_some(words)));
     Ok(Restored { rows, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })

@@ -75,9 +75,12 @@ fn backup_of_cleo_and_dan() -> (Disk, Vec<u8>) {
     (disk, file)
 }
 
-/// Each member's seeds are given by their bytes.
+/// Each member's seeds are given by their bytes. Cleo has had 1 and Dan 2, and any others are a third member's.
 fn open(file: &[u8], seeds: &[&[u8]]) -> Result<(Disk, bool), BackupError> {
-    let seeds: Vec<_> = seeds.iter().map(|own| own.iter().map(|&byte| [byte; 32]).collect()).collect();
+    let whose = |own: &[u8]| {
+        [(1, CLEO), (2, DAN)].into_iter().find(|it| own.contains(&it.0)).map_or(MemberId(99), |it| it.1)
+    };
+    let seeds = seeds.iter().map(|own| (whose(own), own.iter().map(|&byte| [byte; 32]).collect())).collect();
     backup::open(file, EXCHANGE, &seeds).map(|opened| (opened.rows, opened.is_whole))
 }
 
@@ -94,6 +97,14 @@ fn a_backup_opens_only_for_the_whole_household_but_for_each_members_own_texts_an
     assert_eq!(open(b"a photo", &[&[1]]), Err(BackupError::NotABackup));
 }
 
+/// The two swap seeds, so that each one's part holds the other's texts.
+#[test]
+fn a_members_part_of_a_backup_holds_nobody_elses_texts() {
+    let (disk, _) = backup_of_cleo_and_dan();
+    let file = backup::seal(&disk, EXCHANGE, &[(CLEO, [2; 32]), (DAN, [1; 32])].into()).unwrap();
+    assert_eq!(Vec::from_iter(open(&file, &[&[1], &[2]]).unwrap().0.into_keys()), [[0x60]]);
+}
+
 #[test]
 fn a_backup_opens_after_a_move_and_for_a_household_that_has_grown() {
     let (disk, file) = backup_of_cleo_and_dan();
@@ -102,7 +113,8 @@ fn a_backup_opens_after_a_move_and_for_a_household_that_has_grown() {
 
 #[test]
 fn a_backup_does_not_open_in_another_exchange_with_the_same_words() {
-    let ((_, mut file), seeds) = (backup_of_cleo_and_dan(), [vec![[1; 32]], vec![[2; 32]]]);
+    let ((_, mut file), seeds) =
+        (backup_of_cleo_and_dan(), [(CLEO, vec![[1; 32]]), (DAN, vec![[2; 32]])].into());
     assert_eq!(backup::open(&file, [2; 16], &seeds), Err(BackupError::Foreign));
     let id = file.windows(16).position(|bytes| bytes == EXCHANGE).unwrap();
     file[id..id + 16].fill(2);

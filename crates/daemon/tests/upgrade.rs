@@ -15,7 +15,8 @@ use harrow_charter::stewardship::{Amendment, Change, Move, Steward, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
-    Client, ClientError, Clock, Folder, Snapshot, Store, run_handset, run_relay, words, write_charter,
+    Client, ClientError, Clock, Folder, Snapshot, Store, Visit, backup, run_handset, run_relay, words,
+    write_charter,
 };
 use redb::TableDefinition;
 use serde_json::{Value, json};
@@ -586,4 +587,34 @@ async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_hand
     visit.session = unlocked["session"].as_str().map(String::from);
     assert!(visit.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 1 })).await.is_err());
     client.status().await.unwrap();
+}
+
+/// Ann knows only her own words. Ada's rows stand for whatever Ann might make up, such as a payment to herself.
+#[tokio::test]
+async fn a_housemate_cannot_pay_or_write_for_another_by_a_backup_that_she_has_sealed_herself() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (charter, folder) = (with_steward(&valley), folder(&valley, "payer"));
+    let charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    let rows = Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
+    fs::remove_file(folder.database()).unwrap();
+    let ada = start(folder, run_handset).await;
+    ada.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
+    let unlocked: Value = ada.post("/v1/unlock", &json!({ "member": "Ann", "pin": "2580" })).await.unwrap();
+    let ann = Visit { session: unlocked["session"].as_str().map(String::from), ..ada.visit() };
+
+    // Ada's texts are in Ann's own part of the first, and among the rest in the second.
+    let files = ["Ada", "Ann"].map(|name| {
+        backup::seal(&rows, charter.id, &[(charter.named(name).unwrap(), Words([7; 32]).seed(0))].into())
+            .unwrap()
+    });
+    for file in files.clone() {
+        let answer: Value = ann.upload("/v1/backup", file).await.unwrap();
+        assert_eq!([get(&ada, "/v1/payments").await, get(&ada, "/v1/texts").await], [json!([]), json!([])]);
+        assert!(answer["loss"].as_str().unwrap().contains("Ada"), "{answer}");
+    }
+    // Such a backup is honest if it was made while Ada had left, so she can restore it herself.
+    ada.visit().upload::<Value>("/v1/backup", files[1].clone()).await.unwrap();
+    assert_eq!(get(&ada, "/v1/payments").await[0]["note"], "cheddar");
+    assert_eq!(get(&ada, "/v1/texts").await[0]["body"], "Any cheddar left?");
 }

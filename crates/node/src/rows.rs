@@ -4,12 +4,13 @@
 //! on a mixture. So the rows that rest on each other form a unit, which is taken whole from one disk or not at all.
 
 use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 pub use harrow_ledger::wallet::has_own_past;
-use harrow_ledger::wallet::{add_takings, open_account};
+use harrow_ledger::wallet::{self, add_takings};
 use harrow_post::rows as post;
 
 use crate::{latest_charter, mark_as_restored};
@@ -67,15 +68,19 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
 }
 
 /// Whether some member has used the disk, and none of this household is known to have.
-pub fn are_anothers(disk: &Disk, household: &[MemberId], charter: &Charter) -> bool {
-    let has_account = |&member: &MemberId| {
-        let mut account = Writes::default();
-        open_account(member, &mut account);
-        account.0.keys().any(|key| disk.contains_key(key))
-    };
-    let mut users = post::owners(disk).unwrap_or_default();
-    users.extend((0..charter.members.len()).map(MemberId::at).filter(has_account));
-    !users.is_empty() && !household.iter().any(|own| users.contains(own))
+pub fn are_anothers(disk: &Disk, household: &[MemberId]) -> bool {
+    let owners = &post::owners(disk).unwrap_or_default() | &wallet::owners(disk).unwrap_or_default();
+    !owners.is_empty() && !household.iter().any(|own| owners.contains(own))
+}
+
+/// Takes out the texts of all but these members, and the whole wallet and till if they are anyone else's too.
+/// Returns those whose rows it took out.
+pub fn keep_only(disk: &mut Disk, members: &BTreeSet<MemberId>) -> Result<BTreeSet<MemberId>, Damaged> {
+    let (writers, payers) = (&post::owners(disk)? - members, &wallet::owners(disk)? - members);
+    let texts = members.iter().map(|&own| post::of_member(disk, own)).collect::<Result<Vec<_>, _>>()?;
+    disk.retain(|key, _| !Unit::Texts.holds(key) && (payers.is_empty() || !Unit::Money.holds(key)));
+    disk.extend(texts.into_iter().flatten());
+    Ok(&writers | &payers)
 }
 
 /// Whether the rows cannot be those of this member's household in this exchange, by their texts or their amendments.

@@ -44,11 +44,12 @@ async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Rep
     let charter = caller.charter();
     let seeds = caller.folder.keys()?.by_member(&charter);
     let past = hold(&caller.past_seeds).clone();
-    let sealers = seeds.iter().map(|(member, &seed)| past.get(member).cloned().unwrap_or(vec![seed]));
-    let opened = backup::open(&file?, charter.id, &Vec::from_iter(sealers))?;
+    let sealers =
+        seeds.iter().map(|(&member, &seed)| (member, past.get(&member).cloned().unwrap_or(vec![seed])));
+    let (opened, sees) = (backup::open(&file?, charter.id, &sealers.collect())?, caller.sees());
     let add = move |turn: Turn<Handset>| {
         let disk = turn.store.disk()?;
-        let restored = restore(&disk, opened, &charter, &seeds)?;
+        let restored = restore(&disk, opened, &charter, &seeds, sees)?;
         restored.save(&disk, turn.store, turn.folder)?;
         Ok(Json(Loss { loss: restored.left_out }))
     };

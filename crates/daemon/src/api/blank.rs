@@ -112,7 +112,7 @@ impl Blank {
         let try_out = |rows: &Disk| trial(rows, &self.charter, &self.seeds).map(drop);
         let open = || Store::open_or_salvage::<Handset>(&self.folder, self.charter.id, try_out, &mut false);
         match open().and_then(|store| Ok((store.disk()?, store))) {
-            Ok((disk, store)) if !rows::are_anothers(&disk, &self.household(), &self.charter) => {
+            Ok((disk, store)) if !rows::are_anothers(&disk, &self.household()) => {
                 return Ok(store);
             }
             Ok(_) | Err(StoreError::Foreign) => {}
@@ -204,12 +204,17 @@ async fn finish(
     if blank.seeds.is_empty() {
         return Err(Problem::invalid("enter your recovery words first"));
     }
-    let sealers = Vec::from_iter(blank.past_seeds.values().cloned());
-    let opened = (!file.is_empty()).then(|| backup::open(&file, blank.charter.id, &sealers)).transpose()?;
+    let opened =
+        (!file.is_empty()).then(|| backup::open(&file, blank.charter.id, &blank.past_seeds)).transpose()?;
     let store = blank.own_store()?;
     let disk = store.disk()?;
     if let Some(opened) = opened {
-        restore(&disk, opened, &blank.charter, &blank.seeds)?.save(&disk, &store, &blank.folder)?;
+        let is_present = |member| blank.seeds.contains_key(&member);
+        restore(&disk, opened, &blank.charter, &blank.seeds, is_present)?.save(
+            &disk,
+            &store,
+            &blank.folder,
+        )?;
     } else if first && disk.is_empty() {
         let mut accounts = Writes::default();
         blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));

@@ -48,7 +48,7 @@ use self::drawer::Held;
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::open_account;
-pub use self::purse::restoring::{add_takings, has_own_past, mark_as_restored};
+pub use self::purse::restoring::{add_takings, has_own_past, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};

@@ -1,15 +1,17 @@
 //! A handset cannot tell that its disk is old, unless whoever puts a backup back says so.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_charter::MemberId;
 
 use super::rivals::Rivals;
 use super::{ACCOUNTS, Account};
 use crate::wallet::archive::ARCHIVES;
 use crate::wallet::drawer::TAKINGS;
 use crate::wallet::links::{LINKS, LinkedOrder};
+use crate::wallet::pairing::SALES;
 use crate::wallet::payments::PAYMENTS;
 use crate::wallet::sales::{TICKS, Tick};
 use crate::wallet::suspicion::Suspicion;
@@ -30,6 +32,17 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
 /// It counts the members whose keys are not on the handset, too.
 pub fn has_own_past(disk: &Disk) -> Result<bool, Damaged> {
     Ok(!PAYMENTS.load::<Vec<_>>(disk)?.is_empty() || !ARCHIVES.load::<Vec<_>>(disk)?.is_empty())
+}
+
+/// The members whose accounts, payments, takings or sales these rows hold.
+pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
+    let mut owners = BTreeSet::from_iter(ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.into_keys());
+    owners.extend(PAYMENTS.load::<Vec<_>>(disk)?.iter().map(|(_, keyed)| keyed.purchase.payer));
+    owners.extend(TAKINGS.load::<Vec<_>>(disk)?.iter().flat_map(|(key, held)| [key.0, held.taking.payee]));
+    owners.extend(LINKS.load::<Vec<_>>(disk)?.iter().map(|((payee, ..), _)| *payee));
+    owners.extend(ARCHIVES.load::<Vec<_>>(disk)?.iter().map(|((payee, _), _)| *payee));
+    owners.extend(SALES.load::<Vec<_>>(disk)?.iter().map(|(_, sale)| sale.seller));
+    Ok(owners)
 }
 
 /// Gives a backup the takings of the disk that it is to replace, as if they had come after all its own.
