@@ -16,7 +16,8 @@ The places of sent texts are always carried over to the new numbers. No sent tex
 
 ## Tests
 In `crates/post/tests/hostile/forks.rs`: `two_backups_give_a_conversation_in_order…`, `backups_of_one_handset_and_its_replacement…`, `a_newer_backup_that_adds_only_a_reply…`, `…though_both_members_began_again_from_blank_handsets`,
-`the_backups_of_an_older_version…` and `a_date_that_has_gone_back…`. The random test there checks the order of sent texts, and a third of its seeds have dates that are missing or wrong. Seeds 0 to 3,999 pass.
+`the_backups_of_an_older_version…` and `a_date_that_has_gone_back…`. The random test there checks the order of sent texts, and a third of its seeds have dates that are missing or wrong. Seeds 0 to 3,999 of the one that merges pass.
+`a_handset_saves_the_relays_date…` in `crates/sim/tests/runs.rs` shows that a whole handset records the date.
 
 ## Cost
 A new table, with one row for each life of a sender that a text has come from. Nothing on the air.
