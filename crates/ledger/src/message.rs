@@ -100,7 +100,7 @@ messages! {
     28 Receipts Acks { paid: Vec<Paid> }
     /// A payer to a payee who has most likely heard the certificate. The answer is `Receipt` or `Missed`.
     21 WantReceipt Retries { payer: MemberId, seq: Seq, payee: MemberId }
-    /// A payer to those nearby or to their ward, a payee to the payer, or a witness to the payee of an undecided order:
+    /// A payer to those nearby or to their ward, a payee to the payer, or a witness to the payee of an open or undecided order:
     /// does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
     /// A payer who has skipped closed numbers, to a payee: was this request paid? If so the answer is `Show`.

@@ -404,7 +404,7 @@ impl Witness {
     }
 }
 
-/// An undecided payment may have a certificate that only its payee holds.
+/// A payment that is undecided, or has long been open, may have a certificate that only its payee holds.
 fn ask_payee(turn: &mut Turn, order: &Order) {
     if let Some((payee, _)) = order.payment().filter(|(payee, _)| turn.charter.is_member(*payee)) {
         let handset = Address::Handset(turn.charter.member(payee).handset);

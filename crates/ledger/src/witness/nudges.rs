@@ -1,14 +1,15 @@
 //! Only the key holder can close a number, and only the member's own handset shows their balance. So a
 //! witness tells that handset when a number stays open, or when a guest has used one.
 //!
-//! The handset answers by settling a number of its own, which ends the nudging.
+//! The handset answers by settling a number of its own, which ends the nudging. If it stays silent the payee is asked
+//! too, who may hold a certificate that no witness does.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, SEATS, Urgency};
 
-use super::Witness;
+use super::{Witness, ask_payee};
 use crate::message::Message;
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
@@ -76,6 +77,10 @@ impl Witness {
             }
             let handset = Address::Handset(turn.charter.member(payer).handset);
             turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
+            if watch.sent > 0 && !turn.is_queueing() && !turn.is_any_jam_on() {
+                let voted = self.locks.voted().filter(|it| (it.payer, it.seq) == (payer, watch.seq));
+                BTreeSet::from_iter(voted).into_iter().for_each(|order| ask_payee(turn, order));
+            }
             watch.due = now + AGAIN.after(watch.sent);
             watch.sent += 1;
         }

@@ -8,6 +8,7 @@ use harrow_charter::{Address, QUORUM};
 use harrow_ledger::audit::{audit, certificates};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Objections, Order, Record, Tally};
+use harrow_ledger::wallet::Outcome::Completed;
 use harrow_steward::desk::reckon;
 
 use crate::cheats::{order, submission};
@@ -94,4 +95,42 @@ fn an_audit_counts_no_certificate_that_does_not_verify() {
     let audit = audit(&exchange.charter, &Pairings, [(relay, &exchange.disks[&holder])]);
     assert_eq!((audit.payments, audit.findings.len()), (0, 1));
     assert!(audit.findings[0].contains("does not verify"));
+}
+
+/// Ann's ward loses power as the seal leaves. The fifth voter, which alone had it, stays dead, and Ann goes away.
+#[test]
+fn a_certificate_that_only_its_payee_holds_is_held_against_nobody_and_finds_its_way_back_to_its_ward() {
+    let mut exchange = Exchange::new();
+    let (anns, vendors) = (exchange.witnesses(ANN), exchange.witnesses(VENDOR));
+    exchange.lose(move |_, to, it| {
+        anns.contains(&to) && matches!(it, Message::Seal { .. } | Message::Show { .. })
+    });
+    let paid = exchange.pay(ANN, VENDOR, 300);
+    exchange.wait_s(0);
+    let sealer = anns.into_iter().find(|it| !certificates(&exchange.disks[it]).unwrap().is_empty()).unwrap();
+    [sealer, handset(ANN)].into_iter().for_each(|node| exchange.switch_off(node));
+    exchange.heal();
+    anns.into_iter().filter(|&it| it != sealer).for_each(|it| exchange.switch_on(it));
+    let spent = exchange.pay(VENDOR, BEN, 300);
+    exchange.wait_s(60);
+    assert_eq!([paid, spent].map(|it| exchange.outcome(it)), [Some(Completed); 2]);
+
+    // A witness shows the desk only its own ward's certificates.
+    let by_desk = |exchange: &Exchange| {
+        let of_ward = |(member, seats): (_, [Address; 7])| {
+            let held = seats.into_iter().filter(|&it| it != sealer);
+            let held = held.flat_map(|it| certificates(&exchange.disks[&it]).unwrap());
+            Vec::from_iter(
+                held.filter(|it| it.batch.ward == exchange.charter.member(member).ward)
+                    .map(Record::Certificate),
+            )
+        };
+        let held = [(ANN, anns), (VENDOR, vendors)].map(of_ward).concat();
+        reckon(&exchange.charter, true, &[], &BTreeMap::new(), held.iter().map(|it| (it, true)))
+    };
+    let early = by_desk(&exchange);
+    exchange.wait_s(3600);
+    let late = by_desk(&exchange);
+    assert_eq!((late.payments.len(), late.findings), (2, Vec::new()));
+    assert!(matches!(&early.findings[..], [only] if only.contains("unless")), "{:?}", early.findings);
 }

@@ -131,7 +131,10 @@ pub fn reckon<'a>(
         if balances.get(&member).unwrap_or(&0) + spent_since
             < -i128::from(charter.binding_limit(member, heeded))
         {
-            findings.push(format!("{} stands below their limit", name(member)));
+            // The member's own ward may have been shown it, and the desk gathers a certificate only from its payer's.
+            let hedge =
+                "unless another ward has paid them by a certificate that its witnesses have yet to get back";
+            findings.push(format!("{} stands below their limit, {hedge}", name(member)));
         }
     }
     // An audit that began before they left may lack their last payments.
