@@ -389,7 +389,9 @@ impl Till {
                 let ceiling = unseen.min(drawer.ceiling.unwrap_or(i128::MAX));
                 drawer.ceiling = Some(ceiling);
                 drawer.open_votes.note_gap(&figures);
-                ceiling <= forgotten
+                // More than the ceiling is a payment that has yet to arrive, and a loose statement may count only a part of it.
+                ceiling == forgotten
+                    || unseen <= forgotten
                     || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until)
             }
             Scope::NonVoters => {

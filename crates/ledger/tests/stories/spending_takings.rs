@@ -5,7 +5,7 @@ use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::{Message, Trip};
-use harrow_ledger::papers::{Figures, Scope, Seats, Statement};
+use harrow_ledger::papers::{Figures, Record, Scope, Seats, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 use harrow_ledger::wallet::Waiting;
 use rand::seq::IndexedRandom;
@@ -43,6 +43,34 @@ fn a_payment_that_the_checked_balance_covers_is_not_refused() {
         exchange.wait_s(3600);
         assert_eq!(exchange.outcome(request), Some(Completed), "100 out of a checked balance of {balance}");
     }
+}
+
+/// The statement counts Ann's payment, which the till lacks. It does not count Cat's, which has the same stamp and overtakes it.
+#[test]
+fn a_checked_balance_counts_all_of_a_payment_that_has_not_arrived_or_none_of_it() {
+    let mut exchange = Exchange::new();
+    for _ in 0..6 {
+        exchange.pay(BEN, VENDOR, 100);
+        exchange.wait_s(320);
+    }
+    let is_statement = |it: &Message| matches!(it, Message::Show { record: Record::Statement(_) });
+    exchange.lose(move |from, to, it| to == handset(VENDOR) && (from == handset(ANN) || is_statement(it)));
+    exchange.pay(ANN, VENDOR, 250);
+    exchange.wait_s(1);
+    exchange.switch_off(handset(ANN));
+    exchange.pay(VENDOR, DAN, 600);
+    exchange.wait_s(1);
+    exchange.pay(CAT, VENDOR, 200);
+    exchange.wait_s(1);
+    exchange.heal();
+    let (from, to, statement) = exchange.said.iter().rfind(|(.., it)| is_statement(it)).cloned().unwrap();
+    exchange.say(from, to, statement);
+    exchange.wait_s(60);
+    let (balance, is_checked) =
+        (exchange.balance(VENDOR), exchange.is_balance_checked(handset(VENDOR), VENDOR));
+    assert!(!is_checked || [200, 450].contains(&balance), "{balance} is shown as checked");
+    exchange.wait_s(3600);
+    assert_eq!((exchange.balance(VENDOR), exchange.is_balance_checked(handset(VENDOR), VENDOR)), (450, true));
 }
 
 #[test]
