@@ -71,3 +71,6 @@ These are gaps in the checks, and no known wrong answer, so no failing test show
 - At `1e976a1`, seeds 40022 and 40251 of `--steward --cold` failed as seed 190 did, and pass with its fix. The other 298 from 40001 pass, as do those 300 seeds in ten other modes.
 - `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
 - `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.
+
+A later reading found a false alarm in `harrow swarm --growth --days 12`, seed 106018. The storm was over hours early, and a member began to leave after the payments that were to be barred by that.
+The steward now acts at least an hour before those payments (`any_moment` in `sim/src/swarm/steward/author.rs`). That moves nothing in a storm of less than a day.

@@ -42,7 +42,9 @@ impl<'a> Author<'a> {
     }
 
     pub fn any_moment(&mut self) -> f64 {
-        self.dice.random_range(30.0 + self.storm_s.start..30.0 + self.storm_s.end).round()
+        // A storm of days can be over hours early, and what the steward does must be in force when it is put to the test.
+        let latest = self.draft.settings.end_s - PROBE_BEFORE_S - 3600.0;
+        self.dice.random_range(30.0 + self.storm_s.start..30.0 + self.storm_s.end).min(latest).round()
     }
 
     pub fn any_local(&mut self) -> String {
