@@ -10,14 +10,18 @@ A liar need not begin a draft to spoil it, either. A tour takes the cheapest way
 - A witness gives no weight to a lone signer's claim to certificates that it neither holds nor has voted for. A true claim is restored by later signers (`witness/statements.rs`).
 - A handset asks the seats in turn (`wallet/till.rs`).
 - After five questions in vain it also asks for *detours*, tours that leave out two seats which the challenge names (`wallet/detours.rs`). Four leave out every seat, and 21 every pair.
-  Honest witnesses drop a detour's draft that a seat which is left out has signed or sent.
+  Honest witnesses drop a detour's draft that a seat which is left out has signed.
+- A liar that forges senders could still end each detour. A witness passes on only the branch of a tour that has got furthest, and a forged draft can claim to be further on than any.
+  A detour has no seat to spare and cannot fork, so a witness now drops only a copy of the very same draft (`name_detour` in `witness/statements.rs`).
+  Such a liar could also claim a jam, which held detours back for as long as it lasted. It now does so for about a day.
 ## Tests
 `stories/spending_takings.rs`: `a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins` and `a_till_asks_each_seat_in_turn…`, which now leaves detours out of its count.
 `a_balance_is_checked_though_a_liar_widens_every_draft` and `…swallows_every_draft` try each seat, within six hours. `and_in_the_end_though_two_do` tries three pairs, within three days.
+`a_balance_is_checked_though_a_liar_forges_drafts…` tries each seat, within six hours, and `and_in_the_end_though_it_also_claims_a_jam` one seat, within two days.
 Seed 5830 and the seven `--growth` seeds now pass, but any change moves their dice, so that proves little.
 ## Cost
 None measured. A statement that a lagging witness signs second may be drafted once more.
-A till that goes on asking in vain sends four detours in every seven hours or so, and only while the relays are idle and there is no jam. They take the last free value of a challenge's top two bits.
+A till that goes on asking in vain sends four detours in every seven hours or so, or in every day and a quarter during a jam, and only while the relays in earshot are idle. They take the last free value of a challenge's top two bits.
 ## Review
 Passing seeds prove little, so a second reader gave the two known classes tests that need no luck.
 - The lying seat: `whichever_seat_inflates_the_statements_that_it_begins…` tries all seven.
@@ -28,7 +32,7 @@ Passing seeds prove little, so a second reader gave the two known classes tests 
 The payee's answer now says for how long its till has been running, which is two spans and no date: `a_new_payment_on_a_backup_older_than_the_books_goes_ahead…` in `stories/closing_the_books.rs`.
 All 14 seeds then passed. Such a payment still lapses if its payee does not answer within about ten minutes.
 
-A later reader tried the detours, by reading. A liar that also forges senders, and overhears a detour's challenge, can spoil it as it can any tour. That only keeps a balance unchecked, and `docs/threats.md` now lists it.
+A later reader tried the detours, by reading. A liar that also forged senders could spoil them, which is mended above. One that floods the witnesses, or drops what it should forward, still delays a check as it delays anything else.
 `a_till_asks_each_seat_in_turn…` is as strict as before: it still demands that seven ordinary questions go to seven seats.
 
 Three `--growth` seeds were played again on the code on which they had failed. All three are delays in a small valley, which the end of the run cut short.

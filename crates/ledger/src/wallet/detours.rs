@@ -21,12 +21,16 @@ const SWEEP: u32 = SEATS.div_ceil(2) as u32;
 const GAP: Duration = Duration::from_secs(600);
 /// Between sweeps. The cause is more often a ward that is down, or an abandoned payment.
 const REST: Duration = Duration::from_secs(6 * 3600);
+/// Anyone can claim a jam, so one holds a sweep back for only about a day.
+const JAM_PUT_OFFS_MAX: u32 = 144;
 
 #[derive(Default)]
 pub struct Detours {
     /// The latest that has had no answer.
     pub question: Option<Question>,
     sent: u32,
+    /// For a jam, since the last sweep ended.
+    put_offs: u32,
     due: Time,
 }
 
@@ -40,7 +44,9 @@ impl Drawer {
             return;
         }
         // Where relays are busy the answers are most likely only slow.
-        if !is_idle(turn) || turn.is_any_jam_on() {
+        let waits_out_jam = turn.is_any_jam_on() && self.detours.put_offs < JAM_PUT_OFFS_MAX;
+        if !is_idle(turn) || waits_out_jam {
+            self.detours.put_offs += u32::from(is_idle(turn));
             self.detours.due = turn.now + GAP;
             return;
         }
@@ -58,13 +64,15 @@ impl Drawer {
                 sought: self.sought,
             },
         );
-        let due = turn.after_about(if sent.is_multiple_of(SWEEP) { REST } else { GAP });
+        let (wait, put_offs) =
+            if sent.is_multiple_of(SWEEP) { (REST, 0) } else { (GAP, self.detours.put_offs) };
+        let due = turn.after_about(wait);
         let question = Question {
             challenge,
             held: Some(self.sum(|_| true)),
             sought: self.sought,
             ..Question::default()
         };
-        self.detours = Detours { question: Some(question), sent, due };
+        self.detours = Detours { question: Some(question), sent, put_offs, due };
     }
 }

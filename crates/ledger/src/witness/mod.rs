@@ -49,7 +49,7 @@ use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
-use crate::papers::{ClosedBooks, Order, Record, RecordKey, Scope, Seat};
+use crate::papers::{ClosedBooks, Order, Record, RecordKey, Seat};
 
 use crate::turn::{Turn, earliest};
 
@@ -222,7 +222,6 @@ impl Witness {
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.inquire(turn, opening, asker, trip, reports);
             }
-            Message::Draft { statement, .. } if Scope::left_out(statement.challenge).contains(peer) => {}
             Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
                 self.review_statement(
                     turn,

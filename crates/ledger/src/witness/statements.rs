@@ -9,7 +9,7 @@ use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{Message, Trip};
-use crate::papers::{Figures, Marks, Order, Record, Reference, Scope, Seats, Stamp, Statement};
+use crate::papers::{Figures, Marks, Order, Record, Reference, Scope, Seats, Stamp, Statement, Wire};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
@@ -128,9 +128,23 @@ impl Witness {
         let spell = if turn.is_backlogged() { BACKLOG_SPELL } else { ERRAND_SPELL };
         let spell = (turn.date().as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
         let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
-        if self.trips.is_ahead(turn.now, Reference([a, b, c ^ d]), trip, signatures) {
+        let subject = match scope {
+            Scope::Detour => self.name_detour(turn, &statement, &errand),
+            _ => Reference([a, b, c ^ d]),
+        };
+        if self.trips.is_ahead(turn.now, subject, trip, signatures) {
             self.pass_statement(turn, statement, errand);
         }
+    }
+
+    /// A detour has no seat to spare, so it cannot fork, and only a copy of the very same draft need be dropped. Else
+    /// anyone could end it with a forged draft that claims to be further on. The name is keyed, so none can be made to clash.
+    fn name_detour(&self, turn: &Turn, statement: &Statement, errand: &Errand) -> Reference {
+        let Errand { asker, trip, redrafts, is_urgent } = *errand;
+        let draft = Message::Draft { statement: statement.clone(), asker, trip, redrafts, is_urgent };
+        let key =
+            self.secret.shared_with(&turn.charter.relay(self.seats[self.seat]).key, "harrow 2027 detour");
+        Reference::of(blake3::keyed_hash(&key, &draft.to_bytes(turn.charter)).as_bytes())
     }
 
     /// Sends round again each batch in which this witness voted for a payment to the member, and whose clerk has gone.

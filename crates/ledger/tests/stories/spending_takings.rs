@@ -523,6 +523,53 @@ fn and_in_the_end_though_two_do() {
     }
 }
 
+/// The liar swallows every draft. It also overhears each question for a detour that leaves it out. Before that arrives, it
+/// sends one witness on the way a wide draft for each lap, in another's name, which claims to be further on than any.
+fn ask_past_a_forger(liar: usize, is_jammed: bool, seconds: u64) -> Exchange {
+    let mut exchange = stall(0, true);
+    exchange.is_jammed = is_jammed;
+    let (liar, seats) = (exchange.witnesses(ANN)[liar], exchange.charter.witnesses(ANN).map(Address::Relay));
+    let is_swallowed = move |to, message: &Message| {
+        to == liar && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
+    };
+    for _ in 0..seconds / 60 {
+        if checked_balance(&mut exchange).is_some() {
+            break;
+        }
+        exchange.said.clear();
+        exchange.lose(move |_, to, it| is_swallowed(to, it) || matches!(it, Message::AskStatement { .. }));
+        exchange.wait_s(60);
+        exchange.lose(move |_, to, it| is_swallowed(to, it));
+        for (asker, to, question) in exchange.said.clone() {
+            let Message::AskStatement { ward, member, challenge, .. } = question else { continue };
+            let left_out = Scope::left_out(challenge.0);
+            let on_the_way = Vec::from_iter(left_out.others().iter().map(|seat| seats[seat]));
+            for lap in (0..Trip::LAPS).filter(|_| left_out.iter().any(|seat| seats[seat] == liar)) {
+                let figures = Figures { most: 5000, ..Figures::default() };
+                let statement = Statement::unsigned(ward, member, challenge.0, figures);
+                let trip = Trip { visited: Seats::default().others(), lap };
+                let draft = Message::Draft { statement, asker, trip, redrafts: 3, is_urgent: true };
+                exchange.say(on_the_way[0], on_the_way[1], draft);
+            }
+            exchange.say(asker, to, question);
+            exchange.wait_s(0);
+        }
+    }
+    exchange
+}
+
+#[test]
+fn a_balance_is_checked_though_a_liar_forges_drafts_in_the_names_of_its_peers() {
+    for liar in 0..7 {
+        assert_eq!(checked_balance(&mut ask_past_a_forger(liar, false, DAY_S / 4)), Some(400), "{liar}");
+    }
+}
+
+#[test]
+fn and_in_the_end_though_it_also_claims_a_jam() {
+    assert_eq!(checked_balance(&mut ask_past_a_forger(1, true, 2 * DAY_S)), Some(400));
+}
+
 #[test]
 fn a_balance_is_checked_though_a_liar_swallows_every_draft() {
     for liar in 0..7 {
