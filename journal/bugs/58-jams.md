@@ -48,7 +48,7 @@ a receipt every 12. A member who poses as a relay can claim a jam, and so impose
 ## On full-size days
 The relays with the longest queues send for 81 to 92% of their budget from an hour after the close, so they do not idle, and checks and summaries take a few percent of it. Following each message showed bugs
 [82](82-wandering-handsets.md) and [83](83-a-village-taken-for-a-market.md), and led to two more rules, whose stories are in `crates/ledger/tests/stories/{jams,sale_links}.rs`:
-- A missing sale link waits out a jam, for about a day at most, and its sale shows as unpaid meanwhile. Links had gone into the jam after 90 minutes, and some were sent again after 30 s.
+- A missing sale link waits out a jam, for about a day at most, and meanwhile the till says that it cannot tell. A restart of the payer does not begin that day again. Links had gone into the jam after 90 minutes, and some were sent again after 30 s.
 - In a jam, a payment that has waited ten minutes goes with its neighbours' at its spot's appointment, up to half an hour later at each try. In one doubled day played both ways, that halved the night's tours and left 1,738 payments for 2,119.
 
 Each pair is the payments unpaid and the texts undelivered at hour 36, in one run. The runs of a row differ in `harrow sim --seed`. *After* has other fixes of the same weeks too, so the gain is not all from these.
@@ -109,6 +109,13 @@ In a small valley whose one ward is kept busy by payments, a text that was lost 
 and a heavy `hamlet-rush` can end with balances unchecked. Such a ward raises no word of a jam, since its batches wait with the witnesses and not in the mesh. After a power cut of a whole ward it can take most of an hour to vote again,
 since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825` has such a ward and two such power cuts, on one channel. When it was last played, no payment arrived for over three and a half hours after
 its storm, and a text was still waiting at its end. `a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm` in `crates/sim/tests/growth.rs` plays it and is expected to fail. No test shows either cause alone.
+
+Anyone can claim a jam falsely, and a handset whose own relays are idle hears just the same when there is a real one further off. Only sending would tell the two apart, and that is what the waits are there to prevent.
+Neither effect is a wrong answer, and both are bounded. The cure is to find the radio.
+- A paid sale whose link was lost stays at "Cannot tell if it is paid" for about a day. It used to be for good if the payer restarted daily: `a_sale_whose_link_waits_out_a_jam…` in `stories/sale_links.rs`.
+  `a_false_claim_of_a_jam_does_not_hold_up_a_link` is expected to fail.
+- In a large ward, a payer with a backlog makes four payments each half hour. A payer whose last batch came back promptly could skip its appointments, but that would also send lone batches into real jams, and was not tried.
+  `a_false_claim_of_a_jam_holds_a_backlogged_payer…` in `stories/jams.rs` is expected to fail.
 
 ## Review
 A second reader found the stale balance above. The rest is from reading, and was not run.

@@ -169,7 +169,14 @@ impl Delivery {
         self.link.as_ref().filter(|_| self.request.is_none()).map(|(_, link)| link)
     }
 
-    /// No money waits for a link, but its sale shows as unpaid without it. In a throng it is only said in earshot.
+    /// A restart forgets the count, so the first try since the start also goes by the certificate's age.
+    fn has_link_waited_out_jam(&self, turn: &Turn) -> bool {
+        let age = turn.date().since(self.certificate.batch.stamp.time());
+        self.link_put_offs >= LINK_JAM_PUT_OFFS_MAX
+            || self.searches == 0 && age >= SLOW_AGAIN * LINK_JAM_PUT_OFFS_MAX * 3 / 2
+    }
+
+    /// No money waits for a link, but its sale does not show as paid without it. In a throng it is only said in earshot.
     fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
         let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
         if bustle.is_at_market(turn) {
@@ -178,7 +185,7 @@ impl Delivery {
             self.tries += 1;
             return if self.tries <= LINK_CALLS { AGAIN.after(self.tries) } else { SLOW_AGAIN };
         } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX
-            || turn.is_any_jam_on() && self.link_put_offs < LINK_JAM_PUT_OFFS_MAX
+            || turn.is_any_jam_on() && !self.has_link_waited_out_jam(turn)
         {
             self.link_put_offs += 1;
             return SLOW_AGAIN;

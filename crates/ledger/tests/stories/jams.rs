@@ -294,3 +294,26 @@ fn in_a_jam_a_marked_order_leaves_from_a_home_in_earshot_of_a_market() {
     }
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
 }
+
+/// How many of twelve payments that were stuck for an hour are made within so long, while the relays are idle.
+fn made_under_a_false_jam(seconds: u64) -> usize {
+    let mut exchange = Exchange::with_market(150);
+    exchange.is_jammed = true;
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
+    let requests = [(); 12].map(|()| exchange.pay(ANN, VENDOR, 20));
+    exchange.wait_s(HOUR);
+    exchange.heal();
+    exchange.wait_s(seconds);
+    requests.into_iter().filter(|&it| exchange.outcome(it) == Some(Outcome::Completed)).count()
+}
+
+#[test]
+fn a_false_claim_of_a_jam_only_delays_a_backlogged_payer() {
+    assert_eq!(made_under_a_false_jam(2 * HOUR), 12);
+}
+
+#[test]
+#[should_panic(expected = "it sends four each half hour")]
+fn a_false_claim_of_a_jam_holds_a_backlogged_payer_for_one_appointment_at_most() {
+    assert_eq!(made_under_a_false_jam(HOUR * 2 / 3), 12, "it sends four each half hour");
+}

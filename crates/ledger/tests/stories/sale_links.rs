@@ -542,6 +542,33 @@ fn a_link_that_has_waited_out_a_jam_is_not_sent_again_within_minutes() {
     assert_eq!(exchange.said[since..].iter().filter(|(.., it)| is_link(it)).count(), 1);
 }
 
+/// Anyone can claim a jam, so this is also what a cheat can do to a sale whose link was lost.
+#[test]
+fn a_sale_whose_link_waits_out_a_jam_is_never_called_unpaid_and_is_paid_though_its_payer_keeps_restarting() {
+    let mut exchange = Exchange::new();
+    exchange.is_jammed = true;
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|_, _, message| is_link(message));
+    buy(&mut exchange, handset(ANN), sale.1.0);
+    exchange.wait_s(600);
+    exchange.heal();
+    for _ in 0..6 {
+        assert_ne!(exchange.verdict_on(VENDOR, sale, 450), Some(false));
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(5 * 3600);
+    }
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
+}
+
+/// The payer hears just the same as in `a_link_does_not_add_to_a_jam…`, where the jam is real.
+#[test]
+#[should_panic(expected = "the till still cannot tell")]
+fn a_false_claim_of_a_jam_does_not_hold_up_a_link() {
+    let mut exchange = miss_a_link_in_a_jam();
+    exchange.wait_s(2 * 3600);
+    assert_eq!(links(&mut exchange), [(0, 7, true)], "the till still cannot tell");
+}
+
 #[test]
 fn a_link_that_a_busy_till_missed_every_time_reaches_it_while_the_customer_is_still_at_the_market() {
     let mut exchange = market(0.0);
