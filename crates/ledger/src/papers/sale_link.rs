@@ -40,6 +40,16 @@ impl SaleNumber {
         random & !u32::from(u16::MAX) | u32::from(self.0)
     }
 
+    /// A mark that bears no challenge.
+    pub fn in_no_mark(random: u32) -> u32 {
+        random & !u32::from(Self::CHALLENGE)
+    }
+
+    /// Whether the order was signed for some till's challenge.
+    pub fn is_any_borne_by(order: &Order) -> bool {
+        order.mark.is_some_and(|mark| Self(mark.random as u16).is_challenge())
+    }
+
     pub fn is_borne_by(self, order: &Order) -> bool {
         order.mark.is_some_and(|mark| mark.random as u16 == self.0)
     }

@@ -362,7 +362,7 @@ impl Wallet {
 
     /// What a sale that is opened now must keep, to know its payment by. `None` for another handset's member.
     pub fn open_sale(&mut self, turn: &mut Turn, seller: MemberId) -> Option<SaleOpening> {
-        self.purses.iter_mut().find(|purse| purse.member == seller).map(|purse| purse.till.open_sale(turn))
+        self.purses.iter_mut().find(|purse| purse.member == seller).map(|purse| purse.open_sale(turn))
     }
 
     /// Whatever the till hears from now on has this tick or a later one.

@@ -106,7 +106,11 @@ impl Till {
         sales.retain(|sale| sale.seller == seller);
         let takings = wallet.takings().into_iter().filter(|taking| taking.payee == seller).collect();
         let links = wallet.linked_orders(seller);
-        let linked: BTreeSet<_> = links.iter().map(|it| (it.order.payer, it.order.seq)).collect();
+        // The till keeps no sale for an order that seems to bear another's challenge, as half of the marks that
+        // were drawn before an upgrade do.
+        let is_clear = |it: &&LinkedOrder| it.memo.sale.is_some() || !SaleNumber::is_any_borne_by(&it.order);
+        let linked: BTreeSet<_> =
+            links.iter().filter(is_clear).map(|it| (it.order.payer, it.order.seq)).collect();
         let mut till = Self::pair(sales, takings, links, |taking| wallet.recovered_from(taking));
 
         // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.

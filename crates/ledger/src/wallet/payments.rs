@@ -9,7 +9,7 @@ use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::client::{Notice, Outcome, Purchase};
-use crate::papers::{Deed, Order, Reason};
+use crate::papers::{Deed, Order, Reason, SaleNumber};
 use crate::turn::Turn;
 
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
@@ -105,7 +105,8 @@ impl Payments {
     ) {
         let (place, keyed_at) = (self.count(), turn.now);
         let challenge = purchase.sale().filter(|sale| sale.is_challenge());
-        let (mark, must_mark) = challenge.map_or((random, must_mark), |sale| (sale.in_mark(random), true));
+        let (mark, must_mark) = challenge
+            .map_or((SaleNumber::in_no_mark(random), must_mark), |sale| (sale.in_mark(random), true));
         let keyed =
             Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage: Stage::InLine };
         PAYMENTS.put(turn.writes(), &request, &keyed);

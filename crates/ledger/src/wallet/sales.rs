@@ -4,6 +4,9 @@
 //! had never held. The till numbers what it hears, which tells that for all that is on its disk. Where the disk may
 //! have forgotten a taking, the sale's number is a *challenge*, and the order must bear it in its mark.
 //!
+//! So it is at a till that may share its key with a lost handset, which holds takings of its own. That one may know of no
+//! other, so an order that bears a challenge pays no sale that is not one.
+//!
 //! There is one exception. So many stalls are switched on just before a market that their marks would jam it. So while
 //! the air is busy, a disk that is only unchecked, with no sign of being old, goes by the certificate's stamp. Of one whose
 //! stamp does not fit, it says that it cannot tell.

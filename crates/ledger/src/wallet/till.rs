@@ -26,7 +26,7 @@ use super::sales::{Memory, SaleOpening, Tick, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, SaleLink, Scope, Statement, Wire};
+use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -114,10 +114,12 @@ impl Till {
         self.ticker.next
     }
 
-    pub fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {
+    pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool) -> SaleOpening {
         let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
         let can_afford_marks = is_idle(turn) && !turn.is_any_jam_on();
-        let memory = if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
+        let memory = if may_have_rival {
+            Memory::InDoubt
+        } else if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
             Memory::Whole
         } else if self.is_known_stale || self.drawers.iter().any(lacks_takings) || can_afford_marks {
             Memory::InDoubt
@@ -261,7 +263,9 @@ impl Till {
 
     /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &Secret, order: &Order, link: &SaleLink) {
-        let Some(memo) = link.check(order, secret, turn.charter) else { return };
+        let Some(mut memo) = link.check(order, secret, turn.charter) else { return };
+        // It may pay the sale that it was signed for at another handset with this key.
+        memo.sale.take_if(|sale| !sale.is_challenge() && SaleNumber::is_any_borne_by(order));
         let certified = self.certified_order(turn, order.payer, order.seq);
         if certified.is_none_or(|certified| certified == *order) && !self.links.holds(order) {
             let (heard, certified) =

@@ -10,6 +10,7 @@ use harrow_ledger::wallet::{Memory, PaidFor, Purchase, SaleOpening, mark_as_rest
 
 use crate::exchange::*;
 use crate::market::{announce, market};
+use crate::restarting_handsets::first_disk;
 
 fn anns_order(seq: u32) -> Order {
     let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
@@ -361,14 +362,59 @@ fn only_its_own_customers_payment_puts_a_sale_in_doubt_once_their_order_is_in_ha
     assert_eq!(verdicts, [Some(false), None]);
 }
 
-/// The two take turns on the air, and neither restarts.
+/// Ann opens a sale at the vendor's first handset and at its replacement, and links one order to both. It bears the number
+/// of the sale at one of them, or none. Returns what each till says.
+fn cheat_two_tills(borne: Option<usize>) -> [Option<bool>; 2] {
+    let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
+    exchange.switch_off(handset(ANN));
+    let first_sale = exchange.open_sale(VENDOR);
+    let first = exchange.pause(till);
+    exchange.restart_from(till, Disk::new());
+    exchange.wait_s(3600);
+    let sales = [first_sale, exchange.open_sale(VENDOR)];
+    let replacement = exchange.pause(till);
+    let mark = borne.map(|at| Mark { random: sales[at].1.in_mark(0), is_guest: false });
+    let order = Order { mark, ..anns_order(0) };
+    let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
+    [(first, sales[0]), (replacement, sales[1])].map(|(handset_in_use, sale)| {
+        exchange.resume(handset_in_use);
+        tell(&mut exchange, order, sale.1.0);
+        exchange.say(handset(ANN), till, show.clone());
+        exchange.wait_s(60);
+        exchange.verdict_on(VENDOR, sale, 450)
+    })
+}
+
+#[test]
+fn one_payment_does_not_pay_a_sale_at_a_handset_and_another_at_its_replacement() {
+    let at_the_first = [Some(true), Some(false)];
+    assert_eq!(
+        [None, Some(0), Some(1)].map(cheat_two_tills),
+        [at_the_first, at_the_first, [None, Some(true)]]
+    );
+}
+
+#[test]
+fn an_honest_order_that_is_marked_pays_a_sale_that_is_no_challenge() {
+    let mut exchange = Exchange::new();
+    for _ in 0..12 {
+        exchange.switch_on(handset(ANN));
+        let sale = exchange.open_sale(VENDOR);
+        buy(&mut exchange, handset(ANN), sale.1.0);
+        exchange.wait_s(300);
+        assert!(!sale.1.is_challenge());
+    }
+    assert_eq!(links(&mut exchange), Vec::from_iter((0..12).map(|seq| (seq, 7, true))));
+}
+
+/// Each runs on a copy of the first disk, so neither knows of the other. They take turns on the air, and neither restarts.
 #[test]
 #[should_panic(expected = "one payment paid a sale at each")]
 fn a_payment_that_one_of_two_tills_with_one_key_has_taken_pays_no_sale_at_the_other() {
     let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
     exchange.switch_off(handset(ANN));
     let second = exchange.pause(till);
-    exchange.switch_on(till);
+    exchange.restart_from(till, first_disk(VENDOR));
     exchange.wait_s(3600);
     let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
     let cheat = |exchange: &mut Exchange| {
@@ -532,16 +578,6 @@ fn word_of_a_jam_that_never_ends_only_delays_a_link() {
     assert_eq!(links(&mut exchange), [(0, 7, true)]);
 }
 
-#[test]
-fn a_link_that_has_waited_out_a_jam_is_not_sent_again_within_minutes() {
-    let mut exchange = miss_a_link_in_a_jam();
-    exchange.lose(|_, _, message| matches!(message, Message::Receipt { .. }));
-    let since = exchange.said.len();
-    exchange.is_jammed = false;
-    exchange.wait_s(3600);
-    assert_eq!(exchange.said[since..].iter().filter(|(.., it)| is_link(it)).count(), 1);
-}
-
 /// Anyone can claim a jam, so this is also what a cheat can do to a sale whose link was lost.
 #[test]
 fn a_sale_whose_link_waits_out_a_jam_is_never_called_unpaid_and_is_paid_though_its_payer_keeps_restarting() {
@@ -567,6 +603,16 @@ fn a_false_claim_of_a_jam_does_not_hold_up_a_link() {
     let mut exchange = miss_a_link_in_a_jam();
     exchange.wait_s(2 * 3600);
     assert_eq!(links(&mut exchange), [(0, 7, true)], "the till still cannot tell");
+}
+
+#[test]
+fn a_link_that_has_waited_out_a_jam_is_not_sent_again_within_minutes() {
+    let mut exchange = miss_a_link_in_a_jam();
+    exchange.lose(|_, _, message| matches!(message, Message::Receipt { .. }));
+    let since = exchange.said.len();
+    exchange.is_jammed = false;
+    exchange.wait_s(3600);
+    assert_eq!(exchange.said[since..].iter().filter(|(.., it)| is_link(it)).count(), 1);
 }
 
 #[test]

@@ -20,6 +20,7 @@ use super::Purse;
 use crate::papers::{Batch, Order};
 use crate::turn::Turn;
 use crate::wallet::payments::{Keyed, Payments};
+use crate::wallet::sales::SaleOpening;
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 
@@ -61,6 +62,10 @@ impl Purse {
     pub(super) fn draw_mark(&self, turn: &mut Turn) -> u32 {
         let random: u32 = turn.dice.random();
         if self.rivals.behind_from.is_some() { random | TAKES_OVER } else { random & !TAKES_OVER }
+    }
+
+    pub(in crate::wallet) fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {
+        self.till.open_sale(turn, self.rivals.may_exist)
     }
 
     /// Whether the number before was settled by a takeover of this device's own. A lost handset meets that one first.
