@@ -19,9 +19,9 @@
 2. It takes four summaries, and five since [bug 20](20-abandoned-payments.md). Two dead relays in each of two wards can leave only three that cover both, so the handset then asks for that ward's statement.
 3. Bug 46's fix restarts a node on any step of its clock. Nothing was changed here.
 4. A handset that started blank or restored, or has met another's marked order, asks its witnesses in turn whether its open number is settled, for as long as its disk lasts. If it is, it proves its takings again too (`purse/lookout.rs`).
-   It also asks for a summary with about every eighth question, and with every one for three days after it has met the other's order. Two in a row that differ from the till prompt a statement.
+   It also asks for summaries with about every eighth question, and for one with every question for three days after it has met the other's order. Two in a row that differ from the till prompt a statement.
 5. A handset that knows that its key has been moved never says *checked*. It also takes no payment, so a payer who missed the move goes on to find the new handset.
-6. A summary that agrees is a lease. When a ward's total has not been borne out for sixteen gaps between questions, for whatever reason, the balance is unchecked until that ward's statement comes.
+6. [Five summaries](105-false-leases.md) that agree are a lease. When a ward's total has not been borne out for sixteen gaps between questions, for whatever reason, the balance is unchecked until that ward's statement comes.
 ## Tests
 - `stories/restarting_handsets.rs`: `…in_a_summary_for_its_own_new_payment`, `one_liar_and_two_witnesses_that_were_cut_off…`, `an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set`, and the control `a_balance_is_checked_with_two_witnesses_dead_in_each_ward`.
   Two tests that counted three summaries now count four, and a third was renamed.
@@ -37,7 +37,7 @@ A fourth summary after each start, and one short question every half hour to sev
 | without fixes 1 and 2 | 65.9 s, 350 s | 15,429 s | 77 s | 42,259 s |
 | with them | 69.4 s, 628 s | 25,603 s | 89 s | 43,231 s |
 
-Every promise was kept in both. A replacement's summaries cost about two messages for each ward, every 5 to 50 hours, and only while the relays are idle.
+Every promise was kept in both. A replacement's summaries cost about ten messages for each ward, every 5 to 50 hours, and only while the relays are idle.
 One whose lease runs out asks each ward for a statement, and goes on to do so even in a jam. That was not measured.
 ## What is left
 A second handset with the same key is found out only at the next question. Until then the other's balance is behind and shows as checked. The lease bounds that at about nine hours in a small ward, and three and a half days in a ward of 1,000.
@@ -48,3 +48,8 @@ Moving the account to a new key tells the two apart, so the steward should do th
 ## Review
 A second reader found that anyone who overheard a question could answer it, and so renew the lease or pass an old backup as current. That is [bug 90](90-forged-summaries.md), and is mended.
 The tests of the moved key and of the quicker questions were each seen to fail without their fix.
+
+A third reader checked the argument for what is left. The bound itself did not hold, which is [bug 105](105-false-leases.md). The argument does, with two remarks.
+- The replacement could say that it cannot tell, but only by saying so for ever, since nothing shows that a lost handset is dead. Every member who had once replaced a handset would then never have a checked balance.
+- It assumes that the lost handset may pay and be paid without asking leave. A replacement could wait out the other's lease if every handset needed one from its witnesses in order to trade.
+  They would have to tell two handsets with one key apart, which is what a move to a new key does already, and every handset in the valley would have to keep asking.

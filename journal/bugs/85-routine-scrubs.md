@@ -26,3 +26,5 @@ Every cause for doubt goes through `Drawer::doubt` or sets `fence_at`, but for o
 Its balance was then called checked with no limit. The lease now ignores a routine question: `a_routine_scrub_that_is_put_off_does_not_keep_a_replacements_balance_checked` in `lost_handsets.rs`.
 
 `harrow sim` can end with a routine question or a fence's first try still out, and with nothing that a member waits for. Its early stop ignores hop acks, but not the frames that they answer, and still needs every node to be settled.
+
+A later reader attacked that change. It holds, but the lease could be renewed falsely in four other ways, which are [bug 105](105-false-leases.md).

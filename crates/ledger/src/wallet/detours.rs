@@ -71,6 +71,7 @@ impl Drawer {
             challenge,
             held: Some(self.sum(|_| true)),
             sought: self.sought,
+            asked_at: turn.now,
             ..Question::default()
         };
         self.detours = Detours { question: Some(question), sent, put_offs, due };

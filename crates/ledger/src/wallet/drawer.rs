@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::archive::Archive;
 use super::client::Taking;
 use super::detours::Detours;
+use super::lease::Lease;
 use super::open_votes::OpenVotes;
 use super::sales::Tick;
 use crate::papers::{Marks, Scope, Stamp, Statement};
@@ -48,8 +49,7 @@ pub struct Drawer {
     /// Statements that have come in a row without ending the doubt.
     pub inexact: u32,
     pub answered_at: Time,
-    /// When a statement or a summary last bore the drawer out.
-    pub compared_at: Time,
+    pub lease: Lease,
     /// How many questions have been sent since the start.
     pub asks: usize,
     pub open_votes: OpenVotes,
@@ -65,6 +65,8 @@ pub struct Question {
     pub held: Option<i128>,
     /// And the marks that it named then. An answer without them is no answer, or the first witness could leave them out.
     pub sought: Marks,
+    /// A lease runs from then.
+    pub asked_at: Time,
     /// The earliest stamp of any certificate that has come since.
     pub disturbed: Option<Stamp>,
     pub due: Time,

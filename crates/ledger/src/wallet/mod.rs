@@ -13,6 +13,7 @@ mod evidence;
 mod freshness;
 mod headway;
 mod lane;
+mod lease;
 mod line;
 mod links;
 mod narrow;

@@ -376,7 +376,7 @@ impl Till {
                 && statement.is_genuine(turn.charter, turn.verifier)
         };
         let asked = if scope == Scope::Detour { &mut drawer.detours.question } else { &mut drawer.question };
-        let Some(Question { held: Some(held), disturbed, .. }) = asked.take_if(is_answer) else {
+        let Some(Question { held: Some(held), asked_at, disturbed, .. }) = asked.take_if(is_answer) else {
             return false;
         };
         if drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref()) {
@@ -408,7 +408,8 @@ impl Till {
             }
         };
         if is_exact {
-            (drawer.open_votes, drawer.compared_at) = (OpenVotes::default(), turn.now);
+            drawer.open_votes = OpenVotes::default();
+            drawer.lease.renew(asked_at);
             (drawer.question, drawer.detours.question) = (None, None);
         }
         drawer.answered_at = turn.now;
@@ -442,6 +443,7 @@ impl Till {
             }
             if question.held.is_none() {
                 (question.held, question.sought) = (Some(drawer.sum(|_| true)), drawer.sought);
+                question.asked_at = now;
             }
             let sought = drawer.sought.with(question.sought);
             let Question { challenge, is_urgent, tries, .. } = question;

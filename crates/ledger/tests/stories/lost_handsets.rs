@@ -4,10 +4,14 @@ use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Deed;
+use harrow_ledger::papers::Record;
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 use harrow_ledger::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};
 
 use crate::exchange::*;
+
+/// The longest that a replacement in so small a ward calls its balance checked on old answers.
+const LEASE_S: u64 = 10 * 3600;
 
 #[test]
 fn the_payee_gets_a_certificate_that_a_lost_handset_never_saw() {
@@ -408,6 +412,101 @@ fn a_routine_scrub_that_is_put_off_does_not_keep_a_replacements_balance_checked(
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
 }
 
+/// Ann's replacement is in use. Then the lost handset, which was never off, does this out of its earshot.
+fn behind_the_replacements_back(act: impl FnOnce(&mut Exchange)) -> Exchange {
+    let mut exchange = Exchange::new();
+    let lost = exchange.pause(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    let replacement = exchange.pause(handset(ANN));
+    exchange.resume(lost);
+    act(&mut exchange);
+    exchange.wait_s(600);
+    exchange.resume(replacement);
+    exchange
+}
+
+/// Whether Ann's handset calls any other balance checked, at any minute of the next day.
+fn is_ever_stale(exchange: &mut Exchange, balance: i128) -> bool {
+    (0..24 * 60).any(|_| {
+        exchange.wait_s(60);
+        exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != balance
+    })
+}
+
+#[test]
+fn two_witnesses_that_are_cut_off_with_a_replacement_do_not_renew_its_lease() {
+    let witnesses = Exchange::new().charter.witnesses(ANN).map(Address::Relay);
+    let is_apart = move |node| [witnesses[2], witnesses[6]].contains(&node);
+    let mut exchange = behind_the_replacements_back(|exchange| {
+        exchange.lose(move |from, to, _| is_apart(from) != is_apart(to));
+        exchange.pay(CAT, ANN, 50);
+    });
+    exchange.lose(move |from, to, _| {
+        let [from_apart, to_apart] = [from, to].map(|it| is_apart(it) || it == handset(ANN));
+        from_apart != to_apart && [from, to].iter().all(|it| witnesses.contains(it) || *it == handset(ANN))
+    });
+    exchange.wait_s(LEASE_S);
+    assert!(!is_ever_stale(&mut exchange, 50));
+    exchange.settle();
+}
+
+#[test]
+fn a_replacement_that_comes_back_into_reach_is_not_checked_until_it_knows_what_the_lost_handset_paid() {
+    let mut exchange = behind_the_replacements_back(|exchange| _ = exchange.pay(ANN, BEN, 1000));
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.wait_s(86_400);
+    exchange.heal();
+    assert!(!is_ever_stale(&mut exchange, -1000));
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn summaries_that_count_the_lost_handsets_payment_do_not_renew_a_replacements_lease() {
+    let mut exchange = behind_the_replacements_back(|exchange| _ = exchange.pay(ANN, BEN, 1000));
+    // A certificate is a long frame, and a summary a short one.
+    exchange.lose(|_, to, message| to == handset(ANN) && matches!(message, Message::Show { .. }));
+    exchange.wait_s(LEASE_S);
+    assert!(!is_ever_stale(&mut exchange, -1000));
+    exchange.settle();
+}
+
+/// The answers to a replacement's first questions are held up for a day, in which the lost handset trades.
+#[test]
+fn an_answer_that_comes_late_does_not_give_a_replacement_a_new_lease() {
+    let is_statement = |it: &Message| matches!(it, Message::Show { record: Record::Statement(_) });
+    for is_paid in [false, true] {
+        let mut exchange = Exchange::new();
+        let lost = exchange.pause(handset(ANN));
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.settle();
+        exchange.switch_on(handset(ANN));
+        exchange.said.clear();
+        // These are the scrub's statements, or else all word of its fence.
+        let is_held = move |it: &Message| match it {
+            Message::Seal { .. } | Message::Show { .. } => is_statement(it) == is_paid,
+            _ => false,
+        };
+        exchange.lose(move |_, to, message| to == handset(ANN) && is_held(message));
+        exchange.wait_s(4 * 3600);
+        let late = Vec::from_iter(exchange.said.iter().filter(|(.., it)| is_held(it)).cloned());
+        let replacement = exchange.pause(handset(ANN));
+        exchange.heal();
+        exchange.resume(lost);
+        let (payer, payee) = if is_paid { (CAT, ANN) } else { (ANN, CAT) };
+        exchange.pay(payer, payee, 50);
+        exchange.wait_s(600);
+        exchange.lose(move |from, _, message| {
+            from == handset(ANN) && (is_paid || !matches!(message, Message::AskStatement { .. }))
+        });
+        exchange.resume(replacement);
+        exchange.wait_s(86_400);
+        late.into_iter().for_each(|(from, to, message)| exchange.say(from, to, message));
+        assert!(!is_ever_stale(&mut exchange, if is_paid { 50 } else { -50 }), "it was paid: {is_paid}");
+        exchange.settle();
+    }
+}
+
 #[test]
 fn a_replacement_that_has_met_the_lost_handsets_order_learns_of_its_takings_within_three_questions() {
     let mut exchange = Exchange::new();
@@ -442,6 +541,22 @@ fn a_replacement_whose_summaries_agree_stays_checked_and_fetches_no_statement() 
     exchange.wait_s(7 * 86_400);
     assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn a_replacement_keeps_its_lease_with_no_proof_while_any_two_of_its_witnesses_are_dead() {
+    for dead in [[0, 1], [3, 4], [2, 6]] {
+        let mut exchange = Exchange::new();
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.settle();
+        let seats = exchange.charter.witnesses(ANN).map(Address::Relay);
+        dead.into_iter().for_each(|seat| exchange.switch_off(seats[seat]));
+        exchange.said.clear();
+        exchange.wait_s(4 * 86_400);
+        let is_proof = |it: &Message| matches!(it, Message::AskStatement { .. } | Message::Submit { .. });
+        assert!(!exchange.said.iter().any(|(.., it)| is_proof(it)), "{dead:?}");
+        assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    }
 }
 
 #[test]

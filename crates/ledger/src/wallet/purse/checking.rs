@@ -232,9 +232,7 @@ impl Purse {
         let own = Summary { used: self.account.next.saturating_add(signed), paid };
         let doubts = check.freshness.weigh(seat, summary, &own);
         for (ward, drawer) in self.till.drawers.iter_mut().enumerate() {
-            if check.freshness.has_heard_of(WardId::at(ward)) && !drawer.seems_current {
-                (drawer.seems_current, drawer.compared_at) = (true, turn.now);
-            }
+            drawer.seems_current |= check.freshness.has_heard_of(WardId::at(ward));
         }
         if doubts.is_account_behind && self.is_unfenced {
             (self.fence_at, self.account.must_read_first) = (Some(turn.now), true);

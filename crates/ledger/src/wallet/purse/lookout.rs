@@ -1,25 +1,23 @@
 //! The witnesses cannot tell two handsets with one key apart, and so nudge neither. One that may have a rival asks them
 //! now and then whether the other has paid, and less often whether it has been paid. The answers are a lease on
-//! calling the balance checked: if none comes, for whatever reason, the handset is in doubt until it has statements.
-
-use alloc::vec::Vec;
+//! calling the balance checked: if too few come, for whatever reason, the handset is in doubt until it has proof.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency, WardId};
+use harrow_charter::{Address, QUORUM, SEATS, Urgency, WardId};
 use rand::Rng;
 
 use super::Purse;
 use super::checking::{ASK_SPREAD, is_idle, spread};
 use crate::message::{Checksum, Message, Nonce, Summary};
-use crate::papers::Seat;
+use crate::papers::{Seat, Seats};
 use crate::turn::Turn;
-use crate::wallet::drawer::Drawer;
+use crate::wallet::lease::Lease;
 
 /// Between two questions, beside a share for each member of the ward.
 const GAP: Duration = Duration::from_secs(1800);
-/// A summary troubles every ward, so it is asked for only once a ward's total has not been borne out for so many gaps.
+/// A summary troubles every ward, so it is asked for only once a lease is so many gaps old.
 const GAPS_PER_SUMMARY: u32 = 10;
-/// After so many the lease has run out. Several seats will have been asked by then.
+/// After so many the lease has run out. Every seat can have been asked by then.
 const GAPS_PER_LEASE: u32 = 16;
 /// For this long after another handset has signed, every question asks for a summary.
 const ALERT_SPELL: Duration = Duration::from_secs(3 * 86_400);
@@ -28,11 +26,20 @@ const ALERT_SPELL: Duration = Duration::from_secs(3 * 86_400);
 pub(super) struct Lookout {
     pub due: Option<Time>,
     asks: usize,
-    /// For the summary that is awaited: who was asked, the nonce, and for how long the till was said to be unchanged.
-    question: Option<(Seat, (Nonce, u32))>,
-    /// The wards whose totals in the last summary were not the till's.
-    odd: Vec<WardId>,
+    question: Option<Question>,
+    /// On the account's open number. Each drawer has one on its ward's total.
+    lease: Lease,
+    /// When the device last signed at its open number.
+    pub signed_at: Time,
     alert_until: Time,
+}
+
+/// For the summaries that are awaited.
+struct Question {
+    of: Seats,
+    asked_at: Time,
+    /// The nonce, and for how long the till was said to be unchanged.
+    words: (Nonce, u32),
 }
 
 impl Lookout {
@@ -40,54 +47,78 @@ impl Lookout {
     pub fn note_rival(&mut self, now: Time) {
         self.alert_until = now + ALERT_SPELL;
     }
+
+    /// An order that no other device can have signed is settled, so none had got further when it was signed.
+    pub fn note_own_order(&mut self) {
+        self.lease.renew(self.signed_at);
+    }
 }
 
 impl Purse {
-    /// Asks the seats in turn. One that has no certificate of the open number does not answer.
     pub(super) fn tend_lookout(&mut self, turn: &mut Turn) {
-        if !self.rivals.may_exist || self.lookout.due.is_some_and(|due| turn.now < due) {
-            return;
+        if !self.rivals.may_exist || self.is_retired {
+            return self.lookout.due = None;
         }
         let gap = GAP + spread(turn, self.ward, ASK_SPREAD);
+        if !self.awaits_summaries() {
+            self.end_old_leases(turn, gap * GAPS_PER_LEASE);
+        }
+        if self.lookout.due.is_some_and(|due| turn.now < due) {
+            return;
+        }
         let is_due = self.lookout.due.replace(turn.after_about(gap)).is_some();
-        if !is_due || self.awaits_summaries() {
-            return;
-        }
-        let (now, started_at) = (turn.now, self.till.started_at);
-        let age = |drawer: &Drawer| now.since(drawer.compared_at.max(started_at));
-        let may_ask = self.is_checked() && self.account.signed.is_none() && !turn.is_queueing();
-        let mut has_lapsed = false;
-        for ward in (0..self.till.drawers.len()).map(WardId::at) {
-            let drawer = &self.till.drawers[ward.index()];
-            if drawer.is_certain() && age(drawer) >= gap * GAPS_PER_LEASE {
-                self.till.prove_again(turn, ward);
-                has_lapsed = true;
-            }
-        }
-        if !may_ask && !has_lapsed {
-            return;
-        }
-        let (member, lookout) = (self.member, &mut self.lookout);
-        let seat = lookout.asks % SEATS;
-        let witness = Address::Relay(turn.charter.ward(self.ward).seats[seat]);
-        lookout.asks += 1;
-        turn.send(witness, Urgency::Errand, &Message::Missed { payer: member, seq: self.account.next });
-        let wants_summary = now < lookout.alert_until
-            || !lookout.odd.is_empty()
-            || self.till.drawers.iter().any(|drawer| age(drawer) >= gap * GAPS_PER_SUMMARY);
-        if wants_summary && !has_lapsed && is_idle(turn) && !turn.is_any_jam_on() {
-            let nonce = Nonce(turn.dice.random());
-            let unchanged_min = self.unchanged_min(turn).min((gap.as_secs() / 60) as u32);
-            self.lookout.question = Some((seat, (nonce, unchanged_min)));
-            turn.send(
-                witness,
-                Urgency::Errand,
-                &Message::AskSummary { member, nonce, unchanged_min, is_urgent: false },
-            );
+        if is_due && self.is_checked() && self.account.signed.is_none() && !turn.is_queueing() {
+            self.ask_after_rivals(turn, gap);
         }
     }
 
-    /// One witness may lie or lag, or count a payment that is on its way. It takes two in a row to prompt a statement.
+    /// The first lease runs from the start, since the balance was checked after that.
+    fn age(&self, now: Time, borne_out_at: Time) -> Duration {
+        now.since(borne_out_at.max(self.till.started_at))
+    }
+
+    fn leases(&self) -> impl Iterator<Item = &Lease> {
+        self.till.drawers.iter().map(|drawer| &drawer.lease).chain([&self.lookout.lease])
+    }
+
+    fn end_old_leases(&mut self, turn: &mut Turn, term: Duration) {
+        for ward in (0..self.till.drawers.len()).map(WardId::at) {
+            let drawer = &self.till.drawers[ward.index()];
+            if drawer.is_certain() && self.age(turn.now, drawer.lease.began()) >= term {
+                self.till.prove_again(turn, ward);
+            }
+        }
+        if self.age(turn.now, self.lookout.lease.began()) >= term {
+            self.fence_at.get_or_insert(turn.now);
+        }
+    }
+
+    /// Asks the seats in turn. One that has no certificate of the open number does not answer.
+    fn ask_after_rivals(&mut self, turn: &mut Turn, gap: Duration) {
+        let (member, seats) = (self.member, turn.charter.ward(self.ward).seats.map(Address::Relay));
+        let next = self.lookout.asks % SEATS;
+        self.lookout.asks += 1;
+        turn.send(seats[next], Urgency::Errand, &Message::Missed { payer: member, seq: self.account.next });
+
+        let is_stale = |&seat: &Seat| {
+            self.leases().any(|it| self.age(turn.now, it.agreed_at(seat)) >= gap * GAPS_PER_SUMMARY)
+        };
+        let stale = (next..SEATS).chain(0..next).filter(is_stale);
+        let is_alert = turn.now < self.lookout.alert_until || self.leases().any(|it| it.is_disputed);
+        let lacking = stale.clone().count().saturating_sub(SEATS - QUORUM);
+        // After a silence some seats may be down, so it asks all that could help.
+        let was_silent = self.lookout.question.as_ref().is_some_and(|it| it.of.count() > 0);
+        let wanted = if was_silent && lacking > 0 { SEATS } else { lacking };
+        let of: Seats = stale.take(wanted).chain(is_alert.then_some(next)).collect();
+        if of.count() > 0 && is_idle(turn) && !turn.is_any_jam_on() {
+            let nonce = Nonce(turn.dice.random());
+            let unchanged_min = self.unchanged_min(turn).min((gap.as_secs() / 60) as u32);
+            self.lookout.question = Some(Question { of, asked_at: turn.now, words: (nonce, unchanged_min) });
+            let question = Message::AskSummary { member, nonce, unchanged_min, is_urgent: false };
+            of.iter().for_each(|seat| turn.send(seats[seat], Urgency::Errand, &question));
+        }
+    }
+
     pub(super) fn hear_lookouts_summary(
         &mut self,
         turn: &mut Turn,
@@ -95,22 +126,23 @@ impl Purse {
         tag: Nonce,
         summary: &Summary,
     ) {
-        // Only the seat that was asked, or one liar could answer every question, and renew the lease for ever.
-        let Some((seat, question)) = self.lookout.question else { return };
-        if self.summarys_seat(turn, from, (tag, summary), [question].into_iter()) != Some(seat) {
-            return;
-        }
-        self.lookout.question = None;
-        let before = core::mem::take(&mut self.lookout.odd);
+        let Some(Question { of, asked_at, words }) = self.lookout.question else { return };
+        // Each seat that was asked is heard once, or one liar could have proof fetched at every question.
+        let seat = self.summarys_seat(turn, from, (tag, summary), [words].into_iter());
+        let Some(seat) = seat.filter(|&seat| of.contains(seat)) else { return };
+        self.lookout.question = Some(Question { of: of.without(seat), asked_at, words });
         for (ward, &paid) in (0..self.till.drawers.len()).map(WardId::at).zip(&summary.paid) {
             let (drawer, Some(paid)) = (&mut self.till.drawers[ward.index()], paid) else { continue };
-            if paid == Checksum::of(drawer.at_least()) {
-                drawer.compared_at = turn.now;
-            } else if before.contains(&ward) {
+            let agrees = paid == Checksum::of(drawer.at_least());
+            if drawer.lease.weigh(seat, asked_at, agrees) {
                 self.till.prove_again(turn, ward);
-            } else {
-                self.lookout.odd.push(ward);
             }
+        }
+        // An order of this device's own would be counted too, and will meet any other.
+        if self.account.signed.is_none()
+            && self.lookout.lease.weigh(seat, asked_at, summary.used <= self.account.next)
+        {
+            self.fence_at.get_or_insert(turn.now);
         }
     }
 }

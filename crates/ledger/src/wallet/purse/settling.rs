@@ -68,6 +68,8 @@ impl Purse {
         self.is_sole_signer = is_fresh && is_in_turn && (order.mark.is_some() || self.is_sole_signer);
         if last_was_foreign {
             self.meet_foreign_order(turn, &order, &certificate.batch);
+        } else if is_fresh {
+            self.lookout.note_own_order();
         }
         if last_was_foreign && !self.is_guest {
             self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));

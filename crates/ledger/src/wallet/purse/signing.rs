@@ -40,7 +40,7 @@ impl Purse {
         let all_receipted = !self.is_guest && self.deliveries.are_receipted();
         let mark = mark.map(|random| Mark { random, is_guest: self.is_guest });
         let order = Order { payer: self.member, seq: self.account.next, deed, mark, all_receipted };
-        self.account.signed = Some(order);
+        (self.account.signed, self.lookout.signed_at) = (Some(order), turn.now);
         self.save(turn);
         let keyed = self.payments.first_in_line().map(|(_, keyed)| keyed);
         if let Some(link) = keyed.and_then(|keyed| self.link_for(turn, &order, &keyed.purchase)) {
