@@ -1,5 +1,6 @@
 # 20. A payer's abandoned payment left its payee unchecked for ever, and blocked the payee's own payments
-**State:** partly fixed. An abandoned payment blocks nothing, and gives no wrong answer, but can leave a balance unchecked. Three liars in two wards can still pass an old backup as current.
+**State:** partly fixed. An abandoned payment blocks nothing, and gives no wrong answer, but can leave a balance unchecked. Three liars in two wards can still pass an old backup as current:
+no cure is free of airtime, and the cheapest was built and undone, since it deepened the jam on a restarted market day.
 ## How it showed
 A payment had three votes when its handset was lost. After the payee's next restart no statement was ever exact, and a payment between the two bounds waited for ever, with all those behind it.
 ## Cause
@@ -33,8 +34,6 @@ Every handset asks for a fifth summary after every start, and a check needs five
 | five | 4,674 s | 17,210 s | 298 |
 
 A whole `market-day` with five, seed 1, kept every promise and left nothing pending. Payments took 58 s at p50 and 210 s at p99, texts 26 s at p50, and the relays sent for 34,645 s.
-
-A cheaper cure, which was not built, would have a witness compare its log with four peers before it answers, once for all who ask. No honest witness could then lag, and three summaries would do.
 ## What is left
 The witnesses cannot finish a payment if it is from a later round, if its key has since opened one or been moved, or if a curb stops it. Unless five witnesses can deny having voted for it, the payee's balance is then unchecked
 after a restart until the payer's key settles that number. The rest of the balance can still be spent. The steward should have the payer recover their account on any handset.
@@ -47,10 +46,23 @@ Summaries still have a limit. Each seat relays one seat of the other ward, so th
 as checked until its scrub, and may refuse a payment that the member could afford. Only a statement from every ward after every start would prevent that, which the relays cannot carry. Restore with `harrow recover`, which fetches them.
 `three_liars_in_two_wards…` in `stories/restarting_handsets.rs` is expected to fail.
 
-Two cures are left to try, and both add airtime to every start. A witness could ask three seats of each other ward, so that any three honest witnesses hear from five. Or the seat that is asked could first compare its log and its open votes with four peers.
-Then none lags, and four liars cannot spoil five summaries.
+No cure leaves a plain restart as it is. Take that restart in two valleys. In one the disk is current. In the other it lacks a payment, whose three honest signers are among the seats that nobody asks, or that only a liar asks, and are out of earshot.
+Every honest node that takes part hears the same in both. So more must be asked in both, or the handset must wait in both.
+
+**What was tried.** The seat that is asked for totals first compared its log and its open votes with four peers, once for all the questions that it held, and skipped its next three routine comparisons to pay for that.
+Then no honest seat lags, and the test above passed. But on the second valley's `market-day` with `harrow scale --restarts`, played to 10:30, it nearly doubled the backlog:
+
+| `--seed`, one run each | relays' airtime, without and with | payments not yet paid, of about 13,500 | balances unchecked |
+|---|---|---|---|
+| 2 | 11,917 s, 12,406 s | 1,107, 2,172 | 3,278, 3,608 |
+| 12 | 12,020 s, 12,414 s | 1,745, 3,174 | 3,278, 3,632 |
+
+Both builds had [bug 96](96-restarted-market-day.md). Every member meets that morning, and the wrong answer takes three stolen relays, two that lag and a disk copied by hand, so the cure was undone.
+The other cure, in which a witness asks three seats of each other ward, was not built. It triples those questions, and one dead relay would spoil three summaries, so that every start took a statement.
 ## Review
 A second reader broke this fix twice. A payment that had been passed could be [paid twice](91-passed-payment-paid-twice.md), and one liar could [forge all five summaries](90-forged-summaries.md). Both are mended.
 Giving way was played beside chained refusals and releases, restarts and old backups. It happens only while nothing is signed, so it never replaces an order.
 A payment that passes can use up what the waiting one needed, which is then refused, and rightly so by then. `docs/protocol.md` now says so.
 The changed tests are as strict as before about what is promised. Where they no longer demand a refusal, they demand the audit's balance, and that the payment behind is made.
+
+A later reader confirmed that the payment with four votes cannot be finished as it stands. If two of its voters lie, five reports can rule it out, so its payer may hold a clearance for a rival. The balance is then rightly unchecked.

@@ -20,7 +20,9 @@ The API has one more state of a payment, and one more field of a text. The count
 ## What is left
 Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So *pending* is the true word, and the payment stays so.
 The payer's witnesses keep all that payer's later certificates too, and a replacement handset walks through them.
-They could keep just the one if an order could name it. That takes a new kind of order, a list of such numbers in the signed totals, and a way for a blank handset to fetch them. It was not built, since it changes what closings sign, to save only space.
+They could keep just the one if an order could name it. That takes a new kind of order, a list of such numbers in the signed totals, and a way for a blank handset to fetch them. It was not built, since it changes the certificate's published layout, and what closings and statements sign, to save only space.
+Nothing less will do. Witnesses see the same orders whichever of the payments since the last *receipted* flag is the one that is owed, and cannot check a receipt, so they must keep them all unless they are told.
+Nor can they work it out from stamps, by keeping whatever was 40 days old when the flag was set again. A payer that was given a false date would then set it too soon, and the certificate would be dropped.
 The steward should let such a member leave, which takes a balance of zero. A handset that missed that amendment goes on trying until it fetches the charter.
 `a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` and `a_payee_who_is_long_gone_does_not_keep_the_payers_books_open` are expected to fail.
 ## Review
