@@ -13,9 +13,13 @@ its place in the line gave it. The payee shows the certificate, and the payment 
 It says that only if it knows that it has forgotten less than the sum, and the payer asks only after a fence, when nothing old can still be certified.
 
 A payee can lie, so its word alone releases nothing. The request is released only if the sums bear that out: all that the account has spent, less the payments on this disk, would not cover it.
-Otherwise, or if it may have been refused ([65](65-refused-comes-back-released.md)), it lapses with `said_unpaid`, and the page gives that as the payee's word.
+That release is a void under its mark ([99](99-released-and-then-paid.md)). Otherwise, or if it may have been refused ([65](65-refused-comes-back-released.md)), it lapses with `said_unpaid`, and the page gives that as the payee's word.
 
-A new payment on such a backup has been sent under an old number, so its payee is asked too. If they are silent for a quarter of an hour it steps out of the line, so as to hold up no other, and stays pending.
+A request that is keyed in on a blank handset, or on one that `harrow recover` has restored, bears a takeover's mark. There are few of those, so a closing's totals keep them for each account, as a Bloom filter, and a statement gives it.
+If the filter lacks the mark, no closed order has ended the request. It then stays in line and is paid, though the handset has restarted meanwhile, and its payee is not asked. It cannot be paid twice: the totals are five witnesses' word, a Bloom filter
+never omits a mark, and the open numbers are searched or walked ([bug 95](95-a-copy-of-a-blank-handset.md)). One that is from before the start and over a day old is traced all the same, since it may be a lost handset's. That clock can only stop a payment.
+
+A new payment on a backup that was put back by hand has been sent under an old number, so its payee is asked too. If they are silent for a quarter of an hour it steps out of the line, so as to hold up no other, and stays pending.
 When they answer within a day that it was not paid, it rejoins the line once that is empty, and is paid. It used to be released.
 
 The request is pending meanwhile, and is shown as lapsed only if the payee cannot tell, so no state but `pending` ever changes.
@@ -25,12 +29,18 @@ In `crates/ledger/tests/stories/closing_the_books.rs`: `each_request_in_an_old_b
 `a_payee_that_has_lost_its_disk…`. The first two are the first cases. Also `a_payee_cannot_have_a_paid_request_shown_as_released`,
 `a_request_in_an_old_backup_is_released_only_where_the_sums…` and `a_new_payment_on_a_backup_older_than_the_books_waits…`.
 
+`a_new_payment_on_a_blank_handset_is_made_though_the_power_fails…` is the restart, which seed 5 of `harrow swarm --steward --days 12` first showed. That seed now passes.
+`a_young_request_on_an_old_backup_keeps_one_outcome…` demanded that such a request be released. It now demands that it is paid once, and keeps the old demand for a handset that was off for two days.
+In `stories/copied_disks.rs`, `a_request_that_was_released_in_closed_books…` is the control.
+
 `a_request_in_a_backup_older_than_the_records…` demanded that the request stay lapsed. It now demands that it is completed, and not paid again.
 
 The outside check's R8 demanded that such a request be shown as lapsed. A second reader replaced it with [one as strict](../../tests/outside/PROMISES.md#three-checks-that-were-replaced).
 
 ## Cost
 Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away. The airtime was not measured.
+The totals have a new field, and so the database a new format: 17 to 21 bytes for each account that has had a takeover. That account's statements from its own ward are 16 bytes longer.
+An older closing still verifies. Every account that it has closed gets a full filter for good, and so costs those bytes, and is treated as before.
 Most requests that were truly released now end as `lapsed` with `said_unpaid`, since an account has usually spent more than the sum since its backup.
 
 ## What is left
@@ -38,8 +48,9 @@ A request lapses, and is never paid again, if its payee has since lost or droppe
 if the payee holds another payment of the same sum. The closed books keep only sums, so a history in which the request was paid and one in which another payment of that sum was paid leave the same records.
 The members must settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
-A new payment on a blank handset or a very old backup is not made if the handset restarts before its ward, or its payee, has answered. The disk is then just like a backup whose request a forgotten life has shown as released.
-It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `a_new_payment_on_a_blank_handset_is_made_though_the_power_fails…` is expected to fail.
+A new payment on a guest, or on a very old backup that was put back by hand, is not made if the device restarts before its ward, or its payee, has answered. The closed books do not keep its mark, so the disk is then just like a backup whose request
+a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --tills --days 9` meets the same.
+A filter of every mark would tell the two apart, but each restart, guest and till's challenge would add to it until it ruled nothing out, and it would lengthen nearly every account's totals and statements. Restore with `harrow recover`, which avoids this.
 
 ## Review
 A second reader found four holes, and each now has a test in the same file.

@@ -22,6 +22,7 @@ Also undone: skipping with any request from up to 15 minutes before the statemen
 ## Tests
 In `crates/ledger/tests/stories/closing_the_books.rs`: `a_backup_that_is_thirty_payments_behind…`, `nor_does_one_on_which_a_payment_is_keyed_in_at_once` and `nor_does_one_that_restarts…`.
 The controls are `a_device_does_not_skip_the_number_at_which_its_request_was_paid`, `nor_if_a_copy_of_its_disk_has_paid_it_within_minutes` and `a_backup_does_not_skip_a_certificate_that_a_payee_is_still_owed`.
+Seeds 17 and 27 pass. They also passed just before the search was built, so it is the stories that show it.
 
 ## Cost
 One statement for each long walk, or two if a payment is keyed in while the first is on its way. A handset that has skipped does not know whom the forgotten payments went to. So, like a blank one, it refunds none of the takings that it held by the button,

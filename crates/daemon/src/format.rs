@@ -18,6 +18,7 @@ pub const STEPS: &[Step] = &[
     ticks::step,
     extend_texts,
     harrow_node::make_room_for_prevotes,
+    extend_totals,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.
@@ -36,6 +37,14 @@ fn mark_relay_as_set_up(rows: &mut Disk) -> Result<(), Damaged> {
 fn extend_texts(rows: &mut Disk) -> Result<(), Damaged> {
     rows.iter_mut()
         .filter(|(key, _)| matches!(key.first(), Some(0x30 | 0x32)))
+        .for_each(|(_, row)| row.push(0));
+    Ok(())
+}
+
+/// From here on, a closing's totals end with the marks of takeovers, or with `None`. They end these tables' rows too.
+fn extend_totals(rows: &mut Disk) -> Result<(), Damaged> {
+    rows.iter_mut()
+        .filter(|(key, _)| matches!(key.first(), Some(0x13 | 0x17 | 0x75)))
         .for_each(|(_, row)| row.push(0));
     Ok(())
 }

@@ -112,8 +112,15 @@ fn messages(charter: &Charter) -> Vec<Message> {
 
     let (batch, seats, tag) = (submission.batch.reference(), Seats::default().with(6), Nonce(u32::MAX));
     let (trip, total) = (Trip { visited: seats, lap: 1 }, 1 << 70);
-    let figures =
-        Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
+    let figures = Figures {
+        least: total,
+        most: total,
+        until,
+        resume_at: seq,
+        spent: total,
+        closed: (seq, total),
+        takeovers: Default::default(),
+    };
     let statement = Statement::unsigned(ward, member, 1, figures);
     let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
     let report = Report { promised: 1, vote: Some((0, order.order)), opener: 1 };

@@ -14,7 +14,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, Endorsement, Order, Record, Seat, Stamp, Wire, witness_heading};
+use super::{Certificate, Endorsement, Marks, Order, Record, Seat, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Records are kept for this many whole days. A witness that was away for less can do the sums itself, and a
@@ -43,11 +43,22 @@ pub struct Totals {
     /// The most that the ward's members had proven of their takings from each ward. Like a statement's
     /// figure, it is a floor, and is never added to.
     pub proven: BTreeMap<(MemberId, WardId), i128>,
+    /// The marks of the takeovers that ended a request, so that a replacement can tell that its own is not among them.
+    /// `None` in totals from before these were kept.
+    pub takeovers: Option<BTreeMap<MemberId, Marks>>,
 }
 
 impl Totals {
     pub fn account(&self, member: MemberId) -> Carried {
         self.accounts.get(&member).copied().unwrap_or_default()
+    }
+
+    pub fn takeovers_of(&self, member: MemberId) -> Marks {
+        match &self.takeovers {
+            Some(kept) => kept.get(&member).copied().unwrap_or_default(),
+            None if self.accounts.contains_key(&member) => Marks::ANY,
+            None => Marks::default(),
+        }
     }
 
     pub fn counts(&self, order: &Order) -> bool {
@@ -64,8 +75,15 @@ impl Totals {
         self.follow(earlier) && !earlier.follow(self)
     }
 
+    /// Postcard writes `None` as a zero, which the closings of older totals were signed without.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_allocvec(self).expect("totals are plain data")
+        let mut bytes = postcard::to_allocvec(self).expect("totals are plain data");
+        bytes.pop_if(|_| self.takeovers.is_none());
+        bytes
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
     }
 }
 
@@ -157,7 +175,7 @@ pub struct ClosedBooks {
 impl ClosedBooks {
     /// `None` unless the bytes are the totals that the closing names.
     pub fn read(closing: &Closing, bytes: &[u8]) -> Option<Self> {
-        let totals = (blake3::hash(bytes) == closing.digest).then(|| postcard::from_bytes(bytes).ok())??;
+        let totals = (blake3::hash(bytes) == closing.digest).then(|| Totals::from_bytes(bytes))??;
         Some(Self { closing: closing.clone(), totals })
     }
 

@@ -1,15 +1,19 @@
-//! The requests that a device has pending, as it names them to its ward before it skips any numbers.
+//! A set of requests, by their marks: those that a device has pending, or those that closed books have ended.
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::Charter;
+use serde::{Deserialize, Serialize};
 
 use super::{Order, Wire};
 
 /// A Bloom filter of marks. A false match only makes a walk longer: with ten marks, one marked order in a hundred is one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks(pub(super) u128);
 
 impl Marks {
+    /// It rules nothing out.
+    pub const ANY: Self = Self(u128::MAX);
+
     /// A sale's challenge fills half of a mark, so its bits are mixed first.
     pub fn of(mark: u32) -> Self {
         let mixed = u64::from(mark).wrapping_mul(0x9e37_79b9_7f4a_7c15);

@@ -54,6 +54,16 @@ pub struct Mark {
     pub is_guest: bool,
 }
 
+impl Mark {
+    /// Set in `random` by a device that knows that it is behind.
+    pub const TAKES_OVER: u32 = 1 << 31;
+
+    /// Whether the member's own handset drew it while it knew that it was behind.
+    pub fn takes_over(self) -> bool {
+        !self.is_guest && self.random & Self::TAKES_OVER != 0
+    }
+}
+
 /// Prices are mostly round, so an amount is written as digits times one of these, the commonest first. Beside each is
 /// the order of its digits' code.
 const SCALES: [(u64, u32); 3] = [(10, 6), (100, 3), (1, 9)];

@@ -30,6 +30,9 @@ pub struct Figures {
     pub spent: i128,
     /// The same for the number before which every signer has closed the books. Zeros if they differ.
     pub closed: (Seq, i128),
+    /// The takeovers among those numbers. Like [`Statement::sought`], they are of use only when the statement comes.
+    #[serde(skip)]
+    pub takeovers: Marks,
 }
 
 /// What the asker wants done about open votes. A payer who abandons a payment leaves them open for good, and then no
@@ -103,7 +106,7 @@ impl Statement {
     }
 
     pub(super) fn contents(&self) -> Vec<u8> {
-        let Figures { least, most, until, resume_at, spent, closed } = self.figures;
+        let Figures { least, most, until, resume_at, spent, closed, takeovers } = self.figures;
         let fields: [&[u8]; 10] = [
             &self.ward.0.to_be_bytes(),
             &self.member.0.to_be_bytes(),
@@ -117,7 +120,9 @@ impl Statement {
             &closed.1.to_be_bytes(),
         ];
         let mut contents = fields.concat();
-        contents.extend((!self.sought.is_empty()).then(|| self.sought.0.to_be_bytes()).iter().flatten());
+        if !self.sought.with(takeovers).is_empty() {
+            contents.extend([self.sought, takeovers].iter().flat_map(|marks| marks.0.to_be_bytes()));
+        }
         contents
     }
 
@@ -160,7 +165,7 @@ fn parse_total(from: &mut Reader, order: u32) -> Result<i128, Malformed> {
 
 impl Wire for Statement {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let Figures { least, most, until, resume_at, spent, closed } = self.figures;
+        let Figures { least, most, until, resume_at, spent, closed, takeovers } = self.figures;
         self.ward.emit(to, charter);
         self.member.emit(to, charter);
         to.fixed(self.challenge.into(), 32);
@@ -175,6 +180,9 @@ impl Wire for Statement {
         }
         if charter.member(self.member).ward == self.ward {
             self.sought.emit(to, charter);
+            if closed.0 > 0 {
+                takeovers.emit(to, charter);
+            }
         }
         self.endorsement.emit(to, charter);
     }
@@ -186,9 +194,12 @@ impl Wire for Statement {
         let (resume_at, spent) = (from.small(0)?, parse_total(from, 4)?);
         let open_from = from.small(0)?;
         let closed = (open_from, if open_from > 0 { parse_total(from, 4)? } else { 0 });
-        let figures = Figures { least, most, until, resume_at, spent, closed };
-        let sought =
-            if charter.member(member).ward == ward { Wire::parse(from, charter)? } else { Marks::default() };
+        let is_own = charter.member(member).ward == ward;
+        let mut marks_if =
+            |is_there| if is_there { Wire::parse(from, charter) } else { Ok(Marks::default()) };
+        let sought = marks_if(is_own)?;
+        let takeovers = marks_if(is_own && open_from > 0)?;
+        let figures = Figures { least, most, until, resume_at, spent, closed, takeovers };
         Ok(Self { ward, member, challenge, figures, sought, endorsement: Wire::parse(from, charter)? })
     }
 }

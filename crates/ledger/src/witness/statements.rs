@@ -64,6 +64,7 @@ impl Witness {
             resume_at,
             spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
             closed: (carried.open_from, carried.spent),
+            takeovers: self.books.closed_takeovers(member),
         }
     }
 
@@ -73,14 +74,17 @@ impl Witness {
         let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent)
             && drafted.resume_at <= own.resume_at;
         let Figures { resume_at, spent, .. } = if agrees { drafted } else { own };
+        // A witness can have searched only the numbers that it has not closed, so after a search all must agree on those.
+        let may_state_closed = drafted.closed == own.closed || !sought.is_empty();
+        let Figures { closed, takeovers, .. } = if may_state_closed { own } else { Figures::default() };
         Figures {
             least: drafted.least.min(own.least),
             most: drafted.most.max(own.most),
             until: drafted.until.max(own.until),
             resume_at,
             spent,
-            // A witness can have searched only the numbers that it has not closed, so then all must agree on those.
-            closed: if drafted.closed == own.closed || !sought.is_empty() { own.closed } else { (0, 0) },
+            closed,
+            takeovers,
         }
     }
 

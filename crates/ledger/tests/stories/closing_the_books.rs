@@ -4,14 +4,16 @@ use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
-use harrow_ledger::papers::{ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission};
+use harrow_ledger::papers::{
+    ClosedBooks, Closing, Deed, Marks, Order, Record, SignedOrder, Stamp, Submission,
+};
 use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_ledger::wallet::{PaidFor, Waiting, mark_as_restored};
 
 use crate::exchange::*;
 use crate::stewards_word::{self, amend, freeze};
 
-const DAY_S: u64 = 86_400;
+pub const DAY_S: u64 = 86_400;
 pub const WEEK_S: u64 = 7 * DAY_S;
 
 /// Thirty payments of 10, each in a batch of its own.
@@ -910,14 +912,29 @@ fn a_payment_that_waits_for_a_silent_payee_is_released_once_another_handset_has_
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 500), "paid twice");
 }
 
-/// The handset cannot tell a restart from a restore, after which a forgotten life may have shown it as released.
+/// The handset cannot tell a restart from a restore, but the closed books show that no forgotten life has ended it.
 #[test]
-#[should_panic(expected = "it was not made")]
 fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_ward_has_answered() {
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
     exchange.restart_from(handset(ANN), Disk::new());
+    let (requests, disk) = pay_and_back_up(&mut exchange, 1);
+    restore_and_settle(&mut exchange, disk);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
+}
+
+/// Nobody has told the handset that it is behind, so its mark is not of the kind that closed books keep.
+#[test]
+#[should_panic(expected = "it was not made")]
+fn so_is_one_on_an_old_backup_that_was_put_back_by_hand() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), backup);
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
@@ -977,10 +994,12 @@ fn a_guest_that_was_last_used_before_the_closing_can_pay() {
     exchange.settle();
 }
 
-/// The backup cannot tell that it is young, so the request is never signed from it.
+/// One that is over a day old may be a lost handset's, and is never signed from the backup.
 #[test]
 fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow() {
-    for (lived_s, outcome, paid) in [(0, Released, 0), (600, Completed, 500)] {
+    let cases =
+        [(0, 0, Completed, 500), (0, 2, Released, 0), (600, 0, Completed, 500), (600, 2, Completed, 500)];
+    for (lived_s, days_off, outcome, paid) in cases {
         let mut exchange = Exchange::new();
         trade(&mut exchange, ANN, BEN);
         exchange.wait_s(WEEK_S);
@@ -989,6 +1008,8 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
         if lived_s > 0 {
             exchange.wait_s(lived_s);
         }
+        exchange.switch_off(handset(ANN));
+        exchange.wait_s(days_off * DAY_S);
         for _ in 0..2 {
             restore_and_settle(&mut exchange, backup.clone());
             assert_eq!(exchange.outcome(requests[0]), Some(outcome));
@@ -997,6 +1018,21 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
         }
         assert_eq!(exchange.balance(CAT), paid);
     }
+}
+
+/// Five have signed its bytes as they were, and nobody knows which marks its orders bore.
+#[test]
+fn a_closing_from_before_takeovers_were_kept_still_verifies_and_rules_no_request_out() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let ClosedBooks { closing, totals } = closed(&exchange, exchange.witnesses(ANN)[0]).unwrap();
+    let bytes = postcard::to_allocvec(&(&totals.accounts, &totals.paid, &totals.proven)).unwrap();
+    let old =
+        ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
+    assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
+    assert_eq!([ANN, BEN].map(|it| old.takeovers_of(it)), [Marks::ANY, Marks::default()]);
+    assert!(totals.takeovers_of(ANN).is_empty());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harrow_base::disk::Disk;
-use harrow_base::{Dice, Duration, RequestId};
+use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::Address;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Figures, Statement};
@@ -12,7 +12,7 @@ use harrow_ledger::wallet::{Waiting, mark_as_restored};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::closing_the_books::{WEEK_S, trade};
+use crate::closing_the_books::{DAY_S, WEEK_S, trade};
 use crate::exchange::*;
 
 /// A handset that is out of reach, and still on.
@@ -157,13 +157,64 @@ fn a_blank_handset_does_not_pay_again_what_a_copy_has_paid_in_books_that_are_clo
 
 /// Its own clock makes the request an hour old, and the books are closed on it.
 #[test]
-#[should_panic(expected = "Cat was paid twice")]
 fn nor_if_its_clock_has_stood_still_meanwhile() {
     let mut exchange = Exchange::new();
     let (request, first) = paid_by_a_copy(&mut exchange);
     exchange.wait_s(WEEK_S);
     exchange.clock_lags.insert(handset(ANN), Duration::from_secs(WEEK_S));
     bring_back(&mut exchange, first);
+    assert_paid_once(&mut exchange, request);
+}
+
+/// The payee would say, truly, that it was not paid. A witness that has copied the totals knows as much as any other.
+#[test]
+fn a_request_that_was_released_in_closed_books_is_not_paid_from_a_backup_whose_clock_has_stood_still() {
+    let mut exchange = Exchange::new();
+    cut_off(&mut exchange);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 500);
+    let early = backup(&exchange);
+    exchange.release(ANN, request);
+    exchange.settle();
+    for _ in 0..2 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+    exchange.restart_from(exchange.witnesses(ANN)[0], Disk::new());
+    exchange.wait_s(3600);
+    exchange.clock_lags.insert(handset(ANN), exchange.now.since(Time::from_secs(2000)));
+    exchange.restart_from(handset(ANN), early);
+    exchange.settle();
+    assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
+}
+
+#[test]
+fn a_payment_on_a_blank_handset_is_made_however_long_its_ward_is_out_of_reach() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    cut_off(&mut exchange);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(WEEK_S);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// A guest's marks are not kept in the closed books.
+#[test]
+#[should_panic(expected = "Cat was paid twice")]
+fn a_guest_whose_clock_has_stood_still_does_not_pay_again_what_a_copy_has_paid() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 500);
+    let first = exchange.pause(GUEST);
+    exchange.switch_on(GUEST);
+    exchange.wait_s(3600);
+    exchange.switch_off(GUEST);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
+    exchange.resume(first);
     assert_paid_once(&mut exchange, request);
 }
 
@@ -222,6 +273,8 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     exchange.lose(|_, _, it| matches!(it, Message::Open { .. }));
     exchange.wait_s(60);
     let later = backup(&exchange);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(2 * DAY_S);
     for disk in [older, later] {
         exchange.restart_from(handset(ANN), disk);
         exchange.settle();

@@ -1,10 +1,12 @@
 //! A device so far behind that the ward has closed the books on the numbers that it would have to walk.
 //!
 //! It goes on from a number that the ward's statement gives. The witnesses no longer know what was signed at the numbers
-//! that it skips, and no clock can tell whether a request is too young to be among them. So it keeps only young ones that it
-//! knows it never sent, and *traces* the others: books are closed only on payments that were receipted, so it asks the payee.
+//! that it skips, and no clock can tell whether a request is too young to be among them. But the closed books keep the marks
+//! of takeovers, so a request that was keyed in on a blank or restored handset stays in line if its mark is not among them.
+//! So does any young one that the device knows it never sent. It *traces* the others: books are closed only on payments
+//! that were receipted, so it asks the payee.
 //!
-//! A request from before the start is never paid again, since a forgotten life may have shown it as refused or released.
+//! A traced request from before the start is never paid again, since a forgotten life may have shown it as refused or released.
 //! It is pending until the payee answers. A payee can lie, so it is released only if the account's sums also show that it
 //! was not paid, and nothing can have refused it. Otherwise it *lapses*. A young one from since the start goes ahead if it
 //! was not paid. It holds up the line only for a while, and then steps aside until the payee answers.
@@ -21,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Purse;
 use crate::message::{Message, Nonce, Sought, Unmarked};
-use crate::papers::{Certificate, Closing, DAY, Deed, Mark, Order, Record, Wire};
+use crate::papers::{Certificate, Closing, DAY, Deed, Mark, Marks, Order, Record, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
@@ -62,8 +64,8 @@ impl Purse {
         }
     }
 
-    /// The device is about to skip its open number, and others after it.
-    pub(super) fn trace_line(&mut self, turn: &mut Turn) {
+    /// The device is about to skip its open number, and others after it, which have these `takeovers` among them.
+    pub(super) fn trace_line(&mut self, turn: &mut Turn, takeovers: Marks) {
         let (payer, seq, signed) = (self.member, self.account.next, self.account.signed);
         let sent = if self.has_ordered { signed.iter().chain(&self.account.ahead).count() } else { 0 };
         let is_next = !self.account.last_was_foreign && signed.is_none_or(|order| order.payment().is_some());
@@ -72,17 +74,27 @@ impl Purse {
         // One may have gone out of turn here, but none that was left unmarked.
         line.sort_by_key(|(_, keyed)| keyed.place);
         for (place, (request, keyed)) in line.iter().enumerate() {
-            if self.is_young(turn, keyed) && !sent.contains(request) || self.traces.contains_key(request) {
+            let mark = Mark { random: keyed.mark, is_guest: self.is_guest };
+            let is_kept = if mark.takes_over() && keyed.must_mark && takeovers != Marks::ANY {
+                // An old one from before the start is a lost handset's, and the member may have made it again.
+                let is_wanted = self.payments.is_fresh(keyed) || turn.now.since(keyed.keyed_at) <= DAY;
+                is_wanted && !takeovers.covers(Marks::of(keyed.mark))
+            } else {
+                self.is_young(turn, keyed) && !sent.contains(request)
+            };
+            if is_kept || self.traces.contains_key(request) {
                 continue;
             }
             let deed = Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount };
-            let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
             let unmarked = match (keyed.must_mark, place == 0 && is_next) {
                 (true, _) => Unmarked::Nowhere,
                 (false, true) => Unmarked::AtFirst,
                 (false, false) => Unmarked::Anywhere,
             };
-            let sought = Sought { order: Order { payer, seq, deed, mark, all_receipted: false }, unmarked };
+            let sought = Sought {
+                order: Order { payer, seq, deed, mark: Some(mark), all_receipted: false },
+                unmarked,
+            };
             let behind = place.checked_sub(1).map(|before| line[before].0);
             let trace = Trace { sought, behind, challenge: turn.dice.random(), tries: 0, due: turn.now };
             TRACES.put(turn.writes(), &(payer, *request), &trace);

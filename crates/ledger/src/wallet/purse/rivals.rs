@@ -17,15 +17,13 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Purse;
-use crate::papers::{Batch, Order};
+use crate::papers::{Batch, Mark, Order};
 use crate::turn::Turn;
 use crate::wallet::payments::{Keyed, Payments};
 use crate::wallet::sales::SaleOpening;
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 
-/// Set in the marks of a device that knows that it is behind.
-const TAKES_OVER: u32 = 1 << 31;
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
 const TAKEOVER_MIN: Duration = Duration::from_secs(900);
 
@@ -55,13 +53,13 @@ impl Rivals {
 
 /// Whether the member's own handset signed the order while it knew that it was behind. It then reads before it writes.
 pub fn is_takeover(order: &Order) -> bool {
-    order.mark.is_some_and(|mark| !mark.is_guest && mark.random & TAKES_OVER != 0)
+    order.mark.is_some_and(Mark::takes_over)
 }
 
 impl Purse {
     pub(super) fn draw_mark(&self, turn: &mut Turn) -> u32 {
         let random: u32 = turn.dice.random();
-        if self.rivals.behind_from.is_some() { random | TAKES_OVER } else { random & !TAKES_OVER }
+        if self.rivals.behind_from.is_some() { random | Mark::TAKES_OVER } else { random & !Mark::TAKES_OVER }
     }
 
     pub(in crate::wallet) fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {

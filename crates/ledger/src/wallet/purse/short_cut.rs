@@ -71,7 +71,7 @@ impl Purse {
 
         let is_closed_out = self.account.next < closed.0;
         if is_closed_out {
-            self.trace_line(turn);
+            self.trace_line(turn, statement.figures.takeovers);
         }
         if is_closed_out && !self.is_blank {
             self.attempt = None;

@@ -7,7 +7,7 @@ use harrow_base::disk::{Table, Writes};
 use harrow_charter::{Charter, MemberId, WardId};
 
 use super::{Account, Books, LOG};
-use crate::papers::{Carried, ClosedBooks, Record, RecordKey, Stamp, Totals};
+use crate::papers::{Carried, ClosedBooks, Marks, Record, RecordKey, Stamp, Totals};
 use crate::rules::Seq;
 
 pub const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x13);
@@ -53,6 +53,10 @@ impl Books {
 
     pub fn carried(&self, member: MemberId) -> Carried {
         self.closed().map(|closed| closed.totals.account(member)).unwrap_or_default()
+    }
+
+    pub fn closed_takeovers(&self, member: MemberId) -> Marks {
+        self.closed().map(|closed| closed.totals.takeovers_of(member)).unwrap_or_default()
     }
 
     /// The first of the member's numbers whose certificate has not been dropped.
@@ -112,6 +116,8 @@ impl Books {
         }
         sums.into_iter().for_each(|(source, sum)| prove(source, sum));
 
+        let mut takeovers =
+            BTreeMap::from_iter(totals.accounts.keys().map(|&it| (it, totals.takeovers_of(it))));
         for (payer, open_from) in open_from {
             // `settled` starts where the last closing ended.
             for (_, (order, _)) in self.settled.range((payer, 0)..(payer, open_from)) {
@@ -119,12 +125,17 @@ impl Books {
                 carried.open_from = order.seq + 1;
                 carried.spent += order.amount();
                 carried.heeded = carried.heeded.max(order.heeded());
+                if let Some(mark) = order.mark.filter(|mark| mark.takes_over() && order.is_for_request()) {
+                    let marks = takeovers.entry(payer).or_default();
+                    *marks = marks.with(Marks::of(mark.random));
+                }
                 if let Some((payee, _)) = order.payment() {
                     *totals.paid.entry(payee).or_default() += order.amount();
                 }
             }
         }
-        totals
+        takeovers.retain(|_, marks| !marks.is_empty());
+        Totals { takeovers: Some(takeovers), ..totals }
     }
 
     /// How many records the books would be rid of.
