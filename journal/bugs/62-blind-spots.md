@@ -15,7 +15,7 @@ A record did not say whether a balance was checked, and each check looked only a
 | An unchecked balance counts as a wrong one | Both runners record the figure and whether it is `checked`. An unchecked one gives status 3, and is a breach of its own kind if it has not caught up |
 | The swarm looks at a balance only at the end | It holds each checked balance against the certificates as of the moment when it was shown (`swarm/balances.rs`), and all must be checked in the end |
 | Wrong clocks are soon put right | `harrow swarm --wrong-clocks` |
-| The swarm has no till or refund | `harrow swarm --tills` (`swarm/tills.rs`), which found [bug 77](77-paid-sales-left-unpaid.md). A first draft also refunded refunds, some 900 in a storm of nine days, and 4 of 30 such seeds had not settled by the end. Its customers are honest: the cheats at a till are in the ledger's stories |
+| The swarm has no till or refund | `harrow swarm --tills` (`swarm/tills.rs`), which found [bug 77](77-paid-sales-left-unpaid.md). Its stallholders also refund each other's refunds, some 900 times in a storm of nine days. Its customers are honest: the cheats at a till are in the ledger's stories |
 | No long fault, and one forgetful relay at most | `harrow swarm --calamities` ([bug 1](01-forgetful-wards.md)) |
 | The test of a machine that dies lets a wrong balance pass | It lets no breach pass |
 | The ordeal lets a till that has lost a disk turn down or release any refund | Only that of a taking from before its balance was checked. The same goes for `tests/outside` |
@@ -49,8 +49,9 @@ Its check had been widened in two ways. It lets a till say that it cannot tell w
 It also let any two lost requests of one sum stand for each other, which could have hidden a payment that was tied to the wrong sale. They must now have been signed at one number,
 and a sale's own request must have been signed at the number that pays it. The first 300 seeds pass.
 
-The workload that refunded refunds was played again for nine days, and was stopped before the last of 30 seeds. None had paid twice or failed to settle, and two had failed. In seed 17 a blank handset was restored before its ward had answered,
-which is open under [bug 23](23-lapsed-with-no-outcome.md#what-is-left). In seed 27 a wanted payment was released, by a rule for [bug 5](05-old-disk-pays-again.md#fix) that has since been undone.
+The refunds of refunds were for a time taken out, after 4 of 30 seeds of `--tills --days 9` had not settled. That eased the workload, and a later reader has put them back. With them, 29 of seeds 1 to 30 pass, 17 and 27 among them.
+In seed 19 a backup that is older than the books is put back by hand, and the handset restarts 160 seconds after a payment is keyed in, before its ward has answered. The payment lapses, and no refund has a part in that.
+It is open under [bug 23](23-lapsed-with-no-outcome.md#what-is-left). The seed takes two minutes, so the expected failure is the same case as a story, `so_is_one_on_an_old_backup…`.
 
 ## Tests
 In `crates/cli/tests/real_processes/rehearsals.rs`: `a_simulation_that_ends_with_a_node_unsettled…` and `a_balance_that_is_still_unchecked…`.
@@ -64,8 +65,7 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
 - The swarm has no PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
-- `--tills --days 9` is not in CI. Two of its first 30 seeds failed, which is [bug 92](92-slow-walk-after-a-restore.md), and seeds 11 to 40 passed with its first fix. That fix has since been narrowed, and they have not been played again. Seed 19 of an earlier build never signed a payment, and could not be played again.
-  Of the first 12 seeds of `--steward --days 12`, seed 5 does the same: a blank handset loses power just after a payment is keyed in, which [bug 23](23-lapsed-with-no-outcome.md#what-is-left) leaves open.
+- `--tills --days 9` is not in CI, and its seed 19 fails, as told above.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
   Bug 13 has an expected failure for that. In 190, on one channel, it was not ready 36 minutes after the whole valley's start, which was [bug 108](108-replays-and-the-time.md). The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
 - At `1e976a1`, seeds 40022 and 40251 of `--steward --cold` failed as seed 190 did, and pass with its fix. The other 298 from 40001 pass, as do those 300 seeds in ten other modes.

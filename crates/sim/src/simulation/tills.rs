@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use harrow_base::RequestId;
 use harrow_base::disk::Writes;
 use harrow_charter::MemberId;
-use harrow_node::pairing::{Paid, SALES, Sale, Till, free_number, refund_of};
+use harrow_node::pairing::{SALES, Sale, Till, free_number, refund_of};
 use harrow_node::{PaidFor, Purchase, Request};
 use harrow_scenario::{Action, Event, NodeId};
 use rand::Rng;
@@ -14,8 +14,6 @@ use super::Simulation;
 use crate::Watcher;
 use crate::mischief::Offer;
 use crate::station::Machine;
-
-const NOTE: &str = "Refund";
 
 /// The part of a run that its scenario could not say in advance.
 #[derive(Default)]
@@ -74,12 +72,10 @@ impl<W: Watcher> Simulation<'_, W> {
         request
     }
 
-    /// Presses the button beside every taking from this customer that is not a refund itself.
+    /// Presses the button beside every taking from this customer.
     pub(super) fn refund(&mut self, node: NodeId, seller: MemberId, customer: MemberId) {
-        let paid = self.till(seller).map(|till| till.paid).unwrap_or_default();
-        for Paid { taking, .. } in
-            paid.iter().filter(|it| it.taking.payer == customer && it.payers_note != NOTE)
-        {
+        let takings = self.handset(node).map(|handset| handset.takings()).unwrap_or_default();
+        for taking in takings.iter().filter(|it| (it.payee, it.payer) == (seller, customer)) {
             let Some(Machine::Handset(handset)) = self.stations[node.index()].running() else { return };
             let ids = &self.trade.tills_ids;
             let payments = handset.payments().into_iter().filter_map(|it| Some((*ids.get(&it.request)?, it)));
@@ -88,7 +84,7 @@ impl<W: Watcher> Simulation<'_, W> {
                 continue;
             }
             let (id, paid_for) = (RequestId(self.trade.refunds.len() as u64), PaidFor::Refund(taking.seq));
-            let (amount, note) = (taking.amount, NOTE.into());
+            let (amount, note) = (taking.amount, "Refund".into());
             let request =
                 Request::Pay(id, Purchase { payer: seller, payee: customer, amount, note, paid_for });
             self.trade.tills_ids.insert(id, tills_id);
