@@ -80,7 +80,7 @@ and the ward cannot wait for handsets, since it does not know whose to wait for.
 `three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment` shows it, and is expected to fail.
 
 **Three wiped relays whose votes no peer had heard of.** A tour breaks off after three seats, all three are wiped, someone keeps their votes and has two more seats add theirs,
-and those two then go down. The five see what they would if there had been no such tour, and then they must pay (`a_ward_pays_with_three_relays_lately_wiped_and_two_others_down`).
+and those two then go down. The five see what they would if there had been no such tour, so a rule that waits here waits there too, where they should pay (`a_ward_pays_with_three_relays_lately_wiped_and_two_others_down`).
 Nobody votes on a batch whose stamp is over a day from the date, so the first wipe must fall within two days of the tour. The others can come later, while the number is open.
 
 | way to wait | why it was not kept |
@@ -88,6 +88,7 @@ Nobody votes on a batch whose stamp is over a day from the date, so the first wi
 | A wiped witness casts no vote in round 0 at a number that was open when it woke | Built. The rival was certified in a later round instead, since the three report no vote |
 | It makes no report there either, until the account's next certificate | It cannot know which accounts, so that is all of them. Three such witnesses leave four, and no next certificate ever comes |
 | It stays out for two days, until the batch is too old to finish | Every wipe would cost a seat for two days, and three would halt a ward. Honest wipes are far likelier than this case |
+| Only two witnesses that were wiped in the last two days take part, and any others stay out for that long | Built, as a trial of 18 lines. It ends the case below, since any five of the rest include one that remembers the first order. But with three wiped and two down the ward stopped paying. With four wiped an hour apart and one down, a payment took 46 hours, and with five wiped so and none down, 45. That makes honest upkeep halt a ward, to stop a fraud that needs three wipes, a kept tour and two outages |
 | Its peers refuse every batch that is stamped before its waking | A cheat stamps the batch up to a day ahead. Votes would have to name an epoch, which only the steward's benches give them |
 
 So `docs/relay-setup.md` has the steward replace one of three relays that lose their disks together, which begins a new bench. A test follows that advice.
