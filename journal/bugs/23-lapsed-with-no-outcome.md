@@ -49,7 +49,7 @@ if the payee holds another payment of the same sum. The closed books keep only s
 The members must settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
 A new payment on a guest, or on a very old backup that was put back by hand, is not made if the device restarts before its ward, or its payee, has answered. The closed books do not keep its mark, so the disk is then just like a backup whose request
-a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --tills --days 9` meets the same.
+a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --tills --days 9` and seed 104004 of `--steward --days 12` meet the same.
 A filter of every mark would tell the two apart, but each restart, guest and till's challenge would add to it until it ruled nothing out, and it would lengthen nearly every account's totals and statements. Restore with `harrow recover`, which avoids this.
 
 ## Review
