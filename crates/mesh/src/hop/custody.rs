@@ -64,6 +64,8 @@ pub struct Held {
     pub pocket_misses: u8,
     /// This relay was too busy to let another try the handset, and thinks again before it gives up.
     pub was_pressed: bool,
+    /// For how long in all it has been put off for want of a way.
+    pub without_way: Duration,
     /// The next hop, and when that was chosen.
     pub route: Option<(Route, Time)>,
     /// The frame that it last left in, and who was to take it. A late ack still counts.
@@ -99,6 +101,7 @@ impl Held {
             sendings: 0,
             pocket_misses: 0,
             was_pressed: false,
+            without_way: Duration::ZERO,
             route: None,
             last: None,
             piece,

@@ -15,6 +15,8 @@ const PAYMENT_AGE: Duration = Duration::from_secs(20);
 const TEXT_AGE: Duration = Duration::from_secs(600);
 /// One that names the place which its sender has left was more likely parked, or brought by hand.
 const LATE_TEXT_AGE: Duration = Duration::from_secs(4000);
+/// The date of a place that is only guessed is so old that any recent word outweighs it.
+const GUESS_AGE: Duration = Duration::from_secs(3600);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 /// On a market day it has more likely left, and is heard when it comes home.
@@ -99,13 +101,28 @@ impl Relay {
         is_turned
     }
 
-    /// With no way to where its handset is said to be, a piece is never missed there. If that lasts, and not for a jam,
-    /// one copy is tried at the handset's home.
+    /// The relays at home knew nothing of the handset, and it is not at the market either. But its word passed here before they
+    /// restarted, and however old that is, it is better than a guess.
+    fn turn_from_guess(&mut self, now: Time, held: &mut Held, pocket: Pocket, missed_at: Place) -> bool {
+        let Core { atlas, clock, .. } = &self.core;
+        let Some((known, _)) = self.whereabouts.find(atlas, now, pocket) else { return false };
+        let is_turned = atlas.markets.contains(&missed_at.spot)
+            && held.piece.as_of.is_some_and(|it| now.since(it.time(clock, now)) >= GUESS_AGE)
+            && known.spot != missed_at.spot
+            && held.piece.to.home(atlas).is_some_and(|home| home.spot != known.spot);
+        if is_turned {
+            turn(held, End::Pocket(pocket, known), Moment::of(clock, now - TEXT_AGE));
+        }
+        is_turned
+    }
+
+    /// With no way to where its handset is said to be, a piece is never missed there. If that lasts, one copy is tried at
+    /// the handset's home. Time in a queue does not count, since in a rush relays often seem down for a moment.
     pub(super) fn copy_for_home(&mut self, now: Time, held: &Held) -> Option<Held> {
         let End::Pocket(pocket, place) = held.piece.to else { return None };
         let home = held.piece.to.home(&self.core.atlas).filter(|home| home.spot != place.spot)?;
         let sending = (held.gist ^ u64::from(held.piece.serial)).reverse_bits();
-        let is_due = now.since(held.since) > NO_WAY_WAIT && self.scarcity.share() <= BUSY_SHARE;
+        let is_due = held.without_way > NO_WAY_WAIT;
         (is_due && self.pieces_heard.insert(now, sending, patience::life_of(&held.piece))).then(|| {
             let mut copy = Held { own: false, sendings: 0, last: None, ..held.clone() };
             turn(&mut copy, End::Pocket(pocket, home), Moment::of(&self.core.clock, now - TEXT_AGE / 4));
@@ -190,7 +207,10 @@ impl Relay {
         let pause = pause + self.core.jitter(Duration::from_millis(600));
         held.ready += pause;
         held.due += pause;
-        if held.pocket_misses == MISSES_TO_MOVE_ON && self.turn_to_proved_place(now, held, pocket, place) {
+        if held.pocket_misses == MISSES_TO_MOVE_ON
+            && (self.turn_to_proved_place(now, held, pocket, place)
+                || self.turn_from_guess(now, held, pocket, place))
+        {
             return true;
         }
         if held.pocket_misses == MISSES_TO_MOVE_ON && self.stands_aside(now, &held.piece, place) {
@@ -211,7 +231,7 @@ impl Relay {
                 turn(held, End::Pocket(pocket, home), Moment::of(&self.core.clock, now - TEXT_AGE / 4));
             } else if let (true, Some(market)) = (is_stranger && !is_market_day, market) {
                 // Word of its move may have been lost on the way, or when this relay restarted.
-                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - TEXT_AGE * 6));
+                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - GUESS_AGE));
             }
         }
         true

@@ -308,7 +308,9 @@ impl Relay {
         held.route = route.map(|route| (route, now));
         if route.is_none() {
             let is_payment = held.piece.urgency == Urgency::Payment;
-            held.put_off(now + if is_payment { NO_WAY_PAUSE / 8 } else { NO_WAY_PAUSE });
+            let until = now + if is_payment { NO_WAY_PAUSE / 8 } else { NO_WAY_PAUSE };
+            held.without_way += until.since(held.due.max(now));
+            held.put_off(until);
             if is_payment && held.own {
                 // Its sender can choose someone else.
                 held.stale = now;

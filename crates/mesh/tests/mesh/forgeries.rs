@@ -1,5 +1,7 @@
 //! What a member forges stops mattering within an hour of their stopping. Forged dates are in `dates`.
 
+use std::ops::Range;
+
 use harrow_base::radio::SpreadingFactor::{Sf7, Sf10};
 use harrow_charter::Urgency::{Errand, Payment, Text};
 use harrow_charter::{HandsetId, RelayId, SiteId};
@@ -112,17 +114,27 @@ fn so_is_one_whose_relays_are_busy() {
 }
 
 /// The keeper keeps nothing on disk, so the proof is gone until her next word.
-#[test]
-#[should_panic(expected = "she has not said again")]
-fn and_one_whose_keeper_has_restarted() {
-    let valley = &mut Valley::new(0);
+fn is_found_after_restarts_of(relays: Range<usize>, valley: &mut Valley) -> bool {
     after_a_false_homecoming(valley, |valley| {
         trade(valley);
-        valley.switch_off(0);
-        valley.switch_on(0);
+        for relay in relays.clone() {
+            valley.switch_off(relay);
+            valley.switch_on(relay);
+        }
     });
     trade(valley);
-    assert!(valley.has(ANN, b"where are you?"), "she has not said again where she is");
+    valley.has(ANN, b"where are you?")
+}
+
+#[test]
+fn and_one_whose_keeper_has_restarted() {
+    always(|valley| assert!(is_found_after_restarts_of(0..1, valley), "she has not said again where she is"));
+}
+
+#[test]
+#[should_panic(expected = "she has not said again")]
+fn and_one_whom_the_relays_at_the_market_have_forgotten_too() {
+    assert!(is_found_after_restarts_of(0..5, &mut Valley::new(0)), "she has not said again where she is");
 }
 
 /// The member says that she has come home, with the date and the proof of her last true word.
@@ -178,9 +190,7 @@ fn and_so_by_a_payment_that_is_sent_again() {
     });
 }
 
-/// In a rush, relays often seem down, and copies would add to the load.
 #[test]
-#[should_panic(expected = "no copy went home")]
 fn and_so_while_the_relays_before_it_are_busy() {
     let valley = &mut Valley::new(0);
     say_that_ann_is_behind_a_dead_relay(valley);
