@@ -28,6 +28,7 @@ const STEP_RESERVE: Duration = Duration::from_millis(500);
 /// A batch that a peer was touring so lately has reached two seats, and is not being sent again.
 const ECHO: Duration = Duration::from_secs(10);
 /// A settled order that is younger than this was most likely handed to two clerks, and its payer knows by now.
+/// The date can go back, so one whose stamp is further ahead than this is not young either.
 const STALE_ORDER: Duration = Duration::from_secs(100);
 /// A batch that is settled but for one order in so many is an old one, and not worth a tour.
 const STRAGGLERS_ONE_IN: usize = 8;
@@ -91,7 +92,7 @@ impl Witness {
         let is_wanted = |key: &&RecordKey| {
             keys.len() == orders.len()
                 || keys.iter().filter(|other| other == key).count() > 1
-                || turn.date().since(key.stamp.time()) > STALE_ORDER
+                || turn.date().since(key.stamp.time()).max(key.stamp.time().since(turn.date())) > STALE_ORDER
         };
         let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
         // At a market, payers can have their certificates from the stalls.

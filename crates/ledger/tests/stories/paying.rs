@@ -1,3 +1,4 @@
+use harrow_base::Duration;
 use harrow_charter::{Address, SiteId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::message::Message;
@@ -234,4 +235,20 @@ fn a_payee_at_another_market_is_shown_the_certificate_once_without_being_asked_f
         exchange.said[said_before..].iter().filter(|(_, to, _)| *to == handset(VENDOR)).collect();
     assert!(matches!(by_relay[..], [(_, _, Message::Show { .. })]), "{by_relay:?}");
     exchange.settle();
+}
+
+/// Ann misses her seal, and chains another payment on. Then the relays agree on an earlier date.
+#[test]
+fn a_payer_is_told_how_the_head_of_a_chain_was_settled_though_its_stamp_is_ahead_of_the_date() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(13 * 3600);
+    exchange.lose(|_, to, _| to == handset(ANN));
+    let first = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(1);
+    let second = exchange.pay(ANN, CAT, 200);
+    exchange.date_set_back = Duration::from_secs(12 * 3600);
+    exchange.wait_s(600);
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert_eq!([first, second].map(|it| exchange.outcome(it)), [Some(Completed); 2]);
 }
