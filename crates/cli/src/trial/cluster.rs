@@ -98,7 +98,9 @@ pub fn run(mut args: Args) -> Result<()> {
         let state = match (is_settled, end < scenario.end) {
             (true, _) => ", until all was settled",
             (false, true) => ", and stopped early: whatever was unfinished will count as broken",
-            (false, false) => "",
+            // One of several machines cannot see whether all is settled.
+            (false, false) if layout.is_spread() => "",
+            (false, false) => ", to the scenario's end, with some node still UNSETTLED",
         };
         println!("played {hours:.1} h in {:.1?}{state}", began.elapsed());
         if !skew.is_harmless() {

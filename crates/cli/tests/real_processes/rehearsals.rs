@@ -170,6 +170,19 @@ fn a_simulation_that_ends_with_a_node_unsettled_fails_and_still_writes_its_recor
 }
 
 #[test]
+fn a_rehearsal_that_ends_with_a_node_unsettled_says_so() {
+    let cut = json!({"do": "cut", "sites": ["r0", "r1", "r2", "r3", "r4", "r5", "r6"]});
+    let rehearsal = Rehearsal::of(&[(0.0, cut)]);
+    let folder = rehearsal.0.path().join("scenario");
+    let mut draft = harrow_founding::read_draft(&folder).unwrap();
+    draft.settings.end_s = 60.0;
+    draft.write(&folder).unwrap();
+    let played = rehearsal.cluster("run", &["--speed", "60"]).output().unwrap();
+    let summary = String::from_utf8_lossy(&played.stdout);
+    assert!(summary.contains("UNSETTLED"), "{summary}");
+}
+
+#[test]
 fn a_balance_that_is_still_unchecked_at_the_end_of_a_rehearsal_is_not_called_wrong() {
     let cut = json!({"do": "cut", "sites": ["r0", "r1", "r2", "r3", "r4", "r5", "r6"]});
     let rehearsal = Rehearsal::of(&[(0.0, cut)]);
