@@ -229,15 +229,16 @@ def a_text_arrives_once(history):
 def disks(history, member):
     """For tracing a breach: when that member's handsets had a new disk. A `.copy` was put back by hand, and a `.backup` restored."""
     nodes = {node for node, members in history.holders.items() if member in members}
-    losses = (row for row in history.rows if row.get("fault") == "new disk" and row["node"] in nodes and row["t"] > 0)
+    losses = (row for row in history.rows if row.get("fault") == "new disk" and row["node"] in nodes and row["t"] >= 1)
     return f"{member}'s disks: " + (", ".join(f"{row['copy'] or 'another'} at {row['t']:.0f} s" for row in losses) or "one")
 
 
 @promise("T3")
 def texts_arrive_in_order(history):
-    written = {words(request.sent): request.began for request in history.texts.values()}
+    """A text whose first try got no answer may have been written by any try, so one that was sent between them may come before or after it."""
+    first, last = ({words(request.sent): getattr(request, it) for request in history.texts.values()} for it in ("began", "last_began"))
     for row, text, held in inboxes(history):
-        ahead = [it[2][:40] for it, number in held.items() if it[:2] == words(text)[:2] and number < text["number"] and written.get(it, 0) > written.get(words(text), 0)]
+        ahead = [it[2][:40] for it, number in held.items() if it[:2] == words(text)[:2] and number < text["number"] and first.get(it, 0) > last.get(words(text), 0)]
         yield not ahead, ahead and f"{row['node']} stored {text['body'][:40]!r} after {ahead}, which was written later ({disks(history, text['sender'])})"
 
 
