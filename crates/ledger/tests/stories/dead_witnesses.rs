@@ -155,6 +155,23 @@ fn five_witnesses_settle_a_payment_for_a_blank_handset_which_makes_no_split() {
     });
 }
 
+/// An inquiry that goes to a dead seat is lost, with all the reports that it has gathered.
+#[test]
+fn the_living_seats_reports_reach_the_asker_before_a_silent_seat_is_tried() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    kill(&mut exchange, &[5, 6]);
+    // The tour gets four votes, and its last seat finds the others silent.
+    exchange.lose(move |_, to, _| to == witnesses[3]);
+    let request = exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(200);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Tour { .. }));
+    exchange.release(ANN, request);
+    exchange.wait_until_said(|it| matches!(it, Message::Reported { .. }));
+    let mut before = exchange.said.iter().take_while(|(.., it)| !matches!(it, Message::Reported { .. }));
+    assert!(!before.any(|(_, to, it)| matches!(it, Message::Inquiry { .. }) && witnesses[5..].contains(to)));
+}
+
 #[test]
 fn a_blank_handset_that_restarts_with_a_payment_keyed_in_still_reads_first() {
     let mut exchange = Exchange::new();
