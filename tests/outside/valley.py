@@ -28,7 +28,7 @@ FIRST_READING_S = 10 * DAY + 8 * HOUR
 LOOK_EVERY_REAL_S, HUNG_AFTER_REAL_S = 0.4, 30
 # One Python process can make about so many looks a second.
 LOOKS_A_SECOND_MAX = 300
-PIN, FREE_GUESSES, PAGE_BYTES = "2468", 5, 4096
+PIN, PAGE_BYTES = "2468", 4096
 LISTS = ("payments", "takings", "texts", "inbox", "inbox?archived=true", "texts?archived=true", "till?since_s=0")
 
 
@@ -199,7 +199,6 @@ class Node:
         # Held through each request, so that the record says which disk answered it.
         self.talking, self.sessions, self.shown, self.disks_lost = threading.RLock(), {}, {}, 0
         self.environment, self.more_settings, self.status, self.unlock_status = None, "", None, 200
-        self.cut_off_unlocks = Counter()
         # After `tap`, this may be set to "in" or "out", and all frames are then lost that way.
         self.lost_way = None
 
@@ -344,15 +343,8 @@ class Node:
 
     def session(self, member):
         if member and not self.is_guest and member not in self.sessions:
-            process = self.process
             self.unlock_status, data = self.call("POST", "/v1/unlock", {"member": member, "pin": PIN})
-            if self.unlock_status == 429 and self.cut_off_unlocks[member] >= FREE_GUESSES:
-                # A try that a crash cuts off counts as a wrong PIN. The wait that follows says to ask again, and so is no answer.
-                self.unlock_status = None
-            elif self.unlock_status is None and self.process is not process:
-                self.cut_off_unlocks[member] += 1
-            elif self.unlock_status == 200:
-                self.cut_off_unlocks[member] = 0
+            if self.unlock_status == 200:
                 self.sessions[member] = json.loads(data)["session"]
         return self.sessions.get(member)
 

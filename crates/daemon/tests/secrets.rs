@@ -38,6 +38,26 @@ fn a_guesser_gets_sixteen_tries_in_a_day_however_often_they_restart_the_handset(
     assert!(matches!(restart().check(CLEO, "1357", 0), Err(PinError::Wrong)));
 }
 
+/// Whatever the file holds at any moment is what a crash at that moment would leave.
+#[test]
+#[should_panic(expected = "a crash would leave a miss")]
+fn a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut pins = Pins::load(&Folder::at(scratch.path())).unwrap();
+    pins.set(CLEO, "2468").unwrap();
+    let read = || std::fs::read(scratch.path().join("pins.json")).unwrap();
+    let (with_no_miss, mut was_counted) = (read(), false);
+    for _ in 0..200 {
+        std::thread::scope(|scope| {
+            let unlocking = scope.spawn(|| pins.check(CLEO, "2468", 0).unwrap());
+            while !unlocking.is_finished() {
+                was_counted |= read() != with_no_miss;
+            }
+        });
+        assert!(!was_counted, "a crash would leave a miss");
+    }
+}
+
 #[test]
 fn a_session_ends_on_locking_on_a_new_pin_and_with_the_day() {
     let scratch = tempfile::tempdir().unwrap();
