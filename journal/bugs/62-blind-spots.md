@@ -1,5 +1,5 @@
 # 62. The checks missed things, and some fault tests had been eased
-**State:** partly fixed. The swarm still has no PIN, and its wards are small.
+**State:** fixed. What the checks still leave out is listed at the end, and none of it is known to hide a wrong answer.
 
 ## How it showed
 `harrow sim` exited with 0 while nodes were unsettled. `harrow cluster` called an unchecked balance a wrong one, so its test had to let any wrong balance pass.
@@ -24,6 +24,10 @@ A record did not say whether a balance was checked, and each check looked only a
 | `--steward` and `--growth` start warm, and spare the desk | `--cold` starts every node as a real one starts, and later restarts, restores or loses the desk (`swarm/cold.rs`) |
 | `--deaths` leaves out restored handsets and cheats that split | `--deaths --rivals` has them |
 | No audit meets a damaged disk | The story `small_promises` of `tests/outside` has one |
+| The swarm's wards are too small to share fences | `harrow swarm --crowd`. At `7b2ac43` its first 200 seeds pass, and its first 150 with `--tills` |
+| `harrow cluster` says nothing of a node that ends unsettled | It prints that |
+| No check kills a node as it starts or takes a backup, freezes it for hours, or cuts it off one way | Three storms of `tests/outside` do. One found [bug 111](111-a-crash-counts-as-a-wrong-pin.md) |
+| No test caught 2 of the 76 planted bugs at `7b2ac43` | A second guard hid the one about a sale link, so it is now planted past both. For the inquiry that waits on a dead seat there is `the_living_seats_reports_reach_the_asker…` |
 | The deleted test of a clerk | It is back ([bug 60](60-stories-that-needed-luck.md)) |
 | The ordeal has no steward, PIN, closing, liar or recovery by words | `tests/outside` has them all, and reads `/v1/account` |
 
@@ -64,12 +68,12 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 ## What is left
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
-- The swarm has no PIN, and no ward of 100 members. Only the storms of `tests/outside` have those, with a few seeds.
+- The swarm has no PIN, since a PIN guards the API and no simulated node has one. Every request in the storms of `tests/outside` goes through one.
 - `--tills --days 9` is not in CI, and its seed 19 fails, as told above.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
   Bug 13 has an expected failure for that. In 190, on one channel, it was not ready 36 minutes after the whole valley's start, which was [bug 108](108-replays-and-the-time.md). The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.
 - At `1e976a1`, seeds 40022 and 40251 of `--steward --cold` failed as seed 190 did, and pass with its fix. The other 298 from 40001 pass, as do those 300 seeds in ten other modes.
-- `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` does not fail for a node that is unsettled with its balance checked.
+- `harrow sim` and `harrow cluster` look at balances only at the end. `harrow cluster` exits with 0 if a node is unsettled with every balance checked, since it can only ask the nodes one after another.
 - `scripts/test` leaves out the ordeal, the outside check, the fuzzers and the packages, and skips half of the audit's test without `hledger`.
 
 A later reading found a false alarm in `harrow swarm --growth --days 12`, seed 106018. The storm was over hours early, and a member began to leave after the payments that were to be barred by that.
