@@ -26,6 +26,28 @@ Also tried, with no gain that ten runs could show: keeping overheard papers whil
 `in_a_small_valley_a_short_queue_that_hardly_moves…` and `a_witness_that_has_restarted_asks_its_peers…` in `crates/mesh/tests/mesh/backlogs.rs`, and `a_text_at_a_small_market_is_not_parked…` in `by_hand.rs`.
 `and_is_asked_after_as_soon_as_the_jam_has_gone` in `crates/ledger/tests/stories/jams.rs`.
 
+These are all the runs of the ordeal, unchanged and with `--sales 30`, on a machine with twice as much work as it has cores. Each gives the second at which all was at rest. The deadline is at about 27,840 s.
+
+| build | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| `7b2ac43`, before | not run | 26,099 | not run |
+| All but the second fix | not run | 25,477 | 23,941 |
+| All four | 18,483 | 24,628 | 23,306 |
+| `27642cbb` | 19,261 | **27,672** | 24,089 |
+
+All passed. The last run of seed 2 came to rest under three minutes before the deadline, and what it was waiting for was not traced.
+
+In `harrow sim`, with the requests and faults of seeds 2 and 3 and four throws of the dice each:
+
+| | last payment, mean | last ack of a text, mean | the latest of anything | relays' airtime |
+|---|--:|--:|--:|--:|
+| Before | 24,713 s | 27,175 s | 27,997 s | 2,436 s |
+| `27642cbb` | 21,706 s | 24,212 s | 25,728 s | 1,970 s |
+
+At `27642cbb`, `hamlet-rush` keeps every promise with seeds 1 to 20, and 17 of them end settled. Just before it, 18 did, and so did all of seeds 101 to 124, where one had been left unacknowledged and another unchecked before these fixes.
+Eight `--rough` rushes in other valleys kept every promise, and seven settled. `hamlet-storm` was clean and settled in all of 36 other valleys, plain, `--rough`, `basin` and `mouth`.
+The unsettled runs that were looked into had balances still to check, or a sale link that had been lost once and waits 90 minutes.
+
 ## Cost
 In a small valley, what waits for a jam now does so sooner and more often: summaries, scrubs and a lost receipt's repair wait until 20 minutes after the queue has gone. Fewer of its texts may go by hand.
 A large valley has only the second change and the last. No format changes. Reports count an urgent statement's draft among orders.

@@ -105,10 +105,9 @@ still has some 3,000 texts at hour 36, behind the one relay that is left in a vi
 
 `market-hour` was not played as 1,000 processes.
 
-In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest, and balances are checked only then. So `tests/ordeal` has little margin with seeds 2 and 3,
-and a heavy `hamlet-rush` can end with balances unchecked. Such a ward raises no word of a jam, since its batches wait with the witnesses and not in the mesh. After a power cut of a whole ward it can take most of an hour to vote again,
-since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825` has such a ward and two such power cuts, on one channel. When it was last played, no payment arrived for over three and a half hours after
-its storm, and a text was still waiting at its end. `a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm` in `crates/sim/tests/growth.rs` plays it and is expected to fail. No test shows either cause alone.
+In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest, and balances are checked only then. So a heavy `hamlet-rush` can end with
+balances unchecked. [107](107-slow-queues-in-small-valleys.md) has the latest runs of it and of `tests/ordeal`. After a power cut of a whole ward it can take most of an hour to vote again,
+since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825` has two such power cuts, on one channel: see [45](45-failing-swarm-seeds.md#what-is-left).
 
 Anyone can claim a jam falsely, and a handset whose own relays are idle hears just the same when there is a real one further off. Only sending would tell the two apart, and that is what the waits are there to prevent.
 Neither effect is a wrong answer, and both are bounded. The cure is to find the radio.

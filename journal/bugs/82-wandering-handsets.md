@@ -24,3 +24,5 @@ Idle relays now and then say wrongly that a neighbour is gone, so a visitor like
 The first fix doubled the silence whether or not the keeper was dead. A visitor to a village whose keeper was dead then took itself for home for 7 hours at a time, where its own keeper was up and could not reach it.
 It missed 67 of 100 texts, and in `harrow swarm --deaths --rivals --seeds 7013` a sale link never came. The doubling now needs word that the keeper is gone.
 `a_visitor_whose_keeper_is_dead_does_not_take_itself_for_home_for_hours` in `finding.rs` shows it. The handset at home tells of about 9 moves a day. The outage was not played again after this change.
+
+A later reader found nothing new, by reading. Word that the keeper is gone, true or forged, keeps the longer silence for two and a half hours at most after it was last heard.

@@ -16,3 +16,6 @@ If the radio says that a frame has gone over a second later than planned, that f
 
 ## Cost
 None for a frame that leaves on time. A radio whose every frame is three seconds late still gets 98% of its budget (`and_so_does_one_whose_every_frame_is_late`).
+
+## Review
+A second reader found no way past it in the node, by reading. It rests on the radio: a modem or forwarder that stays silent until its driver gives up, and sends the frame later still, is counted from when it was given up.
