@@ -22,4 +22,5 @@ By reading, another test was starting `tar` just then, and that child held a cop
 None.
 
 ## What is left
-The first story of `lost.test.js` has not failed again, so there is no failing case to keep as a test.
+The first story of `lost.test.js` has not failed again, so there is no failing case to keep as a test. At `7b2ac43` it passed 79 times out of 79, on an overloaded machine.
+Nothing was kept of the one failure, so its cause is unknown, and may or may not be among the bugs that have been mended since.

@@ -12,7 +12,7 @@ The first relay follows its juniors only to another date, 10 s or more from its 
 An answer counts only within four seconds of its question, and brings its speaker's own clock, beyond which the first relay does not go.
 
 ## Tests
-`dates::relays_that_handle_frames_late_do_not_drag_each_other_back` and `nor_do_they_if_a_frame_is_five_to_nine_seconds_late`. The thousand processes were not run again.
+`dates::relays_that_handle_frames_late_do_not_drag_each_other_back` and `nor_do_they_if_a_frame_is_five_to_nine_seconds_late`. The thousand processes were run again at `e0b73fa`. No stamp was more than its unit of 8 seconds before its payment was keyed in.
 
 ## Cost
 Not measured.

@@ -559,8 +559,8 @@ def every_radio_keeps_to_its_duty_cycle(history):
 
 @promise("D5")
 def a_thousand_processes_run(history):
-    """What they answered is up to the other checks."""
-    if len(history.starts) >= 1000:
+    """The air is one of them, as in `harrow cluster`. What they answered is up to the other checks."""
+    if len(history.starts) + 1 >= 1000:
         yield history.ending and not history.troubles, f"{len(history.starts)} nodes were started, and the storm was not played out"
 
 
