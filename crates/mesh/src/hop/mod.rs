@@ -44,6 +44,8 @@ pub struct Core {
     pub custody: Custody,
     pub seen: Seen,
     frames_heard: Seen,
+    /// The serials that its own parcels for the post have had.
+    serials: Seen,
     pub events: VecDeque<Event>,
     halves: pieces::Halves,
     /// The radio has a command that it has not answered.
@@ -66,6 +68,7 @@ impl Core {
             custody: Custody::default(),
             seen: Seen::default(),
             frames_heard: Seen::default(),
+            serials: Seen::default(),
             events: VecDeque::new(),
             halves: pieces::Halves::default(),
             radio_busy: false,
@@ -117,16 +120,26 @@ impl Core {
             if self.custody.holds(held.gist) && !matches!(to, End::Nearby | End::Room(_)) {
                 continue;
             }
-            held.piece.serial = self.dice.random_range(0..Piece::SERIALS);
-            for _ in 0..Piece::SERIALS {
-                held.piece.serial = (held.piece.serial + 1) % Piece::SERIALS;
-                if self.is_new(now, &held) {
-                    break;
-                }
-            }
+            self.choose_serial(now, &mut held);
             all.push(held);
         }
         all
+    }
+
+    /// A relay remembers for hours which sending of the post's has arrived, so a serial that was not used in that time
+    /// comes first.
+    fn choose_serial(&mut self, now: Time, held: &mut Held) {
+        held.piece.serial = self.dice.random_range(0..Piece::SERIALS);
+        for tried in 0..2 * Piece::SERIALS {
+            held.piece.serial = (held.piece.serial + 1) % Piece::SERIALS;
+            let sending = held.gist ^ u64::from(held.piece.serial);
+            let will_do = held.piece.port != Port::Post
+                || self.serials.insert(now, sending, patience::life_of(&held.piece))
+                || tried >= Piece::SERIALS;
+            if will_do && self.is_new(now, held) {
+                break;
+            }
+        }
     }
 
     /// Whether this is no duplicate. From now on it would be.

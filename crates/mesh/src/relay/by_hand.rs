@@ -9,7 +9,7 @@ use harrow_charter::Urgency;
 
 use super::Relay;
 use crate::airtime::Scarcity;
-use crate::hop::{Held, Parked};
+use crate::hop::{BAG_LIFE, Held, Parked};
 use crate::route::Journey;
 use crate::wire::{End, Entry, Manifest, Piece};
 
@@ -21,12 +21,12 @@ const LISTED_MEMORY: Duration = Duration::from_secs(900);
 /// one gives the relays no rush to be spared, so there it waits only as long as a text would.
 const ERRAND_PARKING: Duration = Duration::from_secs(3 * 3600);
 
-/// The last word of each journey, and how busy the relays were that it came by. Two entries a village at most.
+/// When each journey was last made, and how busy the relays were that word of it came by. Two entries a village at most.
 #[derive(Default)]
 pub struct Travel(BTreeMap<Journey, (Time, Scarcity)>);
 
 impl Travel {
-    /// When each journey was last heard of.
+    /// When each journey was last known to be made.
     pub fn journeys(&self) -> impl Iterator<Item = (Journey, Time)> {
         self.0.iter().map(|(&journey, &(at, _))| (journey, at))
     }
@@ -56,7 +56,10 @@ impl Relay {
         let is_fresh = self.core.hear_traveller(now, word).is_some();
         let mut manifest = Manifest::parse(&word.bytes);
         manifest.scarcity = manifest.scarcity.max(self.scarcity_at(now));
-        self.travel.0.insert(made, (now, manifest.scarcity));
+        // A word can lie in queues until the night, and is no sign that anyone is travelling then.
+        let made_at = word.as_of.map_or(now, |it| it.time(&self.core.clock, now).min(now));
+        let (at, scarcity) = self.travel.0.entry(made).or_default();
+        (*at, *scarcity) = (made_at.max(*at), manifest.scarcity);
         manifest.marks.retain(|&mark| {
             self.core.seen.insert(now, mark.name(made.village), LISTED_MEMORY) || !(is_first_hand && is_fresh)
         });
@@ -113,6 +116,16 @@ impl Relay {
             now,
             Held { piece, is_for_earshot: true, parked: None, sendings: 0, route: None, ..held.clone() },
         );
+    }
+
+    /// A relay that trade has kept silent would hand out at night what nobody will take anywhere. It still has the pieces.
+    pub(super) fn drop_late_hand_outs(&mut self, now: Time) {
+        if !self.core.shares.is_market_on(now) {
+            let is_late = |held: &Held| {
+                held.is_for_earshot && held.piece.is_handed_out && now.since(held.since) > BAG_LIFE
+            };
+            self.core.custody.waiting.retain(|held| !is_late(held));
+        }
     }
 
     /// A journey that would bring the piece, and that word has lately come of by way of busy relays.

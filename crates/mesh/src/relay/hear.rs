@@ -76,6 +76,7 @@ impl Relay {
         }
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
+        self.overhear_last_hops(now, &frame);
         for (hop, piece) in &frame.body.pieces {
             self.overhear(now, frame.speaker, *hop, piece);
             if let Speaker::Relay { id, .. } = frame.speaker {
@@ -136,6 +137,8 @@ impl Relay {
         for flight in self.core.custody.take_acked(speaker, &frame.body.acks) {
             if let Who::Relay(relay) = speaker {
                 self.core.neighbours.acked(now, relay);
+            } else {
+                flight.pieces.iter().for_each(|held| self.note_delivered(now, &held.piece));
             }
             self.acks.hurry(now, flight.receipt);
             self.core.wake_at(now);
@@ -207,7 +210,7 @@ impl Relay {
                 (it.gist, it.piece.serial) == (held.gist, held.piece.serial)
                     && matches!(it.last, Some((_, Who::Relay(_))))
             });
-            if self.core.custody.holds(held.gist) {
+            if self.core.custody.holds(held.gist) || self.arrivals.contains(now, &held) {
                 continue;
             }
             if standing == Standing::Over {
@@ -241,7 +244,9 @@ impl Relay {
             let channel =
                 if is_prompt { self.core.atlas.channels.prompt_ack(frame.receipt.0) } else { COMMON };
             let is_to_pocket = self.core.atlas.relay_at(to).is_none();
-            let sf = if near == self.id && !is_to_pocket { tuning.sf } else { SpreadingFactor::Sf7 };
+            // A copy's spreading factor says nothing of the link to its speaker.
+            let is_direct = near == self.id && !is_to_pocket && frame.copies_left.is_none();
+            let sf = if is_direct { tuning.sf } else { SpreadingFactor::Sf7 };
             let tuning = is_to_pocket.then_some(Tuning { channel, sf: frame.body.listening });
             if is_to_pocket {
                 self.quiet_until = now + patience::RETUNE;

@@ -2,6 +2,7 @@
 
 mod acks;
 mod arbiters;
+mod arrivals;
 mod beacons;
 mod by_hand;
 mod claims;
@@ -32,6 +33,7 @@ use harrow_charter::{Address, Parcel, RelayId, Urgency};
 
 use self::acks::{Acks, Receipts};
 use self::arbiters::Inquiry;
+use self::arrivals::Arrivals;
 use self::beacons::Beacons;
 use self::by_hand::Travel;
 use self::claims::Claims;
@@ -93,6 +95,7 @@ pub struct Relay {
     links: Links,
     crowd: Crowd,
     spent: Spent,
+    arrivals: Arrivals,
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
@@ -122,6 +125,7 @@ impl Relay {
             links: Links::default(),
             crowd: Crowd::default(),
             spent: Spent::default(),
+            arrivals: Arrivals::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
             quiet_until: now,
@@ -174,6 +178,7 @@ impl Relay {
             self.retry(now, flight);
         }
         self.core.custody.demote_old_asides(now);
+        self.drop_late_hand_outs(now);
         self.core.give_up_stale(now);
         self.core.custody.promote_old_errands(now);
     }

@@ -3,9 +3,12 @@
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
+use harrow_base::Time;
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::radio::{Frame, Portion, Purpose};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{Address, Parcel};
+use harrow_charter::{Address, HandsetId, Parcel, RelayId, WardId};
+use harrow_mesh::wire::{self, Body, End, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 
 use crate::valley::*;
@@ -123,4 +126,57 @@ fn one_who_comes_in_trade_sends_no_word_and_its_texts_come_by_hand_or_wait_for_i
         is_by_hand && valley.has(WALKER, &[8; 30])
     });
     assert!(days >= 6, "{days}");
+}
+
+/// How many letters the village's relay has handed out since then.
+fn hand_outs(valley: &Valley, since: Time) -> usize {
+    let frames = valley.frames.iter().filter(|(at, node, _)| *node == 7 && *at >= since);
+    let opened = frames.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
+    let pieces = opened.flat_map(|frame| frame.body.pieces);
+    pieces.filter(|(hop, piece)| *hop == Hop::All && piece.bytes == LETTER).count()
+}
+
+#[test]
+fn word_of_the_mornings_journeys_that_comes_at_night_starts_no_market_day() {
+    let mut valley = Valley::of(TWO_VILLAGES.clone(), 1);
+    [5, 6].into_iter().for_each(|relay| valley.switch_off(relay));
+    SHOPPERS.for_each(|node| valley.carry(node, MARKET));
+    for _ in 0..10 {
+        cry(&mut valley, 3);
+        valley.run(20);
+    }
+    valley.run(600);
+    SHOPPERS.for_each(|node| valley.switch_off(node));
+    valley.run(3 * 3600);
+    [5, 6].into_iter().for_each(|relay| valley.switch_on(relay));
+    valley.run(1800);
+
+    let night = valley.now;
+    valley.switch_off(STAYER);
+    valley.send(7, address(STAYER), Text, LETTER);
+    valley.run(600);
+    assert_eq!(hand_outs(&valley, night), 0);
+}
+
+#[test]
+fn a_hand_out_that_trade_left_no_airtime_for_is_not_made_after_the_close() {
+    let mut valley = Valley::of(TWO_VILLAGES.clone(), 1);
+    let clerk = End::Pocket(Pocket::Handset(HandsetId(0)), Place { spot: MARKET, sf: Sf7 });
+    let batch = Piece::new(Port::Ledger, Payment, clerk, End::Ward(WardId(0)), vec![0; 150]);
+    let body = Body { pieces: vec![(Hop::Relay { near: RelayId(5), far: None }, batch)], ..Body::default() };
+    let (speaker, dawn) = (Speaker::Relay { id: RelayId(6), scarcity: Default::default() }, valley.now);
+    // Relay 7 hears the market's batches for an hour and a half, and has more payments than it can send.
+    for tick in 0..110 * 6u16 {
+        if tick < 90 * 6 && tick % 60 == 0 {
+            valley.hear(7, &wire::seal(&valley.atlas, valley.now, speaker, &body).0, Sf7, 6.0);
+        }
+        valley.send(7, address(6), Payment, &tick.to_le_bytes().repeat(70));
+        if tick == 20 * 6 {
+            valley.send(7, address(STALLS.start), Text, LETTER);
+        }
+        valley.run(10);
+    }
+    valley.run(3600);
+    assert_eq!(hand_outs(&valley, dawn), 0);
+    assert!(valley.has(STALLS.start, LETTER));
 }
