@@ -46,8 +46,9 @@ const STAY_SHARE: f32 = 0.35;
 const HURRIED_STAYS: f32 = 1.8;
 /// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
 const CHECKS_MAX: u32 = 4;
-/// What a batch must leave spare for the next order, and to travel in one piece as a call or a certificate.
-const SPARE_BYTES: usize = 8;
+/// What a batch must leave spare to travel in one piece as a call or a certificate, and for that and the next order.
+const CALL_BYTES: usize = 3;
+const SPARE_BYTES: usize = CALL_BYTES + 5;
 
 enum Duty {
     Away,
@@ -234,11 +235,11 @@ impl Room {
         if let Duty::Offering(offers) = &mut self.duty {
             offers.rivals += 1;
         }
-        let Duty::Clerk(desk) = &mut self.duty else { return };
-        if turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
+        if !self.is_clerk() || turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
             return;
         }
-        let is_full = Self::is_full(&self.tray, turn);
+        let is_full = Self::is_full(&self.tray, turn) || self.would_overflow(turn, offer);
+        let Duty::Clerk(desk) = &mut self.duty else { return };
         let is_last_call = narrow::is_throng(turn) && self.leaves_at < turn.now + narrow::LAST_CALL;
         match self.tray.iter_mut().find(|held| held.order.payer == payer) {
             Some(held) if *held == offer => {}
@@ -348,12 +349,22 @@ impl Room {
     }
 
     fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
-        let submission = Submission::unsigned(tray, Stamp::at(turn.date()), turn.charter);
-        let bytes =
-            submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len());
-        bytes + SPARE_BYTES > turn.carrier.piece_bytes()
+        batch_bytes(tray, turn) + SPARE_BYTES > turn.carrier.piece_bytes()
             || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
     }
+
+    /// A chain takes more room than the one order that is allowed for. A batch that it took over a frame would be cut in
+    /// two at every hop, and could go to only one seat.
+    fn would_overflow(&self, turn: &Turn, offer: SignedOrder) -> bool {
+        let others = self.tray.iter().filter(|held| held.order.payer != offer.order.payer);
+        let tray = Vec::from_iter(others.copied().chain([offer]));
+        batch_bytes(&tray, turn) + CALL_BYTES > turn.carrier.piece_bytes()
+    }
+}
+
+fn batch_bytes(tray: &[SignedOrder], turn: &Turn) -> usize {
+    let submission = Submission::unsigned(tray, Stamp::at(turn.date()), turn.charter);
+    submission.map_or(0, |submission| Message::Submit { submission }.to_bytes(turn.charter).len())
 }
 
 /// On a narrow band it spans two roll calls, since a second offer costs twice what they do.

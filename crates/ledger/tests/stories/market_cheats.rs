@@ -64,6 +64,27 @@ fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
 }
 
 #[test]
+fn no_chain_takes_a_batch_over_one_frame() {
+    for singles in 0..4 {
+        let (mut exchange, request) = with_a_clerk();
+        let room = Address::Room(exchange.charter.member(ANN).ward);
+        for neighbour in 1..=16 {
+            let (payer, orders) = (MemberId(VENDOR.0 + neighbour), if neighbour <= singles { 1 } else { 4 });
+            let chain =
+                Vec::from_iter((0..orders).map(|seq| order(payer, seq, BEN, 100_000 + u64::from(seq))));
+            let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);
+            exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX });
+        }
+        exchange.wait_s(300);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        let is_batch = |it: &&Message| matches!(it, Message::Submit { .. } | Message::Call { .. });
+        let batches = exchange.said.iter().map(|(.., it)| it).filter(is_batch);
+        let longest = batches.map(|it| it.to_bytes(&exchange.charter).len()).max().unwrap();
+        assert!((160..=180).contains(&longest), "{longest} bytes after {singles} single orders");
+    }
+}
+
+#[test]
 fn false_word_that_a_batch_is_spoiled_makes_its_clerk_check_it_only_once() {
     let (mut exchange, _) = with_a_clerk();
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
