@@ -16,6 +16,7 @@ A charter's file prevails over amendments that came by radio or in an earlier fi
 It refuses a file that would undo a handover that it knows of. Before, such a file misled even a handset that had heard the handover.
 
 Hearsay of a line holds a payment for 40 minutes, which with the longest line that can be told of is within an hour (`wallet/admission.rs`). A longer hold needs the relays' present word that they are pressed, and a forgery of that dies in 15 minutes, or 48 for word of a jam.
+On a narrow band, word of a jam anywhere is enough to hold it for five hours, which [69](69-one-channel.md) needs.
 Ending every hold at 40 minutes was tried. On `market-day-one-channel --seed 901` it left 1,915 payments unpaid at 36 hours, against 159 before and 200 with the fix (one run each).
 
 ## Tests

@@ -22,6 +22,10 @@ struct Limits {
     /// A payment from home costs as much too. So one that was taken away from a line waits for the relays near home to be
     /// at ease. Looks are far apart, so that a village does not all go at once.
     home_look: Duration,
+    /// The relays near home know nothing of those round the market. So while any relay has a jam, such a payment waits this
+    /// long, which is until that market has closed. On a narrow band its tour and its certificate would slow the line there,
+    /// and so send more payments home.
+    jam_wait: Duration,
 }
 
 /// A rush's line, or a storm's, seldom comes to half of this.
@@ -30,12 +34,14 @@ const WIDE: Limits = Limits {
     takings_line: Duration::from_secs(240),
     takings_strain: f32::INFINITY,
     home_look: Duration::from_secs(900),
+    jam_wait: Duration::ZERO,
 };
 const NARROW: Limits = Limits {
     line: Duration::from_secs(90),
     takings_line: Duration::from_secs(10),
     takings_strain: 1.0,
     home_look: Duration::from_secs(1800),
+    jam_wait: Duration::from_secs(5 * 3600),
 };
 const AGE_SHARE: f32 = 0.05;
 /// About how soon a payment that was turned away tries again.
@@ -112,10 +118,11 @@ impl Purse {
                 turn.carrier.strain() > HOME_STRAIN_MAX || turn.carrier.scarcity() > HOME_SCARCITY_MAX;
             // A square that has gone quiet sounds like home. One who has gone home has by now placed themselves there.
             let is_market_over = turn.carrier.is_in_square() && !bustle.has_just_left(turn) && !is_pressed;
+            let wait = if turn.is_any_jam_on() { HOME_WAIT.max(limits.jam_wait) } else { HOME_WAIT };
             visit.had_line
                 && !is_market_over
                 && keyed.keyed_at < visit.at + LOOK
-                && (now < visit.at + HOME_WAIT || is_pressed && bustle.is_aftermath(turn))
+                && (now < visit.at + wait || is_pressed && bustle.is_aftermath(turn))
         } else if self.account.signed.is_some() {
             false
         } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {

@@ -88,6 +88,19 @@ fn one_who_goes_home_from_a_line_pays_within_the_hour_if_the_relays_there_are_at
 }
 
 #[test]
+fn one_who_goes_home_from_a_line_lets_the_market_finish_while_any_relay_is_jammed() {
+    for (jam_hours, hours) in [(3, 4), (9, 6)] {
+        let (mut exchange, request) = turned_away();
+        (exchange.market, exchange.is_jammed) = (None, true);
+        exchange.wait_s(3 * 3600);
+        assert_eq!(batches(&exchange), 0);
+        exchange.is_jammed = jam_hours > 3;
+        exchange.wait_s((hours - 3) * 3600 + 1800);
+        assert_eq!(exchange.outcome(request), Some(Completed), "in a jam of {jam_hours} hours");
+    }
+}
+
+#[test]
 fn one_who_goes_home_from_a_line_can_release_the_payment_at_once() {
     let (mut exchange, request) = turned_away();
     exchange.market = None;
