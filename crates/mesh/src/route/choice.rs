@@ -299,31 +299,42 @@ impl Sender<'_> {
         for (way, &(sf, chance)) in near.chances.iter().enumerate() {
             let ack_sf = self.listening.unwrap_or(least_ack_sf.max(sf));
             let ack_chance = chance_back(ack_sf);
+            let route_with = |chance: f32, echo_ms: f32, far, onward_ms: f32| {
+                let sendings = cost::sendings(chance, ack_chance);
+                let hop_ms = sendings * self.price * airtime_ms(sf, piece.bytes.len() + OVERHEAD_BYTES)
+                    + (sendings - 1.0) * self.delay_ms(piece.urgency)
+                    + near.price * cost::ack_ms(ack_sf) / ack_chance;
+                Route {
+                    hop: Hop::Relay { near: near.relay, far },
+                    sf,
+                    echo: None,
+                    ack_sf,
+                    channel: None,
+                    chance: chance * ack_chance,
+                    cost_ms: hop_ms + onward_ms + sendings * echo_ms,
+                }
+            };
+            // A frame that is to be echoed goes on the common channel.
+            let may_echo = sf == Sf7 && !self.atlas.market_drowns(self.site, near.relay);
+            let leaps = if may_echo { leaps } else { &[] };
+            for leap in leaps.iter().filter(|leap| leap.far.relay == near.relay && self.is_backlogged()) {
+                let chance = leap.far.chances[way].1;
+                if chance.min(ack_chance) >= CHANCE_MIN {
+                    offer(Route {
+                        echo: Some(leap.echo),
+                        ..route_with(chance, leap.cost_ms, None, near.cost_ms)
+                    });
+                }
+            }
             if chance.min(ack_chance) < CHANCE_MIN {
                 continue;
             }
-            let sendings = cost::sendings(chance, ack_chance);
-            let hop_ms = sendings * self.price * airtime_ms(sf, piece.bytes.len() + OVERHEAD_BYTES)
-                + (sendings - 1.0) * self.delay_ms(piece.urgency)
-                + near.price * cost::ack_ms(ack_sf) / ack_chance;
-            let route = |far, onward_ms: f32| Route {
-                hop: Hop::Relay { near: near.relay, far },
-                sf,
-                echo: None,
-                ack_sf,
-                channel: None,
-                chance: chance * ack_chance,
-                cost_ms: hop_ms + onward_ms,
-            };
+            let route = |far, onward_ms| route_with(chance, 0.0, far, onward_ms);
             offer(route(None, near.cost_ms));
             for far in steps.iter().filter(|far| is_beyond(far)) {
                 if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[way].1) {
                     offer(route(Some(far.relay), onward_ms));
                 }
-            }
-            // A frame that is to be echoed goes on the common channel.
-            if sf != Sf7 || self.atlas.market_drowns(self.site, near.relay) {
-                continue;
             }
             for leap in leaps.iter().filter(|leap| is_beyond(&leap.far)) {
                 if let Some(onward_ms) =

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use harrow_base::radio::{Band, Heard};
 use harrow_base::{Duration, Start};
-use harrow_charter::Urgency::Payment;
-use harrow_charter::{HandsetId, Link, Site, SiteId};
+use harrow_charter::Urgency::{Payment, Text};
+use harrow_charter::{HandsetId, Link, Site, SiteId, Survey};
 use harrow_mesh::Role;
 
 use crate::valley::*;
@@ -28,7 +28,10 @@ impl Ridge {
     }
 
     fn valley(&self) -> Valley {
-        let mut survey = survey();
+        self.valley_in(survey())
+    }
+
+    fn valley_in(&self, mut survey: Survey) -> Valley {
         let link = |to, snr_db| Link { to: SiteId(to), snr_db, loss: 0.06 };
         let links = vec![
             link(1, -8.0),
@@ -160,4 +163,23 @@ fn a_recording_is_not_echoed_again() {
         given.push(valley.airtime(CROWDED.crowd()));
     }
     assert_eq!(given[0], given[2]);
+}
+
+/// Relay 2 has hours of texts for relay 3, and only a faint link to it.
+#[test]
+fn a_crowd_helps_a_backlogged_relay_over_a_faint_link() {
+    let text = |number: u16| number.to_le_bytes().repeat(15);
+    let [helped, alone] = [true, false].map(|forwards| {
+        let cut = [(1, 3, None), (2, 4, None), (2, 3, Some(-7.5))];
+        let survey = cut.into_iter().fold(survey(), |it, (one, other, db)| with_link(it, one, other, db));
+        let mut valley = Ridge { forwards, ..CROWDED }.valley_in(survey);
+        (0..1800).for_each(|number| valley.send(2, address(3), Text, &text(number)));
+        valley.run(3 * 3600);
+        let count = |valley: &Valley| (0..1800).filter(|&number| valley.has(3, &text(number))).count();
+        let early = count(&valley);
+        valley.run(9 * 3600);
+        assert!(count(&valley) >= 1790, "{} arrived in the end", count(&valley));
+        early
+    });
+    assert!(helped > alone * 4 / 3, "{helped} in three hours, and {alone} with no help");
 }
