@@ -47,20 +47,24 @@ fn a_clerk_whose_tray_was_stuffed_to_the_brim_can_still_add_a_payment_of_its_own
     assert_eq!(halves.sum::<usize>(), Batch::ORDERS_MAX + 1, "the tray went whole, in two batches");
 }
 
+/// With frames as they are, a clerk closes its batch long before that. With longer ones it must halve it.
 #[test]
 fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
-    let (mut exchange, request) = with_a_clerk();
-    let room = Address::Room(exchange.charter.member(ANN).ward);
-    for payer in (1..=16).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
-        let mark = Some(Mark { is_guest: false, random: 0 });
-        let chain =
-            [0, 1, 2, 3].map(|place| Order { mark, ..order(payer, (1 << 31) + place, BEN, (1 << 52) + 1) });
-        let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);
-        exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX });
+    for piece_bytes in [180, 600] {
+        let (mut exchange, request) = with_a_clerk();
+        exchange.piece_bytes = piece_bytes;
+        let room = Address::Room(exchange.charter.member(ANN).ward);
+        for payer in (1..=16).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
+            let mark = Some(Mark { is_guest: false, random: 0 });
+            let chain = [0, 1, 2, 3]
+                .map(|place| Order { mark, ..order(payer, (1 << 31) + place, BEN, (1 << 52) + 1) });
+            let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);
+            exchange.say(STRANGER, room, Message::Offer { order, is_reluctant: false, can_wait_s: u8::MAX });
+        }
+        exchange.wait_s(300);
+        assert!(batches(&exchange).all(|it| it.to_bytes(&exchange.charter).len() <= Batch::BYTES_MAX));
+        assert_eq!(exchange.outcome(request), Some(Completed));
     }
-    exchange.wait_s(300);
-    assert!(batches(&exchange).all(|it| !it.is_too_long(&exchange.charter)));
-    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 #[test]
