@@ -183,7 +183,8 @@ impl Delivery {
             let message = Message::Link { order, link, wants_receipt: false };
             turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
             self.tries += 1;
-            return if self.tries <= LINK_CALLS { AGAIN.after(self.tries) } else { SLOW_AGAIN };
+            let soon = if narrow::is_throng(turn) { narrow::LINK_WAIT } else { AGAIN.after(self.tries) };
+            return if self.tries <= LINK_CALLS { soon } else { SLOW_AGAIN };
         } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX
             || turn.is_any_jam_on() && !self.has_link_waited_out_jam(turn)
         {

@@ -25,6 +25,9 @@ const READING_STAGGER_MS: u64 = 7919;
 /// A payer asks for its receipt once the readings are over, and then this often, or this often from home.
 pub const RECEIPT_WAIT: Duration = READING_GAP.saturating_mul(READINGS);
 pub const ASK_GAP: Duration = READING_GAP;
+/// A link that came late is acknowledged in so many readings, which its payer waits for.
+pub const LINK_READINGS: u32 = 2;
+pub const LINK_WAIT: Duration = READING_GAP.saturating_mul(LINK_READINGS);
 pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a

@@ -116,6 +116,16 @@ impl Receipts {
         }
     }
 
+    /// On a narrow band a receipt costs a sixth as much in a reading as alone, and is often still due in the next ones.
+    pub fn read_out_again(&mut self, now: Time, payee: MemberId, order: Order) {
+        for at in narrow::readings(now, payee).take(narrow::LINK_READINGS as usize) {
+            let orders = self.to_read_out.entry((at, Address::Nearby, false)).or_default();
+            if !orders.contains(&order) {
+                orders.push(order);
+            }
+        }
+    }
+
     pub fn due(&self) -> Option<Time> {
         let unsent = self.addressed.values().filter(|(_, is_sent)| !is_sent);
         earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, ..)| at)])

@@ -19,6 +19,7 @@ use super::client::{Notice, Taking};
 use super::detours::Detours;
 use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links};
+use super::narrow;
 use super::open_votes::OpenVotes;
 use super::purse::is_idle;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
@@ -277,7 +278,12 @@ impl Till {
     /// For a link that has come after its certificate. A busy stall needs its airtime for receipts, and is asked later.
     pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
         let is_late = self.links.holds(order) && self.held(order.payer, order.seq).is_some();
-        if is_late && matches!(from, Address::InEarshot(_)) && has_ample_airtime(turn) {
+        if !is_late || !matches!(from, Address::InEarshot(_)) {
+            return;
+        }
+        if narrow::is_throng(turn) {
+            self.receipts.read_out_again(turn.now, self.member, *order);
+        } else if has_ample_airtime(turn) {
             self.receipts.send(turn.now, *order, from);
         }
     }

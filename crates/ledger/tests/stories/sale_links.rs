@@ -629,3 +629,20 @@ fn a_link_that_a_busy_till_missed_every_time_reaches_it_while_the_customer_is_st
     }
     assert_eq!(links(&mut exchange), [(0, 7, true)]);
 }
+
+#[test]
+fn on_one_channel_a_late_link_is_acknowledged_in_the_stalls_readings_and_not_said_again_meanwhile() {
+    let (mut exchange, mut links_said) = (market(0.0), 0);
+    (exchange.charter.band.channels, exchange.reserve) = (1, Duration::from_secs(14));
+    // The first link is lost, and so is any receipt that is sent alone.
+    exchange.lose(move |_, to, message| {
+        links_said += usize::from(to == handset(VENDOR) && is_link(message));
+        is_link(message) && links_said == 1 || matches!(message, Message::Receipt { .. })
+    });
+    buy(&mut exchange, handset(ANN), 7);
+    exchange.wait_s(3600);
+    assert_eq!(links(&mut exchange), [(0, 7, true)]);
+    let count =
+        |is_wanted: fn(&Message) -> bool| exchange.said.iter().filter(|(.., it)| is_wanted(it)).count();
+    assert_eq!((count(is_link), count(|it| matches!(it, Message::Receipt { .. }))), (2, 0));
+}
