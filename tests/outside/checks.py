@@ -199,23 +199,14 @@ def a_wrong_clock_stops_nothing(history):
 
 
 def inboxes(history):
-    """Each text that is new to a disk, in order, with the numbers of all that this disk and its forebears had stored before.
-
-    A backup may bring a text back under another number, once, and with the time at which it was first stored.
-    """
-    held, copies, sighted, in_backup = defaultdict(dict), {}, set(), defaultdict(set)
+    """Each text that is new to a disk, in order, with the numbers of all that this disk and its forebears had stored before."""
+    held, copies = defaultdict(dict), {}
     for row in history.rows:
         if row.get("fault") == "backup":
             copies[row["copy"]] = dict(held[row["node"]])
         elif row.get("fault") == "new disk":
             held[row["node"]] = dict(copies.get(row["copy"], {}))
-            in_backup[row["node"]] = set(held[row["node"]] if str(row["copy"]).endswith(".backup") else ())
         elif row.get("is_new") and row["path"].startswith("/v1/inbox"):
-            for text in row["answer"]:
-                if words(text) in in_backup[row["node"]] and (words(text), text["stored_s"]) in sighted:
-                    in_backup[row["node"]].remove(words(text))
-                    del held[row["node"]][words(text)]
-                sighted.add((words(text), text["stored_s"]))
             for text in sorted(row["answer"], key=lambda it: it["number"]):
                 if held[row["node"]].get(words(text)) != text["number"]:
                     yield row, text, held[row["node"]]
@@ -438,9 +429,6 @@ def losses_of_facts(history):
                 items = row["answer"]["waiting"] + row["answer"]["paid"] if "till" in path else row["answer"]
                 known[node][key] = set().union(*(facts(path, item) for item in items))
                 lost = {it for it in before - known[node][key] if "till" not in path or it[3] is not None or not may_have_lapsed(history, it[0], row)}
-                if path == "/v1/inbox" and key in is_restored.get(node, ()):
-                    # A backup may number the inbox afresh.
-                    lost = {it for it in lost if it[1:] not in {words(item) for item in items}}
                 yield key in is_restored.get(node, ()), (not lost, f"{node}'s {path} at {row['t']:.0f} s has lost {str(lost)[:200]}")
                 is_restored.get(node, set()).discard(key)
 

@@ -362,6 +362,23 @@ fn a_text_is_not_called_overtaken_by_those_in_its_recipients_older_backup() {
 }
 
 #[test]
+#[should_panic(expected = "a number names another text")]
+fn a_delete_that_is_sent_again_after_a_restore_deletes_no_other_text() {
+    let mut world = World::new(0, 2);
+    world.chat(&[ANN, ANN, ANN, ANN]);
+    let delete = |world: &mut World| {
+        world.act(BOB.index(), |post, _| post.move_texts(Folder::Deleted, &[0, 3].into(), &BTreeSet::new()));
+    };
+    delete(&mut world);
+    let backup = world.chat(&[]);
+    world.reboot(BOB.index(), Saved::default());
+    world.add_backup(BOB.index(), backup);
+    world.chat(&[ANN]);
+    delete(&mut world);
+    assert_eq!(world.page(BOB.index()), [1, 2, 4], "a number names another text");
+}
+
+#[test]
 fn a_backup_that_brings_back_a_deleted_text_leaves_the_archive_alone_however_often_it_is_done() {
     let mut world = World::new(0, 2);
     world.chat(&[ANN, ANN]);
