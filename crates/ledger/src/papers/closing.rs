@@ -113,7 +113,7 @@ impl Closing {
     /// stamp would have a young order closed, and a false late one would keep an account from ever closing.
     /// Neither is unsafe, so the `date` by radio is good enough, whatever the witness's own clock says.
     pub fn is_misdated(stamp: Stamp, date: Time) -> bool {
-        date.since(stamp.time()) > DAY || stamp.time().since(date) > DAY
+        date.abs_diff(stamp.time()) > DAY
     }
 
     /// Whether a closing up to `until` was made under a false date, if `date` is true. It stands, but an earlier

@@ -105,6 +105,10 @@ impl Attempt {
         self.due
     }
 
+    pub fn tries(&self) -> u32 {
+        self.tries
+    }
+
     pub fn is_repeated(&self) -> bool {
         self.tries > 1
     }

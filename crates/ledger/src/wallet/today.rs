@@ -56,7 +56,7 @@ impl Today {
     /// Looks at the doubted takings again when the radio gives a new date.
     pub fn review(&mut self, turn: &mut Turn, member: MemberId, drawers: &mut [Drawer]) {
         let start = turn.carrier.date(self.started_at);
-        let is_known = |known: &Time| start.since(*known).max(known.since(start)) < DRIFT_MAX;
+        let is_known = |known: &Time| start.abs_diff(*known) < DRIFT_MAX;
         if !turn.carrier.has_time() || self.starts.iter().any(is_known) {
             return;
         }

@@ -18,7 +18,7 @@ const REDRAFTS_MAX: u32 = 3;
 const ERRAND_SPELL: Duration = Duration::from_secs(600);
 /// Behind a backlog, a question that is asked again has most likely been answered, and the answer is in a queue.
 const BACKLOG_SPELL: Duration = Duration::from_secs(4 * 3600);
-/// A batch that is younger than this is left to its own clerk.
+/// A batch that is stamped within this of the date, which can go back, is left to its own clerk.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 /// What a lying witness adds to a member's takings.
 const INFLATION: i128 = 1_000_000;
@@ -162,7 +162,7 @@ impl Witness {
         for payer in payers {
             let paper = self.locks.paper_behind(payer, self.books.account(payer).next, 0);
             let Some(mut submission) =
-                paper.filter(|it| turn.date().since(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
+                paper.filter(|it| turn.date().abs_diff(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
             else {
                 continue;
             };

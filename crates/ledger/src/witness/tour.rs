@@ -92,7 +92,7 @@ impl Witness {
         let is_wanted = |key: &&RecordKey| {
             keys.len() == orders.len()
                 || keys.iter().filter(|other| other == key).count() > 1
-                || turn.date().since(key.stamp.time()).max(key.stamp.time().since(turn.date())) > STALE_ORDER
+                || turn.date().abs_diff(key.stamp.time()) > STALE_ORDER
         };
         let wanted: BTreeSet<_> = keys.iter().filter(is_wanted).copied().collect();
         // At a market, payers can have their certificates from the stalls.

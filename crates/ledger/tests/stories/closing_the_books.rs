@@ -143,6 +143,35 @@ fn the_midnight_of_a_false_closing_is_not_closed_again() {
     exchange.settle();
 }
 
+/// Another handset of Ann's trades, and the books are closed on that under a false date. By the true one, her first
+/// handset's last payment is too young for it to be behind any closing.
+#[test]
+fn a_handset_that_is_behind_a_false_closing_does_not_wait_for_the_date_to_catch_up() {
+    for has_restarted in [true, false] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, BEN, 10);
+        exchange.wait_s(600);
+        let (old_disk, first) = (exchange.disks[&handset(ANN)].clone(), exchange.pause(handset(ANN)));
+        exchange.switch_on(handset(ANN));
+        trade(&mut exchange, ANN, BEN);
+        let true_time = exchange.now;
+        set_clocks(&mut exchange, true_time + Duration::from_secs(2 * WEEK_S));
+        exchange.wait_s(DAY_S);
+        set_clocks(&mut exchange, true_time);
+        exchange.wait_s(600);
+
+        exchange.notices.clear();
+        exchange.restart_from(handset(ANN), old_disk);
+        if !has_restarted {
+            exchange.resume(first);
+        }
+        let request = exchange.pay(ANN, CAT, 500);
+        exchange.wait_s(3600);
+        let ending = (exchange.outcome(request), exchange.balance(CAT));
+        assert_eq!(ending, if has_restarted { (Some(Completed), 500) } else { (Some(Released), 0) });
+    }
+}
+
 /// Every clock is a year ahead for a night, in which so many witnesses sign a closing. Two that are off miss it.
 #[test]
 fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {

@@ -185,3 +185,22 @@ fn a_batch_is_sent_again_as_soon_as_a_later_one_has_come_back() {
     let (alone, overtaken) = (wait_for_lost_batch(&[]), wait_for_lost_batch(&[BEN]));
     assert!(overtaken + Duration::from_secs(8) < alone, "{alone:?}, {overtaken:?}");
 }
+
+/// No witness votes on a batch that is stamped more than a day ahead, so it must make way for another.
+#[test]
+fn a_clerk_gives_up_its_batch_when_the_date_has_gone_back() {
+    let mut exchange = market(0.0);
+    exchange.wait_s(3 * 86_400);
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN], 1);
+    exchange.wait_until_said(|it| matches!(it, Message::Submit { submission } if submission.batch.orders.len() > 1));
+    exchange.date_set_back = Duration::from_secs(2 * 86_400);
+    exchange.heal();
+    for _ in 0..15 {
+        announce(&mut exchange, VENDOR, 8);
+        exchange.wait_s(120);
+    }
+    assert!(are_completed(&exchange, &requests));
+}

@@ -1,7 +1,7 @@
 //! What a member can spend of their takings, when payers have gone or witnesses are down.
 
 use harrow_base::disk::Disk;
-use harrow_base::{Dice, RequestId};
+use harrow_base::{Dice, Duration, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::{Message, Trip};
@@ -140,7 +140,10 @@ fn a_taking_from_ones_own_ward_can_be_spent_though_no_living_witness_has_its_cer
 /// The vendor has taken 400. Ann's handset is lost, with so many votes for a payment to the vendor.
 /// Then the vendor's is restarted, with its own disk or blank.
 fn stall(voters: usize, is_blank: bool) -> Exchange {
-    let mut exchange = Exchange::new();
+    stall_in(Exchange::new(), voters, is_blank)
+}
+
+fn stall_in(mut exchange: Exchange, voters: usize, is_blank: bool) -> Exchange {
     exchange.pay(BEN, VENDOR, 400);
     exchange.wait_s(300);
     let deaf = exchange.witnesses(ANN)[voters..].to_vec();
@@ -195,6 +198,16 @@ fn a_payees_balance_is_checked_though_a_payer_has_left_a_payment_with_four_votes
         assert_eq!(exchange.payments(ANN)[0].outcome, Some(Completed));
         assert_eq!((exchange.balance(ANN), exchange.takings(VENDOR).len()), (-900, 2));
     }
+}
+
+#[test]
+fn an_abandoned_payment_is_finished_though_its_stamp_is_ahead_of_the_date() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(3 * DAY_S);
+    let mut exchange = stall_in(exchange, 4, false);
+    exchange.date_set_back = Duration::from_secs(2 * DAY_S);
+    exchange.wait_s(DAY_S / 2);
+    assert_eq!((checked_balance(&mut exchange), exchange.audit().balances[&VENDOR]), (Some(1300), 1300));
 }
 
 #[test]

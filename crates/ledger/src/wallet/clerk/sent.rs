@@ -153,7 +153,7 @@ impl Sent {
         if bustle.has_just_left(turn) && self.is_shared() {
             false
         } else if self.is_shared() && bustle.is_thronged(turn) {
-            turn.date().since(self.submission.batch.stamp.time()) < MARKET_LIFE
+            turn.date().abs_diff(self.submission.batch.stamp.time()) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
         }

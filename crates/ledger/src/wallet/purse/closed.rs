@@ -35,6 +35,8 @@ const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
 const ASK_AGAIN: Backoff = Backoff::secs(20, 6 * 3600);
 /// A request waits in line for so many questions, and a payee who has left is asked no more often.
 const PROMPT_TRIES: u32 = 5;
+/// Books may have been closed under a date that has since gone back. So after this many tries a device asks in any case.
+const DRAGGED_TRIES: u32 = 12;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Trace {
@@ -59,7 +61,8 @@ impl Purse {
     /// The ward calls the open number settled, or is silent about it, and shows no certificate.
     pub(in crate::wallet) fn ask_if_closed(&mut self, turn: &mut Turn) {
         let known_until = self.account.last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
-        if known_until < Closing::latest_at(turn.date()) {
+        let has_dragged = self.attempt.as_ref().is_some_and(|it| it.tries() >= DRAGGED_TRIES);
+        if known_until < Closing::latest_at(turn.date()) || has_dragged && !turn.is_any_jam_on() {
             self.till.hurry(turn, self.ward);
         }
     }
