@@ -10,7 +10,7 @@ use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::stewardship::{Change, Move, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId};
-use harrow_node::{Handset, Relay};
+use harrow_node::{Handset, Outcome, Relay};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::fates::Fates;
@@ -456,6 +456,40 @@ fn a_freeze_a_lower_limit_or_a_move_is_in_force_only_once_all_seven_witnesses_ho
     assert_eq!(in_force(&scenario, &simulation), [false, false, true, false]);
     play_on(&mut simulation, 5 * HOUR);
     assert_eq!(in_force(&scenario, &simulation), [true; 4]);
+}
+
+#[test]
+fn a_freeze_stops_a_thief_and_holds_up_no_amendment_while_a_witness_is_dead() {
+    let founded = scenario([]);
+    let (charter, dead) = (&founded.charter, founded.charter.witnesses(BEN)[6]);
+    let node = || charter.relay_name(dead).to_string();
+    let spot = charter.survey.site(charter.handset(charter.member(BEN).handset).home).name.clone();
+    let (payer, payee, handset) = ("m1".into(), "m0".into(), Some("thief".into()));
+    let events = [
+        (1, Verb::Destroy { node: node() }),
+        (HOUR, Verb::Clone { member: "m1".into(), handset: "thief".into(), spot }),
+        (HOUR + 1, Verb::Pay { id: "theft".into(), payer, payee, amount: 100, handset }),
+        (6 * HOUR + 20, Verb::On { node: node() }),
+    ];
+    let scenario = scenario(events.into_iter().chain(restart_desk(2 * HOUR, 0.0)));
+    let card = Card::of(&Secret::from_seed(&successor_seed(&scenario, dead)));
+    let replacement = Task::Amend(Change::Replace { relay: dead, card });
+    let tasks = [(10, freeze(BEN)), (4 * HOUR, limit(1_000_000)), (6 * HOUR, replacement)];
+    let mut mischief = mischief(&scenario, &tasks);
+    mischief.pranks.push((Time::from_secs(6 * HOUR + 10), dead.into(), Prank::Refit));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+
+    play_on(&mut simulation, 5 * HOUR);
+    assert_eq!(in_force(&scenario, &simulation), [false, true]);
+    let steward = self::handset(&scenario, &simulation, STEWARD);
+    let (desk, amended) = (steward.desk().unwrap(), steward.charter());
+    assert_eq!(desk.progress(&amended.amendments()[0], amended).witnesses, 6);
+
+    play_on(&mut simulation, 9 * HOUR);
+    assert_eq!(in_force(&scenario, &simulation), [true; 3]);
+    let run = simulation.take_stock();
+    let theft = &Fates::of(&scenario, &run.record).payments[0];
+    assert_eq!((theft.arrived, theft.told.map(|it| it.1)), (None, Some(Outcome::Refused)));
 }
 
 #[test]

@@ -195,7 +195,9 @@ fn a_clerk_gives_up_its_batch_when_the_date_has_gone_back() {
     exchange.wait_s(1);
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
     let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN], 1);
-    exchange.wait_until_said(|it| matches!(it, Message::Submit { submission } if submission.batch.orders.len() > 1));
+    exchange.wait_until_said(
+        |it| matches!(it, Message::Submit { submission } if submission.batch.orders.len() > 1),
+    );
     exchange.date_set_back = Duration::from_secs(2 * 86_400);
     exchange.heal();
     for _ in 0..15 {
