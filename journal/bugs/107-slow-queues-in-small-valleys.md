@@ -51,3 +51,8 @@ The unsettled runs that were looked into had balances still to check, or a sale 
 ## Cost
 In a small valley, what waits for a jam now does so sooner and more often: summaries, scrubs and a lost receipt's repair wait until 20 minutes after the queue has gone. Fewer of its texts may go by hand.
 A large valley has only the second change and the last. No format changes. Reports count an urgent statement's draft among orders.
+
+## Review
+A second reader looked for a jam that keeps itself alive, since receipts travel as texts during one, and can then be the pieces that wait. Four valleys of 40 members were played through eight hours of heavy trade, with the new word and without it.
+All kept every promise and came to rest. The 99th percentile of the payments' waits was worse with it in one, better in one, and about the same in two. Three came to rest 1.2 to 3.9 hours later with it, and one 0.4 hours sooner.
+The word is a step older at each telling, so no recording can prolong it without bound. Each of the three tests of the mesh fails without its part of the fix.

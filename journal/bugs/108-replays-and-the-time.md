@@ -21,4 +21,7 @@ Letting a starved piece take the airtime that is kept for acks was tried as well
 Their fifth witness woke after 869 to 1,078 s, against 1,444 to 1,900 s.
 
 ## Cost
-A relay that is short of airtime follows a neighbour's true change of date two minutes later. No format changes.
+A relay that is short of airtime follows a neighbour's true change of date two minutes later. Questions by name go in turn, so one for another neighbour can wait as long. No format changes.
+
+## Review
+A second reader looked for a way to put a question off for good with recordings, and found none: a question keeps its time once it is queued, and a frame that is known again no longer cancels it. Both tests of the mesh fail without the fix.

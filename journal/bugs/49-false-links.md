@@ -15,7 +15,7 @@ Two other forgeries lasted as long. Faint frames in a relay's name are now outwe
 To repeat it as often among busy relays would feed a jam. So a handset proves its word to the keeper of its home, which looks for it at the proved place when it has missed it at home (`relay/find.rs`).
 A handset can also be said to be behind a dead relay, where it is never missed. So a relay that has had no way for a piece for 20 minutes in all sends one copy to the handset's home.
 Time in a queue does not count, so a relay that only seems down in a rush causes no copies.
-A keeper that has restarted has no proof, and guesses at the market. A relay that misses the handset there turns the piece to where it last overheard it to be, however long ago.
+A keeper that has restarted has no proof, and guesses at the market. A relay that misses the handset there turns the piece to where it last overheard it to be, if that was in the last five hours.
 
 ## Tests
 `crates/mesh/tests/mesh/forgeries.rs`, which has the first two cases, and `links::a_true_advertisement_is_believed`.
@@ -40,3 +40,5 @@ The test is `forgeries::and_one_whom_the_relays_at_the_market_have_forgotten_too
 ## Review
 A second reader tried every code in turn, and none was believed: the hearers had found the poser out long before the right one came (`forgeries::nor_does_a_member_who_tries_every_code`).
 Another forged a handset's spreading factor, and its place at other spots, for texts and payments. All arrived within the hour but for a spot whose relay was dead, which hid a handset at home for five hours. That is mended.
+A third read the copy from a busy relay and the turn from a guess for a piece that circles or multiplies, and found none: each relay copies a sending once, and a turn renews its date.
+The turn comes before another of the market's relays is given a try. So a handset at the market that only such a relay reaches, and whose word of its move was lost, waits for its next word.

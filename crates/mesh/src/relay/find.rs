@@ -102,7 +102,7 @@ impl Relay {
     }
 
     /// The relays at home knew nothing of the handset, and it is not at the market either. But its word passed here before they
-    /// restarted, and however old that is, it is better than a guess.
+    /// restarted, and though that may be hours old, it is better than a guess.
     fn turn_from_guess(&mut self, now: Time, held: &mut Held, pocket: Pocket, missed_at: Place) -> bool {
         let Core { atlas, clock, .. } = &self.core;
         let Some((known, _)) = self.whereabouts.find(atlas, now, pocket) else { return false };
