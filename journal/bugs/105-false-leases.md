@@ -13,7 +13,7 @@ One witness's summary renewed the lease, which covered only takings and ran from
 
 ## Fix
 A lease takes five witnesses, as a check after a start does, and runs from when they were asked (`wallet/lease.rs`). The open number has a lease of its own, which summaries or an order of the handset's own renew.
-When that runs out, or two summaries in a row count an order that the handset does not know, it is unchecked until a fence is settled. Leases are looked at after every input, and not only when a question is due.
+When that runs out, or three witnesses count an order that the handset does not know, it is unchecked until a fence is settled. Leases are looked at after every input, and not only when a question is due.
 
 The fence is the one that a replacement already signs whenever it meets another's order. It pays nothing, and is signed only when no request is in line.
 
@@ -22,5 +22,15 @@ In `crates/ledger/tests/stories/lost_handsets.rs`, one for each case, and each f
 `summaries_that_count_the_lost_handsets_payment…` and `an_answer_that_comes_late…`. The control is `a_replacement_keeps_its_lease_with_no_proof…`.
 
 ## Cost
-A replacement asks for five summaries where it asked for one, every 5 to 50 hours and only while the relays are idle, and for seven after one has gone unanswered. One whose lease runs out signs a fence as well as fetching statements.
+A replacement asks for five summaries where it asked for one, every 5 to 50 hours and only while the relays are idle, and for seven after one has gone unanswered or has differed. One whose lease runs out signs a fence as well as fetching statements.
 One whose own payment is stuck for longer than the lease is unchecked until that ends. None of this was measured. A handset that has only restarted sends nothing more.
+
+## Review
+A second reader found two holes, and both are mended.
+- Two summaries in a row that differed called for proof, and with five asked at once two liars gave that nearly every time. The balance was then unchecked for some minutes in every few hours, for good
+  (`swarm --liars`, seeds 200004 and 200091). It now takes three witnesses. When one begins to differ the next question goes to all seven, so a true difference is found as soon as before. The test is `and_while_any_two_lie`.
+- Any statement that ended a question renewed the lease, and one can do that on the strength of an earlier statement, though its own bounds leave room for a payment to the lost handset.
+  Such a statement no longer renews it (`a_statement_that_leaves_room…`).
+
+In a jam of six leases, with two witnesses dead and the account frozen, a replacement signs one fence for each lease and is checked afterwards (`a_frozen_replacement…`).
+A lapse's fence releases nothing new on the other handset. That releases a request only if it was at the head of the account, or meets a takeover, and in both cases the replacement already signed a fence.

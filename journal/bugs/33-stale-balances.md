@@ -19,7 +19,7 @@
 2. It takes four summaries, and five since [bug 20](20-abandoned-payments.md). Two dead relays in each of two wards can leave only three that cover both, so the handset then asks for that ward's statement.
 3. Bug 46's fix restarts a node on any step of its clock. Nothing was changed here.
 4. A handset that started blank or restored, or has met another's marked order, asks its witnesses in turn whether its open number is settled, for as long as its disk lasts. If it is, it proves its takings again too (`purse/lookout.rs`).
-   It also asks for summaries with about every eighth question, and for one with every question for three days after it has met the other's order. Two in a row that differ from the till prompt a statement.
+   It also asks for summaries with about every eighth question, and for one with every question for three days after it has met the other's order. Three witnesses that differ from the till prompt a statement.
 5. A handset that knows that its key has been moved never says *checked*. It also takes no payment, so a payer who missed the move goes on to find the new handset.
 6. [Five summaries](105-false-leases.md) that agree are a lease. When a ward's total has not been borne out for sixteen gaps between questions, for whatever reason, the balance is unchecked until that ward's statement comes.
 ## Tests

@@ -7,14 +7,14 @@
 use harrow_base::Time;
 use harrow_charter::{QUORUM, SEATS};
 
-use crate::papers::Seat;
+use crate::papers::{Seat, Seats};
 
 #[derive(Default)]
 pub struct Lease {
     /// For each seat, when the latest question that it agreed on was asked.
     agreed_at: [Time; SEATS],
-    /// The last summary differed.
-    pub is_disputed: bool,
+    /// The seats whose latest summary differed.
+    dissenters: Seats,
 }
 
 impl Lease {
@@ -29,19 +29,25 @@ impl Lease {
         self.agreed_at[seat]
     }
 
-    /// On proof, which five have signed.
-    pub fn renew(&mut self, asked_at: Time) {
-        *self = Self { agreed_at: self.agreed_at.map(|at| at.max(asked_at)), is_disputed: false };
+    pub fn dissenters(&self) -> Seats {
+        self.dissenters
     }
 
-    /// Takes one witness's summary, and says whether to fetch proof. One witness may lie or lag, or count a payment that
-    /// is on its way, so it takes two in a row that differ.
+    /// On proof, which five have signed.
+    pub fn renew(&mut self, asked_at: Time) {
+        *self = Self { agreed_at: self.agreed_at.map(|at| at.max(asked_at)), dissenters: Seats::default() };
+    }
+
+    /// Takes one witness's summary, and says whether to fetch proof. Two witnesses may lie for good, so it takes a third.
     pub fn weigh(&mut self, seat: Seat, asked_at: Time, agrees: bool) -> bool {
         if agrees {
             self.agreed_at[seat] = self.agreed_at[seat].max(asked_at);
         }
-        let is_second = self.is_disputed && !agrees;
-        self.is_disputed = !agrees && !is_second;
-        is_second
+        self.dissenters = if agrees { self.dissenters.without(seat) } else { self.dissenters.with(seat) };
+        let is_outvoted = self.dissenters.count() > SEATS - QUORUM;
+        if is_outvoted {
+            self.dissenters = Seats::default();
+        }
+        is_outvoted
     }
 }

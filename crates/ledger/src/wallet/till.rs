@@ -394,15 +394,15 @@ impl Till {
         }
         let figures = statement.figures;
         let (unseen, forgotten) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
+        let is_tight = unseen <= forgotten
+            || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until);
         let is_exact = match scope {
             Scope::Votes | Scope::Detour => {
                 let ceiling = unseen.min(drawer.ceiling.unwrap_or(i128::MAX));
                 drawer.ceiling = Some(ceiling);
                 drawer.open_votes.note_gap(&figures);
                 // More than the ceiling is a payment that has yet to arrive, and a loose statement may count only a part of it.
-                ceiling == forgotten
-                    || unseen <= forgotten
-                    || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until)
+                ceiling == forgotten || is_tight
             }
             Scope::NonVoters => {
                 drawer.seems_current |= unseen <= forgotten;
@@ -415,8 +415,11 @@ impl Till {
         };
         if is_exact {
             drawer.open_votes = OpenVotes::default();
-            drawer.lease.renew(asked_at);
             (drawer.question, drawer.detours.question) = (None, None);
+        }
+        // An earlier ceiling says nothing of what another handset has been paid since.
+        if is_exact && is_tight {
+            drawer.lease.renew(asked_at);
         }
         drawer.answered_at = turn.now;
         drawer.inexact = if is_exact && figures.least >= held { 0 } else { drawer.inexact + 1 };

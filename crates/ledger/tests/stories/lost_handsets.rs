@@ -3,12 +3,12 @@ use harrow_base::{Duration, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::Deed;
-use harrow_ledger::papers::Record;
+use harrow_ledger::papers::{Deed, Figures, Record, Stamp, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
 use harrow_ledger::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};
 
 use crate::exchange::*;
+use crate::stewards_word;
 
 /// The longest that a replacement in so small a ward calls its balance checked on old answers.
 const LEASE_S: u64 = 10 * 3600;
@@ -543,20 +543,94 @@ fn a_replacement_whose_summaries_agree_stays_checked_and_fetches_no_statement() 
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
-#[test]
-fn a_replacement_keeps_its_lease_with_no_proof_while_any_two_of_its_witnesses_are_dead() {
-    for dead in [[0, 1], [3, 4], [2, 6]] {
+fn keeps_its_lease_with_no_proof(fault: fn(&mut Exchange, Address)) {
+    for faulty in [[0, 1], [3, 4], [2, 6]] {
         let mut exchange = Exchange::new();
+        exchange.pay(CAT, ANN, 50);
+        exchange.wait_s(600);
         exchange.restart_from(handset(ANN), Disk::new());
         exchange.settle();
         let seats = exchange.charter.witnesses(ANN).map(Address::Relay);
-        dead.into_iter().for_each(|seat| exchange.switch_off(seats[seat]));
+        faulty.into_iter().for_each(|seat| fault(&mut exchange, seats[seat]));
         exchange.said.clear();
         exchange.wait_s(4 * 86_400);
         let is_proof = |it: &Message| matches!(it, Message::AskStatement { .. } | Message::Submit { .. });
-        assert!(!exchange.said.iter().any(|(.., it)| is_proof(it)), "{dead:?}");
+        assert!(!exchange.said.iter().any(|(.., it)| is_proof(it)), "{faulty:?}");
         assert!(exchange.is_balance_checked(handset(ANN), ANN));
     }
+}
+
+#[test]
+fn a_replacement_keeps_its_lease_with_no_proof_while_any_two_of_its_witnesses_are_dead() {
+    keeps_its_lease_with_no_proof(Exchange::switch_off);
+}
+
+#[test]
+fn and_while_any_two_lie() {
+    keeps_its_lease_with_no_proof(Exchange::start_lying);
+}
+
+#[test]
+fn a_frozen_replacement_with_two_witnesses_dead_signs_one_fence_for_each_lease_of_a_long_jam() {
+    let mut exchange = stewards_word::exchange();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    stewards_word::amend(&mut exchange, stewards_word::freeze(true), &[]);
+    exchange.witnesses(ANN)[..2].iter().for_each(|&it| exchange.switch_off(it));
+    exchange.said.clear();
+    exchange.is_jammed = true;
+    exchange.wait_s(6 * LEASE_S);
+    exchange.is_jammed = false;
+    exchange.wait_s(4 * 3600);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.wallet(ANN).is_settled());
+    let numbers = exchange.said.iter().filter_map(|(.., it)| match it {
+        Message::Submit { submission } => Some(submission.batch.orders[0].seq),
+        _ => None,
+    });
+    let fences = numbers.clone().max().unwrap() - numbers.min().unwrap() + 1;
+    assert!((6..=8).contains(&fences), "{fences}");
+}
+
+/// The replacement fetches a statement only in order to spend. One of its signers lags, and so lowers its lower bound.
+#[test]
+fn a_statement_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_replacements_lease() {
+    let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
+    let lost = exchange.pause(till);
+    exchange.restart_from(till, Disk::new());
+    exchange.wait_s(1800);
+    let replacement = exchange.pause(till);
+    exchange.resume(lost);
+    exchange.pay(CAT, VENDOR, 50);
+    exchange.wait_s(600);
+    exchange.resume(replacement);
+    for _ in 0..12 {
+        exchange.pay(ANN, VENDOR, 100);
+        exchange.wait_s(1200);
+    }
+    exchange.lose(|_, _, it| matches!(it, Message::AskStatement { .. } | Message::AskSummary { .. }));
+    let limit = i128::from(exchange.charter.member(VENDOR).credit_limit);
+    exchange.said.clear();
+    exchange.pay(VENDOR, BEN, limit as u64 + 1200);
+    exchange.wait_s(10);
+    let asked = exchange.said.iter().find_map(|(.., it)| match it {
+        Message::AskStatement { ward, challenge, .. } => Some((*ward, challenge.0)),
+        _ => None,
+    });
+    let (ward, challenge) = asked.expect("so many certificates are not shown one by one");
+    let figures = Figures { least: 1200, most: 1250, until: Stamp::at(exchange.now), ..Figures::default() };
+    let mut statement = Statement::unsigned(ward, VENDOR, challenge, figures);
+    let seats = *exchange.charter.witnesses(ANN);
+    (0..5).for_each(|seat| statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter));
+    exchange.say(Address::Relay(seats[4]), till, Message::Show { record: Record::Statement(statement) });
+    exchange.lose(move |_, _, it| match it {
+        Message::AskStatement { ward: asked, .. } => *asked == ward,
+        _ => matches!(it, Message::AskSummary { .. }),
+    });
+    exchange.wait_s(600);
+    assert_eq!(exchange.balance(VENDOR), -limit);
+    // The lost handset was paid over four hours before that.
+    exchange.wait_s(LEASE_S - 4 * 3600);
+    assert!(!exchange.is_balance_checked(till, VENDOR));
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub(super) struct Lookout {
     pub due: Option<Time>,
     asks: usize,
     question: Option<Question>,
+    /// The seats whose summaries differed when the last question was asked.
+    known_dissenters: Seats,
     /// On the account's open number. Each drawer has one on its ward's total.
     lease: Lease,
     /// When the device last signed at its open number.
@@ -104,16 +106,21 @@ impl Purse {
             self.leases().any(|it| self.age(turn.now, it.agreed_at(seat)) >= gap * GAPS_PER_SUMMARY)
         };
         let stale = (next..SEATS).chain(0..next).filter(is_stale);
-        let is_alert = turn.now < self.lookout.alert_until || self.leases().any(|it| it.is_disputed);
+        let dissenters: Seats = self.leases().flat_map(|it| it.dissenters().iter()).collect();
         let lacking = stale.clone().count().saturating_sub(SEATS - QUORUM);
-        // After a silence some seats may be down, so it asks all that could help.
+        // Some seats may be down after a silence, or lying if they differ, so it then asks all that could help.
         let was_silent = self.lookout.question.as_ref().is_some_and(|it| it.of.count() > 0);
-        let wanted = if was_silent && lacking > 0 { SEATS } else { lacking };
-        let of: Seats = stale.take(wanted).chain(is_alert.then_some(next)).collect();
+        let wanted = if (was_silent || dissenters.count() > 0) && lacking > 0 { SEATS } else { lacking };
+        let of: Seats = if dissenters.iter().any(|seat| !self.lookout.known_dissenters.contains(seat)) {
+            (0..SEATS).collect()
+        } else {
+            stale.take(wanted).chain((turn.now < self.lookout.alert_until).then_some(next)).collect()
+        };
         if of.count() > 0 && is_idle(turn) && !turn.is_any_jam_on() {
             let nonce = Nonce(turn.dice.random());
             let unchanged_min = self.unchanged_min(turn).min((gap.as_secs() / 60) as u32);
             self.lookout.question = Some(Question { of, asked_at: turn.now, words: (nonce, unchanged_min) });
+            self.lookout.known_dissenters = dissenters;
             let question = Message::AskSummary { member, nonce, unchanged_min, is_urgent: false };
             of.iter().for_each(|seat| turn.send(seats[seat], Urgency::Errand, &question));
         }
@@ -127,7 +134,6 @@ impl Purse {
         summary: &Summary,
     ) {
         let Some(Question { of, asked_at, words }) = self.lookout.question else { return };
-        // Each seat that was asked is heard once, or one liar could have proof fetched at every question.
         let seat = self.summarys_seat(turn, from, (tag, summary), [words].into_iter());
         let Some(seat) = seat.filter(|&seat| of.contains(seat)) else { return };
         self.lookout.question = Some(Question { of: of.without(seat), asked_at, words });
