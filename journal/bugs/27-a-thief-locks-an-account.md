@@ -1,5 +1,5 @@
 # 27. A thief could lock an account for good, even under a new key
-**State:** fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better.
+**State:** fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better. One corner with an old backup is open.
 
 ## How it showed
 - A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
@@ -29,7 +29,7 @@ A new key opens its first round above the last that the old key could use.
 
 A number that cannot be settled is *bypassed* ([protocol.md](../../docs/protocol.md#bypasses)). Nobody votes in the last round, and the witnesses' reports on it show which orders may have a certificate.
 The account goes on with the largest of those sums held back. Nothing is certified at the number, so a hidden certificate is still the only one there, and is covered when it turns up.
-The last round is open to every key after a move, so this also frees a key that finds no other round left.
+A witness promises the last round only for a key after a move, and only on seeing reports that show the split. A key that has no other rounds left needs no such cause, so this frees that one too.
 
 *Why nothing is paid twice or dropped.* A certificate has three honest voters, who report it in every later round and cast no vote once they have promised the last. So at most four reports leave it out, and it is undecided in every bypass.
 A handset, or any copy of its disk, passes the number only by a certificate or a bypass, or by a statement that rules its requests out. In one write it then lapses each request whose order is undecided. Any other request's order can never be certified there, and is signed again.
@@ -46,7 +46,7 @@ Votes that were chained to an undecided order stay as locks, so the same holds a
 ## Tests
 `crates/ledger/tests/stories/clogging.rs` has the three first cases, and `bypasses.rs` the rest: a hidden certificate that turns up after a closing, chains, the member's own request, dead and wiped relays, and false bypasses.
 `crates/sim/tests/steward/bypass.rs` has the desk's audit. In the model: `seven_settle_whatever_a_thief…`, `seven_can_bypass_whatever_a_thief_has_left` and `no_bypass_leaves_out_a_value_that_is_certified…`.
-No handset of the simulator splits its witnesses, so neither the swarm nor real processes have played a bypass.
+No handset of the simulator splits its witnesses, so the swarm has played no bypass. `crates/cli/tests/real_processes/deadlock.rs` writes the split to the relays' databases, and plays the rest on real processes.
 
 These tested the advice to replace a relay, and went with it:
 
@@ -57,7 +57,7 @@ These tested the advice to replace a relay, and went with it:
 | `no_reports_on_their_way_round_name_a_relay_of_the_larger_side`, the desk's `deadlock.rs`, and the desk's page about a deadlock | Nothing names a relay any more |
 
 ## Cost
-See [bug 2](02-two-faulty-witnesses.md) for the rounds. A bypass changes no message of an ordinary payment. The audit's pages carry records, which are one bit longer than certificates.
+See [bug 2](02-two-faulty-witnesses.md) for the rounds. A bypass changes no message of an ordinary payment. Each try at the last round sends the cause to all seven seats. The audit's pages carry records, which are one bit longer than certificates.
 A witness's log has a new kind of record, and a handset and the desk each have a new table. The API has a new value of `waiting`.
 
 After a bypass with an undecided payment, and unless its certificate turns up:
@@ -65,9 +65,28 @@ After a bypass with an undecided payment, and unless its certificate turns up:
 - The sum is held back for good, at up to four numbers if two chains were split. The member's handset counts it as spent and an audit does not. If a smaller payment turns up, the handset goes on counting the larger until it is restored.
 - The payer and those payees cannot leave. A payee that restarts has no checked balance, and asks for a statement about every hour.
 - The account's later certificates are never closed.
+- Each witness sends each of those payees one short question a night.
 
-A thief with a key after the first can also put witnesses out of a number's voting, by opening the last round at them. The next key may then need all seven.
+## What is left
+A marked request of the member's own lapses in a bypass, the rival's certificate turns up later, and then a backup from before is restored. The backup is shown the certificate in the bypass's place, and pays the request, once.
+The member may have made it again by then. It takes a thief and a lying witness. The test is `nor_does_it_make_one_that_was_marked`, which is expected to fail.
+A void under the request's mark would stop the backup, and was rejected on paper: if the request's own certificate turns up and the books are closed on it, a backup finds only the void, and shows a paid request as released.
+A member who has had a request lapse should make a new backup, and drop the older ones.
+
+If a lying witness helps to split the votes, or the account has been moved fifteen times, a payment with a certificate can still be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited.
+With a liar that is history B above, which no witness can tell from A.
 
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).
 Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). That reading came before bypasses.
+
+Another attacked bypasses. It found no way to two certificates with two faulty witnesses, or past a limit. It found these, and each has a test in `bypasses.rs` that failed first.
+
+| what happened | what mends it |
+|---|---|
+| A member with a moved key could bypass a sound payment, with nobody lying. If its payee then lost their handset, the money was gone | The last round needs cause. So a thief also cannot take witnesses out of the voting at a number that is not split |
+| A witness that was put back did not take up the votes that were chained to an undecided order. A few such in turn left a hidden chain's later numbers unguarded | `Locks::take_up_chains` |
+| A chained payment was finished, and then the order before it lost. A backup could not place it, and showed it as released. Two different bypasses of one number could have it paid twice | Such a request lapses |
+| A payee of another ward who was away was never asked again, so their payment stayed out of the desk's audit | Witnesses ask every night |
+
+`a_cheat_can_bypass_four_numbers…` now splits each number first, and `a_copy_of_a_blank_handset…` signs its bypass for the witnesses, since neither had cause. The tests that went with the advice to replace a relay checked only that advice.

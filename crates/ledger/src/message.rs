@@ -115,7 +115,7 @@ messages! {
     18 Open Retries { opening: Opening }
     /// A witness to the next, round all seven seats.
     13 Inquiry Retries { opening: Opening, asker: Address, trip: Trip, reports: Option<Reports> }
-    /// The last witness to the key holder.
+    /// The last witness to the key holder. Or the key holder to each witness, as its cause for opening the last round.
     14 Reported Retries { reports: Reports }
     /// A key holder to a witness that reported a vote in this round: show me that I signed it.
     40 WantPaper Retries { payer: MemberId, seq: Seq, round: Round }

@@ -12,7 +12,7 @@ use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{Order, Reports, SignedOrder};
-use crate::rules::{self, Seq};
+use crate::rules::{self, LAST_ROUND, Seq, VOUCHERS};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bypass(pub Reports);
@@ -42,5 +42,15 @@ impl Bypass {
     /// The most that the number can have paid.
     pub fn held(&self) -> i128 {
         self.undecided().iter().map(Order::amount).max().unwrap_or(0)
+    }
+}
+
+impl Reports {
+    /// Whether they give a witness cause to promise the last round: they show the first one split, or a sound witness
+    /// has promised it already. An order with five sound voters leaves two for a rival, so it cannot be bypassed.
+    pub fn call_for_bypass(&self) -> bool {
+        let votes = self.latest_votes();
+        let sides = votes.iter().filter(|((round, _), seats)| *round == 0 && seats.count() >= VOUCHERS);
+        sides.count() > 1 || self.by_seat.values().filter(|it| it.promised == LAST_ROUND).count() >= VOUCHERS
     }
 }

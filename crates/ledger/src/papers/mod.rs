@@ -33,7 +33,7 @@ pub use record::{Record, RecordKey};
 pub use sale_link::{Memo, NOTE_BYTES_MAX, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
 pub use statement::{Figures, Scope, Statement};
-pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round};
+pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round, is_keys_own};
 
 /// A thing with a form on the air. `parse` accepts only members and wards that the charter lists.
 pub trait Wire: Sized {

@@ -16,9 +16,13 @@ use crate::rules::{LAST_ROUND, Opener, Report, Round, Seq};
 /// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
 const ROUNDS_PER_KEY: usize = 4096;
 
-pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool {
+/// Whether the key may open the round without showing cause.
+pub fn is_keys_own(payer: MemberId, round: Round, charter: &Charter) -> bool {
     usize::from(round) < ROUNDS_PER_KEY * (1 + charter.moves(payer))
-        || round == LAST_ROUND && Bypass::allowance(payer, charter) > 0
+}
+
+pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool {
+    is_keys_own(payer, round, charter) || round == LAST_ROUND && Bypass::allowance(payer, charter) > 0
 }
 
 /// The first round that the account's present key should open. No earlier key can have been there, until sixteen

@@ -16,7 +16,7 @@ use super::purse::shared_fence::Appointment;
 use super::purse::{Purse, rivals, shared_fence};
 use crate::message::Message;
 use crate::papers::{Order, Reports, Stamp, Submission};
-use crate::rules::Objection;
+use crate::rules::{LAST_ROUND, Objection};
 use crate::turn::{Backoff, Turn, rest_after};
 
 /// A clerk that has missed so many turns to say that a batch is in hand has gone.
@@ -327,13 +327,21 @@ impl Purse {
         let proposer = (attempt.proposer)
             .get_or_insert_with(|| Proposer::new(self.member, self.account.next, turn.dice.random()));
         let opening = proposer.open(self.account.round, &self.secret, turn.charter);
+        let seats = turn.charter.ward(self.ward).seats;
+        if let Some(reports) = proposer.cause.clone() {
+            let cause = Message::Reported { reports };
+            seats.iter().for_each(|&relay| turn.send(Address::Relay(relay), Urgency::Payment, &cause));
+        }
         let wait = turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
         attempt.due = turn.after_about(wait.max(rest_after(turn.now.since(attempt.answered_at))));
         let tries = attempt.tries;
-        self.account.round = opening.round;
-        self.save(turn);
+        // Nothing is signed in the last round, and after a restart the cause for it has to be found again.
+        if opening.round < LAST_ROUND {
+            self.account.round = opening.round;
+            self.save(turn);
+        }
 
-        let any_seat = turn.charter.ward(self.ward).seats[turn.dice.random_range(0..SEATS)];
+        let any_seat = seats[turn.dice.random_range(0..SEATS)];
         let to = if tries % 2 == 1 { Address::Ward(self.ward) } else { Address::Relay(any_seat) };
         // Witnesses that missed the number before cannot report on this one.
         if tries % 3 == 0 {

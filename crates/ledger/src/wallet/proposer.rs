@@ -52,6 +52,8 @@ pub struct Proposer {
     has_fetched: bool,
     /// Nothing can be certified at the number, so it has to be bypassed.
     pub is_deadlocked: bool,
+    /// Once the last round is opened, the reports that called for it. Witnesses promise it only on seeing them.
+    pub cause: Option<Reports>,
 }
 
 impl Proposer {
@@ -68,6 +70,7 @@ impl Proposer {
             papers: BTreeMap::new(),
             has_fetched: false,
             is_deadlocked: false,
+            cause: None,
         }
     }
 
@@ -140,11 +143,15 @@ impl Proposer {
     /// Called after anything was heard. `wish` is what the member would like the number to be settled by.
     pub fn step(&mut self, wish: &Order, stamp: Stamp, secret: &Secret, charter: &Charter) -> Step {
         let (Some(round), Some(reports)) = (self.opened, &self.reports) else { return Step::Wait };
-        let is_split = self.is_split(reports);
+        let (is_split, may_bypass) = (self.is_split(reports), Bypass::allowance(self.payer, charter) > 0);
         // These reports are too few for a bypass, or the account may have no more under this key.
         if round == LAST_ROUND {
             self.is_deadlocked |= is_split;
             return Step::Wait;
+        }
+        // Those who have promised the last round grant no other, and may leave too few that do.
+        if is_split && reports.by_seat.values().any(|it| it.promised == LAST_ROUND) && may_bypass {
+            return self.give_up_for(LAST_ROUND);
         }
         match proposal::grant(round, self.opener, self.signed.is_some(), &reports.to_vec()) {
             Grant::Held => {}
@@ -165,7 +172,7 @@ impl Proposer {
             })
         } else if core::mem::replace(&mut self.has_fetched, true) {
             Step::Wait
-        } else if is_split && self.is_deadlocked && Bypass::allowance(self.payer, charter) > 0 {
+        } else if is_split && self.is_deadlocked && may_bypass {
             self.give_up_for(LAST_ROUND)
         } else {
             // A paper may yet show a clearance that ends the split.
@@ -191,7 +198,8 @@ impl Proposer {
     }
 
     fn give_up_for(&mut self, later: Round) -> Step {
-        (self.opened, self.signed, self.reports, self.is_asking) = (Some(later), None, None, false);
+        self.cause = self.reports.take().filter(|_| later == LAST_ROUND);
+        (self.opened, self.signed, self.is_asking) = (Some(later), None, false);
         self.rounds_given_up += 1;
         Step::Reopen
     }

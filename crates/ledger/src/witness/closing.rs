@@ -8,8 +8,8 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::{QUORUM, Urgency, WardId};
 
-use super::Witness;
 use super::lobby::Aside;
+use super::{Witness, ask_payee};
 use crate::message::{Message, Trip};
 use crate::papers::{ClosedBooks, Closing, DAY, Reference, Seat, Stamp, Totals};
 use crate::turn::Turn;
@@ -66,6 +66,7 @@ impl Witness {
             return;
         }
         self.closer.due = turn.reading_at(next_try(turn.date(), self.seat));
+        self.books.undecided().for_each(|order| ask_payee(turn, order));
         // Whoever holds a closing that is dated after the ward's latest would go on taking it for the later one.
         let is_overdue = |until| {
             let last = self.closer.midnights.range(..until).next_back();

@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::{Address, QUORUM, SEATS, Urgency};
+use harrow_charter::{Address, Charter, QUORUM, SEATS, Urgency};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -12,7 +12,7 @@ use super::Witness;
 use super::lobby::Aside;
 use super::paper::Paper;
 use crate::message::{Message, Trip};
-use crate::papers::{Opening, Reference, Reports, Seats};
+use crate::papers::{Opening, Reference, Reports, Seats, is_keys_own};
 use crate::rules::Report;
 use crate::turn::Turn;
 
@@ -28,6 +28,20 @@ fn is_unanimous(reports: &Reports, opening: &Opening) -> bool {
 }
 
 impl Witness {
+    /// The key holder shows these to each seat before it opens the last round.
+    pub(super) fn hear_of_deadlock(&mut self, turn: &Turn, reports: &Reports) {
+        let Reports { payer, seq, .. } = *reports;
+        let is_news = seq == self.books.account(payer).next && self.deadlocked.get(&payer) != Some(&seq);
+        let is_genuine = |then: &Charter| reports.are_genuine(then, turn.verifier);
+        if turn.charter.member(payer).ward == self.ward
+            && is_news
+            && reports.call_for_bypass()
+            && turn.charter.ever(self.ward, &[], is_genuine)
+        {
+            self.deadlocked.insert(payer, seq);
+        }
+    }
+
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
         let Some(mut trip) = self.begin_trip(turn, Some(Aside::Inquiry)) else { return };
         // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
@@ -61,7 +75,9 @@ impl Witness {
         let report = if self.is_lying() {
             Some(Report { promised: round, vote: None, opener: opening.opener })
         } else if self.is_awake() {
-            self.locks.promise(&opening, &self.books, turn.charter, &mut turn.effects.writes)
+            let has_cause =
+                is_keys_own(payer, round, turn.charter) || self.deadlocked.get(&payer) == Some(&seq);
+            self.locks.promise(&opening, has_cause, &self.books, turn.charter, &mut turn.effects.writes)
         } else {
             None
         };

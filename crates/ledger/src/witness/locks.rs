@@ -59,11 +59,8 @@ impl Open {
     /// condition may have been met. If not, no certificate can ever hold that vote.
     fn after(&self, books: &Books) -> Option<Self> {
         // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
-        let may_be_certified = |order: &Order| {
-            order.seq < books.open_from(order.payer)
-                || books.settled(order.payer, order.seq) == Some(order)
-                || books.undecided().any(|it| it == order)
-        };
+        let may_be_certified =
+            |order: &Order| order.seq < books.open_from(order.payer) || books.may_have_certificate(order);
         let (&(order, batch), ahead) =
             self.ahead.split_first().filter(|_| self.lock.vote_in(0).is_some_and(may_be_certified))?;
         let lock = Lock { promised: 0, votes: [(0, order)].into(), prevote: None };
@@ -246,11 +243,48 @@ impl Locks {
         objections
     }
 
+    /// For a waking witness: the locks that peers are left with, by [`Open::after`], from chains that begin at a bypassed
+    /// number. They take no funds, since it casts no vote by them.
+    pub fn take_up_chains(
+        &mut self,
+        submission: &Submission,
+        footing: impl Fn(&Order) -> Footing,
+        books: &mut Books,
+        writes: &mut Writes,
+    ) {
+        let paper = Paper::Submission(submission.clone());
+        for chain in submission.batch.orders.chunk_by(|a, b| a.payer == b.payer) {
+            let (payer, next) = (chain[0].payer, books.account(chain[0].payer).next);
+            let (past, rest) = chain.split_at(chain.partition_point(|order| order.seq < next));
+            let is_live = past.iter().all(|order| books.may_have_certificate(order))
+                && past.iter().any(|order| books.settled(payer, order.seq).is_none());
+            for order in rest.iter().take_while(|order| is_live && footing(order) != Footing::Hearsay) {
+                let (mut open, key) = (self.opened(payer, next), self.key_for(&paper));
+                let is_new = !open.orders().any(|voted| voted == order);
+                let verdict = self.doubts.allow(0, order, false).and_then(|()| match order.seq == next {
+                    true => open.lock.vote(0, order, false),
+                    false => open.vote_ahead(order, key),
+                });
+                if verdict.is_err() {
+                    break;
+                } else if is_new {
+                    open.batches.resize(open.lock.votes.len(), key);
+                    open.until = open.until.max(submission.batch.stamp);
+                    books.note_stamp(order, self.ward, submission.batch.stamp);
+                    self.keep(key, || paper.clone(), writes);
+                    self.save(payer, open, writes);
+                }
+            }
+        }
+    }
+
     /// Makes the promise that a genuine opening asks for, and returns what to report.
     /// `None` unless the number is the account's next, and the witness knows what it has voted for there.
+    /// The last round is promised only if the witness `has_cause`.
     pub fn promise(
         &mut self,
         opening: &Opening,
+        has_cause: bool,
         books: &Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -259,7 +293,8 @@ impl Locks {
             return None;
         }
         let mut open = self.opened(opening.payer, opening.seq);
-        let may_bypass = books.bypassed(opening.payer).count() < Bypass::allowance(opening.payer, charter);
+        let may_bypass =
+            has_cause && books.bypassed(opening.payer).count() < Bypass::allowance(opening.payer, charter);
         if open.lock.promised < opening.round && (opening.round < LAST_ROUND || may_bypass) {
             let paper = Paper::Opening(*opening);
             open.lock.promise(opening.round);

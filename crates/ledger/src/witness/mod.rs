@@ -26,6 +26,8 @@ mod tour;
 mod trips;
 pub(crate) mod upgrade;
 
+use alloc::collections::BTreeMap;
+
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
@@ -50,7 +52,7 @@ use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
 use crate::papers::{ClosedBooks, Order, Record, RecordKey, Seat};
-
+use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
@@ -63,6 +65,8 @@ pub struct Witness {
     secret: Secret,
     books: Books,
     locks: Locks,
+    /// The latest number of each account for which it has been shown cause to promise the last round.
+    deadlocked: BTreeMap<MemberId, Seq>,
     hearsay: Hearsay,
     supplies: Supplies,
     told: Told,
@@ -106,6 +110,7 @@ impl Witness {
             secret,
             books,
             locks,
+            deadlocked: BTreeMap::new(),
             hearsay: Hearsay::default(),
             supplies: Supplies::default(),
             told: Told::default(),
@@ -170,7 +175,9 @@ impl Witness {
 
     /// A message that was sent to this relay. It may be for another of the relay's wards.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) {
-        if !self.is_for_this_ward(turn, message) {
+        if let Message::Reported { reports } = message {
+            return self.hear_of_deadlock(turn, reports);
+        } else if !self.is_for_this_ward(turn, message) {
             return;
         }
         self.handle_counterpart(turn, from, message);

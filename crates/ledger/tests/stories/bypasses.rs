@@ -2,18 +2,18 @@
 
 use harrow_base::RequestId;
 use harrow_charter::keys::Secret;
-use harrow_charter::{MemberId, SEATS};
-use harrow_ledger::audit::closed_books;
+use harrow_charter::{Address, MemberId, SEATS};
+use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Bypass, Certificate, Mark, Opening, Order, Record, Reports, Stamp, Submission};
-use harrow_ledger::rules::{LAST_ROUND, Report};
+use harrow_ledger::rules::{LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::Waiting;
 use itertools::iproduct;
 
-use crate::cheats::{chain, order, signed_by};
+use crate::cheats::{order, signed_by};
 use crate::clogging::{move_key, pay_after};
-use crate::dead_witnesses::{half_pay, kill, replace, submit_only_to};
+use crate::dead_witnesses::{half_pay, kill, replace, submissions, submit_only_to};
 use crate::exchange::*;
 use crate::stewards_word::exchange;
 
@@ -27,8 +27,13 @@ fn half_steal(exchange: &mut Exchange, payments: &[(MemberId, u64)], seats: &[us
     submit_chain(exchange, &Vec::from_iter(orders), seats);
 }
 
+fn anns_key(exchange: &Exchange) -> Secret {
+    exchange.moved_keys.get(&ANN).cloned().unwrap_or(secret(ANN))
+}
+
 fn submit_chain(exchange: &mut Exchange, orders: &[Order], seats: &[usize]) {
-    let submission = chain(exchange, orders);
+    let signed = orders[0].sign_with(&orders[1..], &anns_key(exchange), &exchange.charter);
+    let submission = Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap();
     submit_only_to(exchange, &submission, seats);
 }
 
@@ -171,6 +176,120 @@ fn a_payment_that_was_chained_to_an_undecided_one_is_made_once() {
     assert_eq!(balances(&exchange), [-7, 0, 7, 0]);
 }
 
+/// One liar has voted for the thief's order too. That order wins Ann's first number, after her second has been finished.
+#[test]
+fn a_backup_does_not_repeat_a_chained_payment_that_was_finished_though_the_one_before_it_lost() {
+    let mut exchange = exchange();
+    exchange.lose(|_, _, _| true);
+    let requests = [(BEN, 300), (CAT, 7)].map(|(payee, sum)| exchange.pay(ANN, payee, sum));
+    exchange.wait_s(600);
+    exchange.switch_off(handset(ANN));
+    let backup = exchange.disks[&handset(ANN)].clone();
+    let orders = [order(ANN, 0, BEN, 300), Order { all_receipted: false, ..order(ANN, 1, CAT, 7) }];
+    submit_chain(&mut exchange, &orders, &[4, 5, 6]);
+    half_steal(&mut exchange, &[(DAN, 200)], &[0, 1, 2, 3]);
+    let hidden = signed_by(&exchange, order(ANN, 0, DAN, 200), 5);
+    exchange.heal();
+    move_key(&mut exchange, 1..=1);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3 * HOUR_S);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+    exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Show { record: Record::Certificate(hidden) });
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(3 * HOUR_S);
+    assert_eq!((balances(&exchange)[2], exchange.outcome(requests[1])), (7, Some(Completed)));
+}
+
+/// Ann's request lapses in a bypass, and then the thief's certificate turns up. Returns what a backup from before pays Ben.
+fn paid_by_a_backup_after_it_lapsed(is_marked: bool) -> i128 {
+    let mut exchange = exchange();
+    exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(60);
+    exchange.lose(|_, _, _| true);
+    is_marked.then(|| exchange.switch_on(handset(ANN)));
+    let own = exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(600);
+    exchange.switch_off(handset(ANN));
+    let backup = exchange.disks[&handset(ANN)].clone();
+    let signed = submissions(&exchange).next_back().unwrap().batch.orders[0];
+    let (stolen, mut reports) = (order(ANN, 1, DAN, 200), Reports::none(ANN, 1));
+    for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate() {
+        let vote = Some((0, if seat < 4 { stolen } else { signed }));
+        reports.sign(
+            seat,
+            Report { promised: LAST_ROUND, vote, opener: 0 },
+            &relay_secret(relay),
+            &exchange.charter,
+        );
+    }
+    let hidden = signed_by(&exchange, stolen, 5);
+    exchange.heal();
+    move_key(&mut exchange, 1..=1);
+    assert!(is_taken_up(&mut exchange, reports));
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3 * HOUR_S);
+    assert_eq!(waiting(&mut exchange, own), Some(Waiting::Lapsed));
+    exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Show { record: Record::Certificate(hidden) });
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(3 * HOUR_S);
+    balances(&exchange)[1]
+}
+
+#[test]
+fn a_backup_does_not_make_a_payment_that_lapsed_in_a_bypass_once_its_rival_has_turned_up() {
+    assert_eq!(paid_by_a_backup_after_it_lapsed(false), 0);
+}
+
+/// See `journal/bugs/27-a-thief-locks-an-account.md`.
+#[test]
+#[should_panic(expected = "it was paid after it had lapsed")]
+fn nor_does_it_make_one_that_was_marked() {
+    assert_eq!(paid_by_a_backup_after_it_lapsed(true), 0, "it was paid after it had lapsed");
+}
+
+/// One of the three who voted for Ann's chain lies. The ward is shown a bypass with its vote, and her handset one without.
+#[test]
+fn two_different_bypasses_of_one_number_have_no_payment_made_twice() {
+    let mut exchange = exchange();
+    exchange.lose(|_, _, _| true);
+    [(BEN, 300), (CAT, 7)].into_iter().for_each(|(payee, sum)| _ = exchange.pay(ANN, payee, sum));
+    exchange.wait_s(600);
+    exchange.switch_off(handset(ANN));
+    let orders = [order(ANN, 0, BEN, 300), Order { all_receipted: false, ..order(ANN, 1, CAT, 7) }];
+    submit_chain(&mut exchange, &orders, THREE);
+    half_steal(&mut exchange, &[(DAN, 200)], FOUR);
+    exchange.heal();
+    move_key(&mut exchange, 1..=1);
+    let (whole, denied) = (last_reports(&exchange, 0, None), last_reports(&exchange, 0, Some(0)));
+    assert!(is_taken_up(&mut exchange, whole));
+    exchange.switch_on(handset(ANN));
+    exchange.say(GUEST, handset(ANN), Message::Show { record: Record::Bypass(Bypass(denied)) });
+    exchange.wait_s(3 * HOUR_S);
+    let [_, ben, cat, _] = balances(&exchange);
+    assert_eq!((cat, exchange.balance(ANN)), (7, -207 - ben));
+    assert_ann_can_spend(&mut exchange, LIMIT - 207 - ben as u64);
+}
+
+/// Dan's chain may have a certificate, and then only these votes keep its later numbers from getting a second.
+#[test]
+fn witnesses_that_are_put_back_in_turn_take_up_the_votes_that_were_chained_to_an_undecided_order() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
+    half_steal(&mut exchange, &[(DAN, 1), (DAN, LIMIT - 2), (DAN, 1)], FOUR);
+    half_steal(&mut exchange, &[(BEN, 300)], THREE);
+    exchange.heal();
+    move_key(&mut exchange, 1..=1);
+    assert!(try_to_bypass(&mut exchange, 0));
+    for witness in FOUR.iter().map(|&seat| witnesses[seat]) {
+        exchange.restart_from(witness, old[&witness].clone());
+        exchange.wait_s(HOUR_S);
+        let disk = &exchange.disks[&witness];
+        assert_eq!(open_votes(disk).unwrap(), [(0, order(ANN, 1, DAN, LIMIT - 2))]);
+        assert_eq!(chained_votes(disk).unwrap(), [order(ANN, 2, DAN, 1)]);
+    }
+}
+
 /// A certificate holds a whole chain, so the votes at the numbers after a bypassed one must stand.
 #[test]
 fn two_whole_chains_are_bypassed_number_by_number() {
@@ -259,17 +378,42 @@ fn a_handset_that_restarts_shows_its_bypass_to_a_ward_that_missed_it() {
     assert_ann_can_spend(&mut exchange, LIMIT - 300);
 }
 
-/// Altered firmware opens the last round at a number, and shows the ward whatever reports that brings.
-fn try_to_bypass(exchange: &mut Exchange, seq: u32, key: &Secret) -> bool {
+/// Altered firmware opens a round at a number, under Ann's present key.
+fn inquire(exchange: &mut Exchange, seq: u32, round: Round) -> Option<Reports> {
     let (heard, witness) = (exchange.said.len(), exchange.witnesses(ANN)[0]);
-    let opening = Opening::sign(ANN, seq, LAST_ROUND, 0, key, &exchange.charter);
+    let opening = Opening::sign(ANN, seq, round, 0, &anns_key(exchange), &exchange.charter);
     exchange.say(GUEST, witness, Message::Open { opening });
     exchange.wait_s(300);
-    let reports = exchange.said[heard..].iter().rev().find_map(|(.., it)| match it {
+    exchange.said[heard..].iter().rev().find_map(|(.., it)| match it {
         Message::Reported { reports } => Some(reports.clone()),
         _ => None,
-    });
-    reports.is_some_and(|reports| is_taken_up(exchange, reports))
+    })
+}
+
+/// It shows these seats how the votes stand, and opens the last round.
+fn open_last_round(exchange: &mut Exchange, seq: u32, seats: &[usize]) -> Option<Reports> {
+    exchange.heal();
+    let reports = inquire(exchange, seq, 1)?;
+    for &seat in seats {
+        exchange.say(GUEST, exchange.witnesses(ANN)[seat], Message::Reported { reports: reports.clone() });
+    }
+    inquire(exchange, seq, LAST_ROUND)
+}
+
+fn try_to_bypass(exchange: &mut Exchange, seq: u32) -> bool {
+    open_last_round(exchange, seq, &[FOUR, THREE].concat()).is_some_and(|it| is_taken_up(exchange, it))
+}
+
+/// What the witnesses would report on the last round, if that `liar` denied its vote.
+fn last_reports(exchange: &Exchange, seq: u32, liar: Option<usize>) -> Reports {
+    let (mut reports, liar) = (Reports::none(ANN, seq), liar.map(|it| exchange.witnesses(ANN)[it]));
+    for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate() {
+        let witness = Address::Relay(relay);
+        let vote = open_votes(&exchange.disks[&witness]).unwrap().pop().filter(|_| Some(witness) != liar);
+        let report = Report { promised: LAST_ROUND, vote, opener: 0 };
+        reports.sign(seat, report, &relay_secret(relay), &exchange.charter);
+    }
+    reports
 }
 
 fn is_taken_up(exchange: &mut Exchange, reports: Reports) -> bool {
@@ -303,8 +447,8 @@ fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_un
     exchange.restart_from(handset(ANN), copy.clone());
     exchange.wait_s(HOUR_S);
     exchange.switch_off(handset(ANN));
-    let key = exchange.moved_keys[&ANN].clone();
-    assert!(try_to_bypass(&mut exchange, 20, &key));
+    let reports = last_reports(&exchange, 20, None);
+    assert!(is_taken_up(&mut exchange, reports));
     pay_from_blank(&mut exchange, 5);
     exchange.restart_from(handset(ANN), copy);
     exchange.wait_s(HOUR_S);
@@ -316,15 +460,67 @@ fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_un
 fn a_cheat_can_bypass_four_numbers_for_each_move_and_no_more() {
     let mut exchange = exchange();
     exchange.switch_off(handset(ANN));
-    assert!(!try_to_bypass(&mut exchange, 0, &secret(ANN)));
+    let split = |exchange: &mut Exchange, seq| {
+        submit_chain(exchange, &[order(ANN, seq, BEN, 0)], FOUR);
+        submit_chain(exchange, &[order(ANN, seq, DAN, 0)], THREE);
+        try_to_bypass(exchange, seq)
+    };
+    assert!(!split(&mut exchange, 0));
     move_key(&mut exchange, 1..=1);
-    let key = exchange.moved_keys[&ANN].clone();
-    assert_eq!(
-        [0, 1, 2, 3, 4].map(|seq| try_to_bypass(&mut exchange, seq, &key)),
-        [true, true, true, true, false]
-    );
+    assert!(try_to_bypass(&mut exchange, 0));
+    assert_eq!([1, 2, 3, 4].map(|seq| split(&mut exchange, seq)), [true, true, true, false]);
+    move_key(&mut exchange, 2..=2);
     exchange.restart_from(handset(ANN), Default::default());
     assert_ann_can_spend(&mut exchange, LIMIT);
+}
+
+/// Ann adds the five votes up herself, and shows the certificate to nobody but Dan.
+#[test]
+fn a_cheat_cannot_bypass_a_sound_payment_and_so_it_outlives_its_payees_handset() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    move_key(&mut exchange, 1..=1);
+    half_steal(&mut exchange, &[(DAN, 200)], &[0, 1, 2, 3, 4]);
+    half_steal(&mut exchange, &[(BEN, 300)], &[5, 6]);
+    exchange.lose(|from, _, _| from != GUEST);
+    let certificate = signed_by(&exchange, order(ANN, 0, DAN, 200), 5);
+    show(&mut exchange, &certificate, DAN);
+    assert_eq!(exchange.balance(DAN), 200);
+    exchange.switch_off(handset(DAN));
+    let is_bypassed = try_to_bypass(&mut exchange, 0);
+    exchange.restart_from(handset(DAN), Default::default());
+    exchange.wait_s(6 * HOUR_S);
+    assert_eq!((exchange.balance(DAN), balances(&exchange), is_bypassed), (200, [-200, 0, 0, 200], false));
+}
+
+#[test]
+fn a_new_key_pays_with_a_relay_dead_wherever_a_thief_has_opened_the_last_round() {
+    for (is_split, seats) in iproduct!([false, true], 1..SEATS) {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        move_key(&mut exchange, 1..=1);
+        is_split.then(|| deadlock(&mut exchange));
+        open_last_round(&mut exchange, 0, &Vec::from_iter(0..seats));
+        move_key(&mut exchange, 2..=2);
+        kill(&mut exchange, &[6]);
+        exchange.restart_from(handset(ANN), Default::default());
+        assert_ann_can_spend(&mut exchange, LIMIT - 300 * u64::from(is_split));
+    }
+}
+
+#[test]
+fn the_ward_goes_on_asking_a_payee_of_another_ward_who_was_away_when_the_number_was_bypassed() {
+    let mut away = None;
+    let (mut exchange, _) = pay_after(|exchange| {
+        half_steal(exchange, &[(BEN, 300)], FOUR);
+        half_steal(exchange, &[(VENDOR, 200)], THREE);
+        exchange.lose(|from, _, _| from != GUEST);
+        show(exchange, &signed_by(exchange, order(ANN, 0, VENDOR, 200), 5), VENDOR);
+        away = Some(exchange.pause(handset(VENDOR)));
+    });
+    exchange.resume(away.unwrap());
+    exchange.wait_s(24 * HOUR_S);
+    assert_eq!(balances(&exchange), [-201, 0, 1, 0]);
 }
 
 #[test]

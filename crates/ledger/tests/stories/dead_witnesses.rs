@@ -20,7 +20,7 @@ use crate::stewards_word::{amend, exchange, freeze};
 
 const HOUR_S: u64 = 3600;
 
-fn submissions(exchange: &Exchange) -> impl DoubleEndedIterator<Item = &Submission> {
+pub fn submissions(exchange: &Exchange) -> impl DoubleEndedIterator<Item = &Submission> {
     exchange.said.iter().filter_map(|(from, _, message)| match (from, message) {
         (Address::Relay(_), _) => None,
         (_, Message::Submit { submission }) => Some(submission),

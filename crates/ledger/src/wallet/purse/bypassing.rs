@@ -7,7 +7,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Address, MemberId, Urgency};
 
 use super::{Account, FENCE_DELAY, Purse};
-use crate::papers::Bypass;
+use crate::papers::{Bypass, Order};
 use crate::turn::Turn;
 use crate::wallet::payments::Stage;
 
@@ -19,6 +19,21 @@ pub(super) fn load_bypass(member: MemberId, disk: &Disk) -> Result<Option<Bypass
 }
 
 impl Purse {
+    /// For an order that this device does not know, and that was or may have been finished in a later round.
+    /// An unmarked order is known only by its turn. But one that was chained to an undecided order is finished even if that
+    /// loses its number, and then it is out of turn. So it may stand for any request with its payee and sum.
+    pub(super) fn lapse_look_alikes(&mut self, turn: &mut Turn, order: &Order) {
+        if order.mark.is_some() || Bypass::allowance(self.member, turn.charter) == 0 {
+            return;
+        }
+        let alike = self.payments.line().filter(|(_, keyed)| {
+            !keyed.must_mark && order.payment() == Some((keyed.purchase.payee, keyed.purchase.amount))
+        });
+        for request in Vec::from_iter(alike.map(|(request, _)| request)) {
+            self.payments.move_to(turn, request, Stage::Lapsed);
+        }
+    }
+
     pub(super) fn hear_bypass(&mut self, turn: &mut Turn, bypass: &Bypass) {
         let is_open = bypass.number() == (self.member, self.account.next) && !self.is_blank;
         if !is_open || !bypass.is_proof(turn.charter, turn.verifier) {
@@ -32,6 +47,9 @@ impl Purse {
                 self.note_forgotten_payment(turn, Some(payee));
             }
             requests.extend(request);
+            if request.is_none() {
+                self.lapse_look_alikes(turn, &order);
+            }
         }
         for &request in &requests {
             self.payments.move_to(turn, request, Stage::Lapsed);

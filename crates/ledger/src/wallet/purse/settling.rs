@@ -66,6 +66,9 @@ impl Purse {
         // Another copy may have let it pass an older request. To a backup that holds only that one, it is foreign.
         let is_in_turn = known.is_none_or(|(it, _)| self.payments.oldest_in_line().unzip().0 == Some(it));
         self.is_sole_signer = is_fresh && is_in_turn && (order.mark.is_some() || self.is_sole_signer);
+        if last_was_foreign && certificate.batch.round > 0 {
+            self.lapse_look_alikes(turn, &order);
+        }
         if last_was_foreign {
             self.meet_foreign_order(turn, &order, &certificate.batch);
         } else if is_fresh {

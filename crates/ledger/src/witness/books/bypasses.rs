@@ -34,6 +34,11 @@ impl Books {
         self.bypassed.values().flat_map(|it| &it.undecided)
     }
 
+    /// For an order at a number that is settled or bypassed.
+    pub fn may_have_certificate(&self, order: &Order) -> bool {
+        self.settled(order.payer, order.seq) == Some(order) || self.undecided().any(|it| it == order)
+    }
+
     pub fn undecided_to(&self, payee: MemberId) -> impl Iterator<Item = &Order> {
         self.undecided().filter(move |order| order.payment().is_some_and(|(to, _)| to == payee))
     }

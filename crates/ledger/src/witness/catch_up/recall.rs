@@ -199,9 +199,17 @@ impl Witness {
             };
             match paper {
                 Paper::Opening(opening) => {
-                    _ = self.locks.promise(&opening, &self.books, turn.charter, &mut turn.effects.writes)
+                    // A peer had cause for it.
+                    _ = self.locks.promise(
+                        &opening,
+                        true,
+                        &self.books,
+                        turn.charter,
+                        &mut turn.effects.writes,
+                    )
                 }
                 Paper::Submission(it) => {
+                    self.locks.take_up_chains(&it, footing, &mut self.books, turn.writes());
                     self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
                     signed.extend((alone == Footing::Signed).then_some(it));
                 }
