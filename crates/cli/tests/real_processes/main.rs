@@ -3,6 +3,7 @@
 
 mod commands;
 mod daily_use;
+mod deadlock;
 mod founding;
 mod rehearsals;
 
