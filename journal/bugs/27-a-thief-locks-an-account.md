@@ -80,13 +80,13 @@ With a liar that is history B above, which no witness can tell from A.
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).
 Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). That reading came before bypasses.
 
-Another attacked bypasses. It found no way to two certificates with two faulty witnesses, or past a limit. It found these, and each has a test in `bypasses.rs` that failed first.
+Another second reader attacked bypasses, and found no way to two certificates with two faulty witnesses, or past a limit. They found these, and each has a test in `bypasses.rs` that failed first.
 
 | what happened | what mends it |
 |---|---|
 | A member with a moved key could bypass a sound payment, with nobody lying. If its payee then lost their handset, the money was gone | The last round needs cause. So a thief also cannot take witnesses out of the voting at a number that is not split |
 | A witness that was put back did not take up the votes that were chained to an undecided order. A few such in turn left a hidden chain's later numbers unguarded | `Locks::take_up_chains` |
-| A chained payment was finished, and then the order before it lost. A backup could not place it, and showed it as released. Two different bypasses of one number could have it paid twice | Such a request lapses |
+| A chained payment was finished, and then the order before it lost. A backup could not place it, and showed it as released. With two different bypasses of one number it was paid twice | Such a request lapses |
 | A payee of another ward who was away was never asked again, so their payment stayed out of the desk's audit | Witnesses ask every night |
 
 `a_cheat_can_bypass_four_numbers…` now splits each number first, and `a_copy_of_a_blank_handset…` signs its bypass for the witnesses, since neither had cause. The tests that went with the advice to replace a relay checked only that advice.
