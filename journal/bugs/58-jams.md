@@ -67,6 +67,20 @@ Tried and dropped:
 - **Routing by how long a backlog is,** and going round a relay that has hours waiting. Queues evened out, but the outage in the first valley left more, and in the second about as much.
 - **Three quarters of a backlogged relay for the ledger** on eight channels. The doubled day left 2,119 payments for 2,373, but 13,920 texts for 7,177. It is kept for a [narrow band](69-one-channel.md).
 
+Following each piece through the one relay that the outage leaves in a village of the second valley showed [113](113-copies-of-what-has-arrived.md), and one more waste. That relay's remaining links are faint,
+and repeats and slower frames took about a third of its airtime. A relay with a backlog now has a crowd echo such a frame to its near relay, which acks it as on any hop (`mesh/src/route/leap.rs`).
+`a_crowd_helps_a_backlogged_relay_over_a_faint_link` in `crates/mesh/tests/mesh/echo.rs` tests it. It draws on what residents give to texts' echoes, and handsets' airtime on that day was no higher.
+
+*Now* has that rule, 113 and [114](114-batches-over-a-frame.md), and other fixes made since 7b2ac43. Some were trial builds: the first run of the second valley and of the storm lacked 114, and in the second valley's third and fourth, payers waited longer to ask again, which did not help.
+
+| scenario | at 7b2ac43 | now |
+|---|---|---|
+| `market-day` | None | None, and settled, in two runs. Payments' p99 was 190 and 467 s, and texts' p90 7,811 and 8,068 s |
+| `market-day-outage` | None, but not settled | None, and settled |
+| The same in the second valley | 0, 2,925 | 0, 0; **0, 1,165; 0, 1,044; 0, 1,492; 0, 367** |
+| `market-day-storm` | 1,676, 3,321 | **233, 248; 186, 134** |
+| `market-day-double` | 1,213, 3,540 | **2,384, 3,903 in a trial build without 114; 649, 2,298; 602, 2,093 with seed 901** |
+
 ## In small valleys
 At `ab0efe1`, `tests/ordeal` left 81 and 92 payments with seeds 2 and 3. Following each message's airtime in replays of its storms showed bugs [80](80-lone-refusals.md), [81](81-needless-inquiries.md), [84](84-parked-acks.md) and [85](85-routine-scrubs.md), and three smaller faults:
 - Behind queues, a payer showed the whole certificate again at each try. It now shows it once, and then asks.
@@ -99,7 +113,9 @@ Only the second row was played again after the five summaries. The runs that wer
 The README has the full-size days.
 
 When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, and `market-day-outage` in the second valley
-still has some 3,000 texts at hour 36, behind the one relay that is left in a village. Over half of the morning's texts that wait there have already arrived by hand or directly, which the relay cannot know. That is the thing to try next.
+can still have 1,500 texts at hour 36, behind the one relay that is left in a village. A tenth of what that relay sends has already arrived out of its earshot, often after a lost ack made a handset give it to a second relay.
+The doubled day is short of airtime outright: over a third of its busiest relays' night goes on first showings and hop repeats of certificates that were taken home.
+A day that ends with all delivered may not be settled. When the jam clears, some 2,000 sale links set out, and then the checks of balances that had waited. In the run that was examined that took six hours, and left one handset waiting to ask again after a dead witness.
 `market-hour` clears in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
 `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` is expected to fail.
 

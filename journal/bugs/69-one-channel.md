@@ -17,7 +17,7 @@ Their tours and certificates took airtime from the wards and from the relays rou
 - A missing link waits out a jam ([58](58-jams.md#on-full-size-days)), and on a narrow band the ledger has three quarters of a backlogged relay.
 - [113](113-copies-of-what-has-arrived.md) and [114](114-batches-over-a-frame.md).
 
-Each pair is the payments and the texts left at 36 hours, in one run. The last three rows were trial builds with those rules.
+Each pair is the payments and the texts left at 36 hours, in one run. The last three rows were trial builds with those rules, but for seed 902.
 
 | build | the scenario's seed | 901 | 902 | 903 |
 |---|---|---|---|---|
@@ -27,7 +27,7 @@ Each pair is the payments and the texts left at 36 hours, in one run. The last t
 | And the ledger has three quarters | 0, 3,872 | 0, 2,330 | 0, 2,022 | 0, 2,619 |
 | 7b2ac43 | 0, 2,876 | | | |
 | With 113 and 114 | 0, 2,259 | | | |
-| And the hold | 0, 725 | 0, 125 | | |
+| And the hold | 0, 725 | 0, 125 | 0, 151 | |
 | And late links in the readings | 0, 89 | 0, 94 | | |
 
 In the last two runs of seed 901, payers also waited up to three hours to ask again during a jam of texts. That was not kept, since it made no difference on `market-day-outage`.
