@@ -46,7 +46,15 @@ Three of its checks had been replaced, and five false alarms removed. A reader w
 
 A further reader held these changes, and a new way of finding when a payment was first seen in M7, against the promises, and found none weaker. M9 still counts a release after a takeover as a breach, though the handset now gives its cause.
 
-The eleven promises that it left out are now checked, but for C7, which the browser tests hold, and C8, which needs altered firmware. [The list](../../tests/outside/PROMISES.md) says how.
+Three later changes had a second reader too.
+
+| change | verdict | now |
+|---|---|---|
+| R7 and T2 let a restore to a blank handset renumber the inbox | **Weaker.** A client deletes texts by their numbers, so this hid a loss | Undone. The breach is [bug 116](116-a-number-names-another-text.md) |
+| D5 counts the air among the 1,000 processes | As strict: `harrow cluster` and the reference `market-hour` count it too, and the storm still has 999 nodes | Unchanged |
+| `harrow swarm --crowd` | It only adds: the other modes draw what they drew, and it is judged as they are. In seeds 1 to 16 all who trade are in the large ward. That was the only ward in each, so they try no summary that spans wards | Unchanged |
+
+The eleven promises that the first reading left out are now checked, but for C7, which the browser tests hold, and C8, which needs altered firmware. [The list](../../tests/outside/PROMISES.md) says how.
 
 ## A second reading of `--tills`
 Its check had been widened in two ways. It lets a till say that it cannot tell when a payment's stamp bears a date that the till never heard. That is what [bug 30](30-till-with-a-wrong-clock.md) leaves open, and such a sale still may not be called unpaid.
