@@ -12,12 +12,13 @@ use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Move, Steward, Successor};
-use harrow_charter::{Amount, Charter, HandsetId, MemberId, WardId};
+use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
     Client, ClientError, Clock, Folder, Snapshot, Store, Visit, backup, run_handset, run_relay, words,
     write_charter,
 };
+use harrow_ledger::audit::audit;
 use redb::TableDefinition;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -94,6 +95,20 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
         let relay = start(folder(&valley, "relay"), run_relay).await;
         let store = Snapshot::take(&relay.0.database()).unwrap().open().unwrap();
         assert!(!store.table(LOG_TABLE).unwrap().is_empty());
+    }
+}
+
+/// The archive has one witness as two earlier versions left it, the night after each had closed the books on 44 of
+/// 48 payments. Five signed the totals as those versions wrote them.
+#[tokio::test]
+async fn an_upgrade_keeps_closed_books_and_their_closing_still_verifies() {
+    let valley = unpack(&Path::new(FORMATS).join("../closed-books.tar.gz"));
+    for name in ["format-1", "format-6"] {
+        let relay = start(folder(&valley, name), run_relay).await;
+        let rows = Snapshot::take(&relay.0.database()).unwrap().open().unwrap().disk().unwrap();
+        let audit = audit(&relay.0.charter().unwrap(), &Pairings, [(RelayId(6), &rows)]);
+        assert_eq!((audit.findings, audit.payments), (vec![], 4), "{name}");
+        assert_eq!(Vec::from_iter(audit.balances.into_values()), [-160, 480, -160, 0, -160, 0], "{name}");
     }
 }
 
