@@ -32,7 +32,10 @@ impl Sought {
     pub fn is(&self, order: &Order) -> bool {
         let (own, is_same_sum) = (self.order, order.deed == self.order.deed);
         let is_same = match order.mark {
-            Some(_) => order.mark == own.mark && (is_same_sum || order.payment().is_none()),
+            Some(mark) => {
+                own.mark.is_some_and(|own| own.is_guest == mark.is_guest && mark.names(own.random))
+                    && (is_same_sum || order.payment().is_none())
+            }
             None => is_same_sum && self.unmarked == Unmarked::AtFirst && order.seq == own.seq,
         };
         is_same && order.payer == own.payer && order.seq >= own.seq

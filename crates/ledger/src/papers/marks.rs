@@ -4,7 +4,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::Charter;
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Wire};
+use super::{Mark, Order, Wire};
 
 /// A Bloom filter of marks. A false match only makes a walk longer: with ten marks, one marked order in a hundred is one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ impl Marks {
 
     /// A sale's challenge fills half of a mark, so its bits are mixed first.
     pub fn of(mark: u32) -> Self {
-        let mixed = u64::from(mark).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mixed = u64::from(mark | Mark::KEPT).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Self([57, 50, 43].iter().fold(0, |bits, shift| bits | 1 << (mixed >> shift & 127)))
     }
 

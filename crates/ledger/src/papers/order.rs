@@ -55,12 +55,22 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// Set in `random` by a device that knows that it is behind.
-    pub const TAKES_OVER: u32 = 1 << 31;
+    /// Set in `random` by a handset that knows that it is behind, and by a guest that signs a request from before its
+    /// start. The closed books keep such marks. The other bits name the request.
+    pub const KEPT: u32 = 1 << 31;
+
+    pub fn is_kept(self) -> bool {
+        self.random & Self::KEPT != 0
+    }
+
+    /// Whether it stands for the request that drew this mark.
+    pub fn names(self, drawn: u32) -> bool {
+        self.random | Self::KEPT == drawn | Self::KEPT
+    }
 
     /// Whether the member's own handset drew it while it knew that it was behind.
     pub fn takes_over(self) -> bool {
-        !self.is_guest && self.random & Self::TAKES_OVER != 0
+        !self.is_guest && self.is_kept()
     }
 }
 

@@ -4,7 +4,7 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{RequestId, Time};
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,8 @@ pub struct Payments {
     line: VecDeque<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
+    /// The date by radio at which each has been keyed in since.
+    dates: Vec<Time>,
     /// How many were keyed in before the last one went out of turn.
     reordered: usize,
 }
@@ -87,7 +89,8 @@ impl Payments {
         let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
         let (first, reordered) = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member).unzip();
         let (loaded, reordered) = (all.len(), reordered.unwrap_or_default());
-        let mut payments = Self { all, means, overtaken, line: VecDeque::new(), loaded, reordered };
+        let mut payments =
+            Self { all, means, overtaken, line: VecDeque::new(), loaded, dates: Vec::new(), reordered };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
@@ -113,6 +116,7 @@ impl Payments {
         MEANS.put(turn.writes(), &request, &means);
         self.all.insert(request, keyed);
         self.means.insert(request, means);
+        self.dates.push(turn.date());
         self.line.push_back(request);
     }
 
@@ -171,6 +175,13 @@ impl Payments {
     /// Whether it was keyed in since the start.
     pub fn is_fresh(&self, keyed: &Keyed) -> bool {
         keyed.place >= self.loaded
+    }
+
+    /// Of one that was keyed in since the start, by this device's clock or by the radio's date, whichever says more.
+    /// The clock may have stood still, and a cheat can set the date.
+    pub fn age(&self, turn: &Turn, keyed: &Keyed) -> Option<Duration> {
+        let date = self.dates.get(keyed.place.checked_sub(self.loaded)?)?;
+        Some(turn.now.since(keyed.keyed_at).max(turn.date().since(*date)))
     }
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {

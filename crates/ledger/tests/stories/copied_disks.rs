@@ -6,14 +6,15 @@ use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::Address;
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Figures, Statement};
+use harrow_ledger::papers::{Figures, SaleNumber, Statement};
 use harrow_ledger::wallet::Outcome::{Completed, Refused, Released};
-use harrow_ledger::wallet::{Waiting, mark_as_restored};
+use harrow_ledger::wallet::{PaidFor, Waiting, mark_as_restored};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::closing_the_books::{DAY_S, WEEK_S, trade};
 use crate::exchange::*;
+use crate::restarting_handsets::first_disk;
 
 /// A handset that is out of reach, and still on.
 struct Aside(Paused, Disk);
@@ -81,6 +82,17 @@ fn play_by_chance(seed: u64) {
             exchange.wait_s(seconds);
         }
     }
+    assert_each_ends_once(&mut exchange, (seed, dice), &requests, backups, others);
+}
+
+/// Every copy has a last turn.
+fn assert_each_ends_once(
+    exchange: &mut Exchange,
+    (seed, mut dice): (u64, Dice),
+    requests: &[(RequestId, u64)],
+    mut backups: Vec<Disk>,
+    mut others: Vec<Aside>,
+) {
     exchange.heal();
     while !others.is_empty() || !backups.is_empty() {
         exchange.wait_s(2 * 3600);
@@ -90,7 +102,7 @@ fn play_by_chance(seed: u64) {
         }
         let turn = dice.random_range(0..others.len() + backups.len());
         match turn.checked_sub(others.len()) {
-            None => bring_back(&mut exchange, others.swap_remove(turn)),
+            None => bring_back(exchange, others.swap_remove(turn)),
             Some(turn) => exchange.restart_from(handset(ANN), backups.swap_remove(turn)),
         }
     }
@@ -200,22 +212,104 @@ fn a_payment_on_a_blank_handset_is_made_however_long_its_ward_is_out_of_reach() 
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
-/// A guest's marks are not kept in the closed books.
+/// The device comes back after a week that neither its own clock nor, if a cheat has set it back, the date shows.
+fn lose_a_week(exchange: &mut Exchange, device: Address, is_date_set_back: bool) {
+    trade(exchange, BEN, DAN);
+    exchange.wait_s(WEEK_S);
+    exchange.clock_lags.insert(device, Duration::from_secs(WEEK_S));
+    exchange.date_set_back = Duration::from_secs(if is_date_set_back { WEEK_S } else { 0 });
+}
+
+/// Cat's new till has been running for longer than the request seems old, and holds no certificate for it.
 #[test]
-#[should_panic(expected = "Cat was paid twice")]
-fn a_guest_whose_clock_has_stood_still_does_not_pay_again_what_a_copy_has_paid() {
+fn a_blank_handset_does_not_pay_what_closed_books_bear_the_mark_of_though_the_payee_has_lost_its_disk() {
     let mut exchange = Exchange::new();
+    let (_, first) = paid_by_a_copy(&mut exchange);
+    exchange.restart_from(handset(CAT), Disk::new());
+    lose_a_week(&mut exchange, handset(ANN), true);
+    bring_back(&mut exchange, first);
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+#[test]
+fn nor_what_a_copy_has_released() {
+    let mut exchange = Exchange::new();
+    cut_off(&mut exchange);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 500);
+    let first = set_aside(&mut exchange);
+    exchange.switch_on(handset(ANN));
+    exchange.release(ANN, request);
+    exchange.settle();
+    trade(&mut exchange, ANN, BEN);
+    lose_a_week(&mut exchange, handset(ANN), true);
+    bring_back(&mut exchange, first);
+    exchange.wait_s(4 * 3600);
+    assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
+}
+
+#[test]
+fn a_guest_whose_clock_has_stood_still_does_not_pay_again_what_a_copy_has_paid() {
+    for is_date_set_back in [false, true] {
+        let mut exchange = Exchange::new();
+        exchange.switch_on(GUEST);
+        let request = exchange.pay_from(GUEST, ANN, CAT, 500);
+        let first = exchange.pause(GUEST);
+        exchange.switch_on(GUEST);
+        exchange.wait_s(3600);
+        exchange.switch_off(GUEST);
+        trade(&mut exchange, ANN, BEN);
+        lose_a_week(&mut exchange, GUEST, is_date_set_back);
+        exchange.resume(first);
+        exchange.wait_s(3600);
+        exchange.date_set_back = Duration::ZERO;
+        assert_paid_once(&mut exchange, request);
+    }
+}
+
+/// It learns the date only after the payment has been keyed in.
+#[test]
+fn a_guest_whose_clock_is_a_week_slow_pays_though_the_books_are_closed() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    lose_a_week(&mut exchange, GUEST, true);
     exchange.switch_on(GUEST);
     let request = exchange.pay_from(GUEST, ANN, CAT, 500);
-    let first = exchange.pause(GUEST);
-    exchange.switch_on(GUEST);
-    exchange.wait_s(3600);
-    exchange.switch_off(GUEST);
-    trade(&mut exchange, ANN, BEN);
-    exchange.wait_s(WEEK_S);
-    exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
-    exchange.resume(first);
+    exchange.date_set_back = Duration::ZERO;
     assert_paid_once(&mut exchange, request);
+}
+
+/// The closed books keep no such mark, and Cat has lost the certificate, so only the request's age is left to go by.
+fn pay_on_a_backup_and_on_its_copy(is_date_set_back: bool) {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(WEEK_S);
+    cut_off(&mut exchange);
+    exchange.switch_on(handset(ANN));
+    exchange.pay(ANN, CAT, 500);
+    let first = set_aside(&mut exchange);
+    exchange.heal();
+    exchange.switch_on(handset(ANN));
+    trade(&mut exchange, ANN, BEN);
+    exchange.restart_from(handset(CAT), Disk::new());
+    lose_a_week(&mut exchange, handset(ANN), is_date_set_back);
+    bring_back(&mut exchange, first);
+    exchange.wait_s(3600);
+    exchange.date_set_back = Duration::ZERO;
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+#[test]
+fn a_restarted_handset_whose_clock_has_stood_still_does_not_pay_again_what_a_copy_has_paid() {
+    pay_on_a_backup_and_on_its_copy(false);
+}
+
+#[test]
+#[should_panic(expected = "Cat was paid twice")]
+fn nor_if_a_cheat_has_set_the_date_back_as_far() {
+    pay_on_a_backup_and_on_its_copy(true);
 }
 
 /// The question that it asked before the request was keyed in has been held up, and is answered after the copy has paid.
@@ -286,4 +380,101 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
 #[test]
 fn a_request_ends_once_and_in_one_way_whichever_copies_of_the_disk_come_and_go() {
     [1, 15].into_iter().for_each(play_by_chance);
+}
+
+/// Ann's disk has seldom been borne out, so her large payments wait for summaries and are passed.
+fn play_at_a_large_market(seed: u64) {
+    let (mut exchange, mut dice) = (Exchange::with_market(150), Dice::seed_from_u64(seed));
+    let (mut requests, mut backups, mut others) =
+        (Vec::new(), vec![Disk::new(), first_disk(ANN)], Vec::new());
+    let no_summaries = |it: &Message| matches!(it, Message::AskSummary { is_urgent: false, .. });
+    exchange.scarcity_at_home = 0.55;
+    exchange.lose(move |_, _, it| no_summaries(it));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    for step in 0..30 {
+        match dice.random_range(0..26) {
+            0..9 => {
+                let sum = [300, 300, 400 + step, LIMIT + 1, LIMIT + 2 + step][dice.random_range(0..5)];
+                let paid_for = match dice.random_range(0..6) {
+                    0 => PaidFor::Sale(SaleNumber::new(step as u16, dice.random())),
+                    _ => PaidFor::Anything,
+                };
+                requests
+                    .push((exchange.key_in(handset(ANN), purchase(ANN, CAT, sum, paid_for)).unwrap(), sum));
+                backups.extend(dice.random_bool(0.4).then(|| backup(&exchange)));
+            }
+            9 => requests.choose(&mut dice).iter().for_each(|it| exchange.release(ANN, it.0)),
+            10 => backups.push(backup(&exchange)),
+            11..13 => {
+                others.push(set_aside(&mut exchange));
+                let mut disk = backups.choose(&mut dice).unwrap().clone();
+                if dice.random_bool(0.2) {
+                    mark_as_restored(&mut disk).unwrap();
+                }
+                exchange.restart_from(handset(ANN), disk);
+            }
+            13 => {
+                others.push(set_aside(&mut exchange));
+                bring_back(&mut exchange, others.swap_remove(dice.random_range(0..others.len())));
+            }
+            14..16 => exchange.switch_on(handset(ANN)),
+            16 => exchange.lose(move |from, _, it| from == handset(ANN) || no_summaries(it)),
+            17 => exchange.lose(move |_, to, it| to == handset(ANN) || no_summaries(it)),
+            18 => (0..8).for_each(|_| {
+                exchange.pay(ANN, BEN, 1);
+                exchange.wait_s(30);
+            }),
+            19 => drop(exchange.pay(CAT, ANN, 5000)),
+            20 => drop(exchange.pay(DAN, ANN, 700 + step)),
+            21 => {
+                let made = exchange.payments(ANN);
+                let held =
+                    Vec::from_iter(exchange.takings(ANN).into_iter().filter(|it| it.payer == DAN).cloned());
+                if let Some(taking) = held.choose(&mut dice) {
+                    let refund = purchase(ANN, DAN, taking.amount.hundredths(), PaidFor::Refund(taking.seq));
+                    if made.iter().all(|it| it.purchase != refund) {
+                        exchange.key_in(handset(ANN), refund).ok();
+                    }
+                }
+            }
+            22 => exchange.market = exchange.market.xor(Some(0.7)),
+            23 if dice.random_bool(0.4) => {
+                let handset = set_aside(&mut exchange);
+                let market = exchange.market.take();
+                trade(&mut exchange, BEN, VENDOR);
+                exchange.wait_s(WEEK_S);
+                exchange.market = market;
+                bring_back(&mut exchange, handset);
+            }
+            _ => exchange.lose(move |_, _, it| no_summaries(it)),
+        }
+        if let Some(&seconds) = [1, 100, 100, 1000].get(dice.random_range(0..6)) {
+            exchange.wait_s(seconds);
+        }
+    }
+    (exchange.market, exchange.scarcity_at_home) = (None, 0.0);
+    assert_each_ends_once(&mut exchange, (seed, dice), &requests, backups, others);
+    let refunds = Vec::from_iter(exchange.takings(DAN).iter().map(|it| it.amount));
+    assert_eq!(BTreeSet::from_iter(&refunds).len(), refunds.len(), "seed {seed}: refunded twice");
+}
+
+#[test]
+fn so_it_does_at_a_large_market_where_payments_pass_each_other() {
+    [1, 3].into_iter().for_each(play_at_a_large_market);
+}
+
+/// After a search all five signers must name the same closed number, so the last has to catch up first.
+#[test]
+fn a_blank_handset_pays_though_two_witnesses_are_dead_and_a_third_has_missed_the_closing() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let [.., lagging, dead, also_dead, _] = exchange.witnesses(ANN);
+    let away = exchange.pause(lagging);
+    exchange.wait_s(WEEK_S);
+    [dead, also_dead].into_iter().for_each(|it| exchange.switch_off(it));
+    exchange.resume(away);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

@@ -197,10 +197,10 @@ fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() 
     exchange.pay(CAT, ANN, 700);
     exchange.wait_s(300);
     let mut exchange = at_a_large_market(exchange);
-    exchange.pay(ANN, BEN, LIMIT + 1);
-    exchange.pay(ANN, BEN, 10);
+    let requests = [LIMIT + 1, 10].map(|sum| exchange.pay(ANN, BEN, sum));
     let backup = exchange.disks[&handset(ANN)].clone();
     exchange.wait_s(900);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [None, Some(Completed)], "it was not passed");
     exchange.market = None;
     exchange.heal();
     for disk in [exchange.disks[&handset(ANN)].clone(), backup] {

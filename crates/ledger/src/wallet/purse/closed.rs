@@ -2,9 +2,10 @@
 //!
 //! It goes on from a number that the ward's statement gives. The witnesses no longer know what was signed at the numbers
 //! that it skips, and no clock can tell whether a request is too young to be among them. But the closed books keep the marks
-//! of takeovers, so a request that was keyed in on a blank or restored handset stays in line if its mark is not among them.
-//! So does any young one that the device knows it never sent. It *traces* the others: books are closed only on payments
-//! that were receipted, so it asks the payee.
+//! of takeovers, and of what a guest has signed for an earlier run. So a request that was keyed in on a blank or restored
+//! handset, or that a guest has keyed in and not yet signed, stays in line if its mark is not among them, and is never paid
+//! if it is. Any other stays if it is young and was never sent. The device *traces* the rest: books are closed only on
+//! payments that were receipted, so it asks the payee.
 //!
 //! A traced request from before the start is never paid again, since a forgotten life may have shown it as refused or released.
 //! It is pending until the payee answers. A payee can lie, so it is released only if the account's sums also show that it
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Purse;
 use crate::message::{Message, Nonce, Sought, Unmarked};
-use crate::papers::{Certificate, Closing, DAY, Deed, Mark, Marks, Order, Record, Wire};
+use crate::papers::{Certificate, Closing, DAY, Deed, Marks, Order, Record, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
@@ -43,6 +44,9 @@ pub(super) struct Trace {
     sought: Sought,
     /// The request that was before it in line. If that is found, this one can be unmarked only at the next number.
     behind: Option<RequestId>,
+    /// The closed books seem to have its mark, so it is not paid however young it seems.
+    #[serde(skip)]
+    is_barred: bool,
     /// Drawn anew when the request lapses, and so at each start, since an earlier "not paid" may be true no longer.
     #[serde(skip)]
     challenge: u32,
@@ -70,22 +74,25 @@ impl Purse {
     /// The device is about to skip its open number, and others after it, which have these `takeovers` among them.
     pub(super) fn trace_line(&mut self, turn: &mut Turn, takeovers: Marks) {
         let (payer, seq, signed) = (self.member, self.account.next, self.account.signed);
-        let sent = if self.has_ordered { signed.iter().chain(&self.account.ahead).count() } else { 0 };
         let is_next = !self.account.last_was_foreign && signed.is_none_or(|order| order.payment().is_some());
         let mut line = Vec::from_iter(self.payments.line().map(|(request, keyed)| (request, keyed.clone())));
-        let sent = Vec::from_iter(line.iter().take(sent).map(|(request, _)| *request));
+        let signed = line.iter().take(signed.iter().chain(&self.account.ahead).count());
+        let signed = Vec::from_iter(signed.map(|(request, _)| *request));
         // One may have gone out of turn here, but none that was left unmarked.
         line.sort_by_key(|(_, keyed)| keyed.place);
         for (place, (request, keyed)) in line.iter().enumerate() {
-            let mark = Mark { random: keyed.mark, is_guest: self.is_guest };
-            let is_kept = if mark.takes_over() && keyed.must_mark && takeovers != Marks::ANY {
-                // An old one from before the start is a lost handset's, and the member may have made it again.
-                let is_wanted = self.payments.is_fresh(keyed) || turn.now.since(keyed.keyed_at) <= DAY;
-                is_wanted && !takeovers.covers(Marks::of(keyed.mark))
+            let (mark, is_fresh) = (self.mark_for(keyed), self.payments.is_fresh(keyed));
+            let may_show = takeovers != Marks::ANY && keyed.must_mark && (mark.takes_over() || self.is_guest);
+            let is_barred = may_show && takeovers.covers(Marks::of(keyed.mark));
+            // What a guest signs in the run in which it was keyed in leaves no mark in the closed books.
+            let would_show = may_show && (!self.is_guest || is_fresh && !signed.contains(request));
+            let stays = if would_show {
+                // An old one may be a lost device's, and the member may have made it again. This clock can only stop it.
+                is_fresh && !self.is_guest || turn.now.since(keyed.keyed_at) <= DAY
             } else {
-                self.is_young(turn, keyed) && !sent.contains(request)
+                self.is_young(turn, keyed) && !(self.has_ordered && signed.contains(request))
             };
-            if is_kept || self.traces.contains_key(request) {
+            if stays && !is_barred || self.traces.contains_key(request) {
                 continue;
             }
             let deed = Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount };
@@ -99,10 +106,11 @@ impl Purse {
                 unmarked,
             };
             let behind = place.checked_sub(1).map(|before| line[before].0);
-            let trace = Trace { sought, behind, challenge: turn.dice.random(), tries: 0, due: turn.now };
+            let (challenge, due) = (turn.dice.random(), turn.now);
+            let trace = Trace { sought, behind, is_barred, challenge, tries: 0, due };
             TRACES.put(turn.writes(), &(payer, *request), &trace);
             self.traces.insert(*request, trace);
-            if !self.is_young(turn, keyed) {
+            if is_barred || !self.is_young(turn, keyed) {
                 self.lapse(turn, *request);
             }
         }
@@ -111,7 +119,7 @@ impl Purse {
     /// No other is signed again, since a payee that lies would be paid twice. Books are closed on nothing so young,
     /// unless the date has leapt.
     fn is_young(&self, turn: &Turn, keyed: &Keyed) -> bool {
-        self.payments.is_fresh(keyed) && keyed.must_mark && turn.now.since(keyed.keyed_at) <= DAY
+        keyed.must_mark && self.payments.age(turn, keyed).is_some_and(|age| age <= DAY)
     }
 
     /// After a start, any of them may have ended in a life that is forgotten.
@@ -237,9 +245,11 @@ impl Purse {
         let Some((request, trace)) = self.ripe_traces().find(|(_, trace)| is_answered(trace)) else { return };
         let may_learn_more = trace.behind.is_some_and(|before| self.traces.contains_key(&before));
         let Some(keyed) = self.payments.get(request) else { return };
-        let (is_young, is_in_line) = (self.is_young(turn, keyed), keyed.stage == Stage::InLine);
+        let (is_young, is_in_line) =
+            (!trace.is_barred && self.is_young(turn, keyed), keyed.stage == Stage::InLine);
         // Books are closed only on what was receipted, and a till holds all that it has receipted since it started.
-        let is_too_young = is_young && turn.now.since(keyed.keyed_at).as_secs() / 60 < sure_min.into();
+        let is_too_young = is_young
+            && self.payments.age(turn, keyed).is_some_and(|age| age.as_secs() / 60 < sure_min.into());
         // All that the account has spent, less what this disk accounts for, would not cover it.
         let is_borne_out = i128::from(keyed.purchase.amount) > self.account.spent - self.payments.paid();
         let may_rejoin = is_young || is_borne_out && self.was_never_refused(turn, request);

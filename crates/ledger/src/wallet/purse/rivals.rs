@@ -59,7 +59,7 @@ pub fn is_takeover(order: &Order) -> bool {
 impl Purse {
     pub(super) fn draw_mark(&self, turn: &mut Turn) -> u32 {
         let random: u32 = turn.dice.random();
-        if self.rivals.behind_from.is_some() { random | Mark::TAKES_OVER } else { random & !Mark::TAKES_OVER }
+        if self.rivals.behind_from.is_some() { random | Mark::KEPT } else { random & !Mark::KEPT }
     }
 
     pub(in crate::wallet) fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {

@@ -43,7 +43,7 @@ impl Purse {
         };
         match order.mark {
             Some(mark) => {
-                self.payments.line().find(|(_, keyed)| keyed.mark == mark.random && is_same_sum(keyed))
+                self.payments.line().find(|(_, keyed)| mark.names(keyed.mark) && is_same_sum(keyed))
             }
             // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
             None => self.payments.oldest_in_line().filter(|(_, keyed)| {

@@ -25,7 +25,7 @@ impl Purse {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
             let is_marked = !is_payment || self.payments.needs_mark(&keyed) || !self.is_sole_signer;
-            (deed, is_marked.then_some(keyed.mark))
+            (deed, is_marked.then_some(self.mark_for(&keyed).random))
         } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
             || self.keeps_appointment(turn)
         {
@@ -62,6 +62,16 @@ impl Purse {
         let stuck = self.payments.line().take_while(|(_, keyed)| is_stuck(keyed)).count();
         if stuck > 0 {
             self.payments.move_to_front(turn, stuck);
+        }
+    }
+
+    /// The run in which a guest's request was keyed in may still be going on another device, and must be able to tell
+    /// from the closed books that this one has ended it.
+    pub(super) fn mark_for(&self, keyed: &Keyed) -> Mark {
+        let is_inherited = self.is_guest && !self.payments.is_fresh(keyed);
+        Mark {
+            random: if is_inherited { keyed.mark | Mark::KEPT } else { keyed.mark },
+            is_guest: self.is_guest,
         }
     }
 
@@ -105,7 +115,7 @@ impl Purse {
             };
             let is_payment = matches!(deed, Deed::Pay { .. });
             let mark = (!is_payment || self.payments.needs_mark(keyed) || first.mark.is_some())
-                .then_some(Mark { random: keyed.mark, is_guest: self.is_guest });
+                .then_some(self.mark_for(keyed));
             let seq = first.seq + place as Seq;
             let order = Order { seq, deed, mark, all_receipted: false, ..first };
             if let Some(link) = self.link_for(turn, &order, &keyed.purchase) {
@@ -165,7 +175,7 @@ impl Purse {
         let stopped = (self.payments.first_in_line())
             .filter(|(_, keyed)| (keyed.wants_release || is_curbed) && signed.payment().is_some());
         Some(stopped.map_or(signed, |(_, keyed)| {
-            let mark = Some(Mark { random: keyed.mark, is_guest: self.is_guest });
+            let mark = Some(self.mark_for(keyed));
             let reason = if keyed.wants_release { Reason::Released } else { Reason::Refused };
             Order { deed: Deed::Void(reason), mark, ..signed }
         }))

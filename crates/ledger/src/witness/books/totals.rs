@@ -125,7 +125,7 @@ impl Books {
                 carried.open_from = order.seq + 1;
                 carried.spent += order.amount();
                 carried.heeded = carried.heeded.max(order.heeded());
-                if let Some(mark) = order.mark.filter(|mark| mark.takes_over() && order.is_for_request()) {
+                if let Some(mark) = order.mark.filter(|mark| mark.is_kept() && order.is_for_request()) {
                     let marks = takeovers.entry(payer).or_default();
                     *marks = marks.with(Marks::of(mark.random));
                 }
