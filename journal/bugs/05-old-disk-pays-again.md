@@ -45,6 +45,9 @@ Asking them would take a new step in the API, and the payments of a client that 
 - A new payment on a handset that has been replaced and is used again is released unasked, if the handset restarts or is 15 minutes in reaching its ward. The other history is this bug's first case.
   No money moves, and the member is told to pay again. `a_new_payment_on_a_handset_that_was_replaced…` is expected to fail.
 
+No fix is left to try on the handset alone, for any of the three. A rule that reads only the disk and the certificates must answer both histories of a pair alike, and the clocks that might separate them were tried and dropped wanted payments.
+In each, every request that was keyed in is paid at most once, and is shown as it ended.
+
 Moving the account to a new key, which is advised for any lost handset, prevents all of these.
 ## Review
 The first fix compared the radio's date with the order's stamp, and a second reader found it wrong both ways. It paid twice when the takeover came within five minutes or the date had been set back.

@@ -16,3 +16,6 @@ The valley's date had gone back, so the payer was never shown it. The rest of th
 
 ## Cost
 None where the date stands. Not measured otherwise.
+
+## Review
+A second reader played random stories of backups, running copies and chains against it ([bug 96](96-restarted-market-day.md)), and found nothing. Its test fails without the fix.

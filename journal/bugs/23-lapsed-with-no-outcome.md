@@ -39,6 +39,7 @@ The outside check's R8 demanded that such a request be shown as lapsed. A second
 
 ## Cost
 Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away. The airtime was not measured.
+If the filter has the mark by chance, the request is not made ([bug 95](95-a-copy-of-a-blank-handset.md)).
 The totals have a new field, and so the database a new format: 17 to 21 bytes for each account that has had a takeover. That account's statements from its own ward are 16 bytes longer.
 An older closing still verifies. Every account that it has closed gets a full filter for good, and so costs those bytes, and is treated as before.
 Most requests that were truly released now end as `lapsed` with `said_unpaid`, since an account has usually spent more than the sum since its backup.
@@ -49,8 +50,12 @@ if the payee holds another payment of the same sum. The closed books keep only s
 The members must settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
 A new payment on a guest, or on a very old backup that was put back by hand, is not made if the device restarts before its ward, or its payee, has answered. The closed books do not keep its mark, so the disk is then just like a backup whose request
-a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --tills --days 9` and seed 104004 of `--steward --days 12` meet the same.
+a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --days 9`, with or without `--tills`, and seed 104004 of `--steward --days 12` meet the same.
 A filter of every mark would tell the two apart, but each restart, guest and till's challenge would add to it until it ruled nothing out, and it would lengthen nearly every account's totals and statements. Restore with `harrow recover`, which avoids this.
+
+No fix is left to try for either part. In each, two histories that need opposite outcomes leave the same disk, totals and payee, and the handset gives the one answer that is true in both: it does not pay, and says what it knows.
+Only a record of every closed order could separate them. A clock could too, but a wrong one would then pay what had been shown as released.
+A review weighed keeping the mark of any request that is keyed in when the disk's last order is over five days old. That is safe, but a member who pays once a week and switches off in between would fill the filter within a year or two. It was not built.
 
 ## Review
 A second reader found four holes, and each now has a test in the same file.
@@ -65,3 +70,7 @@ The replaced test was as strict about the money and stricter about the outcome. 
 A later reader attacked the rejoining of the line. No backup, from before, during or after it, has a request paid twice, since its order is marked. But the two rules that stop a doubtful request looked only at the line,
 and missed one that had stepped aside. So a refund was made again though the forgotten one had been found ([bug 6](06-refunded-twice.md)), and a payment was made though another handset had taken over ([bug 5](05-old-disk-pays-again.md)).
 Both now look at every request that may yet be signed (`a_refund_that_waits_for_a_silent_customer…` and `a_payment_that_waits_for_a_silent_payee…`).
+
+A third reader had `c985e28` and `7b2ac43` each close a ward's books on real processes, and then started this version on their folders. The closing verified, and the audit gave the same balances. A wiped witness copied the totals, and a blank handset and an old one each paid.
+`an_upgrade_keeps_closed_books…` in `crates/daemon/tests/upgrade.rs` keeps one witness's folder from each. The desk's copy of the totals has the same type, and was only read.
+`a_young_request_on_an_old_backup_keeps_one_outcome…` is stricter than the test that it replaced: it still demands one outcome and the matching balance over two restores, in four cases instead of two.

@@ -86,3 +86,4 @@ These are gaps in the checks, and no known wrong answer, so no failing test show
 
 A later reading found a false alarm in `harrow swarm --growth --days 12`, seed 106018. The storm was over hours early, and a member began to leave after the payments that were to be barred by that.
 The steward now acts at least an hour before those payments (`any_moment` in `sim/src/swarm/steward/author.rs`). That moves nothing in a storm of less than a day.
+A second reader found it as strict: no check has changed, the same dice are drawn, and only an act in the last five hours is brought forward.

@@ -31,3 +31,4 @@ and from then on looks out for a rival. The airtime was not measured.
 ## Review
 `a_backup_that_is_thirty_payments_behind…` was for a time eased to key its payment in after an hour, with its first form kept as an expected failure. A second reader found that this hid nothing, since the first form went on running, but that it was no fix.
 That form is `nor_does_one_on_which_a_payment_is_keyed_in_at_once`, and passes with its limits unchanged.
+A later reader attacked the skipping with copies of one disk at a large market ([bug 96](96-restarted-market-day.md)), and found nothing. What that reader found in the closed books is under [bug 95](95-a-copy-of-a-blank-handset.md).

@@ -37,3 +37,8 @@ In `crates/ledger/tests/stories/restarting_handsets.rs`: `at_a_large_market_it_l
 ## Cost
 A payment that cannot be afforded can stay pending for hours on such a day before it is refused, as at `c985e28`. Those that pass it are marked, and take up to five minutes longer.
 If the disk was in truth an old one, and the account can cover either payment but not both, it is the earlier one that is refused. No format changed.
+
+## Review
+A second reader played over 300 random stories at a large market, with payments beyond the limit, restarts, backups, running copies, releases, refunds, tills' challenges and closed books.
+No request was paid twice, changed its outcome or hung. Two of them are kept as `so_it_does_at_a_large_market…` in `stories/copied_disks.rs`.
+Of the three tests above, `and_the_one_that_was_passed…` passed without the fix, since it never checked that the payment had been passed. It does now.

@@ -11,3 +11,5 @@ The certificates for the first order of each chain go first (`answer_settled` in
 `a_lost_handset_learns_how_its_chain_of_payments_was_finished` in `stories/copied_disks.rs`. The first case is there too, as `a_request_ends_once_and_in_one_way…`.
 ## Cost
 None: an answer has as many certificates as before.
+## Review
+A second reader played random stories of backups, running copies and chains against it ([bug 96](96-restarted-market-day.md)), and found nothing. Its test fails without the fix.

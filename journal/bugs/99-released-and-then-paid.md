@@ -10,3 +10,5 @@ It rejoins the line, once that is empty, and is released like any other request:
 `a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one` in `stories/copied_disks.rs` is the first case.
 ## Cost
 One more order for each such release, which stays pending until that is certified.
+## Review
+A second reader played random stories of backups, running copies and chains against it ([bug 96](96-restarted-market-day.md)), and found nothing. Its test fails without the fix.
