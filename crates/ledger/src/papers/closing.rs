@@ -43,7 +43,7 @@ pub struct Totals {
     /// The most that the ward's members had proven of their takings from each ward. Like a statement's
     /// figure, it is a floor, and is never added to.
     pub proven: BTreeMap<(MemberId, WardId), i128>,
-    /// The marks of the takeovers that ended a request, so that a replacement can tell that its own is not among them.
+    /// The [kept marks](super::Mark::KEPT) that ended a request, so that a device can tell that its own is not among them.
     /// `None` in totals from before these were kept.
     pub takeovers: Option<BTreeMap<MemberId, Marks>>,
 }

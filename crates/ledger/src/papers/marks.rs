@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Mark, Order, Wire};
 
-/// A Bloom filter of marks. A false match only makes a walk longer: with ten marks, one marked order in a hundred is one.
+/// A Bloom filter of marks. A false match makes a walk longer, or stops a request. With ten marks, one in a hundred is one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks(pub(super) u128);
 
