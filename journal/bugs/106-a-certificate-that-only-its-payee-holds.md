@@ -17,3 +17,6 @@ The desk cannot tell such a payment from a passed limit, and its finding now say
 
 ## Cost
 One short text with each nudge after the first, so none for a number that is open for less than 40 minutes. The finding is longer, and begins with the same words.
+
+## Review
+A second reader followed the question and its answer by reading, and found nothing. A handset that holds both keys does not take the question for the payee's own, since it comes from a relay.

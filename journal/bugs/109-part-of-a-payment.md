@@ -17,3 +17,6 @@ But an earlier statement had shown that the till had forgotten nothing, and it t
 
 ## Cost
 A till in that state is unchecked until its next statement, ten minutes later or more. It would have asked for that one when the late payment arrived. Airtime was not measured.
+
+## Review
+A second reader found no other way to a checked part of a payment, by reading. The same rule let a loose statement renew a replacement's lease, which is mended under [105](105-false-leases.md).

@@ -31,3 +31,6 @@ and the warning against paying one sale twice ignored the state. Both are mended
 A late receipt does not change the state. The feed has no notice of it, and an old backup can show it for a payment that had been completed: `docs/api.md` now says both.
 Two tests went with the rule that was undone. Another reader found the first replaced by one that is stricter about the certificate, and by an expected failure for the books.
 The second, of an old backup whose payee is away, had no successor. `a_backup_does_not_skip_a_certificate_that_a_payee_is_still_owed` now demands that such a request is completed, and paid once.
+
+A third reader checked, by reading, the argument for leaving the rest. The payment is certified and counted in both balances, the payer and its witnesses keep the certificate, and no limit on deliveries or on a log drops or refuses anything.
+So it costs only space, retries, and a longer walk for a replacement.

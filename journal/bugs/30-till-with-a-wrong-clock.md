@@ -11,8 +11,8 @@ Sales, links and takings were ordered by the till's own clock, across restarts, 
 ## Fix
 - A counter on the disk, the *tick*, orders them (`wallet/sales.rs`).
 - A till that does not know that its disk is whole makes the sale's number a *challenge*, by setting its top bit. The payer then puts the number in the order's mark, and only such an order pays the sale.
-- So does a till that may share its key with a lost handset, for good. The lost one may know of no other, so an order that bears a challenge pays no sale that is not one, and every other mark has that bit clear.
-- There is one exception: a till that has run for five minutes and has no sign that its disk is old, while it is in a crowd or the relays are busy. It takes a certificate whose stamp is since its start,
+- So does a till that may share its key with a lost handset, for good, [except in the crowd of a large market](117-replaced-stall-jams-the-market.md). The lost one may know of no other, so an order that bears a challenge pays no sale that is not one, and every other mark has that bit clear.
+- There is one more exception: a till that has run for five minutes and has no sign that its disk is old, while it is in a crowd or the relays are busy. It takes a certificate whose stamp is since its start,
   by any of the last four dates that the radio has given. If the stamp does not fit, it says that it cannot tell (`may_be_paid`, as in [bug 77](77-paid-sales-left-unpaid.md)).
 - The day's total goes by the radio's date alone: which day it is, on which day a taking came, and whether its stamp is since the start (`wallet/today.rs`).
 
@@ -33,7 +33,7 @@ row "not with a recovered one" of `a_sale_is_paid_only_by_a_new_certificate…`,
 
 ## Cost
 A sale's number has 15 random bits, so a cheat's old order has one chance in 32,768 of bearing a challenge. Orders are marked, and so go round the witnesses twice, for a till in its first five minutes,
-for an unchecked one while the air is quiet, and for good at one that has lost takings or has replaced another. That airtime was not measured. Any other mark has 30 random bits, for 31.
+for an unchecked one while the air is quiet, and outside a large market for good at one that has lost takings or has replaced another. That airtime was not measured. Any other mark has 30 random bits, for 31.
 A marked request that was keyed in before the upgrade, and reaches the till after it, has an even chance of leaving its sale at "Cannot tell if it is paid". The disk's format changed (`daemon/src/format/ticks.rs`).
 
 ## What is left
@@ -63,3 +63,6 @@ A third reader checked the argument for what is left, and asked whether the till
 - It does not hold for two tills of which one was set up blank or restored, since that one knows that there may be another. That is mended above. The expected failure had played such a pair by accident, and now plays two copies of one disk, with the same demands.
 - It holds for a busy unchecked till. That could say that it cannot tell only by saying so of every sale, which was 38% of a rough market day's, and no check would ever resolve them.
   Witnesses could be asked since when they have held each certificate, but the answer would come after the goods had gone, and would rest on their clocks.
+
+A fourth reader played a market day whose busiest stall had been replaced, and its challenges jammed it: that is [bug 117](117-replaced-stall-jams-the-market.md).
+No request that is keyed in now can bear a challenge by chance, since `key_in` clears that bit for every one. The expected failure with two copies of one disk demands what it did, and the pair that it used to play has a test that passes.

@@ -34,6 +34,7 @@ All 14 seeds then passed. Such a payment still lapses if its payee does not answ
 
 A later reader tried the detours, by reading. A liar that also forged senders could spoil them, which is mended above. One that floods the witnesses, or drops what it should forward, still delays a check as it delays anything else.
 `a_till_asks_each_seat_in_turn…` is as strict as before: it still demands that seven ordinary questions go to seven seats.
+A third reader checked, by reading, that a detour cannot fork: a witness that gets no ack counts that seat as passed, which leaves too few to go on.
 
 Three `--growth` seeds were played again on the code on which they had failed. All three are delays in a small valley, which the end of the run cut short.
 

@@ -14,7 +14,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{LinkedOrder, Outcome, Payment, SALES_KEPT, SaleOpening, Taking, Wallet};
-use crate::papers::{Certificate, SaleNumber, Wire};
+use crate::papers::{Certificate, SaleNumber, Stamp, Wire};
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
@@ -111,7 +111,8 @@ impl Till {
         let is_clear = |it: &&LinkedOrder| it.memo.sale.is_some() || !SaleNumber::is_any_borne_by(&it.order);
         let linked: BTreeSet<_> =
             links.iter().filter(is_clear).map(|it| (it.order.payer, it.order.seq)).collect();
-        let mut till = Self::pair(sales, takings, links, |taking| wallet.recovered_from(taking));
+        let stamp_of = |taking: &Taking| wallet.held(taking).map(|held| held.stamp).unwrap_or_default();
+        let mut till = Self::pair(sales, takings, links, |taking| wallet.recovered_from(taking), stamp_of);
 
         // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.
         let mut unlinked = BTreeMap::<_, Vec<_>>::new();
@@ -145,6 +146,7 @@ impl Till {
         takings: Vec<Taking>,
         mut links: Vec<LinkedOrder>,
         recovered_from: impl Fn(&Taking) -> Option<Time>,
+        stamp_of: impl Fn(&Taking) -> Stamp,
     ) -> Self {
         let mut unpaid: BTreeMap<_, _> = sales
             .into_iter()
@@ -172,8 +174,9 @@ impl Till {
             let named = linked.memo.sale.and_then(|number| unpaid.get_mut(&number));
             let named = named.filter(|it| it.sale.is_named_by(&linked));
             if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
+                let (date, stamp) = (recovered_from(&paid.taking), stamp_of(&paid.taking));
                 match named {
-                    Some(it) if it.sale.opening.is_paid_by(&linked, recovered_from(&paid.taking)) => {
+                    Some(it) if it.sale.opening.is_paid_by(&linked, date, stamp) => {
                         let number = it.sale.number;
                         (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
                     }

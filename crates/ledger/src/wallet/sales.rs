@@ -7,9 +7,12 @@
 //! So it is at a till that may share its key with a lost handset, which holds takings of its own. That one may know of no
 //! other, so an order that bears a challenge pays no sale that is not one.
 //!
-//! There is one exception. So many stalls are switched on just before a market that their marks would jam it. So while
+//! There are two exceptions. So many stalls are switched on just before a market that their marks would jam it. So while
 //! the air is busy, a disk that is only unchecked, with no sign of being old, goes by the certificate's stamp. Of one whose
 //! stamp does not fit, it says that it cannot tell.
+//!
+//! One busy stall's marks would jam a large market too. So there a replacement also goes by stamps, and takes none that is as
+//! early as a certificate which its statements counted. It then has no guard against a lost handset that is still a till.
 
 use alloc::collections::BTreeMap;
 
@@ -19,7 +22,7 @@ use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::links::LinkedOrder;
-use crate::papers::SaleNumber;
+use crate::papers::{SaleNumber, Stamp};
 use crate::turn::Turn;
 
 /// Each till's next tick.
@@ -63,6 +66,11 @@ pub enum Memory {
     InDoubt,
     /// Nothing suggests that it has forgotten any. It started at this date by radio.
     Unchecked(Time),
+    /// The same, but for takings that statements have counted, none of which is stamped after `until`.
+    Lacking {
+        started_on: Time,
+        until: Stamp,
+    },
 }
 
 /// How the till stood when a sale was opened. It is kept with the sale.
@@ -81,18 +89,24 @@ impl SaleOpening {
 
     /// For an order whose link names the sale: whether it was certified, and is no earlier payment.
     /// `recovered_from` is as [`super::Wallet::recovered_from`] gives it.
-    pub fn is_paid_by(self, linked: &LinkedOrder, recovered_from: Option<Time>) -> bool {
+    pub fn is_paid_by(self, linked: &LinkedOrder, recovered_from: Option<Time>, stamp: Stamp) -> bool {
+        let is_since = |started_on| recovered_from.is_none_or(|date| started_on <= date);
         let is_unseen = match self.memory {
             Memory::Whole => true,
             Memory::InDoubt => linked.memo.sale.is_some_and(|number| number.is_borne_by(&linked.order)),
-            Memory::Unchecked(started_on) => recovered_from.is_none_or(|date| started_on <= date),
+            Memory::Unchecked(started_on) => is_since(started_on),
+            Memory::Lacking { started_on, until } => is_since(started_on) && until < stamp,
         };
         is_unseen && self.precedes(linked)
     }
 
     /// For such an order, if it does not pay the sale: whether only its stamp speaks against it, which its clerk chose.
     pub fn may_be_paid_by(self, linked: &LinkedOrder) -> bool {
-        matches!(self.memory, Memory::Unchecked(_)) && self.precedes(linked)
+        self.goes_by_stamps() && self.precedes(linked)
+    }
+
+    pub fn goes_by_stamps(self) -> bool {
+        matches!(self.memory, Memory::Unchecked(_) | Memory::Lacking { .. })
     }
 
     fn precedes(self, linked: &LinkedOrder) -> bool {

@@ -27,7 +27,7 @@ use super::sales::{Memory, SaleOpening, Tick, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Statement, Wire};
+use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -115,22 +115,40 @@ impl Till {
         self.ticker.next
     }
 
-    pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool) -> SaleOpening {
+    /// `spares_marks` if so many would jam the market that even a replacement asks for none.
+    pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool, spares_marks: bool) -> SaleOpening {
         let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
         let can_afford_marks = is_idle(turn) && !turn.is_any_jam_on();
-        let memory = if may_have_rival {
+        let started_on = self.today.started_on(turn.now, turn.carrier);
+        let memory = if may_have_rival && !spares_marks {
             Memory::InDoubt
         } else if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
             Memory::Whole
         } else if self.is_known_stale || self.drawers.iter().any(lacks_takings) || can_afford_marks {
-            Memory::InDoubt
+            // A stamp that a cheat has set ahead would rule out every honest one.
+            let until = self.forgotten_until().filter(|until| spares_marks && until.time() < turn.date());
+            let lacking = |(started_on, until)| Memory::Lacking { started_on, until };
+            started_on.zip(until).map_or(Memory::InDoubt, lacking)
         } else {
-            self.today.started_on(turn.now, turn.carrier).map_or(Memory::InDoubt, Memory::Unchecked)
+            started_on.map_or(Memory::InDoubt, Memory::Unchecked)
         };
         let tick = self.ticker.next;
         // So that a later start knows the sale for an earlier one.
         self.ticker.tick(turn);
         SaleOpening { tick, memory }
+    }
+
+    /// The latest stamp that a forgotten taking can bear, unless there is a sign of one that no statement has counted.
+    fn forgotten_until(&self) -> Option<Stamp> {
+        self.drawers.iter().try_fold(Stamp::default(), |latest, drawer| {
+            let is_counted = drawer.at_most().map_or(!self.is_known_stale, |most| most == drawer.at_least());
+            // With no gap between its bounds, each honest signer held every certificate that it had voted for.
+            let until = match drawer.statement.as_ref().filter(|&it| drawer.forgotten(Some(it)) > 0) {
+                Some(it) => (it.figures.least == it.figures.most).then_some(it.figures.until)?,
+                None => latest,
+            };
+            is_counted.then_some(latest.max(until))
+        })
     }
 
     /// Whether a life that the disk has forgotten may have been paid for this sale. Its payer will not say so again.

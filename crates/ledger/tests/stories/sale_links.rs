@@ -394,6 +394,74 @@ fn one_payment_does_not_pay_a_sale_at_a_handset_and_another_at_its_replacement()
     );
 }
 
+/// The vendor's handset is lost with Ann's payment, whose stamp was set so far ahead. Its replacement has been on for two
+/// hours, and may just have been restarted, when it opens a sale at a large market.
+fn replace_a_market_stall(ahead_s: u64, restarts: bool) -> (Exchange, Message, (SaleOpening, SaleNumber)) {
+    let mut exchange = Exchange::with_market(150);
+    exchange.switch_off(handset(ANN));
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(ahead_s)));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(7200);
+    assert!(exchange.open_sale(VENDOR).1.is_challenge(), "it can afford one at home");
+    if restarts {
+        exchange.lose(|_, to, _| to == handset(VENDOR));
+        exchange.switch_on(handset(VENDOR));
+        exchange.wait_s(600);
+        exchange.heal();
+    }
+    let sale = open_sale_among(&mut exchange, VENDOR, true);
+    (exchange, show, sale)
+}
+
+fn verdict_on_anns(
+    exchange: &mut Exchange,
+    seq: u32,
+    show: Message,
+    sale: (SaleOpening, SaleNumber),
+) -> Option<bool> {
+    tell(exchange, anns_order(seq), sale.1.0);
+    exchange.say(handset(ANN), handset(VENDOR), show);
+    exchange.wait_s(60);
+    exchange.verdict_on(VENDOR, sale, 450)
+}
+
+#[test]
+fn a_replaced_stall_at_a_large_market_has_no_order_marked() {
+    for restarts in [false, true] {
+        let (mut exchange, _, sale) = replace_a_market_stall(0, restarts);
+        assert!(!sale.1.is_challenge(), "restarts: {restarts}");
+        let show = exchange.certify_as_ann(anns_order(1), Stamp::at(exchange.now));
+        assert_eq!(verdict_on_anns(&mut exchange, 1, show, sale), Some(true));
+    }
+}
+
+#[test]
+fn and_takes_no_payment_that_the_lost_handset_took_whatever_its_stamp() {
+    for (ahead_s, restarts) in
+        [0, 3600, 7500, 8000, 86_400].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut exchange, show, sale) = replace_a_market_stall(ahead_s, restarts);
+        assert_ne!(verdict_on_anns(&mut exchange, 0, show, sale), Some(true), "{ahead_s} s, {restarts}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one payment paid a sale at each")]
+fn nor_one_that_the_lost_handset_is_taking_at_the_same_market() {
+    let (mut exchange, till) = (Exchange::with_market(150), handset(VENDOR));
+    exchange.switch_off(handset(ANN));
+    let lost = exchange.pause(till);
+    exchange.restart_from(till, Disk::new());
+    exchange.wait_s(7200);
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
+    let verdicts = [exchange.pause(till), lost].map(|handset_in_use| {
+        exchange.resume(handset_in_use);
+        let sale = open_sale_among(&mut exchange, VENDOR, true);
+        verdict_on_anns(&mut exchange, 0, show.clone(), sale)
+    });
+    assert_ne!(verdicts, [Some(true); 2], "one payment paid a sale at each");
+}
+
 #[test]
 fn an_honest_order_that_is_marked_pays_a_sale_that_is_no_challenge() {
     let mut exchange = Exchange::new();

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_node::pairing::{Sale, Till};
-use harrow_node::{Memory, Notice, Outcome, PaidFor, Purchase, Request, Taking};
+use harrow_node::{Notice, Outcome, PaidFor, Purchase, Request, Taking};
 use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Action, Event, NodeId, Record, Scenario, Seen};
 use rand::Rng;
@@ -88,7 +88,7 @@ fn alike<'a>(payment: &Fate<Purchase>, fates: &'a Fates, signings: &Signings) ->
 
 /// Whether the till went by stamps for this sale, and holds a payment for it that bears a date which it never heard.
 fn has_odd_stamp(simulation: &Simulation<impl Watcher>, till: NodeId, sale: &Sale) -> bool {
-    let handset = simulation.handset(till).filter(|_| matches!(sale.opening.memory, Memory::Unchecked(_)));
+    let handset = simulation.handset(till).filter(|_| sale.opening.goes_by_stamps());
     let links = handset.map(|it| it.linked_orders(sale.seller)).unwrap_or_default();
     let names_it = |taking: &Taking| {
         links.iter().any(|it| {

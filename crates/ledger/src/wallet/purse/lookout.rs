@@ -50,6 +50,10 @@ impl Lookout {
         self.alert_until = now + ALERT_SPELL;
     }
 
+    pub fn is_alert(&self, now: Time) -> bool {
+        now < self.alert_until
+    }
+
     /// An order that no other device can have signed is settled, so none had got further when it was signed.
     pub fn note_own_order(&mut self) {
         self.lease.renew(self.signed_at);
@@ -114,7 +118,7 @@ impl Purse {
         let of: Seats = if dissenters.iter().any(|seat| !self.lookout.known_dissenters.contains(seat)) {
             (0..SEATS).collect()
         } else {
-            stale.take(wanted).chain((turn.now < self.lookout.alert_until).then_some(next)).collect()
+            stale.take(wanted).chain(self.lookout.is_alert(turn.now).then_some(next)).collect()
         };
         if of.count() > 0 && is_idle(turn) && !turn.is_any_jam_on() {
             let nonce = Nonce(turn.dice.random());

@@ -17,6 +17,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Purse;
+use super::shared_fence::is_large_with_market;
 use crate::papers::{Batch, Mark, Order};
 use crate::turn::Turn;
 use crate::wallet::payments::{Keyed, Payments};
@@ -63,7 +64,10 @@ impl Purse {
     }
 
     pub(in crate::wallet) fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {
-        self.till.open_sale(turn, self.rivals.may_exist)
+        let is_at_large_market =
+            turn.carrier.is_in_crowd() && turn.charter.wards.iter().any(is_large_with_market);
+        let spares_marks = is_at_large_market && !self.lookout.is_alert(turn.now);
+        self.till.open_sale(turn, self.rivals.may_exist, spares_marks)
     }
 
     /// Whether the number before was settled by a takeover of this device's own. A lost handset meets that one first.

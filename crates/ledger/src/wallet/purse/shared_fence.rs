@@ -6,7 +6,7 @@
 //! And so do the payments that a market has left over, while their payers are at home behind a jam.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::MemberId;
+use harrow_charter::{MemberId, Ward};
 use rand::Rng;
 
 use super::Purse;
@@ -61,7 +61,10 @@ impl Appointment {
 }
 
 pub(super) fn has_large_market(turn: &Turn, member: MemberId) -> bool {
-    let ward = turn.charter.ward(turn.charter.member(member).ward);
+    is_large_with_market(turn.charter.ward(turn.charter.member(member).ward))
+}
+
+pub(super) fn is_large_with_market(ward: &Ward) -> bool {
     ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN
 }
 
