@@ -231,9 +231,11 @@ class Node:
 
     def crash_in(self, real_s, path, body, headers=()):
         """Posts a request, and restarts the node so long after, whatever it is doing. Returns the request's status."""
-        timer = threading.Timer(real_s, self.restart)
+        process, timer = self.process, threading.Timer(real_s, self.restart)
         timer.start()
         status, _ = self.call("POST", path, body, headers)
+        # On a busy machine the request may reach the next process, which knows no session. Then the first gave no answer.
+        status = None if status == 423 and self.process is not process else status
         timer.join()
         return status
 
