@@ -1,20 +1,19 @@
 # 111. Five crashes in the middle of unlocking made a member wait, as if their PIN had been wrong
-**State:** open. It was found by the outside check, and no fix has been tried yet.
+**State:** fixed.
 
 ## How it showed
 In `storm_of_crashes`, with seed 9619, a handset was killed again and again while its member unlocked it with the right PIN. It then turned down their requests for over half a minute, which breaks promise A6.
 
 ## Cause
-`Pins::check` saves a miss before it hashes the guess, so that pulling the battery gains a guesser nothing. A crash during the hash leaves that miss on the disk, and five in a row begin the wait.
+`Pins::check` saved a miss before it hashed the guess, so that pulling the battery would gain a guesser nothing. A crash during the hash left that miss on the disk, and five in a row began the wait.
 
 ## Fix
-None yet. It could hash first, and then save either outcome in one write before it answers. A guesser who cut the power before that write would have learnt nothing.
+It hashes first, compares in constant time, and then makes one write before it answers, whether the guess was right or wrong. That write is made even if it changes nothing.
+So the time, the disk's activity and the error from a full disk are the same for both. If the power is cut before the write lands, the guess is not counted and the guesser has learnt nothing. If it lands, a wrong guess is counted.
+Whoever can read the file as it is written can read the keys beside it, and a PIN was never meant to stop them.
 
 ## Tests
-`a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin` in `crates/daemon/tests/secrets.rs` is expected to fail.
+In `crates/daemon/tests/secrets.rs`: `a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin`, which failed before, and `a_guess_that_cannot_be_counted_gets_the_same_answer_right_or_wrong`, which fails if the needless write is skipped.
 
 ## Cost
-None.
-
-## What is left
-It takes five crashes in a row, each in the moment that a PIN is being checked. The member waits 30 seconds, or sets a new PIN with their recovery words. Nothing is lost.
+None. A right PIN takes one write where it took two.

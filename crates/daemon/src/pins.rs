@@ -110,12 +110,12 @@ impl Pins {
                 return Err(PinError::Wait(left_s));
             }
         }
-        // The miss is on the disk before the guess is looked at, so that pulling the battery gains nothing.
-        self.save(member, Pin { misses: pin.misses.saturating_add(1), missed_s: uptime_s, ..pin })?;
-        if blake3::Hash::from(hash(guess, &pin.salt)) != pin.hash {
-            return Err(PinError::Wrong);
-        }
-        self.save(member, Pin { misses: 0, ..pin })
+        let is_right = blake3::Hash::from(hash(guess, &pin.salt)) == pin.hash;
+        let misses = if is_right { 0 } else { pin.misses.saturating_add(1) };
+        // Right or wrong, a guess makes this one write before any answer, even if it changes nothing. So whoever
+        // pulls the battery in time to stop a miss from being counted has learnt nothing.
+        self.save(member, Pin { misses, missed_s: uptime_s, ..pin })?;
+        if is_right { Ok(()) } else { Err(PinError::Wrong) }
     }
 
     /// Returns the new session's key. Sessions end with the process.

@@ -40,7 +40,6 @@ fn a_guesser_gets_sixteen_tries_in_a_day_however_often_they_restart_the_handset(
 
 /// Whatever the file holds at any moment is what a crash at that moment would leave.
 #[test]
-#[should_panic(expected = "a crash would leave a miss")]
 fn a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin() {
     let scratch = tempfile::tempdir().unwrap();
     let mut pins = Pins::load(&Folder::at(scratch.path())).unwrap();
@@ -56,6 +55,17 @@ fn a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin() {
         });
         assert!(!was_counted, "a crash would leave a miss");
     }
+}
+
+/// A guesser who could tell the two apart would only have to stop the write, by a power cut or a full disk.
+#[test]
+fn a_guess_that_cannot_be_counted_gets_the_same_answer_right_or_wrong() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut pins = Pins::load(&Folder::at(scratch.path())).unwrap();
+    pins.set(CLEO, "2468").unwrap();
+    std::fs::create_dir(scratch.path().join("pins.json.new")).unwrap();
+    let [right, wrong] = ["2468", "0000"].map(|guess| pins.check(CLEO, guess, 0).unwrap_err().to_string());
+    assert_eq!(right, wrong);
 }
 
 #[test]
