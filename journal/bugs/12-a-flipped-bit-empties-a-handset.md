@@ -35,5 +35,7 @@ Damage anywhere in the wallet also dropped every taking that could still be read
 The reader of redb's file takes nothing that fails a checksum, so on another layout it would keep nothing, and could not keep something false. `Cargo.lock` pins redb 5.0.1.
 Mending one bit is ten lines of that reader, and stays.
 
-A later reader cut a real handset's database short at seven lengths, lengthened it, zeroed its header and spoiled 27 bytes of the header in turn. Each opened whole, was mended or was reported, but for a file of no length, which is taken for a wiped disk.
+A later reader cut a real handset's database short at seven lengths, lengthened it, zeroed its header and spoiled 27 bytes of the header in turn. Each opened whole, was mended or was reported, but for a file of no length, which was taken for a wiped disk in silence.
+On a handset that is now reported as damage, since its owner must know that what was waiting to go is lost: `a_handset_whose_database_is_cut_to_nothing_says_so…` in `upgrade.rs`.
+A new database gets its name only once it is whole, so a power cut in the first start raises no such alarm. A relay still takes an empty file for a wiped disk, and catches up.
 One bit emptied a database of format 1, which has no table that names its format and so was read as the latest. That is mended: `a_database_of_the_first_format_is_mended_as_it_is_upgraded` in `upgrade.rs`.

@@ -186,7 +186,9 @@ impl Keeper {
                 write_durably(&folder.database(), &snapshot.0)?;
                 self.cursor = snapshot.open()?.last_notice();
             }
-            Step::Wipe => write_durably(&folder.database(), b"")?,
+            Step::Wipe => {
+                remove(fs::remove_file(folder.database())).and_then(|()| sync_parent(&folder.database()))?
+            }
             Step::Destroy => {
                 remove(fs::remove_dir_all(folder.path())).and_then(|()| sync_parent(folder.path()))?;
                 self.cursor = 0;

@@ -29,9 +29,18 @@ impl Store {
         try_out: impl Fn(&Disk) -> Result<(), Damaged>,
         is_salvaged: &mut bool,
     ) -> Result<Self, StoreError> {
-        let path = folder.database();
+        let (path, draft) = (folder.database(), folder.database().with_added_extension("new"));
         let open = |path| Self::open(path).and_then(|store| store.dedicate(exchange).map(|()| store));
-        let error = match open(&path) {
+        let is_relay = folder.settings().is_ok_and(|settings| settings.relay.is_some());
+        // A new database gets its name once it is whole, so that a power cut leaves nothing that looks like damage.
+        if !path.try_exists()? && !path.is_symlink() {
+            fs::File::create(&draft)?;
+            open(&draft)?;
+            fs::rename(&draft, &path)?;
+        }
+        // A relay catches up unaided, but a handset's owner must know that what was waiting to go is lost.
+        let is_cut = !is_relay && fs::metadata(&path).is_ok_and(|file| file.len() == 0);
+        let error = match if is_cut { Err(StoreError::Damaged("it is empty".into())) } else { open(&path) } {
             Err(error @ StoreError::Damaged(_)) => error,
             opened => return opened,
         };
@@ -50,7 +59,7 @@ impl Store {
             broken.insert(table);
             (kept, is_whole) = (N::salvage(kept, &broken), false);
         }
-        let notice = match folder.settings().is_ok_and(|settings| settings.relay.is_some()) {
+        let notice = match is_relay {
             true => RELAY_EMPTIED.into(),
             // An earlier notice that nobody has seen yet is no better news.
             false if is_whole && !kept.is_empty() => folder.loss().unwrap_or(ALL_KEPT.into()),
@@ -58,7 +67,6 @@ impl Store {
         };
 
         // Until the last step the damaged file is in place, so after a power cut all this is done again.
-        let draft = path.with_added_extension("new");
         fs::File::create(&draft)?;
         open(&draft)?.fill(&kept, &feed)?;
         folder.note_loss(&notice)?;
