@@ -15,3 +15,6 @@ The merge orders such lives by the relays' date, as bug 88 describes.
 
 ## Cost
 That of bug 88.
+
+## Review
+A second reader found no hole, by reading.

@@ -16,3 +16,6 @@ A text stays in the folder that the handset has it in. The merged texts are numb
 
 ## Cost
 None.
+
+## Review
+A second reader found no hole, by reading.

@@ -17,3 +17,6 @@ A damaged one is now tried out as it is repaired, as at any start. The feed alwa
 
 ## Cost
 None.
+
+## Review
+A second reader found no hole, by reading.

@@ -15,3 +15,6 @@ It forgets only the keys that the new charter no longer lists.
 
 ## Cost
 None.
+
+## Review
+A second reader found no hole, by reading.

@@ -15,3 +15,6 @@ The sale is refused, with advice to restart the handset.
 
 ## Cost
 None.
+
+## Review
+A second reader found no hole, by reading.

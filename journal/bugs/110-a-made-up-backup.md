@@ -9,11 +9,23 @@ so it would sign and send whatever was pending among them, though a PIN is to ke
 Two fixes met. A backup opens with the seeds of whoever sealed it ([bug 15](15-backups-that-no-longer-open.md)), and a handset in use takes one ([bug 16](16-an-old-backup-replaces-a-newer-disk.md)). Nothing tied a row to a seed.
 
 ## Fix
-A member's part of the file gives only that member's texts. The rest speaks only for those who sealed it, those who have left the exchange, and whoever is restoring it by their own PIN or words.
-Anyone else's texts are left out. So are the wallet and the till as a whole, if they hold such a member's account, payments, takings or sales. The answer names the member.
+A member's part of the file gives only that member's texts. The rest speaks only for those who sealed it, and for whoever is restoring it by their own PIN or words (`keep_vouched` in `crates/node/src/rows.rs`).
+
+- Anyone else's texts and wallet rows are left out, and the answer names each such member of the household. If one of them has not left, the whole wallet and till are left out, so that they can still restore it.
+- The desk's rows are taken only on the word of the member whose PIN guards the desk.
+- A notice is taken only if the steward's signature on it is sound.
 
 ## Tests
-`a_housemate_cannot_pay_or_write_for_another_by_a_backup…` in `crates/daemon/tests/upgrade.rs` is the first case. `a_members_part_of_a_backup_holds_nobody_elses_texts` is in `secrets.rs`.
+In `crates/daemon/tests/upgrade.rs`, `a_housemate_cannot_pay_or_write_for_another_by_a_backup…` is the first case, and `a_backup_does_not_speak_for_one_who_has_left…` and `a_made_up_backup_plants_nothing…` are from the review.
+`a_members_part_of_a_backup_holds_nobody_elses_texts` is in `secrets.rs`.
 
 ## Cost
-A backup that was made while a housemate had left must be restored by that housemate, if they have come back since. Rows in the name of one who has left are still taken on trust.
+A backup that was made after a housemate had left gives their own texts and payments back only with their words or PIN. A backup no longer brings back the notices of a former steward.
+A member who restores a file that somebody else has made up still vouches for what it says in their own name, as `docs/members.md` warns.
+
+## Review
+A second reader broke the first fix four ways, each with a test that failed.
+It trusted rows in the name of one who had left, whose key the handset still holds. It looked for owners in six tables only, so a housemate's statements, deliveries and guards against a second refund could be made up;
+now every table of the wallet counts, by the member with whom its keys begin. It took the desk's rows from anyone. And it showed a made-up notice as the steward's.
+By reading, it also left out an honest member's whole wallet if the handset had rows of [an earlier owner](102-a-used-handset.md), who could never restore it. Those rows alone are left out now.
+The helper that opens a backup in `secrets.rs` now names each seed's member, and its tests demand what they did before.

@@ -31,3 +31,4 @@ Wrong dates at the relays misorder two such sets too, as does a wrong clock if a
 ## Review
 The first fix read no date, and left every pair of unlinked backups misordered. A second reader found that it takes only one blank handset, if the sender has written in over 16 lives between the backups,
 and that it could then [stop a text](100-overtaken-by-an-older-backup.md). The dates are from that review, as is [bug 101](101-a-backup-empties-the-archive.md).
+A third reader found no hole in the dates, by reading.

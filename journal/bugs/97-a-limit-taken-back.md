@@ -18,3 +18,6 @@ It is marked, as is the order that takes its place, so the two cannot split the 
 
 ## Cost
 No frame changes where nothing is taken back. Speed was not measured.
+
+## Review
+A second reader found no hole, by reading. If the charter lacks the limit because a repair lost the amendment, witnesses may have voted for the deed. The handset is then as one on an old disk, and a repair makes it read before it writes.

@@ -37,10 +37,10 @@ impl Writes {
     }
 }
 
-/// The rows whose key starts with one byte. The ledger has 0x10 to 0x2f, the post 0x30 to 0x3f,
-/// the mesh 0x40 to 0x4f, the node 0x50 to 0x5f, its driver 0x60 to 0x6f and the steward 0x70 to 0x7f.
+/// The rows whose key starts with one byte. The witness has 0x10 to 0x1f, the wallet 0x20 to 0x2f and 0x40 to 0x4f,
+/// the post 0x30 to 0x3f, the node 0x50 to 0x5f, its driver 0x60 to 0x6f and the steward 0x70 to 0x7f.
 pub struct Table<K, V> {
-    prefix: u8,
+    pub prefix: u8,
     row: PhantomData<fn(K, V)>,
 }
 

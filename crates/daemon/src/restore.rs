@@ -27,7 +27,7 @@ pub struct Restored {
 }
 
 /// The rows of `disk` with those of the backup, for a handset that holds these seeds. A backup speaks only for its
-/// makers, for those who have left, and for whoever `is_present` by their PIN or their words.
+/// makers, and for whoever `is_present` by their PIN or their words.
 pub fn restore(
     disk: &Disk,
     backup: Opened,
@@ -53,13 +53,14 @@ pub fn restore(
     let (mut rows, Opened { rows: mut backed_up, mut makers, is_whole, .. }) = (disk.clone(), backup);
     let latest = latest_charter(charter, &Pairings, [&backed_up]);
     let latest = latest.as_ref().unwrap_or(charter);
-    let household = seeds.keys().take(1).flat_map(|&own| &latest.handset(latest.member(own).handset).members);
-    makers.extend(household.filter(|&&own| is_present(own) || latest.has_left(own)));
-    let absent = rows::keep_only(&mut backed_up, &makers).map_err(|_| BackupError::NotOurs)?;
-    let absent = absent.first().filter(|&&it| latest.is_member(it)).map(|&it| {
-        let name = &latest.member(it).name;
-        format!("The backup has texts or payments of {name}, who did not seal it. Those were left out, and so were any payments and sales with them: have {name} restore it.")
-    });
+    let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
+    let handset = latest.member(any).handset;
+    // The desk is behind this member's PIN.
+    let holder = latest.residents(handset).find(|own| seeds.contains_key(own)).unwrap_or(any);
+    let household = &latest.handset(handset).members;
+    makers.extend(household.iter().filter(|&&own| is_present(own)));
+    let absent = rows::keep_vouched(&mut backed_up, &makers, holder, latest, &Pairings);
+    let absent = absent.map_err(|_| BackupError::NotOurs)?;
 
     let has_all_texts = rows::add_backup(&mut rows, backed_up, is_whole && !has_own_past);
     let has_all_texts = has_all_texts.map_err(|_| BackupError::NotOurs)?;
@@ -68,10 +69,22 @@ pub fn restore(
         (!is_whole, ONLY_TEXTS),
         (is_whole && has_own_past, HAS_OWN_PAYMENTS),
         (!has_all_texts, HAS_OWN_TEXTS),
-        (absent.is_some(), absent.as_deref().unwrap_or_default()),
     ];
-    let reasons = Vec::from_iter(reasons.into_iter().filter_map(|(is_so, words)| is_so.then_some(words)));
+    let reasons = reasons.into_iter().filter(|&(is_so, _)| is_so).map(|(_, words)| words.to_owned());
+    let absent = household.iter().filter(|own| absent.contains(own));
+    let reasons = Vec::from_iter(reasons.chain(absent.map(|&own| did_not_seal(own, latest))));
     Ok(Restored { rows, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })
+}
+
+fn did_not_seal(member: MemberId, charter: &Charter) -> String {
+    let name = &charter.member(member).name;
+    if charter.has_left(member) {
+        format!("{name} had left and did not seal the backup, so their own texts and payments were left out.")
+    } else {
+        format!(
+            "The backup has texts or payments of {name}, who did not seal it. Those were left out, and so were any payments and sales with them: have {name} restore it."
+        )
+    }
 }
 
 /// A machine whose outputs are never carried out.

@@ -11,7 +11,7 @@ use std::{fs, thread};
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::{Amendment, Change, Move, Steward, Successor};
+use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
@@ -26,6 +26,8 @@ use tempfile::TempDir;
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 /// The witness's log of certificates.
 const LOG_TABLE: u8 = 0x10;
+/// Each member's count of takings and sales.
+const TICKS: Table<MemberId, u64> = Table::new(0x28);
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 /// The first amendment that a desk withholds.
 const WITHHELD: Table<(), u32> = Table::new(0x77);
@@ -437,7 +439,10 @@ async fn start_damaged(folder: Folder) -> Client {
     let mut file = fs::read(folder.database()).unwrap();
     file[0] ^= 1;
     fs::write(folder.database(), file).unwrap();
+    start_mending(folder).await
+}
 
+async fn start_mending(folder: Folder) -> Client {
     let client = Client(folder.clone());
     thread::spawn(move || run_handset(&folder));
     while let Err(error) = client.status().await {
@@ -604,19 +609,36 @@ async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_hand
     client.status().await.unwrap();
 }
 
-/// Ann knows only her own words. Ada's rows stand for whatever Ann might make up, such as a payment to herself.
-#[tokio::test]
-async fn a_housemate_cannot_pay_or_write_for_another_by_a_backup_that_she_has_sealed_herself() {
-    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-    let (charter, folder) = (with_steward(&valley), folder(&valley, "payer"));
-    let charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
+/// Ada's handset with a new disk and these further changes, which Ann has joined and unlocked. And the rows of the old disk.
+async fn shared_with_ann(valley: &TempDir, changes: &[Change]) -> (Client, Visit, Charter, Disk) {
+    let (charter, folder) = (with_steward(valley), folder(valley, "payer"));
+    let mut charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
+    for change in changes {
+        charter = charter.amended(&Amendment::sign(change.clone(), &steward(), &charter), &Pairings).unwrap();
+    }
     write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
-    let rows = Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
+    let rows = rows_of(&folder);
     fs::remove_file(folder.database()).unwrap();
     let ada = start(folder, run_handset).await;
     ada.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
     let unlocked: Value = ada.post("/v1/unlock", &json!({ "member": "Ann", "pin": "2580" })).await.unwrap();
     let ann = Visit { session: unlocked["session"].as_str().map(String::from), ..ada.visit() };
+    (ada, ann, charter, rows)
+}
+
+fn rows_of(folder: &Folder) -> Disk {
+    Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap()
+}
+
+fn sealed_by_ann(rows: &Disk, charter: &Charter) -> Vec<u8> {
+    backup::seal(rows, charter.id, &[(charter.named("Ann").unwrap(), Words([7; 32]).seed(0))].into()).unwrap()
+}
+
+/// Ann knows only her own words. Ada's rows stand for whatever Ann might make up, such as a payment to herself.
+#[tokio::test]
+async fn a_housemate_cannot_pay_or_write_for_another_by_a_backup_that_she_has_sealed_herself() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (ada, ann, charter, rows) = shared_with_ann(&valley, &[]).await;
 
     // Ada's texts are in Ann's own part of the first, and among the rest in the second.
     let files = ["Ada", "Ann"].map(|name| {
@@ -632,4 +654,53 @@ async fn a_housemate_cannot_pay_or_write_for_another_by_a_backup_that_she_has_se
     ada.visit().upload::<Value>("/v1/backup", files[1].clone()).await.unwrap();
     assert_eq!(get(&ada, "/v1/payments").await[0]["note"], "cheddar");
     assert_eq!(get(&ada, "/v1/texts").await[0]["body"], "Any cheddar left?");
+}
+
+/// The handset still holds Ada's key, and would send whatever was pending in her name.
+#[tokio::test]
+async fn a_backup_does_not_speak_for_one_who_has_left_but_still_gives_its_maker_her_own_wallet() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let leave = |membership| Change::Membership { member: MemberId(0), membership };
+    let (ada, ann, charter, mut rows) =
+        shared_with_ann(&valley, &[Membership::Leaving, Membership::Left].map(leave)).await;
+    let mut ticks = Writes::default();
+    TICKS.put(&mut ticks, &charter.named("Ann").unwrap(), &700);
+    ticks.apply_to(&mut rows);
+
+    let answer: Value = ann.upload("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
+    assert_eq!([get(&ada, "/v1/payments").await, get(&ada, "/v1/texts").await], [json!([]), json!([])]);
+    assert!(answer["loss"].as_str().unwrap().contains("Ada"), "{answer}");
+    assert!(TICKS.load::<Vec<_>>(&rows_of(&ada.0)).unwrap().iter().any(|&(_, tick)| tick >= 700));
+}
+
+/// One row stands for each: a table of Ada's wallet that holds no payment, the desk, and the steward's notices.
+#[tokio::test]
+async fn a_made_up_backup_plants_nothing_in_a_housemates_wallet_or_desk_and_no_notice() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (ada, ann, charter, _) = shared_with_ann(&valley, &[]).await;
+    let signature = Amendment::sign(freeze(&charter).change, &steward(), &charter).signature;
+    let mut forged = Writes::default();
+    TICKS.put(&mut forged, &MemberId(0), &700);
+    Table::new(0x79).put(&mut forged, &(), &u32::MAX);
+    Table::new(0x71).put(&mut forged, &1_u32, &(1_u32, None::<u16>, "Pay Ann".to_owned(), signature));
+    let mut rows = Disk::new();
+    forged.apply_to(&mut rows);
+
+    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
+    let disk = rows_of(&ada.0);
+    rows.retain(|key, value| disk.get(key) == Some(value));
+    assert_eq!(rows, Disk::new());
+}
+
+#[tokio::test]
+async fn a_handset_whose_database_is_cut_to_nothing_says_so_and_one_that_has_none_does_not() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let [cut, new] = ["payer", "payee"].map(|name| folder(&valley, name));
+    fs::write(cut.database(), "").unwrap();
+    assert!(start_mending(cut).await.status().await.unwrap().troubles.concat().contains("may be lost"));
+
+    // A power cut in the first start leaves only this.
+    fs::write(new.database().with_added_extension("new"), [0; 9]).unwrap();
+    fs::remove_file(new.database()).unwrap();
+    assert!(!start(new, run_handset).await.0.path().join("loss").exists());
 }

@@ -69,18 +69,40 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
 
 /// Whether some member has used the disk, and none of this household is known to have.
 pub fn are_anothers(disk: &Disk, household: &[MemberId]) -> bool {
-    let owners = &post::owners(disk).unwrap_or_default() | &wallet::owners(disk).unwrap_or_default();
+    let owners = &post::owners(disk).unwrap_or_default() | &payers(disk).unwrap_or_default();
     !owners.is_empty() && !household.iter().any(|own| owners.contains(own))
 }
 
-/// Takes out the texts of all but these members, and the whole wallet and till if they are anyone else's too.
-/// Returns those whose rows it took out.
-pub fn keep_only(disk: &mut Disk, members: &BTreeSet<MemberId>) -> Result<BTreeSet<MemberId>, Damaged> {
-    let (writers, payers) = (&post::owners(disk)? - members, &wallet::owners(disk)? - members);
-    let texts = members.iter().map(|&own| post::of_member(disk, own)).collect::<Result<Vec<_>, _>>()?;
-    disk.retain(|key, _| !Unit::Texts.holds(key) && (payers.is_empty() || !Unit::Money.holds(key)));
-    disk.extend(texts.into_iter().flatten());
-    Ok(&writers | &payers)
+/// The members whose wallets and tills these rows hold. An upgrade gives every disk one row of a witness's, below 0x20.
+fn payers<'a>(
+    rows: impl IntoIterator<Item = (&'a Vec<u8>, &'a Vec<u8>)>,
+) -> Result<BTreeSet<MemberId>, Damaged> {
+    let rows = rows.into_iter().filter(|(key, _)| Unit::Money.holds(key) && key[0] >= 0x20);
+    wallet::owners(&rows.map(|(key, value)| (key.clone(), value.clone())).collect())
+}
+
+/// Takes out of a backup all that its makers could have made up in another's name, given the members for whom it
+/// `speaks` and the `holder` of the desk. Returns those whose rows it took out.
+pub fn keep_vouched(
+    backup: &mut Disk,
+    speaks: &BTreeSet<MemberId>,
+    holder: MemberId,
+    charter: &Charter,
+    verifier: &dyn Verifier,
+) -> Result<BTreeSet<MemberId>, Damaged> {
+    let (writers, others) = (&post::owners(backup)? - speaks, &payers(&*backup)? - speaks);
+    let texts = speaks.iter().map(|&own| post::of_member(backup, own)).collect::<Result<Vec<_>, _>>()?;
+    // A housemate can restore the whole wallet for themselves, but only while the handset has no payments.
+    let waits = charter.residents(charter.member(holder).handset).any(|own| others.contains(&own));
+    backup.retain(|key, value| match key.first().map(|&table| Unit::of(table)) {
+        Some(Unit::Money) => !waits && payers([(key, &*value)]).is_ok_and(|it| it.is_subset(speaks)),
+        Some(Unit::Desk) => speaks.contains(&holder),
+        Some(Unit::Signed) => true,
+        Some(Unit::Texts) | None => false,
+    });
+    backup.extend(texts.into_iter().flatten());
+    harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
+    Ok(&writers | &others)
 }
 
 /// Whether the rows cannot be those of this member's household in this exchange, by their texts or their amendments.

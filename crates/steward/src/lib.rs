@@ -26,4 +26,4 @@ pub use crier::Crier;
 pub use desk::Desk;
 pub use gossip::{has_foreign_amendments, keep_amendments, restore};
 pub use notice::{NOTICE_BYTES_MAX, Notice};
-pub use reader::Reader;
+pub use reader::{Reader, keep_genuine_notices};

@@ -3,8 +3,9 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, Start, Time};
+use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, Change, Move};
 use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, Urgency};
 use harrow_ledger::Turn;
@@ -28,6 +29,21 @@ const TRIES_PER_RELAY: u32 = 2;
 /// And after this many relays the handset is taken to be out of reach, until the next doubt.
 const RELAYS_MAX: u32 = 3;
 const ACQUAINTED_MAX: usize = 4096;
+
+/// A notice is checked as it arrives and not as it is loaded, and a member can put any into a backup.
+pub fn keep_genuine_notices(
+    charter: &Charter,
+    disk: &mut Disk,
+    verifier: &dyn Verifier,
+) -> Result<(), Damaged> {
+    let (notices, mut writes) = (NOTICES.load::<BTreeMap<_, _>>(disk)?, Writes::default());
+    for notice in notices.values().filter(|notice| notice.is_genuine(charter, verifier)) {
+        NOTICES.put(&mut writes, &notice.issued_s, notice);
+    }
+    disk.retain(|key, _| !key.starts_with(&[NOTICES.prefix]));
+    writes.apply_to(disk);
+    Ok(())
+}
 
 pub struct Reader {
     member: MemberId,

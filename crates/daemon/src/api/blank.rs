@@ -209,7 +209,7 @@ async fn finish(
     let store = blank.own_store()?;
     let disk = store.disk()?;
     if let Some(opened) = opened {
-        let is_present = |member| blank.seeds.contains_key(&member);
+        let is_present = |member| blank.past_seeds.contains_key(&member);
         restore(&disk, opened, &blank.charter, &blank.seeds, is_present)?.save(
             &disk,
             &store,

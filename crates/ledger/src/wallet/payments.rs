@@ -14,11 +14,11 @@ use crate::turn::Turn;
 
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// Of the requests that may yet be traced.
-const MEANS: Table<RequestId, Means> = Table::new(0x2a);
+pub const MEANS: Table<RequestId, Means> = Table::new(0x2a);
 /// The request of each member's that last went out of turn, and how many they had keyed in by then.
 const OUT_OF_TURN: Table<MemberId, (RequestId, usize)> = Table::new(0x2d);
 /// The requests that the handset has set out to release by itself, since the member may have made them again on another.
-const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
+pub const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {

@@ -3,7 +3,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::MemberId;
 
 use super::rivals::Rivals;
@@ -12,7 +12,7 @@ use crate::wallet::archive::ARCHIVES;
 use crate::wallet::drawer::TAKINGS;
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
-use crate::wallet::payments::PAYMENTS;
+use crate::wallet::payments::{MEANS, OVERTAKEN, PAYMENTS};
 use crate::wallet::sales::{TICKS, Tick};
 use crate::wallet::suspicion::Suspicion;
 
@@ -34,14 +34,17 @@ pub fn has_own_past(disk: &Disk) -> Result<bool, Damaged> {
     Ok(!PAYMENTS.load::<Vec<_>>(disk)?.is_empty() || !ARCHIVES.load::<Vec<_>>(disk)?.is_empty())
 }
 
-/// The members whose accounts, payments, takings or sales these rows hold.
-pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
-    let mut owners = BTreeSet::from_iter(ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.into_keys());
-    owners.extend(PAYMENTS.load::<Vec<_>>(disk)?.iter().map(|(_, keyed)| keyed.purchase.payer));
-    owners.extend(TAKINGS.load::<Vec<_>>(disk)?.iter().flat_map(|(key, held)| [key.0, held.taking.payee]));
-    owners.extend(LINKS.load::<Vec<_>>(disk)?.iter().map(|((payee, ..), _)| *payee));
-    owners.extend(ARCHIVES.load::<Vec<_>>(disk)?.iter().map(|((payee, _), _)| *payee));
-    owners.extend(SALES.load::<Vec<_>>(disk)?.iter().map(|(_, sale)| sale.seller));
+/// The members to whom these rows belong, which must all be the wallet's or the till's. But for the tables that go by
+/// request, every key begins with its owner, so a table that is added later needs no mention here.
+pub fn owners(rows: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
+    let mut owners = BTreeSet::new();
+    owners.extend(PAYMENTS.load::<Vec<_>>(rows)?.iter().map(|(_, keyed)| keyed.purchase.payer));
+    owners.extend(SALES.load::<Vec<_>>(rows)?.iter().map(|(_, sale)| sale.seller));
+    owners.extend(TAKINGS.load::<Vec<_>>(rows)?.iter().map(|(_, held)| held.taking.payee));
+    let tables = BTreeSet::from_iter(rows.keys().filter_map(|key| key.first().copied()));
+    for table in &tables - &[PAYMENTS.prefix, MEANS.prefix, OVERTAKEN.prefix, SALES.prefix].into() {
+        owners.extend(Table::<MemberId, ()>::new(table).load::<BTreeMap<_, _>>(rows)?.into_keys());
+    }
     Ok(owners)
 }
 
