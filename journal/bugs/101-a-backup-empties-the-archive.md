@@ -9,7 +9,7 @@ so after some fifty a page could not hold them, and would have named the wrong t
 The merge kept the backup's copy of a text that both had, and gave it the sum of its number and the handset's count.
 
 ## Fix
-A text stays in the folder that the handset has it in. The merged texts are numbered one by one from the handset's count.
+A text stays in the folder that the handset has it in. The merged texts are numbered one by one.
 
 ## Tests
 `a_backup_that_brings_back_a_deleted_text_leaves_the_archive_alone_however_often_it_is_done` in `crates/post/tests/hostile/forks.rs` is the first case.
@@ -18,4 +18,4 @@ A text stays in the folder that the handset has it in. The merged texts are numb
 None.
 
 ## Review
-A second reader found no hole, by reading.
+The first fix numbered them from the handset's count alone, which brought [bug 116](116-a-number-names-another-text.md).

@@ -18,7 +18,7 @@ use crate::store::{
     ACKED, ARRIVED, DATES, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written,
 };
 
-/// The rows that hold this member's texts.
+/// The rows that hold this member's texts, and the inbox's count.
 pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     let (mut writes, mut rows) = (Writes::default(), Disk::new());
     let outbox = OUTBOX.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| pair.own == member);
@@ -30,6 +30,7 @@ pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     copy(&REACHED, disk, &mut writes, |pair, _| pair.own == member)?;
     copy(&DATES, disk, &mut writes, |(pair, _), _| pair.own == member)?;
     copy(&INBOX, disk, &mut writes, |_, stored| stored.pair.own == member)?;
+    copy(&ARRIVED, disk, &mut writes, |(), _| true)?;
     writes.apply_to(&mut rows);
     Ok(rows)
 }
@@ -111,7 +112,8 @@ fn add_reached(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<BTreeM
     Ok(merged)
 }
 
-/// Merges the inboxes. If that adds a text then all get new numbers, so that one which a client holds names no other text.
+/// Merges the inboxes. A number that a client holds, from this disk or from the backup's, must name no other text. So a
+/// disk that has given out none keeps the backup's, and on any other an added text gives them all numbers above both counts.
 fn add_inbox(
     disk: &Disk,
     backup: &Disk,
@@ -122,6 +124,13 @@ fn add_inbox(
     let own_copies = BTreeMap::from_iter(own.iter().map(|(number, it)| (gist(it), (*number, it.folder))));
     let shared = backed_up.iter().map(|(number, stored)| Some((*number, own_copies.get(&gist(stored))?.0)));
     let mut places = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
+    let (own_count, backup_count) = (arrived(disk)?, arrived(backup)?);
+    // Only a backup that was made up counts so far, and a page could not hold the numbers that would follow.
+    if backup_count > 1 << 52 {
+        return Err(ARRIVED.damaged());
+    } else if backup_count > own_count {
+        ARRIVED.put(writes, &(), &backup_count);
+    }
 
     // Each map gives the new numbers of one side's texts, and last that of whatever follows them.
     let (mut of_own, mut of_backup) = (BTreeMap::new(), BTreeMap::new());
@@ -132,21 +141,22 @@ fn add_inbox(
     } else {
         own.iter().for_each(|(number, _)| INBOX.remove(writes, number));
         let mut lacked = lacked_by(&backed_up, &REACHED.load(backup)?, reached, own).into_iter().peekable();
-        let mut next = arrived(disk)?;
-        let mut put = |stored: &Stored| {
-            INBOX.put(writes, &next, stored);
-            next += 1;
-            next - 1
+        let mut next = if own_count == 0 { 0 } else { own_count.max(backup_count) };
+        let mut put = |old_number: u64, stored: &Stored| {
+            let number = next.max(old_number);
+            INBOX.put(writes, &number, stored);
+            next = number + 1;
+            number
         };
         for (number, mut stored) in backed_up {
             while let Some((_, own_number, earlier)) = lacked.next_if(|(before, ..)| *before <= number) {
-                of_own.insert(own_number, put(&earlier));
+                of_own.insert(own_number, put(own_number, &earlier));
             }
             own_copies.get(&gist(&stored)).inspect(|(_, folder)| stored.folder = *folder);
-            of_backup.insert(number, put(&stored));
+            of_backup.insert(number, put(number, &stored));
         }
         for (before, own_number, stored) in lacked {
-            of_own.insert(own_number, put(&stored));
+            of_own.insert(own_number, put(own_number, &stored));
             if before == u64::MAX {
                 of_backup.entry(u64::MAX).or_insert(of_own[&own_number]);
             }

@@ -362,7 +362,6 @@ fn a_text_is_not_called_overtaken_by_those_in_its_recipients_older_backup() {
 }
 
 #[test]
-#[should_panic(expected = "a number names another text")]
 fn a_delete_that_is_sent_again_after_a_restore_deletes_no_other_text() {
     let mut world = World::new(0, 2);
     world.chat(&[ANN, ANN, ANN, ANN]);
@@ -394,6 +393,33 @@ fn a_backup_that_brings_back_a_deleted_text_leaves_the_archive_alone_however_oft
         let text = &world.devices[BOB.index()].post.inbox()[1];
         assert!(text.number < 1 << 53, "a page cannot hold the number {}", text.number);
         assert_eq!(text.folder, folder);
+    }
+}
+
+/// Whichever texts were deleted, and whether or not the replacement has had one since. The backup is a member's own part.
+#[test]
+fn no_number_that_a_lost_handset_gave_out_before_its_backup_names_another_text_after_a_restore() {
+    for deleted in [&[0][..], &[2], &[0, 1, 2]] {
+        for since in [&[][..], &[ANN]] {
+            let mut world = World::new(0, 2);
+            world.chat(&[ANN, ANN, ANN]);
+            let before = world.devices[BOB.index()].post.inbox();
+            let deleted = deleted.iter().copied().collect();
+            world.act(BOB.index(), |post, _| post.move_texts(Folder::Deleted, &deleted, &BTreeSet::new()));
+            let disk = harrow_post::rows::of_member(&world.chat(&[]).disk, BOB).unwrap();
+            world.reboot(BOB.index(), Saved::default());
+            world.chat(since);
+            let early = world.devices[BOB.index()].post.inbox();
+            world.add_backup(BOB.index(), Saved { disk, ..Saved::default() });
+            world.chat(&[ANN]);
+            for entry in world.devices[BOB.index()].post.inbox() {
+                let mut old = before.iter().chain(&early).filter(|old| old.number == entry.number).peekable();
+                assert!(
+                    old.peek().is_none() || old.any(|old| old.text == entry.text),
+                    "{deleted:?} {entry:?}"
+                );
+            }
+        }
     }
 }
 
