@@ -13,7 +13,8 @@ So the time, the disk's activity and the error from a full disk are the same for
 Whoever can read the file as it is written can read the keys beside it, and a PIN was never meant to stop them.
 
 ## Tests
-In `crates/daemon/tests/secrets.rs`: `a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin`, which failed before, and `a_guess_that_cannot_be_counted_gets_the_same_answer_right_or_wrong`, which fails if the needless write is skipped.
+In `crates/daemon/tests/secrets.rs`: `a_crash_in_the_middle_of_unlocking_does_not_count_as_a_wrong_pin`, which failed before, and `a_guess_that_cannot_be_counted_gets_the_same_answer_right_or_wrong`, which holds that write in place.
+The first case, `storm_of_crashes` with seed 9619, was run again and kept every promise that it checks.
 
 ## Cost
 None. A right PIN takes one write where it took two.
