@@ -38,7 +38,7 @@ Saying a link only three times in the square was tried, and did not help.
 `on_one_channel_certificates_get_three_quarters…` in `crates/mesh/tests/mesh/backlogs.rs`. A whole market day is too long for CI, and `scripts/bench` plays it.
 
 ## Cost
-One who goes home with a payment unmade waits five hours, but fewer do: the payments' p90 went from 18,518 s to 3,956 s. A member who forges both a line and word of a jam can impose that wait.
+One who goes home with a payment unmade waits five hours, but fewer do: the payments' p90 went from 18,518 s to 3,956 s. A member who forges both a line and word of a jam can impose that wait, until an hour after they stop.
 While both wait on a narrow band, texts have a quarter of a relay and not half. A link that is missed twice in the square is said again after four minutes, and one that is taken home waits for the jam to clear, or for about a day.
 
 ## What is left
@@ -49,3 +49,9 @@ A steward who can have a second channel should take it. `an_overload_drains_in_t
 
 While certificates wait, the check also reports balances that differ from what payees hold. In two runs, 230 of 233 were those of payers who had rightly counted a certificate that its payee still lacked,
 and agreed with the witnesses' audit. The other three were not traced.
+
+## Review
+A second reader found that one false claim of a jam held a payment for over an hour: the word lasts 48 minutes, and the next look could be 54 minutes after that. A payment that waits for a jam now looks at least every nine minutes
+(`a_false_claim_of_a_jam_holds_such_a_payment_for_less_than_an_hour` in `narrow_band.rs`). So when a true jam ends, the payments that waited for it set out closer together. The table's runs were made before that change.
+
+The tests of the hold and of late links fail without their fixes. By reading, a receipt cannot cover a link that the till lacks, since its tag is chosen from the links held when it is read out, and a link that is said again adds at most one entry to each of two readings.

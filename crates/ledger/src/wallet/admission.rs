@@ -49,6 +49,9 @@ const LOOK: Duration = Duration::from_secs(150);
 /// It waits this long whatever the relays say. Any member can tell of a line that is not there, and the longest has run
 /// down in twenty minutes, so the two together stay within an hour.
 const HOME_WAIT: Duration = Duration::from_secs(2400);
+/// Any member can tell of a jam too, and the word lasts 48 minutes. A payment that waits for one looks about this often, so
+/// that these two stay within an hour as well.
+const JAM_LOOK: Duration = Duration::from_secs(300);
 const HOME_STRAIN_MAX: f32 = 0.1;
 const HOME_SCARCITY_MAX: f32 = 1.3;
 /// A clerk that left the square so lately may have a batch of the square's.
@@ -113,16 +116,16 @@ impl Purse {
         if self.hold.is_some_and(|hold| now < hold.until && hold.is_at_home == is_at_home) {
             return;
         }
+        let waits_for_jam = turn.is_any_jam_on() && now < visit.at + limits.jam_wait;
         let is_held = if is_at_home {
             let is_pressed =
                 turn.carrier.strain() > HOME_STRAIN_MAX || turn.carrier.scarcity() > HOME_SCARCITY_MAX;
             // A square that has gone quiet sounds like home. One who has gone home has by now placed themselves there.
             let is_market_over = turn.carrier.is_in_square() && !bustle.has_just_left(turn) && !is_pressed;
-            let wait = if turn.is_any_jam_on() { HOME_WAIT.max(limits.jam_wait) } else { HOME_WAIT };
             visit.had_line
                 && !is_market_over
                 && keyed.keyed_at < visit.at + LOOK
-                && (now < visit.at + wait || is_pressed && bustle.is_aftermath(turn))
+                && (now < visit.at + HOME_WAIT || waits_for_jam || is_pressed && bustle.is_aftermath(turn))
         } else if self.account.signed.is_some() {
             false
         } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {
@@ -130,7 +133,8 @@ impl Purse {
         } else {
             bustle.line_length(turn) > limits.line + now.since(keyed.keyed_at).mul_f32(AGE_SHARE)
         };
-        let gap = if is_at_home { limits.home_look } else { LOOK };
+        let home_look = if waits_for_jam { JAM_LOOK } else { limits.home_look };
+        let gap = if is_at_home { home_look } else { LOOK };
         let look = |turn: &mut Turn| now + gap.mul_f32(turn.dice.random_range(0.2..1.8));
         let latest = Some(visit.at + HOME_WAIT).filter(|&end| is_at_home && now < end);
         self.hold = is_held

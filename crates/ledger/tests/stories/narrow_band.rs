@@ -100,6 +100,19 @@ fn one_who_goes_home_from_a_line_lets_the_market_finish_while_any_relay_is_jamme
     }
 }
 
+/// Word of a jam dies 48 minutes after the last claim, true or forged.
+#[test]
+fn a_false_claim_of_a_jam_holds_such_a_payment_for_less_than_an_hour() {
+    for claimed_at in (0..12).map(|it| it * 900) {
+        let (mut exchange, request) = turned_away();
+        (exchange.market, exchange.is_jammed) = (None, true);
+        exchange.wait_s(claimed_at + 48 * 60);
+        exchange.is_jammed = false;
+        exchange.wait_s(12 * 60);
+        assert_eq!(exchange.outcome(request), Some(Completed), "last claimed after {claimed_at} s");
+    }
+}
+
 #[test]
 fn one_who_goes_home_from_a_line_can_release_the_payment_at_once() {
     let (mut exchange, request) = turned_away();
