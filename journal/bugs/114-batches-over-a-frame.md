@@ -15,3 +15,6 @@ A clerk closes the batch if the offer would take it over a frame, and that payer
 
 ## Cost
 A clerk encodes its batch once more for each offer, which was not measured. No format changes.
+
+## Review
+A second reader found nothing by reading, and the test fails without the fix. A payer whose chain is turned away is not starved: as the next clerk it needs no room, and one who is reluctant to be clerk leaves with its own order after a bounded number of offers.

@@ -143,3 +143,5 @@ A second reader found the stale balance above. The rest is from reading, and was
 A later review broke the appointment for payments that are left over in two ways. Both are mended, with stories in `crates/ledger/tests/stories/jams.rs`.
 - A marked order never left a home from which a market can be heard while the jam lasted, since each of its two appointments put it off until the other. It now keeps only its spot's.
 - An old backup waited half an hour at each number that it had forgotten. A device that is catching up now keeps no appointment.
+
+The echoes for a backlogged relay were only read, and their test fails without them. They are asked for no payment and on no single channel, and they draw on the share that a handset gives to any echo.

@@ -14,6 +14,9 @@ use crate::wire::{Hop, Opened, Piece, Pocket, Receipt, Who};
 
 /// A handset acks at once, or in its turn among those that the frame was for.
 const ACK_WAIT: Duration = Duration::from_secs(5);
+/// Any member can forge an arrival, for a serial that has yet to be used. So one is believed for longer than this only in a jam,
+/// when copies come hours late and there is no airtime for them.
+const MEMORY: Duration = Duration::from_secs(3600);
 /// About what a relay beside a market overhears while a piece waits there.
 const ARRIVED_MAX: usize = 4096;
 
@@ -42,18 +45,15 @@ pub struct Arrivals {
     arrived: VecDeque<LastHop>,
 }
 
-impl Arrivals {
-    /// Whether this very sending has arrived. One who sends the same bytes again wants them delivered again.
-    pub fn contains(&self, now: Time, held: &Held) -> bool {
-        let is_same = |hop: &&LastHop| (hop.gist, hop.serial) == (held.gist, held.piece.serial);
-        self.arrived
-            .iter()
-            .find(is_same)
-            .is_some_and(|hop| now.since(hop.at) < patience::life_of(&held.piece))
-    }
-}
-
 impl Relay {
+    /// Whether this very sending has arrived. One who sends the same bytes again wants them delivered again.
+    pub(super) fn has_arrived(&self, now: Time, held: &Held) -> bool {
+        let is_jammed = [Port::Ledger, Port::Post].into_iter().any(|port| self.core.jams.is_on(now, port));
+        let memory = if is_jammed { patience::life_of(&held.piece) } else { MEMORY };
+        let is_same = |hop: &&LastHop| (hop.gist, hop.serial) == (held.gist, held.piece.serial);
+        self.arrivals.arrived.iter().find(is_same).is_some_and(|hop| now.since(hop.at) < memory)
+    }
+
     pub(super) fn overhear_last_hops(&mut self, now: Time, frame: &Opened) {
         let unacked = &mut self.arrivals.unacked;
         unacked.retain(|(_, hop)| now.since(hop.at) < ACK_WAIT);

@@ -210,7 +210,7 @@ impl Relay {
                 (it.gist, it.piece.serial) == (held.gist, held.piece.serial)
                     && matches!(it.last, Some((_, Who::Relay(_))))
             });
-            if self.core.custody.holds(held.gist) || self.arrivals.contains(now, &held) {
+            if self.core.custody.holds(held.gist) || self.has_arrived(now, &held) {
                 continue;
             }
             if standing == Standing::Over {

@@ -244,3 +244,43 @@ fn faint_frames_that_a_member_forged_stop_mattering_within_an_hour() {
         assert!(valley.delivers(ANN, EVE, Text, 1200, 2) && valley.delivers(EVE, ANN, Text, 1200, 2));
     });
 }
+
+/// The member has overheard the bytes of Ann's text, and tells each relay that another of its eight serials has arrived.
+fn say_that_anns_text_has_arrived(valley: &mut Valley, bytes: &[u8]) {
+    let end = |id, spot| End::Pocket(Pocket::Handset(HandsetId(id)), Place { spot, sf: Sf7 });
+    let text = Piece::new(Port::Post, Text, end(0, WEST), end(2, EAST), bytes.into());
+    let [traveller, eve] =
+        [3, 2].map(|id| Speaker::Handset { id: HandsetId(id), spot: EAST, hint: Hint::NONE });
+    for serial in 0..Piece::SERIALS {
+        let body = Body { pieces: vec![(Hop::Pocket, Piece { serial, ..text.clone() })], ..Body::default() };
+        let (last_hop, receipt) = wire::seal(&valley.atlas, valley.now, traveller, &body);
+        let (ack, _) =
+            wire::seal(&valley.atlas, valley.now, eve, &Body { acks: vec![receipt], ..Body::default() });
+        [last_hop, ack].iter().for_each(|frame| valley.hear(serial.into(), frame, Sf7, 6.0));
+    }
+}
+
+#[test]
+fn a_text_that_was_said_to_have_arrived_is_carried_an_hour_later() {
+    nearly_always(|valley| {
+        say_that_anns_text_has_arrived(valley, b"eastward");
+        valley.run(3600);
+        valley.send(ANN, address(EVE), Text, b"eastward");
+        valley.run(1200);
+        valley.assert_arrived(ANN, EVE, Text, b"eastward");
+    });
+}
+
+/// The jam is a true one, at a relay that the text can go round.
+#[test]
+#[should_panic(expected = "taken for a copy")]
+fn and_so_in_a_jam() {
+    let valley = &mut Valley::new(0);
+    (0..2000u16).for_each(|number| valley.send(5, address(HAL), Text, &number.to_le_bytes().repeat(80)));
+    (0..10).for_each(|number| say_that_anns_text_has_arrived(valley, &[number; 9]));
+    valley.run(3600);
+    (0..20).for_each(|number| valley.send(ANN, address(EVE), Text, &[number; 9]));
+    valley.run(2 * 3600);
+    assert!((10..20).all(|number| valley.has(EVE, &[number; 9])));
+    assert!((0..10).all(|number| valley.has(EVE, &[number; 9])), "a text was taken for a copy");
+}
