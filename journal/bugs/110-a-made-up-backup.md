@@ -29,3 +29,6 @@ It trusted rows in the name of one who had left, whose key the handset still hol
 now every table of the wallet counts, by the member with whom its keys begin. It took the desk's rows from anyone. And it showed a made-up notice as the steward's.
 By reading, it also left out an honest member's whole wallet if the handset had rows of [an earlier owner](102-a-used-handset.md), who could never restore it. Those rows alone are left out now.
 The helper that opens a backup in `secrets.rs` now names each seed's member, and its tests demand what they did before.
+
+A third reader checked each table, of today and of c985e28, for rows that an honest restore would lose, by reading. Every wallet key that counts does begin with its owner, and a member of the household whose rows are left out is named.
+What goes without a word is a former steward's notices, an earlier owner's rows, and the desk's rows if its holder neither sealed nor restores the backup. On a blank handset the holder has always given their words.

@@ -18,3 +18,7 @@ The first case, `storm_of_crashes` with seed 9619, was run again and kept every 
 
 ## Cost
 None. A right PIN takes one write where it took two.
+
+## Review
+A second reader found no way past the limit, by reading. One lock is held from the test of the wait to the write, so parallel guesses take turns, and a client that hangs up does not stop the write.
+The file is a byte longer after a tenth miss than after a right PIN. To use that, a guesser would have to limit the size of the handset's files to the byte, and whoever can do so can read the keys.

@@ -39,3 +39,4 @@ A later reader cut a real handset's database short at seven lengths, lengthened 
 On a handset that is now reported as damage, since its owner must know that what was waiting to go is lost: `a_handset_whose_database_is_cut_to_nothing_says_so…` in `upgrade.rs`.
 A new database gets its name only once it is whole, so a power cut in the first start raises no such alarm. A relay still takes an empty file for a wiped disk, and catches up.
 One bit emptied a database of format 1, which has no table that names its format and so was read as the latest. That is mended: `a_database_of_the_first_format_is_mended_as_it_is_upgraded` in `upgrade.rs`.
+A further reader went through a power cut at each step of naming a new database, and found no hole. A relay that is marked as new makes its database in place, before that step. If a power cut spoils that file, it is taken for a wiped relay, which is the safe side.

@@ -125,10 +125,10 @@ fn add_inbox(
     let shared = backed_up.iter().map(|(number, stored)| Some((*number, own_copies.get(&gist(stored))?.0)));
     let mut places = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
     let (own_count, backup_count) = (arrived(disk)?, arrived(backup)?);
-    // Only a backup that was made up counts so far, and a page could not hold the numbers that would follow.
-    if backup_count > 1 << 52 {
-        return Err(ARRIVED.damaged());
-    } else if backup_count > own_count {
+    // A page could not hold the numbers that would follow such a count, so its texts get new ones. The backup is not
+    // refused: it may be an honest one, from a handset whose count a housemate's made-up backup had raised.
+    let backup_count = if backup_count > 1 << 52 { 0 } else { backup_count };
+    if backup_count > own_count {
         ARRIVED.put(writes, &(), &backup_count);
     }
 
@@ -143,7 +143,7 @@ fn add_inbox(
         let mut lacked = lacked_by(&backed_up, &REACHED.load(backup)?, reached, own).into_iter().peekable();
         let mut next = if own_count == 0 { 0 } else { own_count.max(backup_count) };
         let mut put = |old_number: u64, stored: &Stored| {
-            let number = next.max(old_number);
+            let number = next.max(old_number.min(backup_count));
             INBOX.put(writes, &number, stored);
             next = number + 1;
             number
@@ -192,14 +192,14 @@ fn lacked_by(
     let (mut lacked, mut previous) = (Vec::new(), 0);
     for (number, stored) in own {
         if let Some(shared) = numbers.get(&gist(&stored)) {
-            previous = shared + 1;
+            previous = shared.saturating_add(1);
             continue;
         }
         let (own_rank, mut peers) = (rank(&stored), ranks.iter().filter(|(pair, ..)| *pair == stored.pair));
         let later = peers.clone().find(|(_, rank, _)| *rank > own_rank).map(|it| it.2);
         if later.is_some() || rank_in(heard, &stored).is_some() {
             let later = later.unwrap_or(u64::MAX);
-            let earlier = peers.rfind(|(.., number)| *number < later).map_or(0, |it| it.2 + 1);
+            let earlier = peers.rfind(|(.., number)| *number < later).map_or(0, |it| it.2.saturating_add(1));
             previous = previous.clamp(earlier, later);
             lacked.push((previous, number, stored));
         } else {

@@ -423,6 +423,21 @@ fn no_number_that_a_lost_handset_gave_out_before_its_backup_names_another_text_a
     }
 }
 
+/// Any housemate can seal a backup, and with it set the count that the whole household shares.
+#[test]
+fn a_made_up_count_spoils_no_later_backup_and_gives_no_number_that_a_page_cannot_hold() {
+    for count in [1 << 52, (1 << 52) + 1, u64::MAX] {
+        let mut world = World::new(0, 2);
+        let (mut made_up, mut writes) = (Saved::default(), Writes::default());
+        Table::<(), u64>::new(0x34).put(&mut writes, &(), &count);
+        writes.apply_to(&mut made_up.disk);
+        world.add_backup(BOB.index(), made_up);
+        let honest = world.chat(&[ANN, ANN]);
+        assert_eq!(world.bobs_page([&honest, &honest]), [0, 1]);
+        assert!(world.devices[BOB.index()].post.inbox().iter().all(|text| text.number < 1 << 53));
+    }
+}
+
 #[test]
 fn a_newer_backup_that_adds_only_a_reply_puts_it_in_its_place() {
     let mut world = World::new(0, 2);
