@@ -28,7 +28,7 @@ One whose own payment is stuck for longer than the lease is unchecked until that
 ## Review
 A second reader found two holes, and both are mended.
 - Two summaries in a row that differed called for proof, and with five asked at once two liars gave that nearly every time. The balance was then unchecked for some minutes in every few hours, for good
-  (`swarm --liars`, seeds 200004 and 200091). It now takes three witnesses. When one begins to differ the next question goes to all seven, so a true difference is found as soon as before. The test is `and_while_any_two_lie`.
+  (`swarm --liars`, seeds 200004 and 200091, and 122005 while one was asked at a time). It now takes three witnesses. When one begins to differ the next question goes to all seven, so a true difference is found as soon as before. The test is `and_while_any_two_lie`.
 - Any statement that ended a question renewed the lease, and one can do that on the strength of an earlier statement, though its own bounds leave room for a payment to the lost handset.
   Such a statement no longer renews it (`a_statement_that_leaves_room…`).
 
