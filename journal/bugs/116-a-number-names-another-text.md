@@ -13,7 +13,8 @@ A handset that has given out no number keeps the backup's. Any other numbers the
 A count above 2^52, which only a made-up backup can bring about, is ignored, and that backup's texts get new numbers.
 
 ## Tests
-In `crates/post/tests/hostile/forks.rs`: `a_delete_that_is_sent_again_after_a_restore_deletes_no_other_text` is the first case, and `no_number_that_a_lost_handset_gave_out…` tries other gaps and a handset in use. The case on real processes was not run again.
+In `crates/post/tests/hostile/forks.rs`: `a_delete_that_is_sent_again_after_a_restore_deletes_no_other_text` is the first case, and `no_number_that_a_lost_handset_gave_out…` tries other gaps and a handset in use.
+On real processes it is the story `delete_is_repeated_after_a_restore` of `tests/outside`, which breaks R7, T2 and A2 at `0936604` and passes with the fix.
 
 ## Cost
 None. As in every version, a replacement cannot know the numbers that were given out after the backup was made, or any before it is given the backup. So a client should read the inbox afresh after a restore.

@@ -383,6 +383,19 @@ def deleting_texts(valley, ann, bob, cat):
 
 
 @story
+def delete_is_repeated_after_a_restore(valley, ann, bob):
+    def deletes():
+        return bob.insist("POST", "/v1/texts/move", {"to": "deleted", "received": [0, 2]})["moved"]
+
+    for n in range(3):
+        writes(valley, ann, "bob", f"text {n}")
+    valley.expect("T5", "the first and the last text are deleted", deletes(), 2)
+    bob.recover(bob.save_backup())
+    writes(valley, ann, "bob", "text 3")
+    valley.expect("A2", "what the same request deletes after a restore", deletes(), 0)
+
+
+@story
 def requests_that_are_wrong(valley, ann, bob, farm, spare):
     def status(node, method, path, body=None, member=None, **headers):
         return node.call(method, path, body, {"Harrow-Session": node.session(member), **headers})[0]
