@@ -1,5 +1,5 @@
 # 27. A thief could lock an account for good, even under a new key
-**State:** fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better. One corner with an old backup is open.
+**State:** partly fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better. Two corners are open: an old backup can pay a request that has lapsed, and a bypassed payment is lost if its payee loses the only certificate.
 
 ## How it showed
 - A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
@@ -74,7 +74,8 @@ A void under the request's mark would stop the backup, and was rejected on paper
 A member who has had a request lapse should make a new backup, and drop the older ones.
 
 If a lying witness helps to split the votes, or the account has been moved fifteen times, a payment with a certificate can still be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited.
-With a liar that is history B above, which no witness can tell from A.
+With a liar that is history B above, which no witness can tell from A. The sum stays held back from the payer.
+The tests are `a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival` and `…though_its_payer_has_moved_fifteen_times`, which are expected to fail.
 
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).
@@ -90,3 +91,8 @@ Another second reader attacked bypasses, and found no way to two certificates wi
 | A payee of another ward who was away was never asked again, so their payment stayed out of the desk's audit | Witnesses ask every night |
 
 `a_cheat_can_bypass_four_numbers…` now splits each number first, and `a_copy_of_a_blank_handset…` signs its bypass for the witnesses, since neither had cause. The tests that went with the advice to replace a relay checked only that advice.
+
+A third reader found that `Locks::take_up_chains` could lock an account for good, with no witness lying. It took up every signed order of a chain, even one that all its voters had turned down for want of funds.
+A thief with a moved key ended a chain with such an order, and bypassed its first number. Once three witnesses had restarted, that order could be neither finished nor ruled out.
+A waking witness now judges each order as its voters did, before a rival's larger sum was held back (`witnesses_that_restart_take_up_no_chained_order_that_the_account_never_covered`).
+That reader found the two changed tests as strict as before. One still shows that the fifth bypass is refused, and the other that a request at a bypassed number lapses.

@@ -40,5 +40,6 @@ Only a record of every closed mark could tell them apart, and closing the books 
 A second reader found that a clock still decided on a blank handset. When the filter had the request's mark, the handset asked the payee, and paid if the request seemed young and the payee held no certificate.
 So it paid twice if the payee had lost its disk, and it paid what a copy had released. A match now ends the request (`a_blank_handset_does_not_pay_what_closed_books_bear_the_mark_of…` and `nor_what_a_copy_has_released`).
 The guest's mark and the second clock come from the same review (`a_guest_whose_clock_has_stood_still…` and `a_restarted_handset_whose_clock_has_stood_still…`).
+A third reader read these mends, looking for a request that is signed under both forms of its mark, or carried past books that have ended it, and found none. That was a reading, with no new test.
 
 With two witnesses dead and a third that had missed the closing, a blank handset paid in all 14 seatings that were tried: within four minutes in 13, and after 25 in one (`a_blank_handset_pays_though_two_witnesses_are_dead…`).

@@ -244,12 +244,13 @@ impl Locks {
     }
 
     /// For a waking witness: the locks that peers are left with, by [`Open::after`], from chains that begin at a bypassed
-    /// number. They take no funds, since it casts no vote by them.
+    /// number. A paper does not show which orders its voters turned down, so each is judged as they judged it.
     pub fn take_up_chains(
         &mut self,
         submission: &Submission,
         footing: impl Fn(&Order) -> Footing,
         books: &mut Books,
+        charter: &Charter,
         writes: &mut Writes,
     ) {
         let paper = Paper::Submission(submission.clone());
@@ -258,13 +259,23 @@ impl Locks {
             let (past, rest) = chain.split_at(chain.partition_point(|order| order.seq < next));
             let is_live = past.iter().all(|order| books.may_have_certificate(order))
                 && past.iter().any(|order| books.settled(payer, order.seq).is_none());
-            for order in rest.iter().take_while(|order| is_live && footing(order) != Footing::Hearsay) {
+            // Since they voted, a rival's larger sum may have been held back.
+            let excess = |order: &Order| {
+                let bypassed = books.bypassed(payer).find(|(seq, _)| *seq == order.seq);
+                bypassed.map_or(0, |(_, it)| it.held - order.amount())
+            };
+            let more = past.iter().map(excess).sum();
+            let heard = rest.iter().take_while(|order| is_live && footing(order) != Footing::Hearsay);
+            for (place, order) in heard.enumerate() {
                 let (mut open, key) = (self.opened(payer, next), self.key_for(&paper));
                 let is_new = !open.orders().any(|voted| voted == order);
-                let verdict = self.doubts.allow(0, order, false).and_then(|()| match order.seq == next {
-                    true => open.lock.vote(0, order, false),
-                    false => open.vote_ahead(order, key),
-                });
+                let is_under_way = footing(order) == Footing::Recalled;
+                let verdict = books.admits_with(more, order, &rest[..place], is_under_way, charter);
+                let verdict =
+                    verdict.and(self.doubts.allow(0, order, false)).and_then(|()| match order.seq == next {
+                        true => open.lock.vote(0, order, false),
+                        false => open.vote_ahead(order, key),
+                    });
                 if verdict.is_err() {
                     break;
                 } else if is_new {

@@ -50,9 +50,24 @@ impl Books {
         is_under_way: bool,
         charter: &Charter,
     ) -> Result<(), Objection> {
+        self.admits_with(0, order, chain, is_under_way, charter)
+    }
+
+    /// The same, if the account had so much `more` to spend.
+    pub fn admits_with(
+        &self,
+        more: i128,
+        order: &Order,
+        chain: &[Order],
+        is_under_way: bool,
+        charter: &Charter,
+    ) -> Result<(), Objection> {
         let Order { payer, seq, deed, .. } = *order;
         let binding = charter.binding_limit(payer, self.account(payer).heeded);
-        let standing_under = |limit| self.standing(payer, limit);
+        let standing_under = |limit| {
+            let standing = self.standing(payer, limit);
+            Standing { room: standing.room + more, ..standing }
+        };
         let standing = match deed {
             Deed::Pay { .. } if is_under_way => standing_under(binding),
             Deed::Pay { payee, .. } if charter.bars(payer, payee) => {

@@ -290,6 +290,24 @@ fn witnesses_that_are_put_back_in_turn_take_up_the_votes_that_were_chained_to_an
     }
 }
 
+/// No witness voted for the last order of the thief's chain, but it is on the paper that they keep for the one before.
+#[test]
+fn witnesses_that_restart_take_up_no_chained_order_that_the_account_never_covered() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    move_key(&mut exchange, 1..=1);
+    half_steal(&mut exchange, &[(DAN, 400), (DAN, 1), (DAN, LIMIT - 400)], FOUR);
+    half_steal(&mut exchange, &[(BEN, 300)], THREE);
+    assert!(try_to_bypass(&mut exchange, 0));
+    for &seat in THREE {
+        exchange.switch_on(exchange.witnesses(ANN)[seat]);
+        exchange.wait_s(600);
+    }
+    move_key(&mut exchange, 2..=2);
+    exchange.restart_from(handset(ANN), Default::default());
+    assert_ann_can_spend(&mut exchange, LIMIT - 401);
+}
+
 /// A certificate holds a whole chain, so the votes at the numbers after a bypassed one must stand.
 #[test]
 fn two_whole_chains_are_bypassed_number_by_number() {
@@ -474,14 +492,14 @@ fn a_cheat_can_bypass_four_numbers_for_each_move_and_no_more() {
     assert_ann_can_spend(&mut exchange, LIMIT);
 }
 
-/// Ann adds the five votes up herself, and shows the certificate to nobody but Dan.
-#[test]
-fn a_cheat_cannot_bypass_a_sound_payment_and_so_it_outlives_its_payees_handset() {
+/// Ann adds the votes of the first five seats up herself, and shows the certificate to nobody but Dan, who loses his
+/// handset. So many of the five own to their votes, and the other seats report a rival's.
+fn try_to_bypass_a_payment(moves: u32, honest_voters: usize) {
     let mut exchange = exchange();
     exchange.switch_off(handset(ANN));
-    move_key(&mut exchange, 1..=1);
-    half_steal(&mut exchange, &[(DAN, 200)], &[0, 1, 2, 3, 4]);
-    half_steal(&mut exchange, &[(BEN, 300)], &[5, 6]);
+    move_key(&mut exchange, 1..=moves);
+    half_steal(&mut exchange, &[(DAN, 200)], &Vec::from_iter(0..honest_voters));
+    half_steal(&mut exchange, &[(BEN, 300)], &Vec::from_iter(honest_voters..SEATS));
     exchange.lose(|from, _, _| from != GUEST);
     let certificate = signed_by(&exchange, order(ANN, 0, DAN, 200), 5);
     show(&mut exchange, &certificate, DAN);
@@ -490,7 +508,27 @@ fn a_cheat_cannot_bypass_a_sound_payment_and_so_it_outlives_its_payees_handset()
     let is_bypassed = try_to_bypass(&mut exchange, 0);
     exchange.restart_from(handset(DAN), Default::default());
     exchange.wait_s(6 * HOUR_S);
-    assert_eq!((exchange.balance(DAN), balances(&exchange), is_bypassed), (200, [-200, 0, 0, 200], false));
+    assert_eq!(exchange.balance(DAN), 200, "a completed payment has vanished");
+    assert_eq!((balances(&exchange), is_bypassed), ([-200, 0, 0, 200], false));
+}
+
+#[test]
+fn a_cheat_cannot_bypass_a_sound_payment_and_so_it_outlives_its_payees_handset() {
+    try_to_bypass_a_payment(1, 5);
+}
+
+/// See `journal/bugs/27-a-thief-locks-an-account.md`.
+#[test]
+#[should_panic(expected = "a completed payment has vanished")]
+fn a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival() {
+    try_to_bypass_a_payment(1, 4);
+}
+
+/// The sixteenth key needs no cause to open the last round. See the same file.
+#[test]
+#[should_panic(expected = "a completed payment has vanished")]
+fn a_payment_outlives_its_payees_handset_though_its_payer_has_moved_fifteen_times() {
+    try_to_bypass_a_payment(15, 5);
 }
 
 #[test]

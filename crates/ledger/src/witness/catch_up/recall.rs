@@ -209,7 +209,13 @@ impl Witness {
                     )
                 }
                 Paper::Submission(it) => {
-                    self.locks.take_up_chains(&it, footing, &mut self.books, turn.writes());
+                    self.locks.take_up_chains(
+                        &it,
+                        footing,
+                        &mut self.books,
+                        turn.charter,
+                        &mut turn.effects.writes,
+                    );
                     self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
                     signed.extend((alone == Footing::Signed).then_some(it));
                 }
