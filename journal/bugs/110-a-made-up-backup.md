@@ -1,5 +1,5 @@
 # 110. A member could pay and write for a housemate, by a backup that they had made up
-**State:** fixed.
+**State:** partly fixed. Nobody can pay or write for a housemate, but a made-up backup can still move or delete a sent text whose id it has guessed.
 
 ## How it showed
 In a review. A member sealed a file with her own seed, with a housemate's payments and texts in it, and gave it to `POST /v1/backup` under her own PIN. The handset took them for the housemate's. It holds every key of the household,
@@ -13,15 +13,23 @@ A member's part of the file gives only that member's texts. The rest speaks only
 
 - Anyone else's texts and wallet rows are left out, and the answer names each such member of the household. If one of them has not left, the whole wallet and till are left out, so that they can still restore it.
 - The desk's rows are taken only on the word of the member whose PIN guards the desk.
+- So is the mark on amendments that are withheld. Where it is left out, so are those amendments, which must not be passed on.
+- A mark that a request was overtaken is taken only with that request's payment.
 - A notice is taken only if the steward's signature on it is sound.
 
 ## Tests
 In `crates/daemon/tests/upgrade.rs`, `a_housemate_cannot_pay_or_write_for_another_by_a_backup…` is the first case, and `a_backup_does_not_speak_for_one_who_has_left…` and `a_made_up_backup_plants_nothing…` are from the review.
-`a_members_part_of_a_backup_holds_nobody_elses_texts` is in `secrets.rs`.
+`a_made_up_backup_plants_no_mark…` failed before the two marks were checked. `a_members_part_of_a_backup_holds_nobody_elses_texts` is in `secrets.rs`.
 
 ## Cost
 A backup that was made after a housemate had left gives their own texts and payments back only with their words or PIN. A backup no longer brings back the notices of a former steward.
 A member who restores a file that somebody else has made up still vouches for what it says in their own name, as `docs/members.md` warns.
+
+## What is left
+A household's texts share one set of ids. A member who knows the id of a housemate's text can give it to one of her own in a backup, and so move that text to an earlier place in its conversation. By reading, deleting hers would then delete both, since a sent text is named by its id. That holds too if an honest backup and the handset have used one id for texts to different people.
+The pages and the command line draw 53 random bits for an id, so it takes a client that counts its ids. Such a client should draw them at random.
+Leaving out an outbox that shares an id was not built, since it would also drop the texts of an honest backup from that client.
+`a_made_up_backup_moves_no_text_of_a_housemates…` in `upgrade.rs` is expected to fail.
 
 ## Review
 A second reader broke the first fix four ways, each with a test that failed.

@@ -692,6 +692,53 @@ async fn a_made_up_backup_plants_nothing_in_a_housemates_wallet_or_desk_and_no_n
     assert_eq!(rows, Disk::new());
 }
 
+/// The marks say that amendments may not leave, and that a request which Ada has yet to make was overtaken.
+#[tokio::test]
+async fn a_made_up_backup_plants_no_mark_on_amendments_or_on_a_request_to_come() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (ada, ann, charter, _) = shared_with_ann(&valley, &[]).await;
+    let (mut forged, mut rows) = (Writes::default(), Disk::new());
+    AMENDMENTS.put(&mut forged, &9, &freeze(&charter));
+    WITHHELD.put(&mut forged, &(), &1);
+    Table::new(0x2b).put(&mut forged, &71_u64, &());
+    forged.apply_to(&mut rows);
+
+    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
+    let disk = rows_of(&ada.0);
+    rows.retain(|key, value| disk.get(key) == Some(value));
+    assert_eq!(rows, Disk::new());
+}
+
+/// Ann has guessed the id of Ada's text, and gives it to one of her own.
+#[tokio::test]
+#[should_panic(expected = "a housemate has moved her text")]
+async fn a_made_up_backup_moves_no_text_of_a_housemates_whose_id_it_has_guessed() {
+    const WRITTEN_AFTER: Table<u64, u64> = Table::new(0x35);
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (ada, ann, charter, _) = shared_with_ann(&valley, &[]).await;
+    let restore = async |forged: Writes| {
+        let mut rows = Disk::new();
+        forged.apply_to(&mut rows);
+        ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
+    };
+    // As if five texts had arrived before hers.
+    let mut count = Writes::default();
+    Table::new(0x34).put(&mut count, &(), &5_u64);
+    restore(count).await;
+    ada.post::<Value>("/v1/texts", &json!({ "id": 71, "sender": "Ada", "recipient": "Bruno", "body": "No" }))
+        .await
+        .unwrap();
+    let places = || WRITTEN_AFTER.load::<Vec<_>>(&rows_of(&ada.0)).unwrap();
+    assert_eq!(places(), [(71, 5)]);
+
+    let (mut key, row) = rows_of(&ada.0).into_iter().find(|(key, _)| key[0] == 0x30).unwrap();
+    key[1] = charter.named("Ann").unwrap().0 as u8;
+    let mut forged = Writes([(key, Some(row))].into());
+    WRITTEN_AFTER.put(&mut forged, &71, &0);
+    restore(forged).await;
+    assert_eq!(places(), [(71, 5)], "a housemate has moved her text");
+}
+
 #[tokio::test]
 async fn a_handset_whose_database_is_cut_to_nothing_says_so_and_one_that_has_none_does_not() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));

@@ -18,6 +18,9 @@ use crate::{latest_charter, mark_as_restored};
 /// The tables of `steward/src/gossip.rs`.
 const AMENDMENTS: u8 = 0x70;
 const WITHHELD: u8 = 0x77;
+/// Those of `ledger/src/wallet/payments.rs`. Both go by request, and only a payment names its owner.
+const PAYMENTS: u8 = 0x20;
+const OVERTAKEN: u8 = 0x2b;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Unit {
@@ -100,7 +103,16 @@ pub fn keep_vouched(
         Some(Unit::Signed) => true,
         Some(Unit::Texts) | None => false,
     });
+    let marks = Vec::from_iter(backup.extract_if(.., |key, _| key.starts_with(&[OVERTAKEN])));
+    for (key, value) in marks {
+        if backup.contains_key(&[&[PAYMENTS], &key[1..]].concat()) {
+            backup.insert(key, value);
+        }
+    }
     backup.extend(texts.into_iter().flatten());
+    if !speaks.contains(&holder) {
+        harrow_steward::drop_withheld(backup)?;
+    }
     harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
     Ok(&writers | &others)
 }

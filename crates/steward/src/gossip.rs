@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
 use harrow_charter::{Address, Charter, HandsetId, Urgency};
@@ -51,6 +51,16 @@ pub fn has_foreign_amendments(
 ) -> Result<bool, Damaged> {
     let first = AMENDMENTS.load::<BTreeMap<_, _>>(disk)?.remove(&1);
     Ok(first.is_some_and(|it| !charter.was_signed(&it, verifier)))
+}
+
+/// Takes out the mark on withheld amendments, and those amendments with it, since without it they would be passed on.
+pub fn drop_withheld(disk: &mut Disk) -> Result<(), Damaged> {
+    let Some(((), first)) = WITHHELD.load::<Vec<_>>(disk)?.pop() else { return Ok(()) };
+    let (kept, mut writes) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, Writes::default());
+    kept.range(first..).for_each(|(number, _)| AMENDMENTS.remove(&mut writes, number));
+    writes.apply_to(disk);
+    disk.retain(|key, _| !key.starts_with(&[WITHHELD.prefix]));
+    Ok(())
 }
 
 /// Saves the amendments that came in a charter's file, so that the disk can be read under any older charter.
