@@ -50,7 +50,7 @@ if the payee holds another payment of the same sum. The closed books keep only s
 The members must settle it between them. `a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too` is expected to fail.
 
 A new payment on a guest, or on a very old backup that was put back by hand, is not made if the device restarts before its ward, or its payee, has answered. The closed books do not keep its mark, so the disk is then just like a backup whose request
-a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --days 9`, with or without `--tills`, and seed 104004 of `--steward --days 12` meet the same.
+a forgotten life has shown as released. It is shown as released or lapsed, and must be keyed in again. So must one whose payee is silent for over a day. `so_is_one_on_an_old_backup…` is expected to fail, and seed 19 of `harrow swarm --days 9`, with or without `--tills`, seed 104004 of `--steward --days 12`, and 3 of 200 seeds of `--days 12` (200015, 200073 and 200141) meet the same.
 A filter of every mark would tell the two apart, but each restart, guest and till's challenge would add to it until it ruled nothing out, and it would lengthen nearly every account's totals and statements. Restore with `harrow recover`, which avoids this.
 
 No fix is left to try for either part. In each, two histories that need opposite outcomes leave the same disk, totals and payee, and the handset gives the one answer that is true in both: it does not pay, and says what it knows.
