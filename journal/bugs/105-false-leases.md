@@ -34,3 +34,6 @@ A second reader found two holes, and both are mended.
 
 In a jam of six leases, with two witnesses dead and the account frozen, a replacement signs one fence for each lease and is checked afterwards (`a_frozen_replacement…`).
 A lapse's fence releases nothing new on the other handset. That releases a request only if it was at the head of the account, or meets a takeover, and in both cases the replacement already signed a fence.
+
+A third reader checked both mends by reading, and found nothing. The bound rests on the five that agreed, and not on those that differ. A statement that does not renew a lease that has run out
+is followed by a question with no earlier ceiling, which only a tight one can end.

@@ -21,3 +21,7 @@ In `crates/ledger/tests/stories/`: `a_handset_that_is_behind_a_false_closing…`
 
 ## Cost
 A handset whose unlocking drags on, or whose number is called settled twelve times with no certificate, now asks its ward for statements. One that had not paid for five days did so already. Not measured. No format changes.
+
+## Review
+A second reader looked, by reading, for a retry that could grow, and found none. A handset has one question open to its ward at a time, and begins one at most for each refusal or every third round of an unlocking.
+That goes on for as long as the number stays open. A question that has been begun is urgent, so it is repeated about every ten minutes until it is answered, even if a jam begins meanwhile.

@@ -26,7 +26,7 @@ In `crates/ledger/tests/stories/sale_links.rs`: `a_replaced_stall_at_a_large_mar
 The day was not played again. With no challenge asked for, it is the first row.
 
 ## Cost
-A saved sale has one more kind of opening, and old ones read as before. An honest payment whose stamp does not fit leaves its sale at "Cannot tell if it is paid", as at an unchecked till.
+A saved sale has one more kind of opening, and old ones read as before. A restore writes one row for each statement in the backup, which goes when a new one comes. An honest payment whose stamp does not fit leaves its sale at "Cannot tell if it is paid", as at an unchecked till.
 
 ## What is left
 In that crowd a cheat can pay a sale at the replacement with a payment that the lost handset took since the replacement's last statement. It takes a stallholder who is still serving from both. The money is theirs all the same.
@@ -34,3 +34,9 @@ The replacement hears the same whether or not the other is in use, so only a cha
 `nor_one_that_the_lost_handset_is_taking_at_the_same_market` is expected to fail.
 
 A busy stall that is in one of the cases above, where it still asks for challenges, slows that day's market as in the table. So set its replacement up the day before, and wait until its balance is checked.
+
+## Review
+A second reader found that a restart made a replacement forget that its statements had yet to count all that it lacks. It then went by stamps like any unchecked till, in three cases:
+a ward's statement had not come, or had a gap, or had come with the backup. In the first and the last, an old payment that was stamped ahead paid a new sale.
+After a restart, a till that may have a rival now asks for challenges until summaries agree, unless every ward's saved statement has come since any restore and has no room for more (`is_statement_whole` in `wallet/drawer.rs`).
+The three `nor_if_it_was_rest…` stories failed before, and `a_restored_stall_that_has_had_new_statements…` is the control.

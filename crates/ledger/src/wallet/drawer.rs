@@ -41,6 +41,8 @@ pub struct Drawer {
     pub held: BTreeMap<(MemberId, Seq), Held>,
     pub archive: Archive,
     pub statement: Option<Statement>,
+    /// It came with a backup, so it says nothing of what was paid after that was made.
+    pub is_statement_restored: bool,
     /// The most that can have been forgotten. `None` until a statement has come since the start.
     pub ceiling: Option<i128>,
     /// Five witnesses have said that nothing more was forgotten. It stands in for a ceiling while there is no question.
@@ -87,6 +89,14 @@ impl Drawer {
     /// What a statement adds to the certificates held. Those stamped after it are surely not counted in it.
     pub fn forgotten(&self, statement: Option<&Statement>) -> i128 {
         statement.map_or(0, |it| (it.figures.least - self.sum(|held| held.stamp <= it.figures.until)).max(0))
+    }
+
+    /// Whether a statement has come since any restore, and left no room for a payment that is neither counted nor held.
+    pub fn is_statement_whole(&self) -> bool {
+        self.statement.as_ref().is_some_and(|it| {
+            let known = it.figures.least.max(self.sum(|held| held.stamp <= it.figures.until));
+            !self.is_statement_restored && it.scope() != Scope::Certificates && it.figures.most <= known
+        })
     }
 
     pub fn at_least(&self) -> i128 {

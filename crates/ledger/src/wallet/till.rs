@@ -31,7 +31,9 @@ use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Sta
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
-const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
+pub const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
+/// The statements that came with a backup, and have not been replaced since.
+pub const RESTORED_STATEMENTS: Table<(MemberId, WardId), ()> = Table::new(0x4c);
 
 const FIRST_ASK: Duration = Duration::from_secs(120);
 const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
@@ -82,10 +84,13 @@ impl Till {
             let ward = turn.charter.members.get(payer.index()).ok_or(ARCHIVES.damaged())?.ward;
             drawers[ward.index()].archive.insert(payer, archived);
         }
+        let restored = RESTORED_STATEMENTS.load::<Vec<_>>(disk)?;
         for ((_, ward), statement) in
             STATEMENTS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
         {
-            drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?.statement = Some(statement);
+            let drawer = drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?;
+            drawer.statement = Some(statement);
+            drawer.is_statement_restored = restored.contains(&((member, ward), ()));
         }
         let (links, started_at) = (Links::load(member, disk)?, turn.now);
         Ok(Self {
@@ -118,15 +123,19 @@ impl Till {
     /// `spares_marks` if so many would jam the market that even a replacement asks for none.
     pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool, spares_marks: bool) -> SaleOpening {
         let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
+        let may_lack_takings =
+            may_have_rival || self.is_known_stale || self.drawers.iter().any(lacks_takings);
         let can_afford_marks = is_idle(turn) && !turn.is_any_jam_on();
         let started_on = self.today.started_on(turn.now, turn.carrier);
         let memory = if may_have_rival && !spares_marks {
             Memory::InDoubt
         } else if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
             Memory::Whole
-        } else if self.is_known_stale || self.drawers.iter().any(lacks_takings) || can_afford_marks {
+        } else if may_lack_takings || can_afford_marks {
             // A stamp that a cheat has set ahead would rule out every honest one.
-            let until = self.forgotten_until().filter(|until| spares_marks && until.time() < turn.date());
+            let until = self
+                .forgotten_until(may_have_rival)
+                .filter(|until| spares_marks && until.time() < turn.date());
             let lacking = |(started_on, until)| Memory::Lacking { started_on, until };
             started_on.zip(until).map_or(Memory::InDoubt, lacking)
         } else {
@@ -139,9 +148,11 @@ impl Till {
     }
 
     /// The latest stamp that a forgotten taking can bear, unless there is a sign of one that no statement has counted.
-    fn forgotten_until(&self) -> Option<Stamp> {
+    fn forgotten_until(&self, may_have_rival: bool) -> Option<Stamp> {
         self.drawers.iter().try_fold(Stamp::default(), |latest, drawer| {
-            let is_counted = drawer.at_most().map_or(!self.is_known_stale, |most| most == drawer.at_least());
+            // A replacement may have been restarted before its statements had counted all that it lacks.
+            let was_counted = !self.is_known_stale && (!may_have_rival || drawer.is_statement_whole());
+            let is_counted = drawer.at_most().map_or(was_counted, |most| most == drawer.at_least());
             // With no gap between its bounds, each honest signer held every certificate that it had voted for.
             let until = match drawer.statement.as_ref().filter(|&it| drawer.forgotten(Some(it)) > 0) {
                 Some(it) => (it.figures.least == it.figures.most).then_some(it.figures.until)?,
@@ -406,6 +417,9 @@ impl Till {
         if drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref()) {
             STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
             drawer.statement = Some(statement.clone());
+            if core::mem::take(&mut drawer.is_statement_restored) {
+                RESTORED_STATEMENTS.remove(turn.writes(), &(self.member, statement.ward));
+            }
         }
         if scope == Scope::Votes && self.suspicion.hear_statement(statement, held, turn.charter) {
             self.suspicion.save(self.member, turn.writes());

@@ -4,7 +4,7 @@ use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Stamp, Wire};
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Scope, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::Completed;
 use harrow_ledger::wallet::{Memory, PaidFor, Purchase, SaleOpening, mark_as_restored};
 
@@ -443,6 +443,77 @@ fn and_takes_no_payment_that_the_lost_handset_took_whatever_its_stamp() {
         let (mut exchange, show, sale) = replace_a_market_stall(ahead_s, restarts);
         assert_ne!(verdict_on_anns(&mut exchange, 0, show, sale), Some(true), "{ahead_s} s, {restarts}");
     }
+}
+
+/// The vendor's handset is lost with Ann's payment, which is stamped ahead. The replacement starts from `disk`, has its fence
+/// settled but gets no statement from Ann's ward, and is restarted. She then ties that payment to a new sale.
+fn verdict_of_a_stall_restarted_too_soon(mut exchange: Exchange, disk: Disk) -> Option<bool> {
+    exchange.switch_off(handset(ANN));
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(1500)));
+    let anns_ward = exchange.charter.member(ANN).ward;
+    exchange.lose(move |_, _, it| match it {
+        Message::AskStatement { ward, .. } => *ward == anns_ward,
+        _ => matches!(it, Message::AskSummary { .. }),
+    });
+    exchange.restart_from(handset(VENDOR), disk);
+    exchange.wait_s(1200);
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(600);
+    let sale = open_sale_among(&mut exchange, VENDOR, true);
+    verdict_on_anns(&mut exchange, 0, show, sale)
+}
+
+#[test]
+fn nor_if_it_was_restarted_before_its_first_statements() {
+    assert_ne!(verdict_of_a_stall_restarted_too_soon(Exchange::with_market(150), Disk::new()), Some(true));
+}
+
+fn back_up_a_stall_with_statements() -> (Exchange, Disk) {
+    let mut exchange = Exchange::with_market(150);
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(7200);
+    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    mark_as_restored(&mut backup).unwrap();
+    (exchange, backup)
+}
+
+#[test]
+fn nor_if_it_was_restored_from_a_backup_that_held_older_statements() {
+    let (exchange, backup) = back_up_a_stall_with_statements();
+    assert_ne!(verdict_of_a_stall_restarted_too_soon(exchange, backup), Some(true));
+}
+
+#[test]
+fn a_restored_stall_that_has_had_new_statements_has_no_order_marked_after_a_restart() {
+    let (mut exchange, backup) = back_up_a_stall_with_statements();
+    exchange.restart_from(handset(VENDOR), backup);
+    exchange.wait_s(7200);
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(600);
+    assert!(!open_sale_among(&mut exchange, VENDOR, true).1.is_challenge());
+}
+
+/// The witnesses hold only votes for Ann's payment. The lost handset may have its certificate, and she can have another made.
+#[test]
+fn nor_if_it_was_restarted_while_its_statement_had_a_gap() {
+    let mut exchange = Exchange::with_market(150);
+    let deaf = exchange.witnesses(ANN)[4..].to_vec();
+    exchange.lose(move |_, to, _| deaf.contains(&to));
+    exchange.pay(ANN, VENDOR, 450);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(600);
+    exchange.lose(|_, _, it| match it {
+        Message::AskStatement { challenge, .. } => Scope::of(challenge.0) != Scope::Votes,
+        _ => matches!(it, Message::AskSummary { .. }),
+    });
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(1200);
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(600);
+    assert_eq!(exchange.balance(VENDOR), 0);
+    assert!(open_sale_among(&mut exchange, VENDOR, true).1.is_challenge());
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::wallet::pairing::SALES;
 use crate::wallet::payments::{MEANS, OVERTAKEN, PAYMENTS};
 use crate::wallet::sales::{TICKS, Tick};
 use crate::wallet::suspicion::Suspicion;
+use crate::wallet::till::{RESTORED_STATEMENTS, STATEMENTS};
 
 /// Marks a backup that is being restored. Its accounts then read before they write, since the witnesses may hold
 /// half-done orders that were signed after it was made.
@@ -23,6 +24,9 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     for (member, account) in ACCOUNTS.load::<Vec<_>>(disk)? {
         ACCOUNTS.put(&mut writes, &member, &Account { must_read_first: true, ..account });
         Rivals::of_replacement(member, disk, &mut writes)?;
+    }
+    for (key, _) in STATEMENTS.load::<Vec<_>>(disk)? {
+        RESTORED_STATEMENTS.put(&mut writes, &key, &());
     }
     writes.apply_to(disk);
     Ok(())
