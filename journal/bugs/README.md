@@ -9,7 +9,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [2](02-two-faulty-witnesses.md) | With two faulty witnesses, one number could be certified twice | fixed |
 | [3](03-request-paid-twice.md) | A request that came back with an old backup was paid twice | fixed |
 | [4](04-backup-of-another-exchange.md) | A backup of another exchange was accepted, and paid and wrote to the wrong members | partly fixed; the rest is argued to be impossible |
-| [5](05-old-disk-pays-again.md) | A lost handset came back, and made a payment that its replacement had released | partly fixed |
+| [5](05-old-disk-pays-again.md) | A lost handset came back, and made a payment that its replacement had released | partly fixed; the rest is argued to be impossible |
 | [6](06-refunded-twice.md) | A taking was refunded twice | fixed |
 | [7](07-stolen-keys.md) | A stolen key spent the whole limit after the account had been moved | fixed |
 | [8](08-dodged-curbs.md) | A freeze that the desk called in force was beaten by restarts, or by one liar | fixed |
@@ -17,17 +17,17 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [10](10-an-id-after-a-restore.md) | A client that repeated a payment's id after a restore paid twice | partly fixed; the rest is argued to be impossible |
 | [11](11-a-sound-disk-is-thrown-away.md) | A sound database was called damaged, and the handset started empty or crashed at every start | fixed |
 | [12](12-a-flipped-bit-empties-a-handset.md) | One flipped bit emptied a handset in silence, or undid its last commit | fixed |
-| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | fixed, but for two waits |
+| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | fixed, but for one wait |
 | [14](14-guest-finishes-and-does-not-deliver.md) | A guest finished a lost handset's payment, and the payee never got it | fixed |
 | [15](15-backups-that-no-longer-open.md) | No backup opened once a housemate had left, or after a move to a new key | fixed |
 | [16](16-an-old-backup-replaces-a-newer-disk.md) | An old backup replaced a newer, sound database with no warning | fixed |
 | [17](17-retries-use-up-an-account.md) | An honest handset's retries used up its witnesses' votes, and stopped its account for good | fixed |
 | [18](18-recovery-needs-a-housemate.md) | A member who shared a handset could not recover without every housemate's words | fixed |
 | [19](19-closed-evidence.md) | After a closing, a recovered handset could not finish a half-done payment | fixed |
-| [20](20-abandoned-payments.md) | A payer's abandoned payment left its payee unchecked for ever, and blocked the payee's own payments | partly fixed |
+| [20](20-abandoned-payments.md) | A payer's abandoned payment left its payee unchecked for ever, and blocked the payee's own payments | partly fixed; a cure for the rest was built and undone |
 | [21](21-unspendable-takings.md) | Certificates in hand could not be spent while the ward that paid them was down | fixed |
 | [22](22-an-old-copy-splits-five-witnesses.md) | With two relays dead, an old copy of a handset split the other five, and could neither pay nor release | fixed |
-| [23](23-lapsed-with-no-outcome.md) | A pending payment lapsed with no outcome, even while its payee held the certificate | partly fixed |
+| [23](23-lapsed-with-no-outcome.md) | A pending payment lapsed with no outcome, even while its payee held the certificate | partly fixed; the rest is argued to be impossible |
 | [24](24-recovery-with-a-retired-key.md) | A moved account that was recovered under an older charter was silent, with no word of why | fixed |
 | [25](25-locked-out-desk.md) | The desk could never sign again, and so could not replace a dead relay | fixed |
 | [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed |
@@ -66,7 +66,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [59](59-flaky-tests.md) | Tests failed now and then on a busy machine | partly fixed |
 | [60](60-stories-that-needed-luck.md) | Nine of the mesh's stories passed only on their own 40 seeds | fixed |
 | [61](61-ci-and-a-full-disk.md) | CI could fail for reasons that had nothing to do with the change | fixed |
-| [62](62-blind-spots.md) | The checks missed things, and some fault tests had been eased | partly fixed |
+| [62](62-blind-spots.md) | The checks missed things, and some fault tests had been eased | fixed |
 | [63](63-false-statements.md) | The documents said things that were false | fixed |
 | [64](64-slow-check-on-a-leaver.md) | The check on a member who was leaving waited half an hour after the ward had come to rest | fixed |
 | [65](65-refused-comes-back-released.md) | A refused payment in a backup older than the closed books came back as released | fixed |
@@ -92,12 +92,33 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [85](85-routine-scrubs.md) | A routine scrub showed a checked balance as unchecked, and its handset as unsettled | fixed |
 | [86](86-overwritten-files.md) | A command that saves a named file overwrote a database, keys or a charter | fixed |
 | [87](87-a-refund-of-nothing.md) | A refund of nothing used up a taking's one refund | fixed |
-| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | partly fixed |
+| [88](88-two-backups-out-of-order.md) | Restoring an older backup and then a newer one misordered the inbox | partly fixed; the rest is argued to be impossible |
 | [89](89-a-false-first-handset.md) | A payment was released unasked on a handset that had falsely been called the household's first | impossible |
 | [90](90-forged-summaries.md) | One liar that forged senders could pass an old backup as current | fixed |
 | [91](91-passed-payment-paid-twice.md) | A payment that a later one had passed could be paid twice | fixed |
-| [92](92-slow-walk-after-a-restore.md) | A restored handset took hours to pay again | partly fixed |
+| [92](92-slow-walk-after-a-restore.md) | A restored handset took hours to pay again | fixed |
 | [93](93-a-backup-from-before-a-move.md) | A backup from before a move to a new key was called another household's by a handset in use | fixed |
 | [94](94-a-late-frame-and-the-duty-budget.md) | A frame that left late let a radio exceed its duty budget | fixed |
-| [95](95-a-copy-of-a-blank-handset.md) | A blank handset paid a request again that a copy of its disk had paid | open |
-| [96](96-restarted-market-day.md) | A market day on which every handset had restarted jammed | open |
+| [95](95-a-copy-of-a-blank-handset.md) | A blank handset paid a request again that a copy of its disk had paid | partly fixed; the rest is argued to be impossible |
+| [96](96-restarted-market-day.md) | A market day on which every handset had restarted jammed | fixed |
+| [97](97-a-limit-taken-back.md) | A limit that the desk took back left the steward's own account stuck | fixed |
+| [98](98-a-chain-that-was-never-answered.md) | A handset that had chained its payments was never told how the first had been settled, and hung | fixed |
+| [99](99-released-and-then-paid.md) | A request that one backup showed as released was paid by a later one | fixed |
+| [100](100-overtaken-by-an-older-backup.md) | After two backups, a recipient turned down a sound text as overtaken | fixed |
+| [101](101-a-backup-empties-the-archive.md) | Adding a backup took texts out of the archive, and doubled the inbox's numbers | fixed |
+| [102](102-a-used-handset.md) | A used handset showed its last owner's texts to whoever was recovered on it | fixed |
+| [103](103-a-charter-given-twice.md) | A household that each gave the charter could never finish recovering | fixed |
+| [104](104-a-sale-with-no-key.md) | A sale stopped a handset from which the seller's key had been taken | fixed |
+| [105](105-false-leases.md) | A replacement's lease was renewed by cut-off witnesses, by late answers, and whatever the lost handset had paid | fixed |
+| [106](106-a-certificate-that-only-its-payee-holds.md) | A completed payment that no live witness held was missing from the audit, which then accused its payee | fixed |
+| [107](107-slow-queues-in-small-valleys.md) | In a small valley a queue that took hours raised no jam, and texts stayed parked after it | fixed |
+| [108](108-replays-and-the-time.md) | Replayed frames had restarted relays spend their first airtime on asking the time | fixed |
+| [109](109-part-of-a-payment.md) | A checked balance counted part of a payment | fixed |
+| [110](110-a-made-up-backup.md) | A member could pay and write for a housemate, by a backup that they had made up | partly fixed |
+| [111](111-a-crash-counts-as-a-wrong-pin.md) | Five crashes in the middle of unlocking made a member wait, as if their PIN had been wrong | fixed |
+| [112](112-a-stamp-ahead-of-the-date.md) | A chain whose first order was settled unheard waited until the date caught up with its stamp | fixed |
+| [113](113-copies-of-what-has-arrived.md) | Relays spent the night on texts that had already arrived, and handed texts out after the market had closed | partly fixed |
+| [114](114-batches-over-a-frame.md) | A chain of orders took a market's batch over one frame | fixed |
+| [115](115-waits-on-a-date-that-went-back.md) | Three more waits lasted until a date that had gone back caught up | fixed |
+| [116](116-a-number-names-another-text.md) | A restored backup gave its texts numbers that had named others, so a repeated delete removed another text | fixed |
+| [117](117-replaced-stall-jams-the-market.md) | A replaced handset at the busiest stall jammed every market day | partly fixed; the rest is argued to be impossible |
