@@ -113,7 +113,7 @@ Only the second row was played again after the five summaries. The runs that wer
 The README has the full-size days.
 
 When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, and `market-day-outage` in the second valley
-can still have 1,500 texts at hour 36, behind the one relay that is left in a village. A tenth of what that relay sends has already arrived out of its earshot, often after a lost ack made a handset give it to a second relay.
+can still have 1,800 texts at hour 36, behind the one relay that is left in a village. A tenth of what that relay sends has already arrived out of its earshot, often after a lost ack made a handset give it to a second relay.
 The doubled day is short of airtime outright: over a third of its busiest relays' night goes on first showings and hop repeats of certificates that were taken home.
 A day that ends with all delivered may not be settled. When the jam clears, some 2,000 sale links set out, and then the checks of balances that had waited. In the run that was examined that took six hours, and left one handset waiting to ask again after a dead witness.
 `market-hour` clears in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.

@@ -30,6 +30,20 @@ Each figure is the payments not yet paid at 11:00, of about 15,500, in one run. 
 | **Both** | 59 and 103 | 97, 93 and 90 | 78 |
 | Both, and members with ample credit ask hours later (dropped) | 100 and 97 | 88, 81 and 735 | 98 |
 
+Whole days, one run each, give the payments' p99 and the payments and texts left at hour 36. The later builds also have the fixes of bugs 113 and 114.
+
+| scenario | `c985e28` | before this fix | with it (`baa3929`) | `4830781a` |
+|---|---|---|---|---|
+| Restarted | 883 s | 16,674 s | 718 s | 340 s |
+| The same in the second valley | 1,011 s; 0, 20 | never; 1,913, 3,311 | 292 s | 305 s |
+| Rough | 1,060 s | 22,012 s | 70,573 s; 0, 9 | 419 s |
+| The same in the second valley | 517 s | 1,533 s | 286 s | 798 s |
+| In the third | 1,016 s; 0, 1 | not run | 354 s; 0, 10 | 611 s |
+| In a fourth (`--seed 14 --valley 21`) | 4,387 s | not run | 64,491 s; 0, 157 | 41,764 s |
+
+So a rough day still has little margin, and in the fourth valley its rush jams worse than it did at `c985e28`. That is left under [bug 58](58-jams.md). There the busiest relays go on tours, of which a quarter make two laps,
+and then on lone batches and whole certificates for payers who have gone home. Offering marked orders only every ten minutes was tried, and left as much unpaid in five runs.
+
 ## Tests
 In `crates/ledger/tests/stories/restarting_handsets.rs`: `at_a_large_market_it_lets_later_payments_pass_and_hurries_nothing`, `and_the_one_that_was_passed_is_paid_once…` and
 `a_member_with_little_credit_left_is_checked…`. A whole market day is too long for CI, and `scripts/bench` plays it.
