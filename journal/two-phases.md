@@ -36,7 +36,7 @@ when both pay one sale whose number is in the mark. It also fails for a copy of 
 | Can two liars make an honest payer sign an order that it never made? | Every set of reports | No. Three can |
 | Does a real witness act at each number of a chain as one ordinary lock, prevotes included? | Three numbers, two rounds | Yes |
 
-The long check is `HARROW_LONG_MODEL=1 cargo test -p harrow-ledger --test model`, and took six minutes of one core. Three rounds in any order first ran unfinished for 15 minutes and 5 GB.
+The long check is `HARROW_LONG_MODEL=1 cargo test -p harrow-ledger --test model`, and took six minutes of one core. It last passed at `38cf61c5`. Three rounds in any order first ran unfinished for 15 minutes and 5 GB.
 They take under a minute now that the search ignores who signed a thing once enough have, or too few ever can. The third round matters: the planted bug *A clearance outweighs later votes* passes this search with two rounds, and fails it with three.
 A second reader checked that reduction. What a witness can do next depends only on its lock, and with two values a proof is a plain count of oaths, so states that it merges have the same futures.
 Beyond three rounds, safety rests on the search in order.

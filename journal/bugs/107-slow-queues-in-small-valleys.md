@@ -34,8 +34,9 @@ These are all the runs of the ordeal, unchanged and with `--sales 30`, on a mach
 | All but the second fix | not run | 25,477 | 23,941 |
 | All four | 18,483 | 24,628 | 23,306 |
 | `27642cbb` | 19,261 | **27,672** | 24,089 |
+| `38cf61c5` | 18,845 | 22,602 | 22,619 |
 
-All passed. The last run of seed 2 came to rest under three minutes before the deadline, and what it was waiting for was not traced.
+All passed. At `27642cbb` seed 2 came to rest under three minutes before the deadline, and what it was waiting for was not traced.
 
 In `harrow sim`, with the requests and faults of seeds 2 and 3 and four throws of the dice each:
 

@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. Every seed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late.
+**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late. `--growth` 312 has begun to fail, and is not traced.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
@@ -45,6 +45,10 @@ Three `--growth` seeds were played again on the code on which they had failed. A
 | 39, on the first form of [2](02-two-faulty-witnesses.md)'s fix | The settler's texts were lost in the storm, and its probes were acked by the relays and not carried on. That fits an errand that is parked for three hours because its reader is at the market (`relay/by_hand.rs`), which was inferred from the frames. A probe that went as a text crossed in 36 s, a minute before the end. It passes now |
 
 ## What is left
+At `38cf61c5` the swarm passes plain seeds 1 to 10,000, and seeds 1 to 2,500 with `--deaths` and with `--steward`. With `--growth` it passes all of those but 312, which passed at `7b2ac43`.
+There a lodger's payment is turned away at 11,407 s, since the host's handset does not hold their key. No money moves. Why the lodger has not been taken in by then is not known.
+`a_lodger_can_pay_from_the_hosts_handset_after_a_storm` in `sim/tests/growth.rs` is expected to fail.
+
 `--growth` 20825 is a jam of the kind in [58](58-jams.md). With the fixes of [107](107-slow-queues-in-small-valleys.md) and [108](108-replays-and-the-time.md) it keeps every promise, and its last payment arrives two and a half hours after the storm, not five and a half.
 The ward takes some 40 minutes to wake, since the steward's amendments must spread too. Then steps that are lost on the one channel fork its tours: a seat that hears no follower tries each other seat in turn, and none tells it that the tour has gone on.
 Dropping a branch once one with more votes is heard of, and waiting longer for a follower while relays are queueing, were built. In seven variants the last payment came at 8,690 to 11,863 s, against 10,368 s, and the test allows 8,300.

@@ -317,3 +317,10 @@ fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_stor
     assert!(last < Some(Time::from_secs(1100 + 7200)), "the jam outlasts the storm until {last:?}");
     assert_eq!(verdict.failures, [""; 0], "the jam outlasts the storm");
 }
+
+/// The lodger's payment is keyed in at 11,407 s, when the host's handset does not hold their key.
+#[test]
+#[should_panic(expected = "this handset does not hold the payer's key")]
+fn a_lodger_can_pay_from_the_hosts_handset_after_a_storm() {
+    assert_eq!(Trial::draw_for(312, Business::Growing, None).play(()).failures, [""; 0]);
+}
