@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late. `--growth` 312 has begun to fail, and is not traced.
+**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late. In `--growth` 312, which has begun to fail, an admission is hours late.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
@@ -46,7 +46,8 @@ Three `--growth` seeds were played again on the code on which they had failed. A
 
 ## What is left
 At `38cf61c5` the swarm passes plain seeds 1 to 10,000, and seeds 1 to 2,500 with `--deaths` and with `--steward`. With `--growth` it passes all of those but 312, which passed at `7b2ac43`.
-There a lodger's payment is turned away at 11,407 s, since the host's handset does not hold their key. No money moves. Why the lodger has not been taken in by then is not known.
+There a lodger's payment is turned away at 11,407 s, since the host's handset does not hold their key. No money moves. The steward asked for six amendments in the first 420 s. The host heard the second at 8,316 s and the fourth at 12,201 s,
+so the lodger entered their words before it knew of them. Why the amendments were so slow is not traced.
 `a_lodger_can_pay_from_the_hosts_handset_after_a_storm` in `sim/tests/growth.rs` is expected to fail.
 
 `--growth` 20825 is a jam of the kind in [58](58-jams.md). With the fixes of [107](107-slow-queues-in-small-valleys.md) and [108](108-replays-and-the-time.md) it keeps every promise, and its last payment arrives two and a half hours after the storm, not five and a half.
