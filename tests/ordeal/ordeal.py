@@ -105,6 +105,9 @@ def main():
     parser.add_argument("--programs", type=Path, default=Path("target/release"), help="where harrow and harrow-verifier are")
     for name, default in dict(seed=1, speed=50, relays=20, minutes=90, payments=400, texts=300, sales=0, faults=60, port=18000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    # These two are off so that a seed plays what it always has. Turn them on before a release. The first
+    # tries what nodes do as they start, and the second that no answer rests on a clock. Their gain was not
+    # measured: journal/independent-check.md has their runs.
     parser.add_argument("--real-start", action="store_true", help="begin as after real set-up, with no airtime and nothing checked")
     parser.add_argument("--wrong-clocks", action="store_true", help="give each wiped or restored handset a wrong clock")
     options = parser.parse_args()

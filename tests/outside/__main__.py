@@ -76,6 +76,8 @@ def main():
     parser.add_argument("harrow", type=lambda path: Path(path).resolve())
     parser.add_argument("--out", type=lambda path: Path(path).resolve(), default="runs/outside")
     parser.add_argument("--only", nargs="+", choices=[*PLAYS, *market_days.DAYS], metavar="NAME", help="%(choices)s")
+    # It adds the check of an upgrade, whose gain was not measured. It is off because it needs a build of the
+    # earlier version. Give it before every release. journal/packages.md says what an upgrade must keep.
     parser.add_argument("--earlier", type=lambda path: Path(path).resolve(), help="an earlier version of the program, to upgrade from")
     for name, default in dict(seed=1, speed=50, jobs=12, port=15000).items():
         parser.add_argument(f"--{name}", type=int, default=default)

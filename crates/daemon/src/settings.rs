@@ -65,6 +65,10 @@ pub struct RelaySettings {
     /// From the forwarder's taking a packet to its first symbol.
     pub tx_delay_ms: u64,
     /// Lets the API tell this relay to lie. The program for real relays cannot, and ignores it.
+    ///
+    /// It lets a fault test on real processes have a faulty witness. That gain was not measured. It is off
+    /// because a liar uses up one of the two faults that a ward can bear, so turn it on only in a rehearsal.
+    /// `journal/bugs/02-two-faulty-witnesses.md` says what liars can do.
     #[serde(default)]
     pub fault_tests: bool,
 }
@@ -79,9 +83,17 @@ pub struct HandsetSettings {
     /// Whether it spends its battery on other people's frames.
     pub forwards: bool,
     /// A second device with one member's key, used only to pay.
+    ///
+    /// It lets a member pay while their own handset stays in use elsewhere. That gain was not measured. It is
+    /// off because a guest is no till and receives no texts, and a payment that is repeated on one can be
+    /// made twice (`journal/bugs/05-old-disk-pays-again.md`). Turn it on only on such a second device.
     #[serde(default)]
     pub guest: bool,
     /// Without it, only this machine can reach the handset's pages.
+    ///
+    /// With it, a member's phone is the screen. That gain was not measured. It is off unless it is set,
+    /// because it must name this machine's access point, and its pages are plain HTTP. Set it on every real
+    /// handset, as `deploy/handset/settings.toml` does. See `journal/pairing.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wifi: Option<WifiSettings>,
 }

@@ -15,6 +15,9 @@ pub struct Mischief {
     /// Handsets that have been doctored to take every limit as boundless, and so sign whatever they are asked.
     pub cheats: Vec<NodeId>,
     /// Whether they also sign without reading the witnesses' locks, and so split the votes.
+    ///
+    /// It is off because an honest handset reads first. Turn it on to test split votes: it gave 82 splits in
+    /// the swarm, where 1,500 seeds had had 3 (`journal/dead-witnesses.md`).
     pub cheats_split: bool,
     /// The chance that a frame is played again later, to those who heard it and to one node anywhere.
     pub echo_chance: f64,
@@ -28,6 +31,9 @@ pub struct Mischief {
     pub heir: Option<(NodeId, [u8; 32])>,
     /// Nodes start with a full duty budget and nothing to catch up on, as no real one does. It is for tests in
     /// which the steward goes to work in the first minute.
+    ///
+    /// It spares such a test the wait for the wards to wake. That gain was not measured. It is off because it
+    /// makes every figure too good: `journal/restarts.md`.
     pub is_warm: bool,
 }
 

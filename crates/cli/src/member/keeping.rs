@@ -44,9 +44,15 @@ pub enum Command {
         /// A backup to start from. The last of the household gives it
         #[arg(long, value_name = "FILE")]
         backup: Option<PathBuf>,
+        // It lets a new household pay without first reading a past that it lacks. The time saved was not
+        // measured. It is off because, if it is false, the first payments may be released. Turn it on only
+        // for a household that has never had a handset: journal/bugs/89-a-false-first-handset.md.
         /// This is the household's first handset, so there is nothing to recover. The last of them says so
         #[arg(long, conflicts_with = "backup")]
         first: bool,
+        // It lets one member recover while a housemate is away. That gain was not measured. It is off because
+        // the others' accounts and texts stay off the handset until they add their words. Turn it on when
+        // they cannot come: journal/bugs/18-recovery-needs-a-housemate.md.
         /// Do not wait for the rest of the household, who can add their words later
         #[arg(long)]
         alone: bool,

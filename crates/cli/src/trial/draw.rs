@@ -31,15 +31,28 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "A less kind valley")]
 pub struct Hardships {
+    // It shows what a real valley would cost: market day's p99 was 601 s, against 262 s
+    // (journal/second-links.md). It is off because the benchmark's aims are set for the plain day. Turn it on
+    // after a change to the mesh, the clock or what a start costs.
     /// The survey is 3 dB out, clocks are wrong and drift, and half of the handsets are off until morning
     #[arg(long)]
     rough: bool,
+    // It shows what a poor survey costs: at 6 dB, market day's p99 was 764 s, against 262 s
+    // (journal/second-links.md). It is off because the benchmark's aims are set for the plain day. Turn it on
+    // after a change to routing.
     /// Each link of the survey is out by a normal draw with this deviation
     #[arg(long, value_name = "DB")]
     survey_error: Option<f32>,
+    // It shows what having no survey costs: the texts' p50 on market day was 1,773 s, against 1,418 s
+    // (journal/second-links.md). It is off because the benchmark's aims are set for the plain day. Turn it on
+    // after a change to routing.
     /// The steward has map positions, and no survey
     #[arg(long, conflicts_with = "survey_error")]
     positions_only: bool,
+    // It shows what a start costs on the busiest day, which is how the jam of
+    // journal/bugs/96-restarted-market-day.md is played. Its gain was not measured otherwise. It is off
+    // because the benchmark's aims are set for the plain day. Turn it on after a change to what a handset
+    // does when it starts.
     /// Every handset is restarted on the last morning
     #[arg(long)]
     restarts: bool,

@@ -22,36 +22,52 @@ pub struct Args {
     /// How many seeds to play at once [default: one for each core]
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
+
+    // Each switch from here to `tills` adds a kind of fault or trade. They are off because most exclude each
+    // other, and because each changes what a seed draws. Play every one before a release, and after a change
+    // to the ledger, the mesh or a retry. What each has found is beside it.
+
+    // Seeds 192 and 20416 showed a handset that was never reached: journal/bugs/41-never-reached.md.
     /// Have a steward admit, curb, move and replace in the middle of each storm
     #[arg(long, group = "business")]
     steward: bool,
+    // It failed the first design in 22 of 600 seeds: journal/growing-the-exchange.md.
     /// Have a steward add a relay, make room, join a household, let a member leave and hand over
     #[arg(long, group = "business", conflicts_with_all = ["steward", "deaths"])]
     growth: bool,
+    // With 12 days, three seeds showed an audit that did not finish: journal/bugs/36-partial-audits.md.
     /// Let each storm last so many days. Wards close their books from the seventh on
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=365))]
     days: Option<u32>,
+    // It failed the first rules in 241 of 1,000 seeds: journal/dead-witnesses.md.
     /// Have one or two witnesses die for good in the middle of a payment, before each storm
     #[arg(long, conflicts_with_all = ["steward", "days"])]
     deaths: bool,
+    // Seed 7013 showed a fault in the first fix of journal/bugs/82-wandering-handsets.md.
     /// With --deaths: also have old copies of handsets come back, and cheats split the votes
     #[arg(long, requires = "deaths")]
     rivals: bool,
+    // Three seeds showed journal/bugs/108-replays-and-the-time.md.
     /// With --steward or --growth: start every node as a real one starts, and later restart, restore or lose the desk
     #[arg(long, requires = "business", conflicts_with = "days")]
     cold: bool,
+    // Two of 200 seeds left a payment pending: journal/bugs/01-forgetful-wards.md.
     /// After each storm, have several relays of a ward lose their disks while others are away for days
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths"])]
     calamities: bool,
+    // With `--tills`, 20 of 200 seeds showed journal/bugs/77-paid-sales-left-unpaid.md.
     /// Give relays and handsets clocks that are up to a month out, and are never put right
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities"])]
     wrong_clocks: bool,
+    // In 14 of 40 seeds two orders could be certified: journal/bugs/02-two-faulty-witnesses.md.
     /// Have two witnesses of one ward lie, and an old copy of a handset sign a rival order after each storm
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities", "wrong_clocks"])]
     liars: bool,
+    // No gain was measured, since its first 200 seeds passed: journal/bugs/62-blind-spots.md.
     /// Play a longer storm in a ward of over a hundred members, which shares fences and is seldom scrubbed
     #[arg(long, conflicts_with_all = ["business", "days", "deaths", "calamities", "wrong_clocks", "liars"])]
     crowd: bool,
+    // It showed journal/bugs/77-paid-sales-left-unpaid.md in 14 of 200 seeds.
     /// Have each payment pay a sale at its payee's till, and have some refunded
     #[arg(long, conflicts_with_all = ["steward", "growth"])]
     tills: bool,

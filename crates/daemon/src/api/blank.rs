@@ -48,6 +48,9 @@ struct Proof {
 #[serde(deny_unknown_fields)]
 struct Finish {
     /// The household has never had a handset, so there is no past to read before it pays.
+    ///
+    /// This is `harrow recover --first`, whose code says what it gains and why it is off. Send it only when
+    /// it is true: `journal/bugs/89-a-false-first-handset.md`.
     #[serde(default)]
     first: bool,
 }

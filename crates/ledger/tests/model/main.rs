@@ -37,6 +37,9 @@ type Vote = (Round, Value);
 /// The lie that does most for a cheat: it swears against everything.
 const OATH: Report = Report { promised: Round::MAX, vote: None, opener: 0 };
 
+// `HARROW_LONG_MODEL` adds a round to each search: 1,639,144 states in place of 10,182 in the search in any
+// order, which then catches one more planted bug. It is off because it takes six minutes of one core. Turn it
+// on after any change to `rules.rs`. See journal/two-phases.md.
 fn more_rounds() -> Round {
     std::env::var_os("HARROW_LONG_MODEL").is_some().into()
 }

@@ -41,6 +41,8 @@ pub struct Args {
     /// Also play the first scenario with this many times its payments, and plot completed against offered
     #[arg(long, value_name = "FACTORS", value_delimiter = ',', value_parser = crate::trial::scale::factor)]
     loads: Vec<f64>,
+    // It saves the time of those runs, which was not measured. It is off because the faults are where a
+    // market jams (journal/market-storms.md). Turn it on only for a quick look at the plain days.
     /// Leave out the runs with an outage or with lost handsets
     #[arg(long)]
     no_faults: bool,
