@@ -114,7 +114,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [107](107-slow-queues-in-small-valleys.md) | In a small valley a queue that took hours raised no jam, and texts stayed parked after it | fixed |
 | [108](108-replays-and-the-time.md) | Replayed frames had restarted relays spend their first airtime on asking the time | fixed |
 | [109](109-part-of-a-payment.md) | A checked balance counted part of a payment | fixed |
-| [110](110-a-made-up-backup.md) | A member could pay and write for a housemate, by a backup that they had made up | partly fixed |
+| [110](110-a-made-up-backup.md) | A member could pay and write for a housemate, by a backup that they had made up | fixed |
 | [111](111-a-crash-counts-as-a-wrong-pin.md) | Five crashes in the middle of unlocking made a member wait, as if their PIN had been wrong | fixed |
 | [112](112-a-stamp-ahead-of-the-date.md) | A chain whose first order was settled unheard waited until the date caught up with its stamp | fixed |
 | [113](113-copies-of-what-has-arrived.md) | Relays spent the night on texts that had already arrived, and handed texts out after the market had closed | partly fixed |

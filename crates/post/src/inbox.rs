@@ -6,6 +6,7 @@ use alloc::string::String;
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_charter::MemberId;
 
 use crate::lineage::{Life, Origin};
 use crate::store::{ARRIVED, DATES, INBOX, Pair, Stored};
@@ -52,9 +53,10 @@ impl Inbox {
         }
     }
 
-    /// How many had arrived by a reading of the clock, which is a guess if the clock has been set since.
-    pub fn arrived_by(&self, at: Time) -> u64 {
-        self.texts.iter().find(|(_, stored)| stored.at > at).map_or(self.arrived, |(&number, _)| number)
+    /// The number of a member's first text after a reading of the clock, which is a guess if the clock has been set since.
+    pub fn arrived_by(&self, own: MemberId, at: Time) -> u64 {
+        let later = self.texts.iter().find(|(_, stored)| stored.pair.own == own && stored.at > at);
+        later.map_or(self.arrived, |(&number, _)| number)
     }
 
     pub fn pairs(&self) -> impl Iterator<Item = Pair> {

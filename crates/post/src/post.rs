@@ -12,7 +12,9 @@ use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::Life;
 use crate::pace::Load;
-use crate::store::{ACKED, INBOX, OUTBOX, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, fingerprint};
+use crate::store::{
+    ACKED, INBOX, OUTBOX, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, claim_id, fingerprint,
+};
 use crate::strangers::Strangers;
 use crate::wire::{Message, Unreadable};
 use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
@@ -25,7 +27,7 @@ pub struct Post {
     dice: Dice,
     conversations: BTreeMap<Pair, Conversation>,
     inbox: Inbox,
-    /// Every text written here, with how many had arrived by then.
+    /// Every text on the disk, whoever wrote it, with how many had arrived by then.
     requests: BTreeMap<RequestId, u64>,
     strangers: Strangers,
     load: Load,
@@ -70,14 +72,22 @@ impl Post {
         let held = Vec::from_iter(self.household.keys().copied());
         let is_kept = |pair: &Pair| held.contains(&pair.own);
         let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
-        let outbox = OUTBOX.load::<BTreeMap<_, _>>(disk)?.into_iter();
-        for ((pair, position), written) in outbox.filter(|((pair, _), _)| is_kept(pair)) {
+        let mut taken = BTreeSet::new();
+        for ((pair, position), mut written) in OUTBOX.load::<BTreeMap<_, _>>(disk)? {
             // A text from before that count was kept is placed by the clock. None is placed before an earlier one.
             let counted = written_after.get(&written.request).copied();
-            let after = counted.unwrap_or_else(|| self.inbox.arrived_by(written.at));
+            let after = counted.unwrap_or_else(|| self.inbox.arrived_by(pair.own, written.at));
+            // Earlier versions could leave two texts under one id.
+            let request = claim_id(&mut taken, written.request);
+            if core::mem::replace(&mut written.request, request) != request {
+                OUTBOX.put(&mut self.effects.writes, &(pair, position), &written);
+                WRITTEN_AFTER.put(&mut self.effects.writes, &request, &after);
+            }
             let earlier = self.conversations.get(&pair).and_then(|it| it.outgoing.outbox.last());
-            self.requests
-                .insert(written.request, after.max(earlier.map_or(0, |it| self.requests[&it.request])));
+            self.requests.insert(request, after.max(earlier.map_or(0, |it| self.requests[&it.request])));
+            if !is_kept(&pair) {
+                continue;
+            }
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
             outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);

@@ -5,8 +5,8 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ use crate::Folder;
 use crate::inbox::Inbox;
 use crate::lineage::{Origin, Reached};
 use crate::store::{
-    ACKED, ARRIVED, DATES, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written,
+    ACKED, ARRIVED, DATES, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written, claim_id,
 };
 
 /// The rows that hold this member's texts, and the inbox's count.
@@ -75,25 +75,36 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
 }
 
 /// Adds the texts of a backup, and loses none of the disk's. Returns whether there was a place for them all: an outbox
-/// is known to its peer by positions, so it can only be continued.
+/// is known to its peer by positions, so it can only be continued. A text whose id names another on the disk gets a new one.
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let (mut writes, own, backed_up) = (Writes::default(), outboxes(disk)?, outboxes(backup)?);
     let own_outbox = |pair: &Pair| own.get(pair).map_or(&[][..], Vec::as_slice);
-    let is_same = |(one, other): (&Written, &Written)| (one.life, one.request) == (other.life, other.request);
     let fits =
         |pair: &Pair| backed_up.get(pair).is_some_and(|it| own_outbox(pair).iter().zip(it).all(is_same));
     let continues = |pair: &Pair| fits(pair) && own_outbox(pair).len() < backed_up[pair].len();
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
-    let is_news = |(pair, at): &(Pair, u64), written: &Written| {
-        own_outbox(pair).len() as u64 <= *at || written.is_overtaken && own_acked.get(pair) <= Some(at)
-    };
-    copy(&OUTBOX, backup, &mut writes, |key, written| fits(&key.0) && is_news(key, written))?;
+    let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
+    let (counts, mut counted) = (WRITTEN_AFTER.load::<BTreeMap<_, _>>(backup)?, Vec::new());
+    for (key @ (pair, at), written) in OUTBOX.load::<Vec<_>>(backup)?.into_iter().filter(|it| fits(&it.0.0)) {
+        let held = usize::try_from(at).ok().and_then(|at| own_outbox(&pair).get(at));
+        let request = held.map_or_else(|| claim_id(&mut taken, written.request), |held| held.request);
+        counted.extend(counts.get(&written.request).map(|&count| (request, count)));
+        if held.is_none() || written.is_overtaken && own_acked.get(&pair) <= Some(&at) {
+            OUTBOX.put(&mut writes, &key, &Written { request, ..written });
+        }
+    }
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
     copy(&RESTORED, backup, &mut writes, |pair, _| continues(pair))?;
     let reached = add_reached(disk, backup, &mut writes)?;
-    add_inbox(disk, backup, &reached, &mut writes)?;
+    add_inbox(disk, backup, &reached, counted, &mut writes)?;
     writes.apply_to(disk);
     Ok(backed_up.keys().all(fits))
+}
+
+/// Whether two rows at one position hold one text. Either may have been given a new id, or have lost its words.
+fn is_same((one, other): (&Written, &Written)) -> bool {
+    let is_deleted = [one.folder, other.folder].contains(&Folder::Deleted);
+    (one.life, one.at) == (other.life, other.at) && (is_deleted || one.body == other.body)
 }
 
 /// Merges the records of what has been stored, and returns those of the backup's conversations.
@@ -114,16 +125,19 @@ fn add_reached(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<BTreeM
 
 /// Merges the inboxes. A number that a client holds, from this disk or from the backup's, must name no other text. So a
 /// disk that has given out none keeps the backup's, and on any other an added text gives them all numbers above both counts.
+/// `counted` has the backup's [`WRITTEN_AFTER`] for those of its texts that the disk will hold, by their ids there.
 fn add_inbox(
     disk: &Disk,
     backup: &Disk,
     reached: &BTreeMap<Pair, Reached>,
+    counted: Vec<(RequestId, u64)>,
     writes: &mut Writes,
 ) -> Result<(), Damaged> {
     let (own, backed_up) = (INBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(backup)?);
     let own_copies = BTreeMap::from_iter(own.iter().map(|(number, it)| (gist(it), (*number, it.folder))));
     let shared = backed_up.iter().map(|(number, stored)| Some((*number, own_copies.get(&gist(stored))?.0)));
-    let mut places = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
+    let own_counts = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
+    let mut places = BTreeMap::new();
     let (own_count, backup_count) = (arrived(disk)?, arrived(backup)?);
     // A page could not hold the numbers that would follow such a count, so its texts get new ones. The backup is not
     // refused: it may be an honest one, from a handset whose count a housemate's made-up backup had raised.
@@ -132,15 +146,17 @@ fn add_inbox(
         ARRIVED.put(writes, &(), &backup_count);
     }
 
-    // Each map gives the new numbers of one side's texts, and last that of whatever follows them.
-    let (mut of_own, mut of_backup) = (BTreeMap::new(), BTreeMap::new());
+    // The new numbers of the backup's texts, and last that of whatever follows them.
+    let mut of_backup = BTreeMap::new();
     if let Some(shared) = shared.collect::<Option<BTreeMap<_, _>>>() {
-        of_own.extend(places.values().map(|&count| (count, count)));
         of_backup.insert(u64::MAX, shared.values().max().map_or(0, |last| last + 1));
         of_backup.extend(shared);
+        places = own_counts;
     } else {
         own.iter().for_each(|(number, _)| INBOX.remove(writes, number));
         let mut lacked = lacked_by(&backed_up, &REACHED.load(backup)?, reached, own).into_iter().peekable();
+        // The new numbers of the texts that only the disk has, by their readers and their old numbers.
+        let mut of_own = BTreeMap::new();
         let mut next = if own_count == 0 { 0 } else { own_count.max(backup_count) };
         let mut put = |old_number: u64, stored: &Stored| {
             let number = next.max(old_number.min(backup_count));
@@ -150,25 +166,29 @@ fn add_inbox(
         };
         for (number, mut stored) in backed_up {
             while let Some((_, own_number, earlier)) = lacked.next_if(|(before, ..)| *before <= number) {
-                of_own.insert(own_number, put(own_number, &earlier));
+                of_own.insert((earlier.pair.own, own_number), put(own_number, &earlier));
             }
             own_copies.get(&gist(&stored)).inspect(|(_, folder)| stored.folder = *folder);
             of_backup.insert(number, put(number, &stored));
         }
         for (before, own_number, stored) in lacked {
-            of_own.insert(own_number, put(own_number, &stored));
+            let number = put(own_number, &stored);
+            of_own.insert((stored.pair.own, own_number), number);
             if before == u64::MAX {
-                of_backup.entry(u64::MAX).or_insert(of_own[&own_number]);
+                of_backup.entry(u64::MAX).or_insert(number);
             }
         }
         of_backup.entry(u64::MAX).or_insert(next);
-        of_own.insert(u64::MAX, next);
+        // A text that was written here stays before the next that its writer received. A housemate's is no guide, since
+        // their backup can put it anywhere.
+        for ((Pair { own, .. }, _), written) in OUTBOX.load::<Vec<_>>(disk)? {
+            let Some(count) = own_counts.get(&written.request) else { continue };
+            let later = of_own.range((own, *count)..=(own, u64::MAX)).next();
+            places.insert(written.request, later.map_or(next, |(_, &number)| number));
+        }
     }
-    // A text that was written here stays before each that came after it, on either side.
-    let next = |new: &BTreeMap<u64, u64>, count| new.range(count..).next().map_or(0, |(_, &number)| number);
-    places.values_mut().for_each(|count| *count = next(&of_own, *count));
-    for (request, count) in WRITTEN_AFTER.load::<Vec<_>>(backup)? {
-        let place = next(&of_backup, count);
+    for (request, count) in counted {
+        let place = of_backup.range(count..).next().map_or(0, |(_, &number)| number);
         places.entry(request).and_modify(|own| *own = place.min(*own)).or_insert(place);
     }
     places.iter().for_each(|(request, place)| WRITTEN_AFTER.put(writes, request, place));

@@ -1,7 +1,7 @@
 //! What the post keeps on disk. Which life a peer is in is left out on purpose: a disk may be stale, so
 //! every start asks again.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -64,6 +64,18 @@ pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
 /// Enough of a hash to tell a repeat of a deleted text from another text under its id.
 pub fn fingerprint(body: &str) -> String {
     format!("{:.6}", blake3::hash(body.as_bytes()).to_hex())
+}
+
+/// Takes an id for a text: the one that it came with, or if that is `taken`, another that a page can hold. Clients, the
+/// feed and [`WRITTEN_AFTER`] name a text by its id alone, so no two texts on a disk may share one.
+pub fn claim_id(taken: &mut BTreeSet<RequestId>, mut id: RequestId) -> RequestId {
+    let mut spares = blake3::Hasher::new().update(&id.0.to_le_bytes()).finalize_xof();
+    while !taken.insert(id) {
+        let mut bytes = [0; 8];
+        spares.fill(&mut bytes);
+        id = RequestId(u64::from_le_bytes(bytes) >> 11);
+    }
+    id
 }
 
 /// Marks a backup that is being restored. Another handset may have written since, and overtaken its undelivered texts.

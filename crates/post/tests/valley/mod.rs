@@ -317,6 +317,11 @@ impl Valley {
 }
 
 pub fn start(index: usize, disk: &Disk, start: Start, dice: &mut Dice, now: Time) -> Post {
-    let keys = HOUSEHOLDS[index].iter().map(|&member| (member, SECRETS[member.index()].clone()));
+    start_with(HOUSEHOLDS[index], disk, start, dice, now)
+}
+
+/// A handset that holds only these members' keys.
+pub fn start_with(members: &[MemberId], disk: &Disk, start: Start, dice: &mut Dice, now: Time) -> Post {
+    let keys = members.iter().map(|&member| (member, SECRETS[member.index()].clone()));
     Post::new(CHARTER.clone(), &keys.collect::<Vec<_>>(), disk, start, Dice::from_rng(dice), now).unwrap()
 }
