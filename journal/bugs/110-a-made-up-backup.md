@@ -49,4 +49,4 @@ By reading, it also left out an honest member's whole wallet if the handset had 
 The helper that opens a backup in `secrets.rs` now names each seed's member, and its tests demand what they did before.
 
 A third reader checked each table, of today and of c985e28, for rows that an honest restore would lose, by reading. Every wallet key that counts does begin with its owner, and a member of the household whose rows are left out is named.
-What goes without a word is a former steward's notices, an earlier owner's rows, and the desk's rows if its holder neither sealed nor restores the backup. On a blank handset the holder has always given their words.
+What goes without a word is a former steward's notices, an earlier owner's rows, and the desk's rows if its holder neither sealed nor restores the backup. It held that on a blank handset the holder has always given their words, which was [bug 118](118-a-housemate-at-the-desk.md).

@@ -122,3 +122,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [115](115-waits-on-a-date-that-went-back.md) | Three more waits lasted until a date that had gone back caught up | fixed |
 | [116](116-a-number-names-another-text.md) | A restored backup gave its texts numbers that had named others, so a repeated delete removed another text | fixed |
 | [117](117-replaced-stall-jams-the-market.md) | A replaced handset at the busiest stall jammed every market day | partly fixed; the rest is argued to be impossible |
+| [118](118-a-housemate-at-the-desk.md) | A housemate who recovered the steward's handset first could work the steward's desk | fixed |

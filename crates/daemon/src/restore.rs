@@ -55,9 +55,7 @@ pub fn restore(
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
     let handset = latest.member(any).handset;
-    // The desk is behind this member's PIN.
-    let holder = latest.residents(handset).find(|own| seeds.contains_key(own)).unwrap_or(any);
-    let household = &latest.handset(handset).members;
+    let (holder, household) = (latest.first_member(handset), &latest.handset(handset).members);
     makers.extend(household.iter().filter(|&&own| is_present(own)));
     let absent = rows::keep_vouched(&mut backed_up, &makers, holder, latest, &Pairings);
     let absent = absent.map_err(|_| BackupError::NotOurs)?;

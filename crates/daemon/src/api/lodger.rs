@@ -89,10 +89,13 @@ async fn enter(
         home.handle.restart_after(|_| ()).await?;
     }
     hold(&home.past_seeds).insert(member, words::seeds(&words, member, &charter));
-    *hold(&home.charter) = charter;
-    let mut members = hold(&home.members);
+    *hold(&home.charter) = charter.clone();
+    // In the charter's order, as they are after a start.
+    let (household, mut members) =
+        (&charter.handset(charter.member(member).handset).members, hold(&home.members));
     if !members.contains(&member) {
         members.push(member);
+        members.sort_by_key(|own| household.iter().position(|other| other == own));
     }
     Ok(Json(Lodged { member: name }))
 }

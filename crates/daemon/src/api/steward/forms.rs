@@ -158,10 +158,7 @@ impl Entry {
                 Membership::Leaving => ("leaving", name(member), None),
                 Membership::Left => ("left", name(member), None),
             },
-            Change::HandOver(ref to) => {
-                let first = charter.handset(to.handset).members[0];
-                ("hand-over", name(charter.residents(to.handset).next().unwrap_or(first)), None)
-            }
+            Change::HandOver(ref to) => ("hand-over", name(charter.first_member(to.handset)), None),
         };
         let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };
         let desk::Progress { witnesses, is_in_force: in_force } = desk.progress(amendment, charter);

@@ -119,7 +119,7 @@ async fn refresh(caller: Caller) -> Reply<()> {
     Ok(Json(caller.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?))
 }
 
-/// The desk is behind the PIN of its handset's first member.
+/// The desk is behind the PIN of its handset's first member. The charter says who that is, and their key may be away.
 struct Steward(Caller);
 
 impl FromRequestParts<Arc<Household>> for Steward {
@@ -128,10 +128,15 @@ impl FromRequestParts<Arc<Household>> for Steward {
     async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(request, home).await?;
         let (members, charter) = (home.members(), home.charter());
-        let first = members.iter().find(|&&member| !charter.has_left(member)).unwrap_or(&members[0]);
-        if !caller.sees()(*first) {
-            let name = home.name(*first);
-            let sentence = format!("only {name} can do a steward's work on this handset: unlock it as them");
+        let first = charter.first_member(charter.member(members[0]).handset);
+        if !caller.sees()(first) {
+            let cure = if members.contains(&first) {
+                "unlock it as them"
+            } else {
+                "have them enter their words here"
+            };
+            let sentence =
+                format!("only {} can do a steward's work on this handset: {cure}", home.name(first));
             return Err(Problem(StatusCode::LOCKED, sentence));
         }
         Ok(Self(caller))
