@@ -20,8 +20,8 @@ A challenge in every order was tried, and jams market day. So does one at every 
 38% of sales were challenges, payments' p90 went from 177 s to 791 s, and 117 payments and 3,163 texts never arrived, against none.
 
 A search for other comparisons of clocks found two, which went wrong after a clock was set back. The statement was sorted by time, and now merges two lists that each keep their order.
-The page's chime and count of new payments went by time, and now go by tick. A clock still decides when an unpaid sale leaves the list, which stops no payment from paying it,
-and on which day a refund is counted.
+The page's chime and count of new payments went by time, and now go by tick. A clock still decides when an unpaid sale leaves the list, which stops no payment from paying it.
+It also decided on which day a refund was counted, which is [bug 119](119-the-days-refunds-by-the-wrong-clock.md).
 
 ## Tests
 In `crates/ledger/tests/stories/sale_links.rs`: `a_sale_is_paid_and_counted_whatever_the_tills_clock_says…`, `a_till_that_has_lost_the_date…`, `a_certificate_that_was_stamped_ahead…`,

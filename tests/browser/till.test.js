@@ -190,3 +190,17 @@ test("a sale is paid and counted today whichever way the till's clock is wrong, 
   expect((await valley.api("Bruno", "/v1/sales", { id: 3, amount: 450, customer: "Ada" })).status).toBe(422);
   expect((await valley.api("Bruno", "/v1/sales/3")).status).toBe(404);
 });
+
+test("the day's refunds and its export are the same after the till's clock has been changed", async ({ valley }) => {
+  const expectTheDay = async () => {
+    await expect.poll(async () => (await valley.api("Bruno", "/v1/till")).body).toMatchObject({ count: 1, total: 450, refunded: 100 });
+    const { text } = await saved(await valley.open("Bruno", "till"), "Export");
+    expect(text.trim().split("\n").slice(1).map((line) => line.split(",").slice(4, 6).join()).sort()).toEqual(['"",1.00', '4.50,""']);
+  };
+  await valley.cli("Ada", ["pay", "Bruno", "4.50", "--wait"]);
+  const [{ seq }] = (await valley.api("Bruno", "/v1/takings")).body;
+  await valley.api("Bruno", "/v1/refunds", { payer: "Ada", seq, amount: 100 });
+  await expectTheDay();
+  await restartWithClockBack(valley, "Bruno", -3 * 86400);
+  await expectTheDay();
+});

@@ -19,6 +19,7 @@ pub const STEPS: &[Step] = &[
     extend_texts,
     harrow_node::make_room_for_prevotes,
     extend_totals,
+    extend_payments,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.
@@ -46,6 +47,12 @@ fn extend_totals(rows: &mut Disk) -> Result<(), Damaged> {
     rows.iter_mut()
         .filter(|(key, _)| matches!(key.first(), Some(0x13 | 0x17 | 0x75)))
         .for_each(|(_, row)| row.push(0));
+    Ok(())
+}
+
+/// From here on, a payment ends with its date by radio, or with `None`.
+fn extend_payments(rows: &mut Disk) -> Result<(), Damaged> {
+    rows.iter_mut().filter(|(key, _)| key.first() == Some(&0x20)).for_each(|(_, row)| row.push(0));
     Ok(())
 }
 

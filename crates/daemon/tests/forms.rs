@@ -20,6 +20,7 @@ fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
         request: RequestId(1),
         purchase,
         keyed_at: Time::ZERO,
+        keyed_on: None,
         outcome,
         waiting,
         is_overtaken: false,

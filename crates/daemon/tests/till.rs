@@ -182,8 +182,15 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
             note: String::new(),
             paid_for: PaidFor::Anything,
         };
-        let refund =
-            Payment { request, purchase, keyed_at: Time::ZERO, outcome, waiting: None, is_overtaken: false };
+        let refund = Payment {
+            request,
+            purchase,
+            keyed_at: Time::ZERO,
+            keyed_on: None,
+            outcome,
+            waiting: None,
+            is_overtaken: false,
+        };
         assert!(payments.insert(request, refund).is_none());
     }
     assert_eq!(refund_of(&paid, &payments).unwrap().outcome, None);

@@ -13,7 +13,7 @@ use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::forms::State;
-use super::till::{Listing, load_till};
+use super::till::{Listing, Today, load_till};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::statement::{Line, Statement, newest_first};
@@ -109,7 +109,13 @@ async fn statement(
     let own = caller.own("member", listing.member.as_deref())?;
     let ask = move |turn: Turn<Handset>| {
         let balance = turn.node.balance(own).filter(|_| turn.node.is_balance_checked(own));
-        load_till(&turn, own).map(|till| (till, payments_of(turn.node, own), balance))
+        let (mut till, mut payments) = (load_till(&turn, own)?, payments_of(turn.node, own));
+        if listing.today {
+            let today = Today::new(turn.node, turn.now);
+            till.paid.retain(|paid| today.has_taking(&paid.taking));
+            payments.retain(|payment| today.has_payment(payment));
+        }
+        Ok::<_, Problem>((till, payments, balance))
     };
     let (till, payments, balance) = caller.handle.ask(ask).await??;
     let taken: i128 = till.paid.iter().map(|paid| i128::from(paid.taking.amount)).sum();
@@ -142,7 +148,8 @@ async fn statement(
     let mut lines = newest_first(paid_in.filter(is_wanted), paid_out.filter(is_wanted));
     let count = lines.len();
     lines.truncate(listing.limit.unwrap_or(usize::MAX));
-    let is_whole = listing.since_s.is_none() && listing.search.is_empty() && lines.len() == count;
+    let is_whole =
+        !listing.today && listing.since_s.is_none() && listing.search.is_empty() && lines.len() == count;
     let unlisted = balance.filter(|_| is_whole).map_or(0, |balance| balance - taken + spent);
     Ok(Statement { lines, count, unlisted })
 }

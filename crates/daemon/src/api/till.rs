@@ -9,10 +9,10 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::disk::Writes;
-use harrow_base::{Duration, RequestId};
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
 use harrow_node::pairing::{SALES, Sale, TABLE, Till, free_number, refund_of};
-use harrow_node::{Handset, NOTE_BYTES_MAX, PaidFor, Purchase, SALES_KEPT, Taking, Text, Tick};
+use harrow_node::{Handset, NOTE_BYTES_MAX, PaidFor, Payment, Purchase, SALES_KEPT, Taking, Text, Tick};
 use serde::Deserialize;
 
 use super::account::payments_of;
@@ -33,6 +33,8 @@ pub(super) struct Listing {
     pub since_s: Option<f64>,
     /// For the till alone, in place of `since_s`.
     pub since_tick: Option<u64>,
+    /// For the statement alone: only the lines of the till's day.
+    pub today: bool,
     pub search: String,
     pub limit: Option<usize>,
 }
@@ -40,6 +42,32 @@ pub(super) struct Listing {
 impl Listing {
     pub fn finds(&self, name: &str) -> bool {
         name.to_lowercase().contains(&self.search.to_lowercase())
+    }
+}
+
+/// The relays' day. What falls in it goes by the date by radio, since this handset's own clock may be wrong, or have been so.
+pub(super) struct Today<'a> {
+    node: &'a Handset,
+    elapsed: Duration,
+    began_on: Time,
+}
+
+impl<'a> Today<'a> {
+    pub fn new(node: &'a Handset, now: Time) -> Self {
+        let elapsed = Duration::from_micros(node.date(now).as_micros() % DAY.as_micros() as u64);
+        Self { node, elapsed, began_on: node.date(now) - elapsed }
+    }
+
+    pub fn has_taking(&self, taking: &Taking) -> bool {
+        self.node.arrival(taking).1 >= self.began_on
+    }
+
+    pub fn has_payment(&self, payment: &Payment) -> bool {
+        match payment.keyed_on {
+            Some(date) => date >= self.began_on,
+            // The clock may have been set back since, and no line is to stay in every day until it catches up.
+            None => (self.began_on..self.began_on + DAY).contains(&self.node.date(payment.keyed_at)),
+        }
     }
 }
 
@@ -66,27 +94,28 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
     let Query(listing) = listing?;
     let (own, charter) = (caller.own("member", listing.member.as_deref())?, caller.charter());
     let ask = move |turn: Turn<Handset>| {
-        // Today is the relays' day, since this handset's own clock may be wrong, or have been so.
-        let into_day = Duration::from_micros(turn.node.date(turn.now).as_micros() % DAY.as_micros() as u64);
-        let since_s = listing.since_s.unwrap_or((turn.now - into_day).as_secs_f64());
+        let today = Today::new(turn.node, turn.now);
+        let since_s = listing.since_s.unwrap_or((turn.now - today.elapsed).as_secs_f64());
         let is_today = |taking: &Taking| match (listing.since_tick, listing.since_s) {
             (Some(since), _) => turn.node.arrival(taking).0 >= Tick(since),
             (None, Some(since_s)) => taking.received_at.as_secs_f64() >= since_s,
-            (None, None) => turn.node.arrival(taking).1 >= turn.node.date(turn.now) - into_day,
+            (None, None) => today.has_taking(taking),
         };
         let next_tick = turn.node.next_tick(own).map_or(0, |tick| tick.0);
         let till = load_till(&turn, own)?;
         let are_todays: Vec<_> = till.paid.iter().map(|paid| is_today(&paid.taking)).collect();
-        Ok::<_, Problem>((till, are_todays, since_s, next_tick, payments_of(turn.node, own), turn.now))
+        let payments = payments_of(turn.node, own).into_iter().map(|it| (it.request, it)).collect();
+        let is_counted = |refund: &&Payment| match listing.since_s {
+            _ if !State::of(refund).is_paid() => false,
+            Some(since_s) => refund.keyed_at.as_secs_f64() >= since_s,
+            None => today.has_payment(refund),
+        };
+        let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
+        let refunded = refunds.filter(is_counted).map(|refund| i128::from(refund.purchase.amount)).sum();
+        Ok::<_, Problem>((till, are_todays, since_s, next_tick, payments, refunded, turn.now))
     };
-    let (till, are_todays, since_s, next_tick, payments, now) = caller.handle.ask(ask).await??;
-    let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
+    let (till, are_todays, since_s, next_tick, payments, refunded, now) = caller.handle.ask(ask).await??;
 
-    let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
-    let until_s = if listing.since_s.is_some() { f64::INFINITY } else { since_s + DAY.as_secs_f64() };
-    let refunded = refunds.filter(|refund| {
-        State::of(refund).is_paid() && (since_s..until_s).contains(&refund.keyed_at.as_secs_f64())
-    });
     let today =
         || till.paid.iter().zip(&are_todays).rev().filter(|(_, is_today)| **is_today).map(|(paid, _)| paid);
     let counted = || today().filter(|paid| !paid.is_recovered);
@@ -97,7 +126,7 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
         next_tick,
         count: counted().count(),
         total: counted().map(|paid| i128::from(paid.taking.amount)).sum(),
-        refunded: refunded.map(|refund| i128::from(refund.purchase.amount)).sum(),
+        refunded,
         waiting: waiting.map(|sale| forms::Sale::unpaid(&charter, sale, now)).collect(),
         paid: (paid.take(listing.limit.unwrap_or(usize::MAX)))
             .map(|paid| forms::Sale::paid(&charter, paid, refund_of(&paid.taking, &payments).ok()))

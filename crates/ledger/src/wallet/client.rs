@@ -103,6 +103,8 @@ pub struct Payment {
     pub request: RequestId,
     pub purchase: Purchase,
     pub keyed_at: Time,
+    /// The same by radio. `None` while the handset has had no date for it, or if an earlier version kept none.
+    pub keyed_on: Option<Time>,
     /// `None` while it is pending.
     pub outcome: Option<Outcome>,
     /// `None` once it has an outcome.

@@ -58,6 +58,8 @@ pub struct Keyed {
     pub must_mark: bool,
     pub wants_release: bool,
     pub stage: Stage,
+    /// The date by radio when it was keyed in or, if the handset had none then, when it was certified.
+    pub keyed_on: Option<Time>,
 }
 
 /// How the account stood when a request was keyed in. Every disk that holds the request began from this.
@@ -110,8 +112,9 @@ impl Payments {
         let challenge = purchase.sale().filter(|sale| sale.is_challenge());
         let (mark, must_mark) = challenge
             .map_or((SaleNumber::in_no_mark(random), must_mark), |sale| (sale.in_mark(random), true));
+        let (stage, keyed_on) = (Stage::InLine, turn.carrier.has_time().then(|| turn.date()));
         let keyed =
-            Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage: Stage::InLine };
+            Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage, keyed_on };
         PAYMENTS.put(turn.writes(), &request, &keyed);
         MEANS.put(turn.writes(), &request, &means);
         self.all.insert(request, keyed);
@@ -156,6 +159,8 @@ impl Payments {
     pub fn move_to(&mut self, turn: &mut Turn, request: RequestId, stage: Stage) {
         let Some(keyed) = self.all.get_mut(&request) else { return };
         keyed.stage = stage;
+        // No frame opens at a wrong date, so whoever has heard of a certificate knows it.
+        keyed.keyed_on = keyed.keyed_on.or((stage == Stage::Certified).then(|| turn.date()));
         PAYMENTS.put(turn.writes(), &request, keyed);
         self.line.retain(|other| *other != request);
         if stage == Stage::InLine {

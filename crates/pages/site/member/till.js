@@ -62,7 +62,7 @@ export function till() {
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    action("Export", () => download("takings.csv", "/v1/statement.csv", { since_s: last.since_s }), ".plain"),
+    action("Export", () => download("takings.csv", "/v1/statement.csv", { today: true }), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
   return {
     title: "Till",

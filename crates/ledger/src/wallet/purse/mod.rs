@@ -451,8 +451,8 @@ impl Purse {
             };
             let is_overtaken =
                 outcome == Some(Outcome::Released) && self.payments.overtaken.contains_key(&request);
-            let (purchase, keyed_at) = (keyed.purchase.clone(), keyed.keyed_at);
-            Payment { request, purchase, keyed_at, outcome, waiting, is_overtaken }
+            let (purchase, keyed_at, keyed_on) = (keyed.purchase.clone(), keyed.keyed_at, keyed.keyed_on);
+            Payment { request, purchase, keyed_at, keyed_on, outcome, waiting, is_overtaken }
         };
         self.payments.oldest_first().into_iter().map(describe).collect()
     }
