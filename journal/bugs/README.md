@@ -124,3 +124,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [117](117-replaced-stall-jams-the-market.md) | A replaced handset at the busiest stall jammed every market day | partly fixed; the rest is argued to be impossible |
 | [118](118-a-housemate-at-the-desk.md) | A housemate who recovered the steward's handset first could work the steward's desk | fixed |
 | [119](119-the-days-refunds-by-the-wrong-clock.md) | After a till's clock had been changed, the day's total took off the wrong refunds, and its export had the wrong day | fixed |
+| [124](124-a-taking-dated-ahead.md) | A taking that came while the valley's date was ahead counted in the total of every day until that date | fixed |

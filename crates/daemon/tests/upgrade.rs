@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
+use harrow_base::Time;
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
@@ -19,6 +20,7 @@ use harrow_daemon::{
     write_charter,
 };
 use harrow_ledger::audit::audit;
+use harrow_node::Taking;
 use redb::TableDefinition;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -97,6 +99,26 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
         let relay = start(folder(&valley, "relay"), run_relay).await;
         let store = Snapshot::take(&relay.0.database()).unwrap().open().unwrap();
         assert!(!store.table(LOG_TABLE).unwrap().is_empty());
+    }
+}
+
+/// The relays' date was ahead when it came, and has been put right.
+#[tokio::test]
+async fn a_taking_that_is_dated_ahead_is_not_counted_on_every_day_until_then() {
+    type Held = (Taking, u32, u64, Time, bool, bool);
+    const TAKINGS: Table<(MemberId, MemberId, u32), Held> = Table::new(0x23);
+    for (days_ahead, total, lines) in [(0, 320, 1), (3, 0, 0)] {
+        let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+        let payee = folder(&valley, "payee");
+        let (rows, mut writes) = (rows_of(&payee), Writes::default());
+        for (key, mut row) in TAKINGS.load::<Vec<_>>(&rows).unwrap() {
+            row.3 += Duration::from_secs(days_ahead * 86_400);
+            TAKINGS.put(&mut writes, &key, &row);
+        }
+        Store::open(&payee.database()).unwrap().keep(&writes).unwrap();
+        let payee = start(payee, run_handset).await;
+        assert_eq!(get(&payee, "/v1/till").await["total"], total);
+        assert_eq!(get(&payee, "/v1/statement?today=true").await["count"], lines);
     }
 }
 

@@ -1,6 +1,7 @@
 //! A stallholder's till: sales, their codes, refunds and receipts.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
@@ -49,25 +50,22 @@ impl Listing {
 pub(super) struct Today<'a> {
     node: &'a Handset,
     elapsed: Duration,
-    began_on: Time,
+    dates: Range<Time>,
 }
 
 impl<'a> Today<'a> {
     pub fn new(node: &'a Handset, now: Time) -> Self {
         let elapsed = Duration::from_micros(node.date(now).as_micros() % DAY.as_micros() as u64);
-        Self { node, elapsed, began_on: node.date(now) - elapsed }
+        let began_on = node.date(now) - elapsed;
+        Self { node, elapsed, dates: began_on..began_on + DAY }
     }
 
     pub fn has_taking(&self, taking: &Taking) -> bool {
-        self.node.arrival(taking).1 >= self.began_on
+        self.dates.contains(&self.node.arrival(taking).1)
     }
 
     pub fn has_payment(&self, payment: &Payment) -> bool {
-        match payment.keyed_on {
-            Some(date) => date >= self.began_on,
-            // The clock may have been set back since, and no line is to stay in every day until it catches up.
-            None => (self.began_on..self.began_on + DAY).contains(&self.node.date(payment.keyed_at)),
-        }
+        self.dates.contains(&payment.keyed_on.unwrap_or_else(|| self.node.date(payment.keyed_at)))
     }
 }
 
