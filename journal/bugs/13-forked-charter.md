@@ -88,4 +88,5 @@ The name is now looked up again as the request is keyed in: `a_payment_and_a_tex
 
 A fourth reading broke the other waits. They took "no longer withheld" for "released", which is also true of an amendment that has been taken back. A charter's file or a welcome code that was waiting then carried that amendment off,
 and a lodger's entry put it back in the rival's place on the desk itself. `harrow steward charter` is nearly always in such a wait while an amendment is withheld.
-The wait now fails unless the desk still holds the very amendments that were waited for: `no_file_or_lodger_that_waits_for_an_amendment…` in `upgrade.rs`. The same reading found [bug 97](97-a-limit-taken-back.md).
+The wait now fails unless the desk still holds the very amendments that were waited for: `no_file_or_lodger_that_waits_for_an_amendment…` in `upgrade.rs`. `nor_does_a_welcome_code`, beside it, gets a code for the admission if the welcome waits in the old way.
+The same reading found [bug 97](97-a-limit-taken-back.md).

@@ -12,7 +12,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Steward, Successor};
+use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Slip, Steward, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId, WardId};
 use harrow_daemon::format::{FORMAT, STEPS, upgrade};
 use harrow_daemon::{
@@ -397,10 +397,10 @@ async fn no_charter_is_taken_that_would_undo_the_admission_of_someone_whom_the_h
 }
 
 /// A desk that withholds Ann's admission, and the charter as it was before that.
-async fn desk_that_withholds(valley: &TempDir) -> (Client, Charter) {
+async fn desk_that_withholds(valley: &TempDir, admit: fn(&Charter, &str) -> Amendment) -> (Client, Charter) {
     let (charter, folder, mut writes) = (with_steward(valley), folder(valley, "payer"), Writes::default());
     folder.set_steward_key(&[100; 32]).unwrap();
-    AMENDMENTS.put(&mut writes, &1, &join(&charter, "Ann"));
+    AMENDMENTS.put(&mut writes, &1, &admit(&charter, "Ann"));
     WITHHELD.put(&mut writes, &(), &1);
     Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
     (start(folder, run_handset).await, charter)
@@ -417,7 +417,7 @@ async fn displace(client: &Client, charter: &Charter) {
 #[tokio::test]
 async fn no_file_or_lodger_that_waits_for_an_amendment_carries_it_off_once_it_is_taken_back() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-    let (client, charter) = desk_that_withholds(&valley).await;
+    let (client, charter) = desk_that_withholds(&valley, join).await;
     let (visit, claim) = (client.visit(), json!({ "words": words::of(&Words([7; 32])), "new_pin": "2580" }));
     let (file, lodged, ()) = tokio::join!(
         visit.download("/v1/charter"),
@@ -429,10 +429,27 @@ async fn no_file_or_lodger_that_waits_for_an_amendment_carries_it_off_once_it_is
     assert!(lodged.is_err() && !has_ann(client.0.charter().unwrap()), "{lodged:?}");
 }
 
+/// Only a newcomer with a handset of their own is shown a code. One that is asked for too late finds nobody admitted.
+#[tokio::test]
+async fn nor_does_a_welcome_code() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let admit = |charter: &Charter, name: &str| {
+        let (member, _) = charter.vacancies().next().unwrap();
+        let (name, application) = (name.into(), Words([7; 32]).apply());
+        Amendment::sign(Change::Admit { member, name, limit: Amount::ZERO, application }, &steward(), charter)
+    };
+    let (client, charter) = desk_that_withholds(&valley, admit).await;
+    let shown = json!({ "application": Words([7; 32]).apply().to_slip(), "edition": 0 });
+    let welcome = || client.post::<Value>("/v1/steward/welcome", &shown);
+    let (waited, ()) = tokio::join!(welcome(), displace(&client, &charter));
+    assert!(!waited.is_ok_and(|it| !it.is_null()), "a code carries the admission off");
+    assert_eq!(welcome().await.unwrap(), Value::Null);
+}
+
 #[tokio::test]
 async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_takes_its_place() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-    let (client, charter) = desk_that_withholds(&valley).await;
+    let (client, charter) = desk_that_withholds(&valley, join).await;
     let (payment, text) = (
         json!({ "id": 71, "payee": "Ann", "amount": 1 }),
         json!({ "id": 72, "recipient": "Ann", "body": "Hi" }),
