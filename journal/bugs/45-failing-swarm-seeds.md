@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late. In `--growth` 312, which has begun to fail, an admission is hours late.
+**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
@@ -44,11 +44,32 @@ Three `--growth` seeds were played again on the code on which they had failed. A
 | 22199, on c985e28 | On one channel, a replaced handset's payments and retries kept its relays busy until 20,000 s. The settler's text, sent at about 2,500 s, was stored nine minutes before the end, and its ack had not come back. It passes now |
 | 39, on the first form of [2](02-two-faulty-witnesses.md)'s fix | The settler's texts were lost in the storm, and its probes were acked by the relays and not carried on. That fits an errand that is parked for three hours because its reader is at the market (`relay/by_hand.rs`), which was inferred from the frames. A probe that went as a text crossed in 36 s, a minute before the end. It passes now |
 
+## A lodger's admission was hours late
+At `38cf61c5` the swarm passed plain seeds 1 to 10,000, and seeds 1 to 2,500 with `--deaths` and with `--steward`. With `--growth` it passed all of those but 312.
+There a lodger's payment was turned away at 11,407 s, since the host's handset had not heard of them. No money moved. The admission was the third amendment, signed at 192 s, and the host's relay had it at 2,115 s.
+
+**Cause.** The host missed the broadcasts, and began to ask at 2,883 s. A handset fetches amendments in order, one at a time, and relays sent them as texts unless a relay had been replaced.
+After the storm, texts waited an hour or more at the host's relay, and each amendment waited anew. The three arrived at 8,316, 9,450 and 12,201 s.
+Much of that queue was amendments for other handsets. A request goes as a payment, so each handset asked again every few minutes, and of up to four relays in turn, whose copies all waited on the same way.
+
+**Fix.** A lodger's admission, and each amendment before it, goes to that household's handset as a payment, since the lodger's payments wait for it (`urgency_for_handsets` in `steward/src/gossip.rs`).
+
+| `--growth` seeds 201 to 400, one run each | before | after |
+|---|--:|--:|
+| From the signing until the host has it, in the 115 seeds where it comes by radio: mean | 1,097 s | 828 s |
+| The longest | 12,009 s | 4,256 s |
+| In seed 312 | 12,009 s | 2,700 s |
+
+**Tests.** `a_lodger_can_pay_from_the_hosts_handset_after_a_storm` in `sim/tests/growth.rs` was expected to fail, and is otherwise unchanged. `a_lodgers_admission_and_all_before_it…` in `sim/tests/steward/fetching.rs` needs no luck. Both fail without the fix.
+The swarm then passed seeds 1 to 200 plain and with `--steward`, 1 to 400 with `--growth`, and 1 to 100 with `--growth --cold`.
+
+**Cost.** One handset for each lodger fetches what it lacks ahead of the texts. A member who poses as that handset can draw those answers too, within a device's usual allowance. No format changes.
+
+**Tried and not kept.** Fetching from the relay that keeps the handset's spot did not mend the seed, since that relay's texts wait as long. Asking less often during a jam cut the amendments that were queued for handsets in seed 312 from 84 to 21 kB.
+But over the 200 seeds the mean fetch was no quicker (346 s against 347), and the slowest took 16,121 s against 7,043.
+
 ## What is left
-At `38cf61c5` the swarm passes plain seeds 1 to 10,000, and seeds 1 to 2,500 with `--deaths` and with `--steward`. With `--growth` it passes all of those but 312, which passed at `7b2ac43`.
-There a lodger's payment is turned away at 11,407 s, since the host's handset does not hold their key. No money moves. The steward asked for six amendments in the first 420 s. The host heard the second at 8,316 s and the fourth at 12,201 s,
-so the lodger entered their words before it knew of them. Why the amendments were so slow is not traced.
-`a_lodger_can_pay_from_the_hosts_handset_after_a_storm` in `sim/tests/growth.rs` is expected to fail.
+In a jam, any other handset still takes up to an hour or two over each amendment that it missed, unless a relay has been replaced. That breaks no promise in the seeds above.
 
 `--growth` 20825 is a jam of the kind in [58](58-jams.md). With the fixes of [107](107-slow-queues-in-small-valleys.md) and [108](108-replays-and-the-time.md) it keeps every promise, and its last payment arrives two and a half hours after the storm, not five and a half.
 The ward takes some 40 minutes to wake, since the steward's amendments must spread too. Then steps that are lost on the one channel fork its tours: a seat that hears no follower tries each other seat in turn, and none tells it that the tour has gone on.

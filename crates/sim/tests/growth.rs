@@ -318,9 +318,8 @@ fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_stor
     assert_eq!(verdict.failures, [""; 0], "the jam outlasts the storm");
 }
 
-/// The lodger's payment is keyed in at 11,407 s, when the host's handset does not hold their key.
+/// The host's handset misses every broadcast, and texts wait an hour at its relay. The lodger's admission is the third amendment.
 #[test]
-#[should_panic(expected = "this handset does not hold the payer's key")]
 fn a_lodger_can_pay_from_the_hosts_handset_after_a_storm() {
     assert_eq!(Trial::draw_for(312, Business::Growing, None).play(()).failures, [""; 0]);
 }

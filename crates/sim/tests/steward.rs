@@ -2,6 +2,8 @@
 
 #[path = "steward/bypass.rs"]
 mod bypass;
+#[path = "steward/fetching.rs"]
+mod fetching;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 

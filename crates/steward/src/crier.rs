@@ -218,7 +218,7 @@ impl Crier {
             && let news = &turn.charter.amendments()[since as usize..]
             && news.len() <= CRIED_MAX
         {
-            let urgency = urgency_for_handsets(turn.charter, since);
+            let urgency = urgency_for_handsets(turn.charter, since, Address::Nearby);
             cries.extend(
                 news.iter().map(|it| Message::Amendment(it.clone()).to_parcel(Address::Nearby, urgency)),
             );

@@ -80,11 +80,17 @@ pub fn accept(turn: &mut Turn, amendment: &Amendment) -> Result<Charter, Amendme
     Ok(charter)
 }
 
-/// A handset that holds only this edition cannot verify a certificate from a ward that has had a relay
-/// replaced since. Any other amendment can wait its turn among the texts.
-pub fn urgency_for_handsets(charter: &Charter, edition: u32) -> Urgency {
+/// How amendments go `to` a handset that holds only this edition. They are fetched in order, one at a time, and in a jam
+/// each would wait an hour among the texts. So they go as payments up to the last that payments wait for: no certificate of a
+/// ward can be verified without its replaced relay, and a lodger cannot pay until their household's handset has their admission.
+pub fn urgency_for_handsets(charter: &Charter, edition: u32, to: Address) -> Urgency {
+    let holds_up_payments = |amendment: &Amendment| match amendment.change {
+        Change::Replace { .. } => true,
+        Change::Join { household, .. } => to.handset() == Some(household),
+        _ => false,
+    };
     let mut later = charter.amendments().iter().skip(edition as usize);
-    if later.any(|it| matches!(it.change, Change::Replace { .. })) { Urgency::Payment } else { Urgency::Text }
+    if later.any(holds_up_payments) { Urgency::Payment } else { Urgency::Text }
 }
 
 struct Call {
@@ -214,7 +220,7 @@ impl Gossip {
             wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
         {
             let urgency = if is_device(from) {
-                urgency_for_handsets(turn.charter, number - 1)
+                urgency_for_handsets(turn.charter, number - 1, from)
             } else {
                 Urgency::Payment
             };

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 
 use super::*;
 
-struct Idle;
+pub struct Idle;
 
 impl Carrier for Idle {
     fn price_of(&self, _: RelayId) -> Option<f32> {
