@@ -34,8 +34,13 @@ For the shorter hold, see [69](69-one-channel.md). What that costs on `market-da
 
 ## What is left
 **A copy of a retired key** can sign a rival to the handover, and a node that has not heard of the handover takes it. That node holds
-exactly what it would hold had there been no handover, so no check of its own can tell. Having four witnesses countersign each amendment would
-do it, but then no amendment could go by hand to a ward that is down, which is how its relays are replaced.
+exactly what it would hold had there been no handover, so no check of its own can tell. Keys that are used once, or that evolve, change nothing, since the copy can work out
+whatever the steward could have. Nor does a date on the amendment, which the copy chooses. So any rule that takes an amendment on the steward's word alone takes the rival too.
+
+The only other rule is to want others' signatures on every amendment. Any set that can countersign the rival must then share an honest relay with the set that countersigned the handover.
+The reservations of [13](13-forked-charter.md) do not: they are four seats of any ward, and a thief would pick a ward that lags. With two liars it takes five seats of one fixed ward.
+With three of those dead, no amendment could ever be made again, not even one that replaces them. A way round for that case, such as `proceed` or a file, is the steward's word alone, and open to the copy.
+So either a copy can mislead a node that lags, or three dead relays end the stewardship for good. The first was kept, since a file puts it right.
 
 Nor can hearing the true chain put it right. It then has two logs that part at one number, each signed there by the old key. Either may be the thief's, since the copy can sign a handover too, and then go on under a new key.
 Only others' word could decide, such as five seats signing for one log under the keys that they had before it parted. That is a new protocol, with a rollback of whatever was certified under the rival, and was not built.
