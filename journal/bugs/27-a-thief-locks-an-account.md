@@ -96,3 +96,11 @@ A third reader found that `Locks::take_up_chains` could lock an account for good
 A thief with a moved key ended a chain with such an order, and bypassed its first number. Once three witnesses had restarted, that order could be neither finished nor ruled out.
 A waking witness now judges each order as its voters did, before a rival's larger sum was held back (`witnesses_that_restart_take_up_no_chained_order_that_the_account_never_covered`).
 That reader found the two changed tests as strict as before. One still shows that the fifth bypass is refused, and the other that a request at a bypassed number lapses.
+
+A fourth reader attacked that check of funds, and found that it could make a witness forget a vote. A closing can lower an account's proven takings, since its floor is never added to.
+An order that was covered when it got its votes then seemed uncovered, and a witness that was put back to an old disk did not take it up. The same was true of an ordinary vote, with no bypass.
+A few such witnesses in turn would leave a hidden certificate's number free for a second one.
+Peers now list such an order in full, and a waking witness takes it up on the word of three, whatever the funds (`Footing::excuse`). One of the three is sound, so the order was covered once.
+No limit can be passed by that: taking a vote up signs nothing, and every signature follows a fresh check of the funds.
+The two tests that end `…though_a_closing_has_dropped_the_takings_that_covered_it` failed first. The cost is 15 bytes for each such order in an answer to a waking witness, which asks all six peers if only one or two list it.
+With fewer than three of its voters in reach, an old disk still wakes without such a vote, as it does without a curbed one. It then counts as one of the two faults.

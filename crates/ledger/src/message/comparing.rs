@@ -71,7 +71,7 @@ pub struct Lacks {
     pub rest: Option<Position>,
     /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
-    /// With those: the orders that it has voted for and that the steward has since overtaken.
+    /// With those: the orders that it has voted for and that the steward or a closing has since overtaken.
     pub overtaken: Vec<Fingerprint>,
     /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have.
     pub pledges: Vec<Pledge>,

@@ -201,23 +201,20 @@ impl Locks {
                 _ => self.doubts.allow(batch.round, order, submission.is_cleared(place.into())),
             };
             let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
+            let admits = |chain| footing(order).excuse(books.admits(order, chain, is_under_way, charter));
             let is_lapsed = (batch.orders[..place.into()].iter())
                 .filter(|earlier| earlier.payer == order.payer)
                 .any(|earlier| books.settled(earlier.payer, earlier.seq).is_some_and(|it| it != earlier));
             let verdict = match before {
                 _ if is_lapsed && order.seq >= next => Err(Objection::Behind),
-                None => books
-                    .admits(order, &[], is_under_way, charter)
+                None => admits(&[])
                     .and(may_vote)
                     .and_then(|()| open.lock.vote(batch.round, order, submission.is_cleared(place.into()))),
                 Some(_) if order.seq < next => Err(Objection::Settled),
                 Some(_) if objections.contains_key(&(place - 1)) => Err(Objection::Behind),
                 Some(_) => {
                     let chain = &batch.orders[usize::from(place) - (order.seq - next) as usize..place.into()];
-                    books
-                        .admits(order, chain, is_under_way, charter)
-                        .and(may_vote)
-                        .and_then(|()| open.vote_ahead(order, reference))
+                    admits(chain).and(may_vote).and_then(|()| open.vote_ahead(order, reference))
                 }
             };
             if let Err(objection) = verdict {
@@ -271,11 +268,11 @@ impl Locks {
                 let is_new = !open.orders().any(|voted| voted == order);
                 let is_under_way = footing(order) == Footing::Recalled;
                 let verdict = books.admits_with(more, order, &rest[..place], is_under_way, charter);
-                let verdict =
-                    verdict.and(self.doubts.allow(0, order, false)).and_then(|()| match order.seq == next {
-                        true => open.lock.vote(0, order, false),
-                        false => open.vote_ahead(order, key),
-                    });
+                let verdict = footing(order).excuse(verdict).and(self.doubts.allow(0, order, false));
+                let verdict = verdict.and_then(|()| match order.seq == next {
+                    true => open.lock.vote(0, order, false),
+                    false => open.vote_ahead(order, key),
+                });
                 if verdict.is_err() {
                     break;
                 } else if is_new {
@@ -471,6 +468,13 @@ impl Locks {
     /// The orders that it has voted for at open numbers.
     pub fn voted(&self) -> impl Iterator<Item = &Order> {
         self.open.values().flat_map(Open::orders)
+    }
+
+    /// Whether the payer's open votes come to more than the books now cover.
+    pub fn is_uncovered(&self, payer: MemberId, books: &Books, charter: &Charter) -> bool {
+        let voted = self.open.get(&payer).into_iter().flat_map(Open::orders).map(Order::amount);
+        let limit = charter.binding_limit(payer, books.account(payer).heeded);
+        voted.sum::<i128>() > books.standing(payer, limit).room
     }
 
     /// The most that the votes at open and bypassed numbers could yet bring `payee`.

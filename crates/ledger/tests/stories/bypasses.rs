@@ -290,6 +290,62 @@ fn witnesses_that_are_put_back_in_turn_take_up_the_votes_that_were_chained_to_an
     }
 }
 
+/// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has closed its books on the
+/// first, the two count as 100. The `theft` comes before that, and then each of its four voters loses its disk in turn.
+fn votes_after_takings_were_closed_on(theft: impl Fn(&mut Exchange), kept: Order) {
+    for is_wiped in [false, true] {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
+        // A ward closes its books only when there is enough to drop.
+        for _ in 0..40 {
+            exchange.pay(BEN, VENDOR, 5);
+            exchange.wait_s(100);
+        }
+        for wait_s in [HOUR_S, 4 * 24 * HOUR_S] {
+            exchange.wait_s(wait_s);
+            exchange.pay(VENDOR, ANN, 100);
+            exchange.wait_s(600);
+            let taking = exchange.said.iter().rev().find_map(|(.., it)| match it {
+                Message::Show { record: Record::Certificate(it) } | Message::Cry { certificate: it, .. } => {
+                    Some(it.clone()).filter(|it| it.batch.orders[0].payer == VENDOR)
+                }
+                _ => None,
+            });
+            exchange.say(GUEST, witnesses[0], Message::Show { record: Record::Certificate(taking.unwrap()) });
+        }
+        exchange.wait_s(600);
+        theft(&mut exchange);
+        exchange.heal();
+        exchange.wait_s(3 * 24 * HOUR_S);
+        let closed = closed_books(&exchange.disks[&witnesses[0]]).unwrap();
+        assert_eq!(Vec::from_iter(closed[0].totals.proven.values().copied()), [100]);
+        for witness in FOUR.iter().map(|&seat| witnesses[seat]) {
+            exchange.restart_from(witness, if is_wiped { Default::default() } else { old[&witness].clone() });
+            exchange.wait_s(HOUR_S);
+            assert!(exchange.is_awake(witness));
+            assert_eq!(open_votes(&exchange.disks[&witness]).unwrap(), [(0, kept)], "wiped: {is_wiped}");
+        }
+    }
+}
+
+#[test]
+fn a_waking_witness_takes_up_a_chained_vote_though_a_closing_has_dropped_the_takings_that_covered_it() {
+    let theft = |exchange: &mut Exchange| {
+        half_steal(exchange, &[(DAN, 1), (DAN, LIMIT + 199)], FOUR);
+        half_steal(exchange, &[(BEN, 300)], THREE);
+        move_key(exchange, 1..=1);
+        assert!(try_to_bypass(exchange, 0));
+    };
+    votes_after_takings_were_closed_on(theft, order(ANN, 1, DAN, LIMIT + 199));
+}
+
+#[test]
+fn a_waking_witness_takes_up_an_ordinary_vote_though_a_closing_has_dropped_the_takings_that_covered_it() {
+    let theft = |exchange: &mut Exchange| half_steal(exchange, &[(DAN, LIMIT + 200)], FOUR);
+    votes_after_takings_were_closed_on(theft, order(ANN, 0, DAN, LIMIT + 200));
+}
+
 /// No witness voted for the last order of the thief's chain, but it is on the paper that they keep for the one before.
 #[test]
 fn witnesses_that_restart_take_up_no_chained_order_that_the_account_never_covered() {

@@ -93,8 +93,11 @@ impl Witness {
         if let Some(lacking) = sketch::lacking(&question.locks, &open) {
             open.retain(|name| lacking.contains(name));
         }
-        let is_overtaken =
-            |order: &&Order| self.books.is_curbed(order, charter) || charter.moves(order.payer) > 0;
+        let is_overtaken = |order: &&Order| {
+            self.books.is_curbed(order, charter)
+                || charter.moves(order.payer) > 0
+                || self.locks.is_uncovered(order.payer, &self.books, charter)
+        };
         let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();
         if !question.is_waking {
             (open, overtaken) = Default::default();

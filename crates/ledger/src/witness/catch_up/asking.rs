@@ -124,10 +124,7 @@ impl Witness {
         let sources = self.catch_up.sources();
         let mut needed = sources.lacking();
         let wants_more = || {
-            !sources.are_ample()
-                || self.do_peers_disagree()
-                || self.is_in_doubt(turn)
-                || self.doubts_on_hearsay()
+            !sources.are_ample() || self.do_peers_disagree() || self.is_in_doubt() || self.doubts_on_hearsay()
         };
         if self.is_awake() || sources.will_do(self.catch_up.memory) && wants_more() {
             left =

@@ -110,20 +110,17 @@ impl Witness {
         voters
     }
 
-    /// How many peers have voted for an order that is curbed, or under a key since moved. Names will not do for that:
-    /// a paper's says nothing of which orders were turned down, and a thief can make two alike.
+    /// How many peers have voted for an order that is curbed, no longer covered, or of an account that has been moved.
+    /// Names will not do for that: a paper's says nothing of which orders were turned down, and a thief can make two alike.
     fn recallers(&self, order: &Order) -> usize {
         let fingerprint = Fingerprint::of(order);
         self.catch_up.comparisons.values().filter(|it| it.overtaken.contains(&fingerprint)).count()
     }
 
-    /// Whether some order that is curbed, or under a key since moved, has too few peers' word for it. Others may bear it out.
-    pub(super) fn is_in_doubt(&self, turn: &Turn) -> bool {
-        let is_curbed = |order: &Order| self.books.is_curbed(order, turn.charter);
-        self.catch_up.papers.iter().any(|paper| {
-            let few = || paper.orders().iter().filter(|it| (1..RECALLERS_MIN).contains(&self.recallers(it)));
-            few().any(is_curbed) || few().next().is_some() && !paper.is_genuine(turn.charter, turn.verifier)
-        })
+    /// Whether some such order has too few peers' word for it. Others may bear it out.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        let mut orders = self.catch_up.papers.iter().flat_map(Paper::orders);
+        orders.any(|it| (1..RECALLERS_MIN).contains(&self.recallers(it)))
     }
 
     /// Whether peers back rival orders at one number. Four may be evenly split, but most of the six hold to one that is certified.
