@@ -1,6 +1,6 @@
 //! The payments that one member has keyed in on this handset.
 
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
@@ -9,7 +9,7 @@ use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::client::{Notice, Outcome, Purchase};
-use crate::papers::{Deed, Order, Reason, SaleNumber};
+use crate::papers::{Deed, Mark, Order, Reason, SaleNumber};
 use crate::turn::Turn;
 
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
@@ -33,17 +33,8 @@ pub enum Stage {
     PayeeLeft,
     /// Lapsed, and its payee says that it was not paid.
     LapsedUnpaid,
-}
-
-impl Stage {
-    /// Of a request whose order has been certified.
-    pub fn after(order: &Order) -> Self {
-        match order.deed {
-            Deed::Pay { .. } => Self::Certified,
-            Deed::Void(Reason::Refused) => Self::Done(Outcome::Refused),
-            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => Self::Done(Outcome::Released),
-        }
-    }
+    /// Out of line, since it may have a certificate at a bypassed number. It is pending until a void records its lapse.
+    Lapsing,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +53,33 @@ pub struct Keyed {
     pub keyed_on: Option<Time>,
 }
 
+impl Keyed {
+    /// The mark of the void that records its lapse. A void under its own would say that it was not paid.
+    pub fn lapse_mark(&self) -> u32 {
+        self.mark ^ Mark::KEPT >> 1
+    }
+
+    /// Those under which an order can end it.
+    pub fn marks(&self) -> [u32; 2] {
+        [self.mark, self.lapse_mark()]
+    }
+
+    pub fn is_lapsed_by(&self, order: &Order) -> bool {
+        order.deed == Deed::Void(Reason::Released) && order.mark.is_some_and(|it| it.names(self.lapse_mark()))
+    }
+
+    fn stage_after(&self, order: &Order) -> Stage {
+        match order.deed {
+            _ if self.is_lapsed_by(order) => Stage::Lapsed,
+            Deed::Pay { .. } => Stage::Certified,
+            Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
+            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => {
+                Stage::Done(Outcome::Released)
+            }
+        }
+    }
+}
+
 /// How the account stood when a request was keyed in. Every disk that holds the request began from this.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Means {
@@ -76,6 +94,7 @@ pub struct Payments {
     pub means: BTreeMap<RequestId, Means>,
     pub overtaken: BTreeMap<RequestId, ()>,
     line: VecDeque<RequestId>,
+    lapsing: BTreeSet<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
     /// The date by radio at which each has been keyed in since.
@@ -91,8 +110,18 @@ impl Payments {
         let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
         let (first, reordered) = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member).unzip();
         let (loaded, reordered) = (all.len(), reordered.unwrap_or_default());
-        let mut payments =
-            Self { all, means, overtaken, line: VecDeque::new(), loaded, dates: Vec::new(), reordered };
+        let lapsing =
+            all.iter().filter(|(_, it)| it.stage == Stage::Lapsing).map(|(request, _)| *request).collect();
+        let mut payments = Self {
+            all,
+            means,
+            overtaken,
+            line: VecDeque::new(),
+            lapsing,
+            loaded,
+            dates: Vec::new(),
+            reordered,
+        };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
@@ -163,13 +192,23 @@ impl Payments {
         keyed.keyed_on = keyed.keyed_on.or((stage == Stage::Certified).then(|| turn.date()));
         PAYMENTS.put(turn.writes(), &request, keyed);
         self.line.retain(|other| *other != request);
+        self.lapsing.remove(&request);
         if stage == Stage::InLine {
             self.line.push_back(request);
+        } else if stage == Stage::Lapsing {
+            self.lapsing.insert(request);
         } else if stage != Stage::Lapsed && self.means.remove(&request).is_some() {
             MEANS.remove(turn.writes(), &request);
         }
         if let Stage::Done(outcome) = stage {
             turn.effects.notices.push(Notice::Shown { request, outcome });
+        }
+    }
+
+    /// An order that stands for the request has been certified.
+    pub fn end_by(&mut self, turn: &mut Turn, request: RequestId, order: &Order) {
+        if let Some(stage) = self.get(request).map(|keyed| keyed.stage_after(order)) {
+            self.move_to(turn, request, stage);
         }
     }
 
@@ -191,6 +230,10 @@ impl Payments {
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {
         self.line.iter().map(|request| (*request, &self.all[request]))
+    }
+
+    pub fn lapsing(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        self.lapsing.iter().map(|request| (*request, &self.all[request]))
     }
 
     pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {

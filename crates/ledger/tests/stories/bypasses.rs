@@ -1,6 +1,7 @@
 //! A number that a thief has deadlocked is bypassed under the next key, with the larger sum held back.
 
 use harrow_base::RequestId;
+use harrow_base::disk::Disk;
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, SEATS};
 use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
@@ -8,7 +9,7 @@ use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Bypass, Certificate, Mark, Opening, Order, Record, Reports, Stamp, Submission};
 use harrow_ledger::rules::{LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
-use harrow_ledger::wallet::Waiting;
+use harrow_ledger::wallet::{Waiting, mark_as_restored};
 use itertools::iproduct;
 
 use crate::cheats::{order, signed_by};
@@ -200,51 +201,153 @@ fn a_backup_does_not_repeat_a_chained_payment_that_was_finished_though_the_one_b
     assert_eq!((balances(&exchange)[2], exchange.outcome(requests[1])), (7, Some(Completed)));
 }
 
-/// Ann's request lapses in a bypass, and then the thief's certificate turns up. Returns what a backup from before pays Ben.
-fn paid_by_a_backup_after_it_lapsed(is_marked: bool) -> i128 {
-    let mut exchange = exchange();
-    exchange.pay(ANN, CAT, 1);
-    exchange.wait_s(60);
-    exchange.lose(|_, _, _| true);
-    is_marked.then(|| exchange.switch_on(handset(ANN)));
-    let own = exchange.pay(ANN, BEN, 300);
-    exchange.wait_s(600);
-    exchange.switch_off(handset(ANN));
-    let backup = exchange.disks[&handset(ANN)].clone();
-    let signed = submissions(&exchange).next_back().unwrap().batch.orders[0];
-    let (stolen, mut reports) = (order(ANN, 1, DAN, 200), Reports::none(ANN, 1));
-    for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate() {
-        let vote = Some((0, if seat < 4 { stolen } else { signed }));
-        reports.sign(
-            seat,
-            Report { promised: LAST_ROUND, vote, opener: 0 },
-            &relay_secret(relay),
-            &exchange.charter,
-        );
+/// Ann's request to pay Ben is undecided in a bypass of her second number, and her handset is off.
+struct Undecided {
+    exchange: Exchange,
+    request: RequestId,
+    backup: Disk,
+    own: Order,
+    stolen: Order,
+}
+
+impl Undecided {
+    fn new(prepare: impl FnOnce(&mut Exchange)) -> Self {
+        let mut exchange = exchange();
+        exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(60);
+        exchange.lose(|from, _, it| from == handset(ANN) && !matches!(it, Message::Open { .. }));
+        prepare(&mut exchange);
+        let request = exchange.pay(ANN, BEN, 300);
+        exchange.wait_s(600);
+        exchange.switch_off(handset(ANN));
+        let backup = exchange.disks[&handset(ANN)].clone();
+        let sent = submissions(&exchange).next_back().unwrap().batch.orders[0];
+        assert_eq!((sent.seq, sent.amount()), (1, 300));
+        exchange.heal();
+        move_key(&mut exchange, 1..=1);
+        let mut story = Self { exchange, request, backup, own: sent, stolen: order(ANN, 1, DAN, 200) };
+        let reports = story.reports(3);
+        assert!(is_taken_up(&mut story.exchange, reports));
+        story
     }
-    let hidden = signed_by(&exchange, stolen, 5);
-    exchange.heal();
-    move_key(&mut exchange, 1..=1);
-    assert!(is_taken_up(&mut exchange, reports));
-    exchange.switch_on(handset(ANN));
-    exchange.wait_s(3 * HOUR_S);
-    assert_eq!(waiting(&mut exchange, own), Some(Waiting::Lapsed));
-    exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Show { record: Record::Certificate(hidden) });
-    exchange.restart_from(handset(ANN), backup);
-    exchange.wait_s(3 * HOUR_S);
-    balances(&exchange)[1]
+
+    fn marked() -> Self {
+        Self::new(|exchange| exchange.switch_on(handset(ANN)))
+    }
+
+    /// Four seats report the thief's order, and so many of the others Ann's.
+    fn reports(&self, own_voters: usize) -> Reports {
+        let (mut reports, charter) = (Reports::none(ANN, 1), &self.exchange.charter);
+        for (seat, &relay) in charter.witnesses(ANN).iter().enumerate() {
+            let vote = (seat < 4 + own_voters).then_some((0, if seat < 4 { self.stolen } else { self.own }));
+            reports.sign(
+                seat,
+                Report { promised: LAST_ROUND, vote, opener: 0 },
+                &relay_secret(relay),
+                charter,
+            );
+        }
+        reports
+    }
+
+    fn lapse(mut self) -> Self {
+        self.exchange.switch_on(handset(ANN));
+        self.exchange.wait_s(3 * HOUR_S);
+        assert_eq!(waiting(&mut self.exchange, self.request), Some(Waiting::Lapsed));
+        self
+    }
+
+    fn turn_up(&mut self, order: Order) {
+        let record = Record::Certificate(signed_by(&self.exchange, order, 5));
+        self.exchange.say(GUEST, self.exchange.witnesses(ANN)[0], Message::Show { record });
+        self.exchange.wait_s(60);
+    }
+
+    fn assert_backup_pays_nothing(mut self) {
+        self.exchange.restart_from(handset(ANN), self.backup);
+        self.exchange.wait_s(3 * HOUR_S);
+        assert_eq!(balances(&self.exchange)[1], 0, "it was paid after it had lapsed");
+        assert_eq!(waiting(&mut self.exchange, self.request), Some(Waiting::Lapsed));
+    }
 }
 
 #[test]
 fn a_backup_does_not_make_a_payment_that_lapsed_in_a_bypass_once_its_rival_has_turned_up() {
-    assert_eq!(paid_by_a_backup_after_it_lapsed(false), 0);
+    let mut story = Undecided::new(|_| {}).lapse();
+    story.turn_up(story.stolen);
+    story.assert_backup_pays_nothing();
 }
 
-/// See `journal/bugs/27-a-thief-locks-an-account.md`.
 #[test]
-#[should_panic(expected = "it was paid after it had lapsed")]
 fn nor_does_it_make_one_that_was_marked() {
-    assert_eq!(paid_by_a_backup_after_it_lapsed(true), 0, "it was paid after it had lapsed");
+    let mut story = Undecided::marked().lapse();
+    story.turn_up(story.stolen);
+    story.assert_backup_pays_nothing();
+}
+
+/// One of her three voters lies, and the ward goes by the bypass that holds less back.
+#[test]
+fn nor_one_that_a_second_bypass_has_ruled_out() {
+    let mut story = Undecided::marked().lapse();
+    let reports = story.reports(2);
+    assert!(is_taken_up(&mut story.exchange, reports));
+    story.assert_backup_pays_nothing();
+}
+
+/// The request bears a takeover's mark, so its backup skips numbers, and trusts the closed books' filter.
+#[test]
+fn nor_one_whose_lapse_is_far_behind_or_in_closed_books() {
+    for days in [0, 8] {
+        let mut story = Undecided::new(|exchange| {
+            let mut disk = exchange.disks[&handset(ANN)].clone();
+            mark_as_restored(&mut disk).unwrap();
+            exchange.restart_from(handset(ANN), disk);
+        });
+        let began = story.exchange.now;
+        let pay_on = |exchange: &mut Exchange, times| {
+            for _ in 0..times {
+                exchange.pay(ANN, CAT, 1);
+                exchange.wait_s(100);
+            }
+        };
+        // Another handset of hers pays first, so that the lapse is further on than a backup would walk.
+        story.exchange.restart_from(handset(ANN), Disk::new());
+        pay_on(&mut story.exchange, 15);
+        story.exchange.restart_from(handset(ANN), story.backup.clone());
+        story = story.lapse();
+        pay_on(&mut story.exchange, 25);
+        story.turn_up(story.stolen);
+        story.exchange.switch_off(handset(ANN));
+        story.exchange.wait_s(days * 24 * HOUR_S);
+        // Its clock has stood still.
+        story.exchange.clock_lags.insert(handset(ANN), story.exchange.now.since(began));
+        story.exchange.restart_from(handset(ANN), story.backup);
+        story.exchange.wait_s(3 * HOUR_S);
+        assert_eq!(balances(&story.exchange)[1], 0, "it was paid after it had lapsed, {days} days on");
+    }
+}
+
+/// Until its lapse is on the ledger a backup could pay it, so the member must not take it to have ended.
+#[test]
+fn an_undecided_request_is_pending_until_its_lapse_is_certified_and_completes_if_a_backup_pays_it_first() {
+    let mut story = Undecided::marked();
+    story.exchange.lose(|from, _, it| match it {
+        Message::Submit { submission } => from == handset(ANN) && submission.batch.orders[0].seq > 1,
+        _ => false,
+    });
+    story.exchange.switch_on(handset(ANN));
+    story.exchange.wait_s(HOUR_S);
+    assert_eq!(story.exchange.balance(ANN), -301);
+    assert_eq!(waiting(&mut story.exchange, story.request), Some(Waiting::Unlocking));
+    story.exchange.switch_off(handset(ANN));
+    let later = story.exchange.disks[&handset(ANN)].clone();
+    story.exchange.heal();
+    story.turn_up(story.stolen);
+    for disk in [story.backup, later] {
+        story.exchange.restart_from(handset(ANN), disk);
+        story.exchange.wait_s(3 * HOUR_S);
+        assert_eq!((balances(&story.exchange)[1], waiting(&mut story.exchange, story.request)), (300, None));
+    }
 }
 
 /// One of the three who voted for Ann's chain lies. The ward is shown a bypass with its vote, and her handset one without.

@@ -1,4 +1,8 @@
 //! What a purse makes of a [`Bypass`] of its open number. It counts the sum that is held back as spent.
+//!
+//! A request whose order is undecided lapses. Another copy of the disk may be shown a rival's certificate in the bypass's
+//! place, or a bypass that rules the order out, and would sign the request again. So a void records the lapse, and the
+//! request is pending until that is certified.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -30,7 +34,7 @@ impl Purse {
             !keyed.must_mark && order.payment() == Some((keyed.purchase.payee, keyed.purchase.amount))
         });
         for request in Vec::from_iter(alike.map(|(request, _)| request)) {
-            self.payments.move_to(turn, request, Stage::Lapsed);
+            self.payments.move_to(turn, request, Stage::Lapsing);
         }
     }
 
@@ -52,7 +56,7 @@ impl Purse {
             }
         }
         for &request in &requests {
-            self.payments.move_to(turn, request, Stage::Lapsed);
+            self.payments.move_to(turn, request, Stage::Lapsing);
             self.end_trace(turn, request);
         }
         self.account = Account {

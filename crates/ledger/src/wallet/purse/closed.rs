@@ -83,7 +83,7 @@ impl Purse {
         for (place, (request, keyed)) in line.iter().enumerate() {
             let (mark, is_fresh) = (self.mark_for(keyed), self.payments.is_fresh(keyed));
             let may_show = takeovers != Marks::ANY && keyed.must_mark && (mark.takes_over() || self.is_guest);
-            let is_barred = may_show && takeovers.covers(Marks::of(keyed.mark));
+            let is_barred = may_show && keyed.marks().into_iter().any(|it| takeovers.covers(Marks::of(it)));
             // What a guest signs in the run in which it was keyed in leaves no mark in the closed books.
             let would_show = may_show && (!self.is_guest || is_fresh && !signed.contains(request));
             let stays = if would_show {
@@ -198,7 +198,13 @@ impl Purse {
     }
 
     pub(super) fn traced_as(&self, order: &Order) -> Option<RequestId> {
-        self.traces.iter().find(|(_, trace)| trace.sought.is(order)).map(|(&request, _)| request)
+        let has_lapsed = |request| {
+            order.payer == self.member && self.payments.get(request).is_some_and(|it| it.is_lapsed_by(order))
+        };
+        self.traces
+            .iter()
+            .find(|&(&request, trace)| trace.sought.is(order) || has_lapsed(request))
+            .map(|(&request, _)| request)
     }
 
     /// A certificate ends a trace, whether the payee has shown it or the walk has come to it. Says whether it did.
@@ -214,7 +220,7 @@ impl Purse {
                 let known = self.payments.get(request).map(|keyed| (request, keyed.purchase.memo()));
                 self.deliveries.add(turn, &self.secret, *order, heard.certificate.clone(), known, bustle);
             }
-            self.payments.move_to(turn, request, Stage::after(order));
+            self.payments.end_by(turn, request, order);
             self.end_trace(turn, request);
             let is_next =
                 |trace: &Trace| trace.behind == Some(request) && trace.sought.unmarked == Unmarked::Anywhere;

@@ -437,6 +437,8 @@ impl Purse {
                 Stage::Lapsed if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
                 Stage::LapsedUnpaid => (None, Some(Waiting::LapsedUnpaid)),
+                Stage::Lapsing if self.is_deadlocked() => (None, Some(Waiting::Steward)),
+                Stage::Lapsing => (None, Some(Waiting::Unlocking)),
                 Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::InLine if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),

@@ -7,7 +7,7 @@ use crate::papers::{Certificate, Deed, Order, Reason};
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
-use crate::wallet::payments::{Keyed, Stage};
+use crate::wallet::payments::Keyed;
 
 impl Purse {
     /// Says whether the certificate concerned this member.
@@ -43,7 +43,8 @@ impl Purse {
         };
         match order.mark {
             Some(mark) => {
-                self.payments.line().find(|(_, keyed)| mark.names(keyed.mark) && is_same_sum(keyed))
+                let mut pending = self.payments.line().chain(self.payments.lapsing());
+                pending.find(|(_, it)| mark.names(it.mark) && is_same_sum(it) || it.is_lapsed_by(order))
             }
             // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
             None => self.payments.oldest_in_line().filter(|(_, keyed)| {
@@ -93,7 +94,7 @@ impl Purse {
             self.note_forgotten_payment(turn, Some(payee));
         }
         if let Some(request) = request {
-            self.payments.move_to(turn, request, Stage::after(&order));
+            self.payments.end_by(turn, request, &order);
             self.end_trace(turn, request);
         }
         let (next, spent, last) =

@@ -49,7 +49,11 @@ impl Purse {
     /// What the ward is to look for, in case a statement is asked for now.
     pub(super) fn marks_to_seek(&self) -> Marks {
         let may_skip = self.is_blank || self.short_cut.walked >= WALK_MAX;
-        if may_skip { self.unended().map(|(_, keyed)| keyed.mark).collect() } else { Marks::default() }
+        if may_skip {
+            self.unended().flat_map(|(_, keyed)| keyed.marks()).collect()
+        } else {
+            Marks::default()
+        }
     }
 
     /// `None` until there is a statement for every request.
@@ -63,7 +67,7 @@ impl Purse {
         let (offered, closed) =
             ((statement.figures.resume_at, statement.figures.spent), statement.figures.closed);
         let cleared = self.unended().filter_map(|(request, keyed)| {
-            let by_search = statement.sought.covers(Marks::of(keyed.mark)).then_some(offered);
+            let by_search = statement.sought.covers(Marks::from_iter(keyed.marks())).then_some(offered);
             Some((request, self.short_cut.cleared.get(&request).copied().max(by_search)?))
         });
         self.short_cut.cleared = Vec::from_iter(cleared).into_iter().collect();

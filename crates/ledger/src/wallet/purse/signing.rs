@@ -17,7 +17,10 @@ const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn) {
         self.give_way(turn);
-        let (deed, mark) = if let Some((request, keyed)) = self.payments.first_in_line() {
+        let (deed, mark) = if let Some((_, keyed)) = self.payments.lapsing().next() {
+            let kept = self.mark_for(keyed).random & Mark::KEPT;
+            (Deed::Void(Reason::Released), Some(keyed.lapse_mark() | kept))
+        } else if let Some((request, keyed)) = self.payments.first_in_line() {
             let (keyed, seq) = (keyed.clone(), self.account.next);
             let Some(deed) = self.decide(turn, &keyed) else { return };
             let is_payment = matches!(deed, Deed::Pay { .. });
@@ -82,6 +85,9 @@ impl Purse {
     /// Chains on the requests that are next in line, as far as it is plain what becomes of them.
     pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
         let Some(first) = self.account.signed.filter(Order::is_for_request) else { return };
+        if self.payments.lapsing().next().is_some() {
+            return;
+        }
         // A request from before the start may be on another copy of this disk, which would chain other orders to it.
         if !self.payments.first_in_line().is_some_and(|(_, keyed)| self.payments.is_fresh(keyed)) {
             return;
