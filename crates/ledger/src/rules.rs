@@ -29,6 +29,10 @@ pub const VOUCHERS: usize = SEATS - QUORUM + 1;
 /// Nobody votes in it, so a witness that has promised it has cast its last vote at the number.
 pub const LAST_ROUND: Round = Round::MAX;
 
+/// For a key that has no other rounds left. It is open only to a value that five witnesses have voted for already.
+/// Two values never are, so no key can use it up.
+pub const FINISHING_ROUND: Round = LAST_ROUND - 1;
+
 /// Why a witness turns an order down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Objection {
@@ -164,7 +168,9 @@ pub struct Proof<'a, V> {
 impl<V: Eq> Proof<'_, V> {
     /// Whether no value but `value` can ever be certified in a round before `round`.
     pub fn clears(&self, round: Round, value: &V) -> bool {
-        round == 0 || self.oaths(round, value) >= QUORUM
+        let voters = self.reports.iter().filter(|report| report.promised >= round && report.is_for(value));
+        let is_open_to_it = round != FINISHING_ROUND || voters.count() >= QUORUM;
+        round == 0 || is_open_to_it && self.oaths(round, value) >= QUORUM
     }
 
     /// How many swear against the strongest rival. A certificate has three honest voters even with two faulty, and
@@ -179,6 +185,15 @@ impl<V: Eq> Proof<'_, V> {
         let voters = |(_, rival): &(Round, V)| rivals().filter(|(_, voted)| voted == rival).count();
         sworn().count() - rivals().map(voters).max().unwrap_or(0)
     }
+}
+
+/// Whether different witnesses' reports on the finishing round show that it is of no use, since each value is missing
+/// from three. A value that five sound witnesses have certified never is.
+pub fn is_beyond_finishing<V: Eq>(reports: &[Report<V>]) -> bool {
+    let sworn = || reports.iter().filter(|report| report.promised >= FINISHING_ROUND);
+    let voters = |(_, value): &(Round, V)| sworn().filter(|report| report.is_for(value)).count();
+    let most = sworn().filter_map(|report| report.vote.as_ref()).map(voters).max();
+    sworn().count() - most.unwrap_or(0) > SEATS - QUORUM
 }
 
 /// The only values that can ever have a certificate, by different witnesses' reports on the last round. As in a

@@ -16,7 +16,7 @@ use crate::rules::{LAST_ROUND, Opener, Report, Round, Seq};
 /// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
 const ROUNDS_PER_KEY: usize = 4096;
 
-/// Whether the key may open the round without showing cause.
+/// Whether the round is among those of the account's keys so far. The last one needs cause in any case.
 pub fn is_keys_own(payer: MemberId, round: Round, charter: &Charter) -> bool {
     usize::from(round) < ROUNDS_PER_KEY * (1 + charter.moves(payer))
 }
@@ -26,7 +26,7 @@ pub(super) fn may_use(payer: MemberId, round: Round, charter: &Charter) -> bool 
 }
 
 /// The first round that the account's present key should open. No earlier key can have been there, until sixteen
-/// keys have taken up all the rounds. Later ones start from the beginning, and bypass a number that has none left.
+/// keys have taken up all the rounds. Later ones start from the beginning, and finish or bypass a number that has none left.
 pub fn first_round(payer: MemberId, charter: &Charter) -> Round {
     (ROUNDS_PER_KEY * charter.moves(payer)).max(1).try_into().unwrap_or(1)
 }

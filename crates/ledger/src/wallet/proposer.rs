@@ -10,9 +10,10 @@ use harrow_charter::{Charter, MemberId};
 
 use crate::papers::{
     Batch, Bypass, Clearance, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
+    is_keys_own,
 };
 use crate::proposal::{self, Evidence, Grant, Proposal};
-use crate::rules::{LAST_ROUND, Opener, Round, Seq, VOUCHERS};
+use crate::rules::{FINISHING_ROUND, LAST_ROUND, Opener, Round, Seq, VOUCHERS};
 
 /// What to do next.
 pub enum Step {
@@ -78,8 +79,11 @@ impl Proposer {
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
-        let round = *self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
-        Opening::sign(self.payer, self.seq, round, self.opener, secret, charter)
+        let round = self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
+        if self.cause.is_none() && is_keys_own(self.payer, FINISHING_ROUND, charter) {
+            *round = FINISHING_ROUND.min(*round);
+        }
+        Opening::sign(self.payer, self.seq, *round, self.opener, secret, charter)
     }
 
     /// Says whether the reports were wanted, and are genuine.
@@ -154,6 +158,9 @@ impl Proposer {
             return self.give_up_for(LAST_ROUND);
         }
         match proposal::grant(round, self.opener, self.signed.is_some(), &reports.to_vec()) {
+            // All devices can sign only the same order in it, so they need no grant.
+            _ if round == FINISHING_ROUND && !reports.call_for_bypass() => {}
+            _ if round == FINISHING_ROUND => return self.give_up_for(LAST_ROUND),
             Grant::Held => {}
             Grant::Awaited => return Step::Wait,
             Grant::Lost(later) => return self.give_up_for(later),
@@ -198,7 +205,7 @@ impl Proposer {
     }
 
     fn give_up_for(&mut self, later: Round) -> Step {
-        self.cause = self.reports.take().filter(|_| later == LAST_ROUND);
+        self.cause = self.reports.take().filter(|it| later == LAST_ROUND && it.call_for_bypass());
         (self.opened, self.signed, self.is_asking) = (Some(later), None, false);
         self.rounds_given_up += 1;
         Step::Reopen

@@ -12,7 +12,7 @@ use super::Witness;
 use super::lobby::Aside;
 use super::paper::Paper;
 use crate::message::{Message, Trip};
-use crate::papers::{Opening, Reference, Reports, Seats, is_keys_own};
+use crate::papers::{Opening, Reference, Reports, Seats};
 use crate::rules::Report;
 use crate::turn::Turn;
 
@@ -75,8 +75,7 @@ impl Witness {
         let report = if self.is_lying() {
             Some(Report { promised: round, vote: None, opener: opening.opener })
         } else if self.is_awake() {
-            let has_cause =
-                is_keys_own(payer, round, turn.charter) || self.deadlocked.get(&payer) == Some(&seq);
+            let has_cause = self.deadlocked.get(&payer) == Some(&seq);
             self.locks.promise(&opening, has_cause, &self.books, turn.charter, &mut turn.effects.writes)
         } else {
             None

@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_charter::{QUORUM, SEATS};
 use harrow_ledger::proposal::{Evidence, Grant, Proposal, grant, propose};
-use harrow_ledger::rules::{LAST_ROUND, Proof, Round, VOUCHERS, undecided};
+use harrow_ledger::rules::{
+    FINISHING_ROUND, LAST_ROUND, Proof, Round, VOUCHERS, is_beyond_finishing, undecided,
+};
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
 
@@ -84,6 +86,13 @@ impl State {
         self.survivors.iter_mut().for_each(|lock| lock.promise(round + 1));
         self.survivors.sort();
         self
+    }
+
+    /// As they stand once a key has used up every round before the finishing one.
+    fn with_no_rounds_left(&self) -> Self {
+        let mut state = self.clone();
+        state.survivors.iter_mut().for_each(|lock| lock.promise(FINISHING_ROUND));
+        state
     }
 
     /// Their reports on the last round, after which none of them casts a new vote.
@@ -196,6 +205,38 @@ fn no_bypass_leaves_out_a_value_that_is_certified_or_takes_in_one_that_liars_mad
 #[test]
 fn seven_can_bypass_whatever_a_thief_has_left() {
     assert!(after_a_thief(SEATS).par_iter().all(|state| undecided(&state.last_reports()).is_some()));
+}
+
+/// So a key with no rounds left can always go on. Nor can it bypass a value that has five sound votes, even one that gets them there.
+#[test]
+fn seven_either_settle_in_the_finishing_round_or_have_cause_for_a_bypass() {
+    after_a_thief(SEATS).par_iter().map(State::with_no_rounds_left).for_each(|state| {
+        let has_cause = is_beyond_finishing(&state.reports());
+        assert_ne!(has_cause, state.settles(FINISHING_ROUND, None, Papers::Unseen), "{state:#?}");
+        assert!(!has_cause || state.certified.is_none(), "{state:#?}");
+    });
+}
+
+/// Each of five honest witnesses has voted for any value or none, and two liars say what suits each value.
+#[test]
+fn two_liars_can_clear_only_one_value_in_the_finishing_round_and_give_no_cause_against_five_sound_votes() {
+    let report =
+        |vote: Option<Value>| Report { promised: FINISHING_ROUND, vote: vote.map(|it| (0, it)), opener: 0 };
+    let votes = || VALUES.map(Some).into_iter().chain([None]).map(report);
+    for truths in votes().combinations_with_replacement(QUORUM) {
+        let heard = || {
+            let all = votes().combinations_with_replacement(2).map(|lies| [&truths[..], &lies].concat());
+            all.flat_map(|reports| reports.into_iter().powerset())
+        };
+        let is_cleared = |value: &&Value| {
+            heard().any(|reports| {
+                Proof { reports: &reports, cleared_in: Some(0) }.clears(FINISHING_ROUND, value)
+            })
+        };
+        assert!(VALUES.iter().filter(is_cleared).count() <= 1, "{truths:?}");
+        let is_sound = VALUES.iter().any(|value| truths.iter().all(|it| it.is_for(value)));
+        assert!(!is_sound || !heard().any(|reports| is_beyond_finishing(&reports)), "{truths:?}");
+    }
 }
 
 #[test]

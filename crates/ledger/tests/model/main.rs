@@ -2,7 +2,8 @@
 //!
 //! - `safety`: with two liars, no order of events certifies two values, and one does as soon as a threshold is lower.
 //! - `liveness`: whatever is signed in later rounds, five honest witnesses can settle the number. Seven can
-//!   bypass any, and two liars cannot keep a certified value out of the bypass.
+//!   bypass any, and two liars cannot keep a certified value out of the bypass. A key with no rounds left can either
+//!   finish a value or bypass the number, and never both.
 //! - `chains`: at each number of a chain, a real witness acts as it does at one number alone.
 //! - `payer`: two liars cannot talk an honest payer into anything.
 //!

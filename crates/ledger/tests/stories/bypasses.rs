@@ -7,7 +7,7 @@ use harrow_charter::{Address, MemberId, SEATS};
 use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Bypass, Certificate, Mark, Opening, Order, Record, Reports, Stamp, Submission};
-use harrow_ledger::rules::{LAST_ROUND, Report, Round};
+use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::{Waiting, mark_as_restored};
 use itertools::iproduct;
@@ -556,7 +556,7 @@ fn a_handset_that_restarts_shows_its_bypass_to_a_ward_that_missed_it() {
 }
 
 /// Altered firmware opens a round at a number, under Ann's present key.
-fn inquire(exchange: &mut Exchange, seq: u32, round: Round) -> Option<Reports> {
+pub fn inquire(exchange: &mut Exchange, seq: u32, round: Round) -> Option<Reports> {
     let (heard, witness) = (exchange.said.len(), exchange.witnesses(ANN)[0]);
     let opening = Opening::sign(ANN, seq, round, 0, &anns_key(exchange), &exchange.charter);
     exchange.say(GUEST, witness, Message::Open { opening });
@@ -568,7 +568,7 @@ fn inquire(exchange: &mut Exchange, seq: u32, round: Round) -> Option<Reports> {
 }
 
 /// It shows these seats how the votes stand, and opens the last round.
-fn open_last_round(exchange: &mut Exchange, seq: u32, seats: &[usize]) -> Option<Reports> {
+pub fn open_last_round(exchange: &mut Exchange, seq: u32, seats: &[usize]) -> Option<Reports> {
     exchange.heal();
     let reports = inquire(exchange, seq, 1)?;
     for &seat in seats {
@@ -664,7 +664,10 @@ fn try_to_bypass_a_payment(moves: u32, honest_voters: usize) {
     show(&mut exchange, &certificate, DAN);
     assert_eq!(exchange.balance(DAN), 200);
     exchange.switch_off(handset(DAN));
-    let is_bypassed = try_to_bypass(&mut exchange, 0);
+    let is_bypassed = try_to_bypass(&mut exchange, 0) || {
+        inquire(&mut exchange, 0, FINISHING_ROUND);
+        try_to_bypass(&mut exchange, 0)
+    };
     exchange.restart_from(handset(DAN), Default::default());
     exchange.wait_s(6 * HOUR_S);
     assert_eq!(exchange.balance(DAN), 200, "a completed payment has vanished");
@@ -683,11 +686,32 @@ fn a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_riva
     try_to_bypass_a_payment(1, 4);
 }
 
-/// The sixteenth key needs no cause to open the last round. See the same file.
+/// The sixteenth key can use up all the rounds itself.
 #[test]
-#[should_panic(expected = "a completed payment has vanished")]
 fn a_payment_outlives_its_payees_handset_though_its_payer_has_moved_fifteen_times() {
     try_to_bypass_a_payment(15, 5);
+}
+
+/// The thief's order is finished if five have voted for it, and otherwise the number is bypassed.
+#[test]
+fn a_key_with_no_rounds_left_pays_however_many_have_voted_for_a_thiefs_order() {
+    for (voters, round) in iproduct!(0..=SEATS, [FINISHING_ROUND - 1, FINISHING_ROUND]) {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        move_key(&mut exchange, 1..=15);
+        half_steal(&mut exchange, &[(DAN, 200)], &Vec::from_iter(0..voters));
+        exchange.heal();
+        inquire(&mut exchange, 0, round);
+        move_key(&mut exchange, 16..=16);
+        // The first try is broken off by a restart.
+        exchange.lose(|from, _, it| from == handset(ANN) && matches!(it, Message::Submit { .. }));
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_s(HOUR_S);
+        exchange.heal();
+        exchange.switch_on(handset(ANN));
+        assert_ann_can_spend(&mut exchange, LIMIT - if voters >= 3 { 200 } else { 0 });
+        assert_eq!(balances(&exchange)[3], if voters >= 5 { 200 } else { 0 }, "{voters} voters");
+    }
 }
 
 #[test]
