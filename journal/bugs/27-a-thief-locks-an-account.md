@@ -1,5 +1,5 @@
 # 27. A thief could lock an account for good, even under a new key
-**State:** partly fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better. Two corners are open: an old backup can pay a request that has lapsed, and a bypassed payment is lost if its payee loses the only certificate.
+**State:** partly fixed. A new key pays whatever a thief has left. Where the thief has split the first round, the larger sum stays held back, and no rule can do better. One corner is open, and no rule can close it after the event: a payment that a liar has helped to deadlock is lost if its payee loses the only certificate.
 
 ## How it showed
 - A thief had each witness vote for a different order in round after round. The reports then grew too long for a parcel, and the member's new key never got any.
@@ -29,10 +29,10 @@ A new key opens its first round above the last that the old key could use.
 
 A number that cannot be settled is *bypassed* ([protocol.md](../../docs/protocol.md#bypasses)). Nobody votes in the last round, and the witnesses' reports on it show which orders may have a certificate.
 The account goes on with the largest of those sums held back. Nothing is certified at the number, so a hidden certificate is still the only one there, and is covered when it turns up.
-A witness promises the last round only for a key after a move, and only on seeing reports that show the split. A key that has no other rounds left needs no such cause, so this frees that one too.
+A witness promises the last round only for a key after a move, and only on seeing reports that show the split. A key that has no other rounds left [has its own cause](#a-sound-payment-could-be-bypassed).
 
 *Why nothing is paid twice or dropped.* A certificate has three honest voters, who report it in every later round and cast no vote once they have promised the last. So at most four reports leave it out, and it is undecided in every bypass.
-A handset, or any copy of its disk, passes the number only by a certificate or a bypass, or by a statement that rules its requests out. In one write it then lapses each request whose order is undecided. Any other request's order can never be certified there, and is signed again.
+A handset, or any copy of its disk, passes the number only by a certificate or a bypass, or by a statement that rules its requests out. In one write it then takes out of line each request whose order is undecided, which [lapses](#a-backup-paid-a-request-that-had-lapsed). Any other request's order can never be certified there, and is signed again.
 Votes that were chained to an undecided order stay as locks, so the same holds at the next number.
 
 | also tried | why it was not kept |
@@ -67,15 +67,53 @@ After a bypass with an undecided payment, and unless its certificate turns up:
 - The account's later certificates are never closed.
 - Each witness sends each of those payees one short question a night.
 
-## What is left
-A marked request of the member's own lapses in a bypass, the rival's certificate turns up later, and then a backup from before is restored. The backup is shown the certificate in the bypass's place, and pays the request, once.
-The member may have made it again by then. It takes a thief and a lying witness. The test is `nor_does_it_make_one_that_was_marked`, which is expected to fail.
-A void under the request's mark would stop the backup, and was rejected on paper: if the request's own certificate turns up and the books are closed on it, a backup finds only the void, and shows a paid request as released.
-A member who has had a request lapse should make a new backup, and drop the older ones.
+Recording a lapse costs one void, and the request is pending until that is certified. A handset's request has a new stage on disk.
+Each request has two marks to look for, so a false match in the closed books' filter, which stops a request on a blank or restored handset, is about twice as likely.
+A key with no rounds left could once bypass a number on any five or six reports that made a bypass. It now needs five reports for one order, or three against each, so it may have to wait for all seven witnesses.
 
-If a lying witness helps to split the votes, or the account has been moved fifteen times, a payment with a certificate can still be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited.
-With a liar that is history B above, which no witness can tell from A. The sum stays held back from the payer.
-The tests are `a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival` and `…though_its_payer_has_moved_fifteen_times`, which are expected to fail.
+## A backup paid a request that had lapsed
+A marked request of the member's own lapsed in a bypass, and the rival's certificate turned up later. A backup from before was shown that certificate in the bypass's place, and paid the request, which the member might have made again.
+A second reader found that. The same happened, with no certificate, if a liar helped to make another bypass that ruled the request out.
+
+The cause was that a request ended with no certificate to say so, against the rule that every other ending keeps. A handset now signs a void under the request's *lapse mark*, a second mark that follows from the first.
+The request stays pending until that void is certified. A backup must pass the void before it can sign anything, and then lapses the request too. If a backup pays the request first, both show it as paid.
+
+| also tried, on paper | why it was not kept |
+|---|---|
+| A void under the request's own mark | If its own certificate turns up and the books are closed on it, a backup finds only the void, and shows a paid request as released |
+| A fence under that mark | Closed books keep no fence's mark. To keep them all would fill the filter of every account that is restored |
+| Witnesses go on showing the bypass beside the certificate | The ward may never have had the bypass, and anyone can show the certificate alone |
+| A handset lapses its old requests at any unknown order, once the key has been moved | It drops sound requests, and misses the numbers that a handset skips |
+
+The tests are `nor_does_it_make_one_that_was_marked`, the two after it, and `an_undecided_request_is_pending_until…`. Each failed first.
+
+## A sound payment could be bypassed
+The key after fifteen moves owned the last round, and needed no cause. So it could bypass a payment that five sound witnesses had signed, and a payee who then lost the only certificate was never credited.
+To accept "no rounds are left" as cause would not do, since that key can use them up itself.
+
+Every key now needs cause. The round before the last is the *finishing round*, open only to an order that five reports on it show. Two orders cannot both have five, since a sound witness would have to report both.
+So no thief can use that round up. If seven reports show no such order, each order is missing from three, and that is cause. An order with five sound votes is missing from two at most.
+The tests are `…though_its_payer_has_moved_fifteen_times`, `a_key_with_no_rounds_left_pays…`, and in the model `seven_either_settle_in_the_finishing_round…` and `two_liars_can_clear_only_one_value…`.
+`the_key_after_sixteen_moves_pays_though_a_thief_has_used_the_last_round` had its thief get a new order voted for in round 65,534, which no witness now allows. The thief does that in round 65,532, and then has all seven promise the last.
+
+Reading the code for other ways round the need for cause found one more. A waking witness took any opening whose 24-bit name a peer had listed as that peer's promise.
+A cheat with a moved key could name an opening of the last round like an ordinary one, and hand it to three witnesses as they restarted. Their promises were then cause for the rest.
+Peers now list a promise of the last round by 120 bits (`a_waking_witness_does_not_promise_the_last_round…`, which failed first).
+
+## What is left
+If a lying witness helps to split the votes, a payment with a certificate can be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited. The sum stays held back from the payer.
+The test is `a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival`, which is expected to fail.
+
+*No rule can credit that payee.* Take history B above, and let the payee of X lose the certificate. Take history C, where the payee of Y keeps theirs quiet and the payee of X has lost a disk with nothing on it.
+Every node now holds and hears the same in both, except for two liars and the payee of Y, who act alike in both. A rule that credits X in B does so in C, and Y's certificate is then a second payment at one number.
+If each order spends the account's whole credit, crediting both passes its limit. It is not the bypass that loses the payment: with no bypass the number stays open for good, and X's payee is no better off.
+
+So only a rule that keeps the account out of that state can help. There are two, and neither was built.
+
+| rule | why not |
+|---|---|
+| A payee counts a payment only once three witnesses say that they hold its certificate | A payment would no longer be final at five votes, nor could a payee check one alone, and the design requires both |
+| Prevotes for every order, so that no round can be split | It more than doubles the cost of every tour. A market jammed when two batches in three had them ([two-phases.md](../two-phases.md)). It cannot be kept for moved accounts, since the split can come before the move |
 
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).

@@ -3,10 +3,11 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::Charter;
+use harrow_charter::{Charter, MemberId};
 
 use super::Nonce;
 use crate::papers::{Order, Pledge, Reference, Seats, Wire};
+use crate::rules::Seq;
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.
 pub type Position = u64;
@@ -58,7 +59,16 @@ pub struct Fingerprint(pub [Reference; 5]);
 
 impl Fingerprint {
     pub fn of(order: &Order) -> Self {
-        let hash = blake3::hash(&order.canonical());
+        Self::of_bytes(&order.canonical())
+    }
+
+    /// Stands for a promise of the last round at this number.
+    pub fn of_last_promise((payer, seq): (MemberId, Seq)) -> Self {
+        Self::of_bytes([payer.0.to_be_bytes(), seq.to_be_bytes()].as_flattened())
+    }
+
+    fn of_bytes(bytes: &[u8]) -> Self {
+        let hash = blake3::hash(bytes);
         Self(core::array::from_fn(|part| Reference(hash.as_bytes().as_chunks().0[part])))
     }
 }
@@ -71,7 +81,8 @@ pub struct Lacks {
     pub rest: Option<Position>,
     /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
-    /// With those: the orders that it has voted for and that the steward or a closing has since overtaken.
+    /// With those: the orders that it has voted for and that the steward or a closing has since overtaken,
+    /// and its promises of the last round.
     pub overtaken: Vec<Fingerprint>,
     /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have.
     pub pledges: Vec<Pledge>,

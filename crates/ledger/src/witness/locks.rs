@@ -430,6 +430,11 @@ impl Locks {
         self.opened(opening.payer, opening.seq).lock.promised >= opening.round
     }
 
+    /// The numbers at which it has promised the last round.
+    pub fn last_promises(&self) -> impl Iterator<Item = (MemberId, Seq)> {
+        self.open.iter().filter(|(_, it)| it.lock.promised == LAST_ROUND).map(|(&payer, it)| (payer, it.seq))
+    }
+
     pub fn is_open(&self, payer: MemberId) -> bool {
         self.open.contains_key(&payer)
     }

@@ -1,5 +1,7 @@
 //! A number that a thief has deadlocked is bypassed under the next key, with the larger sum held back.
 
+use std::collections::BTreeMap;
+
 use harrow_base::RequestId;
 use harrow_base::disk::Disk;
 use harrow_charter::keys::Secret;
@@ -690,6 +692,63 @@ fn a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_riva
 #[test]
 fn a_payment_outlives_its_payees_handset_though_its_payer_has_moved_fifteen_times() {
     try_to_bypass_a_payment(15, 5);
+}
+
+/// What one seat reports when round 2 is opened.
+fn promised_by(exchange: &mut Exchange, seat: usize) -> Round {
+    let opening = Opening::sign(ANN, 0, 2, seat as u32, &anns_key(exchange), &exchange.charter);
+    let (heard, witness) = (exchange.said.len(), exchange.witnesses(ANN)[seat]);
+    exchange.lose(|from, _, _| from != GUEST);
+    exchange.say(GUEST, witness, Message::Open { opening });
+    exchange.wait_s(60);
+    let report = exchange.said[heard..].iter().find_map(|(.., it)| match it {
+        Message::Inquiry { reports, .. } => reports.clone()?.to_vec().pop(),
+        _ => None,
+    });
+    report.unwrap().promised
+}
+
+/// Ann opens round 1 at four seats. When the others restart, she poses as a peer and hands each an opening of the last
+/// round. The two openings have one name, which takes a few thousand signatures.
+#[test]
+fn a_waking_witness_does_not_promise_the_last_round_for_an_opening_that_is_named_like_a_peers() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    move_key(&mut exchange, 1..=1);
+    half_steal(&mut exchange, &[(DAN, 200)], &[0, 1, 2, 3, 4]);
+    let (key, witnesses) = (anns_key(&exchange), exchange.witnesses(ANN));
+    let sign = |round, opener| Opening::sign(ANN, 0, round, opener, &key, &exchange.charter);
+    let name = |it: &Opening| blake3::hash(&it.signature.0).as_bytes()[..3].to_vec();
+    let firsts = BTreeMap::from_iter((0..4096).map(|opener| sign(1, opener)).map(|it| (name(&it), it)));
+    let mut lasts = (0..).map(|opener| sign(LAST_ROUND, opener));
+    let (first, last) = lasts.find_map(|it| Some((*firsts.get(&name(&it))?, it))).unwrap();
+    exchange.lose(|from, _, _| from != GUEST);
+    for &witness in &witnesses[..4] {
+        exchange.say(GUEST, witness, Message::Open { opening: first });
+    }
+    exchange.wait_s(1);
+    exchange.lose(move |_, _, it| *it == Message::Open { opening: first });
+    for &witness in &witnesses[4..] {
+        exchange.switch_on(witness);
+        exchange.wait_s(5);
+        exchange.say(witnesses[0], witness, Message::Open { opening: last });
+        exchange.wait_s(300);
+        assert!(exchange.is_awake(witness));
+    }
+    assert_eq!([4, 5, 6].map(|seat| promised_by(&mut exchange, seat)), [2; 3]);
+    assert!(!try_to_bypass(&mut exchange, 0));
+}
+
+#[test]
+fn a_waking_witness_takes_up_its_peers_promise_of_the_last_round() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    move_key(&mut exchange, 1..=1);
+    deadlock(&mut exchange);
+    open_last_round(&mut exchange, 0, &[0, 1, 2, 3, 4, 5]);
+    exchange.switch_on(exchange.witnesses(ANN)[6]);
+    exchange.wait_s(300);
+    assert_eq!(promised_by(&mut exchange, 6), LAST_ROUND);
 }
 
 /// The thief's order is finished if five have voted for it, and otherwise the number is bypassed.

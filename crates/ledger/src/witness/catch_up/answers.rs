@@ -99,6 +99,7 @@ impl Witness {
                 || self.locks.is_uncovered(order.payer, &self.books, charter)
         };
         let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();
+        overtaken.extend(self.locks.last_promises().map(Fingerprint::of_last_promise));
         if !question.is_waking {
             (open, overtaken) = Default::default();
         }

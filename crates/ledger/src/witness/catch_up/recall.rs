@@ -113,7 +113,10 @@ impl Witness {
     /// How many peers have voted for an order that is curbed, no longer covered, or of an account that has been moved.
     /// Names will not do for that: a paper's says nothing of which orders were turned down, and a thief can make two alike.
     fn recallers(&self, order: &Order) -> usize {
-        let fingerprint = Fingerprint::of(order);
+        self.listers(Fingerprint::of(order))
+    }
+
+    fn listers(&self, fingerprint: Fingerprint) -> usize {
         self.catch_up.comparisons.values().filter(|it| it.overtaken.contains(&fingerprint)).count()
     }
 
@@ -196,10 +199,12 @@ impl Witness {
             };
             match paper {
                 Paper::Opening(opening) => {
-                    // A peer had cause for it.
+                    // That a peer has promised the last round is cause, but a name does not show it.
+                    let promise = Fingerprint::of_last_promise((opening.payer, opening.seq));
+                    let has_cause = self.listers(promise) > 0;
                     _ = self.locks.promise(
                         &opening,
-                        true,
+                        has_cause,
                         &self.books,
                         turn.charter,
                         &mut turn.effects.writes,
