@@ -73,7 +73,7 @@ A key with no rounds left could once bypass a number on any five or six reports 
 
 ## A backup paid a request that had lapsed
 A marked request of the member's own lapsed in a bypass, and the rival's certificate turned up later. A backup from before was shown that certificate in the bypass's place, and paid the request, which the member might have made again.
-A second reader found that. The same happened, with no certificate, if a liar helped to make another bypass that ruled the request out.
+It came to light while the findings of the [review](#review) were being mended. The same happened, with no certificate, if a liar helped to make another bypass that ruled the request out.
 
 The cause was that a request ended with no certificate to say so, against the rule that every other ending keeps. A handset now signs a void under the request's *lapse mark*, a second mark that follows from the first.
 The request stays pending until that void is certified. A backup must pass the void before it can sign anything, and then lapses the request too. If a backup pays the request first, both show it as paid.
