@@ -406,6 +406,37 @@ async fn desk_that_withholds(valley: &TempDir, admit: fn(&Charter, &str) -> Amen
     (start(folder, run_handset).await, charter)
 }
 
+/// Ann's admission and then her limit were withheld. Her number has since gone to Joe, on a disk or in a charter's file.
+#[tokio::test]
+async fn an_amendment_that_was_withheld_does_not_follow_one_that_has_taken_its_predecessors_number() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let [ann, joe] = ["Ann", "Joe"].map(|name| join(&charter, name));
+    let [withheld, today] = [&ann, &joe].map(|it| charter.amended(it, &Pairings).unwrap());
+    let limit = Change::Limit { member: withheld.named("Ann").unwrap(), limit: 900.try_into().unwrap() };
+    let (mut writes, mut old, mut disk) = (Writes::default(), Disk::new(), Disk::new());
+    AMENDMENTS.put(&mut writes, &1, &joe);
+    writes.apply_to(&mut disk);
+    let mut writes = Writes::default();
+    AMENDMENTS.put(&mut writes, &1, &ann);
+    AMENDMENTS.put(&mut writes, &2, &Amendment::sign(limit, &steward(), &withheld));
+    WITHHELD.put(&mut writes, &(), &1);
+    writes.clone().apply_to(&mut old);
+    let log =
+        |rows: &Disk| (AMENDMENTS.load::<Vec<_>>(rows).unwrap(), WITHHELD.load::<Vec<_>>(rows).unwrap());
+
+    harrow_node::rows::add_backup(&mut disk, old, true).unwrap();
+    assert_eq!(log(&disk), (vec![(1, joe.clone())], vec![]));
+
+    write_charter(&valley.path().join("charter.bin"), &today).unwrap();
+    let [handset, relay] = ["payer", "relay"].map(|name| folder(&valley, name));
+    for folder in [&handset, &relay] {
+        Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    }
+    assert_eq!(log(&rows_of(&start(handset, run_handset).await.0)), (vec![(1, joe)], vec![]));
+    assert_eq!(log(&rows_of(&start(relay, run_relay).await.0)), (vec![], vec![]));
+}
+
 /// Ann's admission is taken back, and her number goes to Joe. A request that is later than this is turned away too.
 async fn displace(client: &Client, charter: &Charter) {
     tokio::time::sleep(Duration::from_millis(550)).await;

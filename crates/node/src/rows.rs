@@ -29,7 +29,7 @@ enum Unit {
     Desk,
     /// They have rules of their own.
     Texts,
-    /// Amendments and the steward's notices, each of which stands alone, and the mark on amendments that are withheld.
+    /// The steward's notices, the log of amendments, and the mark on those that are withheld.
     Signed,
 }
 
@@ -141,6 +141,7 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
         add_takings(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
     }
+    harrow_steward::drop_rivals(&mut backup, disk)?;
     // A disk that has every amendment of the backup knows better which of them are still withheld.
     if backup.keys().all(|key| key.first() != Some(&AMENDMENTS) || disk.contains_key(key)) {
         backup.retain(|key, _| key.first() != Some(&WITHHELD));

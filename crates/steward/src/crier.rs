@@ -66,7 +66,7 @@ impl Crier {
             id,
             answerer: Answerer::new(secret, disk)?,
             tree: Tree::new(turn.charter),
-            gossip: Gossip::default(),
+            gossip: Gossip::load(turn, disk)?,
             doubts: BTreeMap::new(),
             news: None,
             noted: BTreeSet::new(),

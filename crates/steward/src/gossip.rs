@@ -34,6 +34,9 @@ const REQUESTS_PER_AMENDMENT: u32 = 2;
 /// The charter with the amendments on the disk, or `None` if they add nothing to it.
 pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Result<Option<Charter>, Damaged> {
     let kept: BTreeMap<_, _> = AMENDMENTS.load(disk)?;
+    if has_rival(charter, &kept) {
+        return Ok(None);
+    }
     let mut restored = None;
     for (_, amendment) in kept.range(charter.edition() + 1..) {
         // The charter's file may have been put back. What does not follow on from it is fetched again.
@@ -41,6 +44,12 @@ pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Resul
         restored = Some(next);
     }
     Ok(restored)
+}
+
+/// Whether the charter has another amendment under the number of one that is kept. A signature does not name the
+/// amendments before it, so the later ones would pass, though they may now mean another member.
+fn has_rival(charter: &Charter, kept: &BTreeMap<u32, Amendment>) -> bool {
+    charter.amendments().iter().any(|it| kept.get(&it.number).is_some_and(|kept| kept != it))
 }
 
 /// Whether the first amendment on the disk was signed for another exchange.
@@ -56,15 +65,26 @@ pub fn has_foreign_amendments(
 /// Takes out the mark on withheld amendments, and those amendments with it, since without it they would be passed on.
 pub fn drop_withheld(disk: &mut Disk) -> Result<(), Damaged> {
     let Some(((), first)) = WITHHELD.load::<Vec<_>>(disk)?.pop() else { return Ok(()) };
+    disk.retain(|key, _| !key.starts_with(&[WITHHELD.prefix]));
+    drop_from(disk, first)
+}
+
+/// Takes out of a backup the first amendment that differs from the disk's, and all that rest on it.
+pub fn drop_rivals(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
+    let mut differing = backup.clone();
+    differing.retain(|key, value| disk.get(key).is_some_and(|own| own != value));
+    let first = AMENDMENTS.load::<BTreeMap<_, _>>(&differing)?.into_keys().next();
+    first.map_or(Ok(()), |first| drop_from(backup, first))
+}
+
+fn drop_from(disk: &mut Disk, first: u32) -> Result<(), Damaged> {
     let (kept, mut writes) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, Writes::default());
     kept.range(first..).for_each(|(number, _)| AMENDMENTS.remove(&mut writes, number));
     writes.apply_to(disk);
-    disk.retain(|key, _| !key.starts_with(&[WITHHELD.prefix]));
     Ok(())
 }
 
 /// Saves the amendments that came in a charter's file, so that the disk can be read under any older charter.
-/// They take the place of any others under their numbers, such as a retired key may have signed.
 pub fn keep_amendments(turn: &mut Turn, disk: &Disk) -> Result<(), Damaged> {
     let (kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
     for amendment in charter.amendments().iter().filter(|&it| kept.get(&it.number) != Some(it)) {
@@ -116,7 +136,15 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn load(charter: &Charter, disk: &Disk) -> Result<Self, Damaged> {
+    /// The charter's file takes the place of a log that has parted from it, such as a retired key may have signed.
+    pub fn load(turn: &mut Turn, disk: &Disk) -> Result<Self, Damaged> {
+        let (mut kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
+        if has_rival(charter, &kept) {
+            kept.retain(|_, it| !charter.amendments().contains(it));
+            kept.keys().for_each(|number| AMENDMENTS.remove(turn.writes(), number));
+            WITHHELD.remove(turn.writes(), &());
+            return Ok(Self::default());
+        }
         let withheld_from = WITHHELD.load::<Vec<_>>(disk)?.pop().map(|((), number)| number);
         Ok(Self { withheld_from: withheld_from.filter(|&it| it <= charter.edition()), ..Self::default() })
     }

@@ -79,7 +79,7 @@ impl Reader {
         }
         let mut reader = Self {
             member,
-            gossip: Gossip::load(turn.charter, disk)?,
+            gossip: Gossip::load(turn, disk)?,
             doubts: Doubts::default(),
             source: None,
             is_leisurely: false,
