@@ -28,6 +28,8 @@ use tempfile::TempDir;
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 /// The witness's log of certificates.
 const LOG_TABLE: u8 = 0x10;
+/// How many texts of each conversation came back with a backup.
+const RESTORED_TEXTS_TABLE: u8 = 0x36;
 /// Each member's count of takings and sales.
 const TICKS: Table<MemberId, u64> = Table::new(0x28);
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
@@ -548,6 +550,22 @@ async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment
 async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
     let payment = (vec![0x20, 0], Some(Vec::new()));
     assert_it_is_salvaged(Writes([payment].into())).await;
+}
+
+/// A recipient turns down a waiting text that came back with a backup, if it has one from another history of that disk.
+#[tokio::test]
+async fn a_repair_that_finds_every_text_does_not_mark_them_as_a_backups() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let is_marked = |rows: &Disk| rows.keys().any(|key| key[0] == RESTORED_TEXTS_TABLE);
+    let payer = start_damaged(folder(&valley, "payer")).await;
+    assert!(payer.status().await.unwrap().troubles.concat().contains("nothing lost"));
+    let rows = rows_of(&payer.0);
+    assert!(!is_marked(&rows));
+
+    let salvage = <harrow_node::Handset as harrow_node::Node>::salvage;
+    assert!(!is_marked(&salvage(rows.clone(), &[0x20].into(), true)), "only payments are missing");
+    assert!(is_marked(&salvage(rows.clone(), &[0x30].into(), true)), "texts are missing");
+    assert!(is_marked(&salvage(rows, &[].into(), false)), "the last write is missing");
 }
 
 /// Its database does not say what format it is.

@@ -315,8 +315,8 @@ impl Node for Handset {
         self.must_restart
     }
 
-    fn salvage(mut rows: Disk, broken: &BTreeSet<u8>) -> Disk {
-        crate::rows::salvage(&mut rows, broken).map_or(Disk::new(), |()| rows)
+    fn salvage(mut rows: Disk, broken: &BTreeSet<u8>, is_latest: bool) -> Disk {
+        crate::rows::salvage(&mut rows, broken, is_latest).map_or(Disk::new(), |()| rows)
     }
 
     fn troubles(&self, now: Time) -> Vec<Trouble> {

@@ -74,8 +74,9 @@ pub trait Node {
         false
     }
     /// The rows to start from, out of those that are left of a damaged disk. Each of the `broken` tables may lack some.
+    /// They are those of its last write if `is_latest`, and otherwise older.
     /// A relay keeps none, since a witness with part of its past would vouch for the whole.
-    fn salvage(_rows: Disk, _broken: &BTreeSet<u8>) -> Disk
+    fn salvage(_rows: Disk, _broken: &BTreeSet<u8>, _is_latest: bool) -> Disk
     where
         Self: Sized,
     {

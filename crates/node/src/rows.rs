@@ -49,7 +49,7 @@ impl Unit {
 }
 
 /// Leaves the rows that a handset can start from. Each of the `broken` tables may lack some.
-pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>) -> Result<(), Damaged> {
+pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -> Result<(), Damaged> {
     let is_broken = |unit| broken.iter().any(|&table| Unit::of(table) == unit);
     if is_broken(Unit::Money) {
         // A certificate rests on nothing else, and a blank wallet could have been shown any of them.
@@ -59,6 +59,10 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>) -> Result<(), Dama
         disk.extend(blank);
     }
     disk.retain(|key, _| !(Unit::Desk.holds(key) && is_broken(Unit::Desk)));
+    // Texts that are as they were last written are no backup, and a recipient must not take them for overtaken.
+    if is_latest && !is_broken(Unit::Texts) {
+        return wallet::mark_as_restored(disk);
+    }
     post::trim(disk)?;
     mark_as_restored(disk)
 }

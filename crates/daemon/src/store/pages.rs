@@ -31,6 +31,8 @@ pub struct Remains {
     pub broken: BTreeSet<u8>,
     /// The notices of the feed, each with its number.
     pub feed: Vec<(u64, Vec<u8>)>,
+    /// The rows are those of the latest commit, and not of the one before.
+    pub is_latest: bool,
     /// Nothing of the latest commit is missing.
     pub is_whole: bool,
     pub format: Option<u32>,
@@ -44,7 +46,9 @@ impl Remains {
             (Reader { file, mendable: MENDED_BYTES_MAX, readable: 0, depth: 0 }, primary(file));
         let mut read =
             |slot: usize| reader.commit(SLOTS[slot]).filter(|it| it.is_whole || !it.rows.is_empty());
-        read(primary).or_else(|| Some(Self { is_whole: false, ..read(1 - primary)? })).unwrap_or_default()
+        read(primary)
+            .or_else(|| Some(Self { is_latest: false, is_whole: false, ..read(1 - primary)? }))
+            .unwrap_or_default()
     }
 }
 
@@ -115,6 +119,7 @@ impl Reader<'_> {
         }
         Some(Remains {
             rows: entries.into_iter().flatten().collect(),
+            is_latest: true,
             is_whole: broken.is_empty() && feed.iter().all(Option::is_some),
             broken,
             feed: feed.into_iter().flatten().filter_map(numbered).collect(),

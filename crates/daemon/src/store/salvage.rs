@@ -44,20 +44,20 @@ impl Store {
             Err(error @ StoreError::Damaged(_)) => error,
             opened => return opened,
         };
-        let Remains { rows, mut broken, feed, mut is_whole, format, exchange: own } =
+        let Remains { rows, mut broken, feed, is_latest, mut is_whole, format, exchange: own } =
             Remains::of(&fs::read(&path)?);
         if own.is_some_and(|own| own != exchange) {
             return Err(StoreError::Foreign);
         }
         let rows =
             format::upgrade(rows, format.unwrap_or(FORMAT), format::STEPS).map_err(StoreError::Format)?;
-        let mut kept = N::salvage(rows, &broken);
+        let mut kept = N::salvage(rows, &broken, is_latest);
         while let Err(Damaged { table }) = try_out(&kept) {
             if kept.extract_if(.., |key, _| key.starts_with(&[table])).count() == 0 {
                 return Err(StoreError::Unusable(Damaged { table }));
             }
             broken.insert(table);
-            (kept, is_whole) = (N::salvage(kept, &broken), false);
+            (kept, is_whole) = (N::salvage(kept, &broken, is_latest), false);
         }
         let notice = match is_relay {
             true => RELAY_EMPTIED.into(),
