@@ -48,7 +48,7 @@ pub enum Role {
         id: RelayId,
         secret: Secret,
     },
-    /// `secret` is that of the household's first member.
+    /// `secret` is that of any member of the household.
     Handset {
         id: HandsetId,
         secret: Secret,
@@ -123,6 +123,13 @@ impl Mesh {
         match &mut self.0 {
             Kind::Relay(relay) => relay.forget_keys(),
             Kind::Handset(handset) => handset.forget_keys(),
+        }
+    }
+
+    /// Handsets only: from now on, prove to relays with this member's key that a frame is the household's.
+    pub fn prove_with(&mut self, secret: Secret) {
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.prove_with(secret);
         }
     }
 

@@ -34,7 +34,7 @@ pub enum Owner {
 pub struct Handset {
     chassis: Chassis,
     wallet: Wallet,
-    keys: Vec<(MemberId, PublicKey)>,
+    keys: Vec<(MemberId, PublicKey, Secret)>,
     /// A guest has none.
     post: Option<Post>,
 
@@ -77,13 +77,25 @@ impl Handset {
                 } else {
                     secret.enrol().key
                 },
+                secret.clone(),
             )
         };
         let keys = members.iter().map(key).collect();
         let mut handset =
             Self { chassis, wallet, keys, post: post.transpose()?, reader, desk: None, must_restart: false };
+        handset.choose_key();
         handset.with_post(boot.now, |_| ());
         Ok(handset)
+    }
+
+    /// Relays take no frame under a retired key, so the handset speaks with the first that is still in use.
+    fn choose_key(&mut self) {
+        let charter = self.chassis.atlas.charter();
+        if let Some((.., secret)) =
+            self.keys.iter().find(|(member, key, _)| charter.member(*member).key == *key)
+        {
+            self.chassis.mesh.prove_with(secret.clone());
+        }
     }
 
     /// The request is safe once the `Save` that follows has been carried out.
@@ -320,7 +332,7 @@ impl Node for Handset {
     }
 
     fn troubles(&self, now: Time) -> Vec<Trouble> {
-        let listed = self.keys.iter().map(|(member, key)| (self.charter().member(*member), key));
+        let listed = self.keys.iter().map(|(member, key, _)| (self.charter().member(*member), key));
         let moved = listed.filter(|(member, key)| member.key != **key);
         let mut troubles =
             Vec::from_iter(moved.map(|(member, _)| Trouble::KeyRetired { name: member.name.clone() }));

@@ -460,6 +460,35 @@ fn a_freeze_a_lower_limit_or_a_move_is_in_force_only_once_all_seven_witnesses_ho
     assert_eq!(in_force(&scenario, &simulation), [true; 4]);
 }
 
+/// The first member of a shared handset is moved, and does not enter their words. The handset hears of that at once,
+/// or is off at the time, or restarts afterwards.
+#[test]
+fn a_housemate_still_pays_and_writes_when_the_handsets_first_member_has_been_moved() {
+    let valley = || Recipe { handsets: 8, ..QUIET }.draw(1);
+    let founded = scenario_in(valley(), []);
+    let mut households = founded.charter.handsets.iter().enumerate().skip(1);
+    let (shared, household) = households.find(|(_, it)| it.members.len() > 1).unwrap();
+    let (moved, housemate) = (household.members[0], household.members[1]);
+    let new_key =
+        Task::Amend(Change::Move(Move::sign(moved, 1, &founded.member_words(moved), &founded.charter)));
+    let (node, own, other) = (|| format!("h{shared}"), || format!("m{}", housemate.0), || "m0".to_string());
+    for off in [None, Some(1), Some(HOUR)] {
+        let mut events = vec![
+            (2 * HOUR, Verb::Pay { id: "p".into(), payer: own(), payee: other(), amount: 1, handset: None }),
+            (
+                2 * HOUR,
+                Verb::Text { id: "t".into(), sender: own(), recipient: other(), body: "Hello".into() },
+            ),
+        ];
+        let restart = |at| [(at, Verb::Off { node: node() }), (HOUR + 60, Verb::On { node: node() })];
+        events.extend(off.into_iter().flat_map(restart));
+        let scenario = scenario_in(valley(), events);
+        let simulation = play(&scenario, &[(10, new_key.clone())], 4 * HOUR);
+        let steward = handset(&scenario, &simulation, STEWARD);
+        assert_eq!([steward.takings().len(), steward.inbox().len()], [1, 1], "off at {off:?}");
+    }
+}
+
 #[test]
 fn a_freeze_stops_a_thief_and_holds_up_no_amendment_while_a_witness_is_dead() {
     let founded = scenario([]);

@@ -204,6 +204,10 @@ impl Handset {
         }
     }
 
+    pub fn prove_with(&mut self, secret: Secret) {
+        self.proofs = Proofs::new(secret);
+    }
+
     pub fn forget_keys(&mut self) {
         self.proofs.forget();
     }

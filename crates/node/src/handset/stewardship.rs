@@ -100,6 +100,7 @@ impl Handset {
     fn adopt(&mut self, now: Time, amended: Option<Charter>) {
         let Some(charter) = amended else { return };
         self.chassis.adopt(charter);
+        self.choose_key();
         let charter = self.charter().clone();
         if let (Some(reader), Some(amendment)) = (&mut self.reader, charter.amendments().last()) {
             reader.note(amendment, &charter);
