@@ -479,6 +479,31 @@ async fn nor_does_a_welcome_code() {
     assert_eq!(welcome().await.unwrap(), Value::Null);
 }
 
+/// Relays take nothing under the retired key, so the freeze can leave only once the words are in.
+#[tokio::test]
+async fn a_desk_takes_a_moved_members_words_though_it_withholds_a_later_amendment() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (ada, _, charter, _) = shared_with_ann(&valley, &[]).await;
+    let moved = Move::sign(charter.named("Ann").unwrap(), 1, &Words([7; 32]), &charter);
+    let moved = Amendment::sign(Change::Move(moved), &steward(), &charter);
+    let (charter, mut writes) = (charter.amended(&moved, &Pairings).unwrap(), Writes::default());
+    AMENDMENTS.put(&mut writes, &2, &moved);
+    AMENDMENTS.put(&mut writes, &3, &freeze(&charter));
+    WITHHELD.put(&mut writes, &(), &3);
+    let desk = folder(&valley, "payee");
+    desk.recover(&ada.0.keys().unwrap()).unwrap();
+    desk.set_steward_key(&[100; 32]).unwrap();
+    fs::remove_file(desk.database()).unwrap();
+    Store::open(&desk.database()).unwrap().keep(&writes).unwrap();
+
+    let desk = start(desk, run_handset).await;
+    desk.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
+    assert_eq!(desk.0.charter().unwrap().amendments(), charter.amendments());
+    let rows = rows_of(&desk.0);
+    assert_eq!(AMENDMENTS.load::<Vec<_>>(&rows).unwrap().len(), 3);
+    assert_eq!(WITHHELD.load::<Vec<_>>(&rows).unwrap(), [((), 3)]);
+}
+
 #[tokio::test]
 async fn a_payment_and_a_text_that_wait_for_an_admission_do_not_go_to_whoever_takes_its_place() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));

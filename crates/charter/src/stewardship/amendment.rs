@@ -59,6 +59,18 @@ pub enum Change {
     HandOver(Successor),
 }
 
+impl Change {
+    /// The member to whom it gives a key.
+    pub fn keyed(&self) -> Option<MemberId> {
+        match *self {
+            Self::Admit { member, .. } | Self::Join { member, .. } | Self::Move(Move { member, .. }) => {
+                Some(member)
+            }
+            _ => None,
+        }
+    }
+}
+
 /// A member's word, under their recovery key, that their account is to have a new everyday key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {

@@ -10,6 +10,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use harrow_charter::Charter;
 use harrow_charter::keys::Words;
+use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Slip;
 use serde::{Deserialize, Serialize};
 
@@ -81,10 +82,17 @@ async fn enter(
     }
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     if !home.folder.keys()?.seeds().any(|own| own == seed) {
-        // What is in the file cannot be taken back.
-        await_release(&home.handle, charter.amendments()).await?;
+        // What is in the file cannot be taken back. Later amendments stay out of it, since a desk whose own key is
+        // retired needs this one to pass them on.
+        let log = charter.amendments();
+        let log = &log[..log.iter().rposition(|it| it.change.keyed() == Some(member)).map_or(0, |at| at + 1)];
+        await_release(&home.handle, log).await?;
+        let filed = home.folder.charter()?;
+        let mut news = log.iter().skip(filed.edition() as usize);
+        let listed =
+            news.try_fold(filed, |filed, it| filed.amended(it, &Pairings)).map_err(anyhow::Error::msg)?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
-        home.folder.amend_charter(&charter.to_file())?;
+        home.folder.amend_charter(&listed.to_file())?;
         home.folder.add_key(&name, seed)?;
         home.handle.restart_after(|_| ()).await?;
     }
