@@ -2,6 +2,7 @@
 
 mod pages;
 mod salvage;
+mod watched;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -13,12 +14,13 @@ use std::{fs, io, panic};
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_node::{InboxEntry, Notice, Text};
-use redb::backends::InMemoryBackend;
+use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{
     Database, KeyRange, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
 };
 
 pub use self::pages::Remains;
+use self::watched::Watched;
 use crate::format::{self, FormatError, Step};
 use crate::{Clock, sync_parent};
 
@@ -92,7 +94,7 @@ pub struct Dated {
 pub struct Store {
     database: Database,
     last_notice: u64,
-    /// Of a write that a client's question made.
+    /// Of a read or a write that a client's question made.
     failure: Cell<Option<StoreError>>,
 }
 
@@ -100,35 +102,30 @@ impl Store {
     /// Checks every page, upgrades an older format, and makes an empty database if there is none.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let mut header = [0; pages::HEADER_BYTES];
-        if let Ok(file) = fs::File::options().read(true).write(true).open(path)
+        let open = || fs::File::options().read(true).write(true).create(true).truncate(false).open(path);
+        if let Ok(file) = open()
             && file.try_lock().is_ok()
             && file.read_exact_at(&mut header, 0).is_ok()
             && pages::prefer_the_later_commit(&mut header)
         {
             file.write_all_at(&header, 0)?;
         }
-        let store = Self::open_with(|builder| builder.create(path), format::STEPS)?;
+        let store = Self::open_on(FileBackend::new(open()?))?;
         sync_parent(path)?;
         Ok(store)
     }
 
-    /// Opens a database that is kept somewhere other than a file.
+    /// Opens a database that may be kept somewhere other than a file.
     pub fn open_on(backend: impl StorageBackend) -> Result<Self, StoreError> {
-        Self::open_with(|builder| builder.create_with_backend(backend), format::STEPS)
+        Self::open_as(backend, format::STEPS)
     }
 
     /// Opens it as the version of Harrow that has these steps would.
     pub fn open_as(backend: impl StorageBackend, steps: &[Step]) -> Result<Self, StoreError> {
-        Self::open_with(|builder| builder.create_with_backend(backend), steps)
-    }
-
-    fn open_with(
-        open: impl FnOnce(&redb::Builder) -> Result<Database, redb::DatabaseError>,
-        steps: &[Step],
-    ) -> Result<Self, StoreError> {
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let database = panic::catch_unwind(panic::AssertUnwindSafe(|| open(&builder)))
+        let open = || builder.create_with_backend(Watched::new(backend));
+        let database = panic::catch_unwind(panic::AssertUnwindSafe(open))
             .map_err(|_| StoreError::Damaged("it cannot be opened".into()))??;
         let transaction = begin(&database)?;
         upgrade(&transaction, steps)?;
@@ -156,12 +153,12 @@ impl Store {
     }
 
     pub fn disk(&self) -> Result<Disk, StoreError> {
-        self.rows(..)
+        self.noting(self.rows(..))
     }
 
     /// The rows whose keys start with this byte, which is below 0xff.
     pub fn table(&self, prefix: u8) -> Result<Disk, StoreError> {
-        self.rows([prefix].as_slice()..[prefix + 1].as_slice())
+        self.noting(self.rows([prefix].as_slice()..[prefix + 1].as_slice()))
     }
 
     fn rows(&self, keys: impl KeyRange<&'static [u8]>) -> Result<Disk, StoreError> {
@@ -189,13 +186,13 @@ impl Store {
         self.keep(&Writes(changed.map(|key| (key.clone(), new.get(key).cloned())).collect()))
     }
 
-    /// Whether a write has failed since the last check. The database then takes no other until it is opened again.
+    /// Whether a read or a write has failed since the last check. The database then takes no other until it is opened again.
     pub fn check(&self) -> Result<(), StoreError> {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    fn noting(&self, written: Result<(), StoreError>) -> Result<(), StoreError> {
-        written.inspect_err(|error| self.failure.set(Some(error.clone())))
+    fn noting<T>(&self, done: Result<T, StoreError>) -> Result<T, StoreError> {
+        done.inspect_err(|error| self.failure.set(Some(error.clone())))
     }
 
     fn commit(&self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {
@@ -256,9 +253,11 @@ impl Store {
         count_max: usize,
         is_wanted: impl Fn(&Notice) -> bool,
     ) -> Result<Vec<Dated>, StoreError> {
-        let table = self.database.begin_read()?.open_table(FEED)?;
-        let notices = table.range(number.saturating_add(1)..)?.map(|row| {
-            let (number, bytes) = row?;
+        let open = || Ok(self.database.begin_read()?.open_table(FEED)?);
+        let table = self.noting(open())?;
+        let rows = self.noting(table.range(number.saturating_add(1)..).map_err(Into::into))?;
+        let notices = rows.map(|row| {
+            let (number, bytes) = self.noting(row.map_err(Into::into))?;
             let (at, notice) = postcard::from_bytes(bytes.value())
                 .map_err(|_| StoreError::Damaged("a notice cannot be read".into()))?;
             Ok(Dated { number: number.value(), at, notice })

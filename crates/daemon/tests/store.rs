@@ -172,6 +172,35 @@ fn a_flipped_bit_loses_nothing_and_never_takes_the_last_promise_back() {
     }
 }
 
+/// The file is several times the cache, so the page is read from the disk again.
+#[test]
+fn a_bit_that_rots_while_the_database_is_open_is_neither_believed_nor_given_a_new_checksum() {
+    let row = |number: u16, value: &[u8]| (number.to_be_bytes().to_vec(), Some(value.to_vec()));
+    for is_written in [false, true] {
+        let drive = Drive::default();
+        let store = Store::open_on(drive.clone()).unwrap();
+        store.keep(&Writes([row(0, b"meet at 3")].into())).unwrap();
+        store.keep(&Writes((2..2000).map(|number| row(number, &[7; 500])).collect())).unwrap();
+        let rows = store.disk().unwrap();
+        let file = drive.0.lock().unwrap().cached.clone();
+        let places = Vec::from_iter((0..file.len()).filter(|&at| file[at..].starts_with(b"meet at 3")));
+        places.iter().for_each(|at| drive.0.lock().unwrap().cached[at + 8] ^= 4);
+
+        // What the cache still has is sound, so go on until the page has left it.
+        let neighbour = Writes([row(1, b"ok")].into());
+        if is_written {
+            (0..20).for_each(|_| (1..8).for_each(|table| drop(store.table(table))));
+            assert!(store.keep(&neighbour).is_err());
+        } else {
+            assert!((0..20).any(|_| store.disk().inspect(|read| assert!(*read == rows)).is_err()));
+        }
+        assert!(matches!(store.check(), Err(StoreError::Damaged(_))), "nothing tells the driver");
+        drop(store);
+        let remains = Remains::of(&drive.0.lock().unwrap().cached);
+        assert!(remains.is_whole && remains.rows == rows);
+    }
+}
+
 #[test]
 fn the_feed_keeps_its_newest_twenty_thousand_notices_and_a_repair_finds_them_or_knows_that_it_has_not() {
     let drive = Drive::default();

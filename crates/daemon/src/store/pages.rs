@@ -14,7 +14,7 @@ const FLAGS: usize = 9;
 const TWO_PHASE_FLAG: u8 = 4;
 const SLOTS: [usize; 2] = [64, 192];
 const SLOT_BYTES: usize = 128;
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 const LEAF: u8 = 1;
 /// The feed's keys are numbers of this length. Those of the other trees are of any length.
 const NOTICE_KEY_BYTES: usize = 8;
