@@ -20,7 +20,7 @@ use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Trial, replay_command};
 use harrow_sim::{Simulation, successor_seed};
-use harrow_steward::desk::{Audit, Task, Verdict};
+use harrow_steward::desk::{Audit, Passage, Task, Verdict};
 use rayon::prelude::*;
 
 const STEWARD: MemberId = MemberId(0);
@@ -144,6 +144,25 @@ fn a_notice_reaches_most_of_those_that_it_is_for_and_nobody_else() {
         3 * charter.directory().filter(|&(id, _)| has(id, "market")).count() >= 2 * charter.members.len()
     );
     assert!(villagers.iter().any(|&id| has(id, "ford")) && !others.iter().any(|&id| has(id, "ford")));
+}
+
+/// The desk is out of reach for three hours, in which it is given two notices and restarts. Relays take none after six.
+#[test]
+fn a_notice_outlives_a_restart_and_a_later_notice_and_is_not_called_sent_until_it_is() {
+    for (hours, is_sent) in [(3, true), (8, false)] {
+        let charter = scenario([]).charter;
+        let relays = || charter.relays_in_service().map(|relay| charter.relay_name(relay).to_string());
+        let outage = relays()
+            .flat_map(|node| [(1, Verb::Off { node: node.clone() }), (hours * HOUR, Verb::On { node })]);
+        let scenario = scenario(outage.chain(restart_desk(HOUR, 0.0)));
+        let announce = |body: &str| Task::Announce { village: None, body: body.into() };
+        let simulation = play(&scenario, &[(10, announce("ford")), (1800, announce("market"))], 11 * HOUR);
+        let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
+        assert_eq!(Vec::from_iter(desk.notices().map(|(_, it)| it == Passage::Sent)), [is_sent; 2]);
+        let heard =
+            charter.directory().skip(1).map(|(id, _)| handset(&scenario, &simulation, id).notices().len());
+        assert_eq!(heard.max(), Some(if is_sent { 2 } else { 0 }));
+    }
 }
 
 #[test]
@@ -487,6 +506,19 @@ fn a_housemate_still_pays_and_writes_when_the_handsets_first_member_has_been_mov
         let steward = handset(&scenario, &simulation, STEWARD);
         assert_eq!([steward.takings().len(), steward.inbox().len()], [1, 1], "off at {off:?}");
     }
+}
+
+/// The steward enters their words before any relay has the move, so no relay knows the key that the handset then has.
+#[test]
+fn the_stewards_own_move_leaves_a_handset_that_already_has_the_new_key() {
+    let scenario = scenario(restart_desk(11, 0.0));
+    let new_key = Move::sign(STEWARD, 1, &scenario.member_words(STEWARD), &scenario.charter);
+    let mut mischief =
+        mischief(&scenario, &[(10, Task::Amend(Change::Move(new_key))), (2 * HOUR, freeze(BEN))]);
+    mischief.pranks.insert(1, (Time::from_secs(20), scenario.handset_of(STEWARD), Prank::Refit));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 3 * HOUR);
+    assert_eq!(in_force(&scenario, &simulation), [true; 2]);
 }
 
 #[test]

@@ -32,7 +32,6 @@ const CALL_DELAY: Duration = Duration::from_secs(10);
 const WAKING_PATIENCE: Duration = Duration::from_secs(300);
 /// A longer run is a relay catching up on old news.
 const CRIED_MAX: usize = 3;
-const NOTICE_LIFE_S: u64 = 6 * 3600;
 const NOTICES_MAX: usize = 64;
 
 pub struct Crier {
@@ -170,8 +169,7 @@ impl Crier {
     fn hear_notice(&mut self, turn: &mut Turn, from: Address, notice: Notice) {
         let issued_s = notice.issued_s;
         let is_forgotten = self.noted.len() >= NOTICES_MAX && self.noted.first() > Some(&issued_s);
-        let is_stale = is_forgotten || u64::from(issued_s) + NOTICE_LIFE_S < turn.date().as_secs();
-        if is_stale || !notice.is_genuine(turn.charter, turn.verifier) {
+        if is_forgotten || notice.is_stale(turn.date()) || !notice.is_genuine(turn.charter, turn.verifier) {
             return;
         }
         if turn.charter.steward().is_some_and(|steward| from == Address::Handset(steward.handset)) {

@@ -1,6 +1,7 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::{Charter, SiteId};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// With its signature it then fits one frame.
 pub const NOTICE_BYTES_MAX: usize = 110;
+const LIFE_S: u64 = 6 * 3600;
 
 /// A few words from the steward. Each relay says them once, so a handset that is off misses them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,11 @@ pub struct Notice {
 }
 
 impl Notice {
+    /// Whether it is too old for a relay to pass on, at this date.
+    pub(crate) fn is_stale(&self, date: Time) -> bool {
+        u64::from(self.issued_s) + LIFE_S < date.as_secs()
+    }
+
     pub(crate) fn sign(
         issued_s: u32,
         village: Option<SiteId>,

@@ -27,12 +27,12 @@ function notices() {
     element.reset();
     announce("The notice is on its way.");
   }
-  const row = ({ issued_s, village, body, waiting }) =>
+  const states = { leaving: ["waiting", "Leaving"], sent: ["quiet", "Sent"], unconfirmed: ["waiting", "May not have left"] };
+  const row = ({ issued_s, village, body, state }) =>
     h("li", {}, h("div.row", {},
       h("div.grow", {}, h("span.wraps", {}, theirs(body)), h("small", {}, "To ", theirs(village ?? "everyone"), ` · ${when(issued_s, desk.clock)}`)),
-      h("div.end", {}, waiting ? badge("waiting", "Leaving") : badge("quiet", "Sent"))));
-  const refresh = () =>
-    showEach(list, desk.notices.toReversed().map((notice, place) => ({ ...notice, waiting: !place && desk.notice_waiting })), row);
+      h("div.end", {}, badge(...states[state]))));
+  const refresh = () => showEach(list, desk.notices.toReversed(), row);
   const writing = form(send,
     choice("To", "village", [["", "Everyone"], ...desk.villages.map((village) => [village, village])]),
     field("Notice", { name: "body", rows: 3 }, "Up to 110 letters. It is broadcast once, so a handset that is off will miss it."),

@@ -25,6 +25,7 @@ use self::auditor::Auditor;
 pub use self::departures::Departure;
 use self::departures::Departures;
 use self::notices::Notices;
+pub use self::notices::Passage;
 pub use self::reckoning::{Audit, Entry, Verdict, reckon};
 use self::reports::Reports;
 use crate::gossip::accept;
@@ -149,7 +150,7 @@ impl Desk {
             last_heard: None,
             vitals: VITALS.load(disk)?,
             auditor: Auditor::load(disk)?,
-            notices: Notices::load(disk)?,
+            notices: Notices::load(disk, turn.now)?,
         };
         desk.in_office = desk.appointed_key(turn.charter).map(|(key, _)| key.clone());
         desk.asking_as = desk.known_key(turn.charter, reader).map(|(key, _)| key.clone());
@@ -336,7 +337,7 @@ impl Desk {
     pub fn handle_message(&mut self, turn: &mut Turn, reader: &mut Reader, from: Address, message: &Message) {
         let Address::Relay(relay) = from else { return };
         match *message {
-            Message::Noted { issued_s } => self.notices.hear_noted(relay, issued_s),
+            Message::Noted { issued_s } => self.notices.hear_noted(turn, relay, issued_s),
             Message::Answer { serial, ref answer, tag }
                 if self.asker.serials.contains(&serial)
                     && tag == answer.tag(&self.asker.secret, &turn.charter.relay(relay).key, serial) =>
@@ -455,9 +456,9 @@ impl Desk {
         self.auditor.reckon(charter)
     }
 
-    /// Oldest first, and whether the last has yet to reach its relays.
-    pub fn notices(&self) -> (impl Iterator<Item = &Notice>, bool) {
-        (self.notices.issued.values(), !self.notices.unnoted.is_empty())
+    /// Oldest first.
+    pub fn notices(&self) -> impl Iterator<Item = (&Notice, Passage)> {
+        self.notices.list()
     }
 }
 

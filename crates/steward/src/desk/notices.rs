@@ -1,4 +1,5 @@
-//! The notices that the steward has issued. The last is sent until the relays that start it off have it.
+//! The notices that the steward has issued. Each is sent until the relays that start it off have it, or would
+//! turn it away as stale.
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;
@@ -9,6 +10,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, RelayId, SEATS, SiteId, Urgency};
 use harrow_ledger::{Backoff, Turn};
+use serde::{Deserialize, Serialize};
 
 use super::{TaskError, own_relay, own_ward};
 use crate::message::Message;
@@ -17,20 +19,44 @@ use crate::tree::keeper;
 use crate::{NOTICE_BYTES_MAX, Notice};
 
 const ISSUED: Table<u32, Notice> = Table::new(0x72);
+const UNNOTED: Table<(u32, RelayId), ()> = Table::new(0x7c);
 
 const AGAIN: Backoff = Backoff::secs(40, 1800);
-const TRIES_MAX: u32 = 8;
 const ISSUED_MAX: usize = 50;
 
+/// How far a notice has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Passage {
+    Leaving,
+    Sent,
+    /// It grew stale before all of its relays had said that they have it.
+    Unconfirmed,
+}
+
 pub struct Notices {
-    pub issued: BTreeMap<u32, Notice>,
-    /// The relays that have yet to say that they have the last: when to try next, and how often they were.
-    pub unnoted: BTreeMap<RelayId, (Time, u32)>,
+    issued: BTreeMap<u32, Notice>,
+    /// For each notice, the relays that have yet to say that they have it: when to try next, and how often they were.
+    unnoted: BTreeMap<(u32, RelayId), (Option<Time>, u32)>,
 }
 
 impl Notices {
-    pub fn load(disk: &Disk) -> Result<Self, Damaged> {
-        Ok(Self { issued: ISSUED.load(disk)?, unnoted: BTreeMap::new() })
+    pub fn load(disk: &Disk, now: Time) -> Result<Self, Damaged> {
+        let unnoted = UNNOTED.load::<Vec<_>>(disk)?.into_iter().map(|(key, ())| (key, (Some(now), 0)));
+        Ok(Self { issued: ISSUED.load(disk)?, unnoted: unnoted.collect() })
+    }
+
+    /// Oldest first.
+    pub fn list(&self) -> impl Iterator<Item = (&Notice, Passage)> {
+        self.issued.values().map(|notice| {
+            let open = self.unnoted.iter().find(|((issued_s, _), _)| *issued_s == notice.issued_s);
+            (
+                notice,
+                open.map_or(Passage::Sent, |(_, (due, _))| {
+                    due.map_or(Passage::Unconfirmed, |_| Passage::Leaving)
+                }),
+            )
+        })
     }
 
     pub fn issue(
@@ -44,7 +70,7 @@ impl Notices {
         let is_listed = village.is_none_or(|site| site.index() < charter.survey.sites.len());
         if !is_listed || body.trim().is_empty() || body.len() > NOTICE_BYTES_MAX {
             return Err(TaskError::BadNotice);
-        } else if self.unnoted.values().any(|&(_, tries)| tries <= 1) {
+        } else if self.unnoted.values().any(|&(due, tries)| due.is_some() && tries <= 1) {
             return Err(TaskError::NoticeWaiting);
         }
         let issued_s =
@@ -57,37 +83,52 @@ impl Notices {
                 spots.filter(|&spot| notice.is_for(spot, charter)).map(|spot| keeper(charter, spot)).collect()
             }
         };
-        self.unnoted = relays.into_iter().map(|relay| (relay, (turn.now, 0))).collect();
+        for relay in relays {
+            UNNOTED.put(turn.writes(), &(issued_s, relay), &());
+            self.unnoted.insert((issued_s, relay), (Some(turn.now), 0));
+        }
         ISSUED.put(turn.writes(), &issued_s, &notice);
         self.issued.insert(issued_s, notice.clone());
         if self.issued.len() > ISSUED_MAX
             && let Some((oldest, _)) = self.issued.pop_first()
         {
             ISSUED.remove(turn.writes(), &oldest);
+            self.strike(turn, oldest, None);
         }
         Ok(notice)
     }
 
-    pub fn hear_noted(&mut self, relay: RelayId, issued_s: u32) {
-        if let Some(last) = self.issued.values().last().filter(|last| last.issued_s == issued_s) {
-            self.unnoted.retain(|&other, _| other != relay && last.village.is_some());
+    pub fn hear_noted(&mut self, turn: &mut Turn, relay: RelayId, issued_s: u32) {
+        let is_for_village = self.issued.get(&issued_s).is_some_and(|notice| notice.village.is_some());
+        self.strike(turn, issued_s, is_for_village.then_some(relay));
+    }
+
+    /// No longer waits for that relay, or with `None` for any.
+    fn strike(&mut self, turn: &mut Turn, issued_s: u32, relay: Option<RelayId>) {
+        let is_over = |key: &(u32, RelayId)| key.0 == issued_s && relay.is_none_or(|relay| relay == key.1);
+        for (key, _) in self.unnoted.extract_if(.., |key, _| is_over(key)) {
+            UNNOTED.remove(turn.writes(), &key);
         }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let (now, Some(notice)) = (turn.now, self.issued.values().last()) else { return };
-        self.unnoted.retain(|_, &mut (due, tries)| due > now || tries < TRIES_MAX);
-        for (&relay, (due, tries)) in self.unnoted.iter_mut().filter(|(_, (due, _))| *due <= now) {
+        let now = turn.now;
+        let ready = self.unnoted.iter_mut().filter(|(_, (due, _))| due.is_some_and(|due| due <= now));
+        for (&(issued_s, relay), (due, tries)) in ready {
+            *due = None;
+            let Some(notice) = self.issued.get(&issued_s).filter(|it| !it.is_stale(turn.date())) else {
+                continue;
+            };
             // A notice to all can start from any relay, so it does not wait for one that is down.
             let stand_in =
                 own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats[*tries as usize % SEATS]);
             let to = stand_in.filter(|_| notice.village.is_none() && *tries % 2 == 1).unwrap_or(relay);
             Message::Notice(notice.clone()).send(turn, Address::Relay(to), Urgency::Text);
-            (*due, *tries) = (after_patience(turn, AGAIN.after(*tries)), *tries + 1);
+            (*due, *tries) = (Some(after_patience(turn, AGAIN.after(*tries))), *tries + 1);
         }
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.unnoted.values().map(|(due, _)| *due).min()
+        self.unnoted.values().filter_map(|(due, _)| *due).min()
     }
 }

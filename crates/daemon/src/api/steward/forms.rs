@@ -6,7 +6,7 @@ use harrow_base::Time;
 use harrow_charter::stewardship::{Amendment, Change, Membership};
 use harrow_charter::{Charter, MemberId, RelayId, SiteId};
 use harrow_steward::Desk;
-use harrow_steward::desk::{self, Departure, Verdict};
+use harrow_steward::desk::{self, Departure, Passage, Verdict};
 use harrow_steward::vitals::{Sample, own_version};
 use serde::{Deserialize, Serialize};
 
@@ -62,12 +62,15 @@ pub struct Notice {
     pub issued_s: u32,
     pub village: Option<String>,
     pub body: String,
+    /// Only in the desk's own list.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<Passage>,
 }
 
 impl Notice {
     pub fn new(charter: &Charter, notice: &harrow_steward::Notice) -> Self {
         let village = notice.village_name(charter).map(Into::into);
-        Self { issued_s: notice.issued_s, village, body: notice.body.clone() }
+        Self { issued_s: notice.issued_s, village, body: notice.body.clone(), state: None }
     }
 }
 
@@ -89,7 +92,7 @@ pub struct Overview {
     /// Oldest first, like the notices.
     pub amendments: Vec<Entry>,
     pub notices: Vec<Notice>,
-    /// The last notice has yet to reach its relays.
+    /// A notice has yet to reach its relays.
     pub notice_waiting: bool,
 }
 
@@ -103,7 +106,6 @@ impl Overview {
         for (_, spot) in charter.vacancies() {
             *vacancies.entry(charter.survey.site(spot).name.clone()).or_default() += 1;
         }
-        let (notices, notice_waiting) = desk.notices();
         Self {
             exchange: charter.name.clone(),
             currency: charter.stewardship.currency.clone(),
@@ -116,8 +118,11 @@ impl Overview {
             room_left: charter.room_left(),
             spare_relays: charter.relays.len() - charter.relays_in_service().count(),
             amendments: charter.amendments().iter().map(|it| Entry::new(desk, charter, it)).collect(),
-            notices: notices.map(|notice| Notice::new(charter, notice)).collect(),
-            notice_waiting,
+            notices: desk
+                .notices()
+                .map(|(it, state)| Notice { state: Some(state), ..Notice::new(charter, it) })
+                .collect(),
+            notice_waiting: desk.notices().any(|(_, state)| state == Passage::Leaving),
         }
     }
 }
