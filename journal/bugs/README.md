@@ -124,4 +124,12 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [117](117-replaced-stall-jams-the-market.md) | A replaced handset at the busiest stall jammed every market day | partly fixed; the rest is argued to be impossible |
 | [118](118-a-housemate-at-the-desk.md) | A housemate who recovered the steward's handset first could work the steward's desk | fixed |
 | [119](119-the-days-refunds-by-the-wrong-clock.md) | After a till's clock had been changed, the day's total took off the wrong refunds, and its export had the wrong day | fixed |
+| [120](120-an-amendment-behind-a-rival.md) | A withheld amendment came back with a backup, and applied to another member | fixed |
+| [121](121-a-repair-gives-up-a-text.md) | After a repair that lost nothing, a waiting text was given up as overtaken | fixed |
+| [122](122-a-move-cuts-off-the-household.md) | Moving a shared handset's first member to a new key cut off every housemate | fixed |
+| [123](123-words-that-wait-for-themselves.md) | A steward who moved their own account and then signed again could never enter their words | fixed |
 | [124](124-a-taking-dated-ahead.md) | A taking that came while the valley's date was ahead counted in the total of every day until that date | fixed |
+| [125](125-rot-in-a-running-node.md) | A bit that rotted while a node was running got a sound checksum, and changed a sum or a text | fixed |
+| [126](126-the-stewards-own-move.md) | A steward who entered their words soon after their own move was cut off for good | fixed |
+| [127](127-a-notice-that-never-left.md) | A notice that had not left the desk was dropped at a restart, and listed as sent | fixed |
+| [128](128-handsets-of-the-earlier-version.md) | After the relays were upgraded, handsets that were not could neither pay nor write, and the guide did not say so | partly fixed |

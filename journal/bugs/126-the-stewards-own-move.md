@@ -1,0 +1,18 @@
+# 126. A steward who entered their words soon after their own move was cut off for good
+**State:** fixed.
+
+## How it showed
+A tester of the core found it on real processes. The move never reached a relay, the steward could not pay, and the desk signed nothing more. The only cure was to carry the charter to a relay by hand.
+
+## Cause
+The handset took the new key once the move's number was reserved, when no relay held the move yet. Relays then refused its frames, and so could not ask it for the move.
+
+## Fix
+A relay takes frames for relays from the steward's handset without a proof, as it does a question about its own new key (`crates/mesh/src/relay/fairness.rs`). They all draw on the one share for unproved frames.
+Waiting with the words until relays hold the move was rejected on paper: the first relay to hold it refuses the old key, so the desk might never hear that it does.
+
+## Tests
+`the_stewards_own_move_leaves_a_handset_that_already_has_the_new_key` in `crates/sim/tests/steward.rs` failed first.
+
+## Cost
+Any member can pose as the steward's handset, and so use that share, which is as large as one member's. While they use it up, such a move waits. The desk's own share is not touched.

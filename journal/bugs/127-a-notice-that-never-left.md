@@ -1,0 +1,18 @@
+# 127. A notice that had not left the desk was dropped at a restart, and listed as sent
+**State:** fixed.
+
+## How it showed
+The tester who checks the clients' record found it on real processes. The desk was out of reach, took a notice and restarted. No handset ever had the notice.
+By reading, the same followed after an hour and a half out of reach, or when a second notice was given.
+
+## Cause
+Only the last notice was tried, eight times, and only in memory.
+
+## Fix
+The desk saves which relays have yet to note each notice, and tries until they do or it is six hours old, when relays would turn it away (`crates/steward/src/desk/notices.rs`). The page then says *May not have left*.
+
+## Tests
+`a_notice_outlives_a_restart_and_a_later_notice…` in `crates/sim/tests/steward.rs`.
+
+## Cost
+The desk has one more table. Each notice in `GET /v1/steward` has a `state`: `leaving`, `sent` or `unconfirmed`. A relay that is down gets about ten more tries. An older database lists all its notices as sent.
