@@ -722,6 +722,18 @@ async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_hand
     client.status().await.unwrap();
 }
 
+#[tokio::test]
+async fn a_guest_opens_no_sale_since_nobody_can_pay_there() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let folder = folder(&valley, "payee");
+    let mut settings = folder.settings().unwrap();
+    settings.handset.as_mut().unwrap().guest = true;
+    folder.set_settings(&settings).unwrap();
+    let guest = start(folder, run_handset).await;
+    let answer = guest.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 450 })).await;
+    assert!(answer.unwrap_err().to_string().contains("guest"));
+}
+
 /// Ada's handset with a new disk and these further changes, which Ann has joined and unlocked. And the rows of the old disk.
 async fn shared_with_ann(valley: &TempDir, changes: &[Change]) -> (Client, Visit, Charter, Disk) {
     let (charter, folder) = (with_steward(valley), folder(valley, "payer"));

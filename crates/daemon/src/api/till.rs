@@ -137,7 +137,9 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
     let (id, seller) = (RequestId(form.id), caller.own("seller", form.seller.as_deref())?);
     let customer = form.customer.map(|name| caller.anyone("customer", &name)).transpose()?;
     let (amount, note) = (amount(form.amount)?, form.note);
-    if amount == Amount::ZERO {
+    if caller.is_guest {
+        return Err(Problem::invalid("a guest can only pay: open the sale on the member's own handset"));
+    } else if amount == Amount::ZERO {
         return Err(Problem::invalid("amount: key in the price first"));
     } else if customer == Some(seller) {
         return Err(Problem::invalid("customer: members cannot pay themselves: pick another"));

@@ -2,6 +2,7 @@
 
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::Address;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
@@ -187,4 +188,62 @@ fn a_forgotten_payment_to_one_member_stops_no_refund_to_another() {
     let request = refund(&mut exchange, 0).unwrap();
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Ann has been paid by Ben. Returns the disk of her own handset, which is to be a guest's too.
+fn pay_ann(exchange: &mut Exchange) -> Disk {
+    exchange.pay(BEN, ANN, 450);
+    exchange.wait_s(60);
+    exchange.disks[&handset(ANN)].clone()
+}
+
+fn refund_ben(exchange: &mut Exchange, device: Address) -> Result<RequestId, PayError> {
+    exchange.key_in(device, purchase(ANN, BEN, 450, PaidFor::Refund(0)))
+}
+
+#[test]
+fn a_guest_that_was_given_the_tills_backup_refunds_nothing() {
+    for devices in [[GUEST, handset(ANN)], [handset(ANN), GUEST]] {
+        let mut exchange = Exchange::new();
+        let backup = pay_ann(&mut exchange);
+        exchange.restart_from(GUEST, backup);
+        for device in devices {
+            let is_taken = refund_ben(&mut exchange, device).is_ok();
+            exchange.wait_s(3600);
+            assert_eq!(is_taken, device != GUEST);
+        }
+        assert_eq!(exchange.audit().balances[&BEN], 0);
+    }
+}
+
+#[test]
+fn nor_does_it_make_a_refund_that_was_pending_in_the_backup() {
+    let mut exchange = Exchange::new();
+    let older = pay_ann(&mut exchange);
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.pay(ANN, CAT, 1);
+    refund_ben(&mut exchange, handset(ANN)).unwrap();
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    exchange.restart_from(GUEST, exchange.disks[&handset(ANN)].clone());
+    exchange.wait_s(3600);
+    exchange.restart_from(handset(ANN), older);
+    refund_ben(&mut exchange, handset(ANN)).unwrap();
+    exchange.settle();
+    assert_eq!(exchange.audit().balances[&BEN], 0);
+}
+
+/// The guest has passed the refund's number, so a till that goes on from its backup will not meet it.
+#[test]
+fn a_till_that_is_restored_from_a_guests_backup_does_not_repeat_a_refund() {
+    let mut exchange = Exchange::new();
+    let backup = pay_ann(&mut exchange);
+    refund_ben(&mut exchange, handset(ANN)).unwrap();
+    exchange.wait_s(600);
+    exchange.restart_from(GUEST, backup);
+    exchange.pay_from(GUEST, ANN, CAT, 1);
+    exchange.wait_s(3600);
+    exchange.switch_off(GUEST);
+    exchange.restart_from(handset(ANN), exchange.disks[&GUEST].clone());
+    assert_eq!(refund_ben(&mut exchange, handset(ANN)), Err(PayError::MayBeRefunded));
 }

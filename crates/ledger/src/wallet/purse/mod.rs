@@ -214,6 +214,9 @@ impl Purse {
         purse.review_key(turn);
         purse.drop_baseless_heed(turn);
         purse.lapse_traced(turn);
+        if is_guest {
+            purse.release_doubtful_refunds(turn);
+        }
         Ok(purse)
     }
 

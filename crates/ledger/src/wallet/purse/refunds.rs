@@ -3,6 +3,8 @@
 //! On the air a refund is a payment like any other, so a handset that finds a payment which it did not make cannot tell
 //! whether that gave a taking back. It then refunds its payee only what `suspicion.rs` proves new. It need not know of
 //! the payment in advance: a new order is certified only once the device has passed every number before it, and so has found it.
+//!
+//! A till does not suspect a guest's orders, so a guest makes no refund, whatever takings a backup has given it.
 
 use alloc::vec::Vec;
 
@@ -18,7 +20,7 @@ use crate::wallet::drawer::TAKINGS;
 impl Purse {
     /// Whether a payment that this device has no record of may have been the refund of this taking.
     pub(in crate::wallet) fn may_have_refunded(&self, payer: MemberId, seq: Seq) -> bool {
-        self.till.held(payer, seq).is_none_or(|held| held.may_be_refunded)
+        self.is_guest || self.till.held(payer, seq).is_none_or(|held| held.may_be_refunded)
     }
 
     pub(super) fn may_refund_twice(&self, purchase: &Purchase) -> bool {
@@ -26,11 +28,8 @@ impl Purse {
     }
 
     /// The account has made a payment that was keyed in on a handset of the member's own, and is not on this disk.
-    /// `payee` is `None` if the device has passed over it unseen.
+    /// `payee` is `None` if the device has passed over it unseen. A guest notes it too, since a till may be restored from its disk.
     pub(super) fn note_forgotten_payment(&mut self, turn: &mut Turn, payee: Option<MemberId>) {
-        if self.is_guest {
-            return;
-        }
         let questions = self.till.drawers.iter().filter_map(|drawer| drawer.question.as_ref());
         let asked = questions.filter(|question| question.held.is_some()).map(|question| question.challenge);
         self.till.suspicion.add(payee, asked.collect(), turn.charter);
@@ -41,6 +40,10 @@ impl Purse {
                 TAKINGS.put(turn.writes(), &(self.member, payer, seq), held);
             }
         }
+        self.release_doubtful_refunds(turn);
+    }
+
+    pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
         let doubtful = self.payable().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
             self.payments.ask_release(turn, request);
@@ -50,9 +53,9 @@ impl Purse {
     /// Asks for the statements that will tell new takings from old. It waits until no more payments are being found,
     /// since each would need another.
     pub(super) fn tend_suspicion(&mut self, turn: &mut Turn) {
-        let is_walking = self.is_walking();
+        let may_ask = !self.is_guest && !self.is_walking();
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.till.drawers) {
-            if !is_walking && self.till.suspicion.wants_statement(ward, turn.charter) {
+            if may_ask && self.till.suspicion.wants_statement(ward, turn.charter) {
                 drawer.doubt(turn, Duration::ZERO);
             }
         }
