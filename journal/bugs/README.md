@@ -134,3 +134,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [127](127-a-notice-that-never-left.md) | A notice that had not left the desk was dropped at a restart, and listed as sent | fixed |
 | [128](128-handsets-of-the-earlier-version.md) | After the relays were upgraded, handsets that were not could neither pay nor write, and the guide did not say so | partly fixed |
 | [131](131-a-guest-refunds-again.md) | A taking was refunded twice, once by a guest that had been given a backup | fixed |
+| [132](132-a-backup-drops-a-link.md) | Adding a backup threw away a sale link that the till had acknowledged | fixed |

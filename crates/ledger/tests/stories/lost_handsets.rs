@@ -679,6 +679,29 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
 }
 
 #[test]
+fn a_late_backup_that_has_a_taking_without_its_link_is_given_the_link() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|from, to, message| {
+        matches!(message, Message::Link { .. })
+            || (from, to.handset()) == (handset(VENDOR), handset(BEN).handset())
+    });
+    exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 450, PaidFor::Sale(sale.1))).unwrap();
+    exchange.wait_s(60);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.settle();
+    assert!(exchange.wallet(VENDOR).linked_orders(VENDOR)[0].certified.is_some());
+
+    mark_as_restored(&mut backup).unwrap();
+    add_takings(&mut backup, &exchange.disks[&handset(VENDOR)]).unwrap();
+    exchange.restart_from(handset(VENDOR), backup);
+    exchange.settle();
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
+}
+
+#[test]
 fn a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind() {
     let mut exchange = Exchange::new();
     exchange.wait_s(7200);

@@ -52,8 +52,8 @@ pub fn owners(rows: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
     Ok(owners)
 }
 
-/// Gives a backup the takings of the disk that it is to replace, as if they had come after all its own.
-/// Their payers have had receipts, and will not send them again.
+/// Gives a backup the takings of the disk that it is to replace, as if they had come after all its own, and the
+/// links that its own lack. Their payers have had receipts, and will not send them again.
 pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
     let (known, archives) =
         (TAKINGS.load::<BTreeMap<_, _>>(backup)?, ARCHIVES.load::<BTreeMap<_, _>>(backup)?);
@@ -78,6 +78,16 @@ pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
             // No receipt has covered a link that only the backup holds, so its payer sends it again.
             None => LINKS.remove(&mut writes, &key),
         }
+    }
+    let known_links = LINKS.load::<BTreeMap<_, _>>(backup)?;
+    links.retain(|key, linked| linked.certified.is_some() && !known_links.contains_key(key));
+    for (key @ (payee, ..), linked) in links {
+        let Some(held) = known.get(&key) else { continue };
+        let next = ticks.entry(payee).or_default();
+        let (heard, certified) = (*next, Some(held.arrived));
+        *next = Tick(heard.0 + 1);
+        TICKS.put(&mut writes, &payee, next);
+        LINKS.put(&mut writes, &key, &LinkedOrder { heard, certified, ..linked });
     }
     writes.apply_to(backup);
     Ok(())
