@@ -135,3 +135,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [128](128-handsets-of-the-earlier-version.md) | After the relays were upgraded, handsets that were not could neither pay nor write, and the guide did not say so | partly fixed |
 | [131](131-a-guest-refunds-again.md) | A taking was refunded twice, once by a guest that had been given a backup | fixed |
 | [132](132-a-backup-drops-a-link.md) | Adding a backup threw away a sale link that the till had acknowledged | fixed |
+| [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |

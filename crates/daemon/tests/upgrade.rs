@@ -20,7 +20,8 @@ use harrow_daemon::{
     write_charter,
 };
 use harrow_ledger::audit::audit;
-use harrow_node::Taking;
+use harrow_node::pairing::SALES;
+use harrow_node::{SALES_KEPT, Taking};
 use redb::TableDefinition;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -720,6 +721,32 @@ async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_hand
     visit.session = unlocked["session"].as_str().map(String::from);
     assert!(visit.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 1 })).await.is_err());
     client.status().await.unwrap();
+}
+
+/// Bruno has had 10,000 sales, and Ann none, so her count of ticks is far behind his.
+#[tokio::test]
+async fn a_full_till_forgets_its_own_oldest_sale_and_none_of_a_housemates() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (charter, folder, mut writes) = (with_steward(&valley), folder(&valley, "payee"), Writes::default());
+    let household = charter.member(charter.named("Bruno").unwrap()).handset;
+    let joined = charter.amended(&join_household(&charter, "Ann", household), &Pairings).unwrap();
+    write_charter(&valley.path().join("charter.bin"), &joined).unwrap();
+    let (oldest, mut sale) = SALES.load::<Vec<_>>(&rows_of(&folder)).unwrap().remove(0);
+    for id in 1..SALES_KEPT as u64 {
+        (sale.id.0, sale.number.0) = (id, sale.number.0.wrapping_add(1));
+        sale.opened_at += Duration::from_millis(1);
+        SALES.put(&mut writes, &sale.id, &sale);
+    }
+    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    let bruno = start(folder, run_handset).await;
+    bruno.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
+    let ann = unlock(&bruno, "Ann").await;
+
+    ann.post::<Value>("/v1/sales", &json!({ "id": 20_001, "amount": 450 })).await.unwrap();
+    bruno.post::<Value>("/v1/sales", &json!({ "id": 20_002, "seller": "Bruno", "amount": 1 })).await.unwrap();
+    assert_eq!(ann.get::<Value>("/v1/sales/20001").await.unwrap()["state"], "waiting");
+    assert_eq!(get(&bruno, "/v1/sales/1").await["state"], "waiting");
+    assert!(bruno.get::<Value>(&format!("/v1/sales/{}", oldest.0)).await.is_err());
 }
 
 #[tokio::test]

@@ -147,7 +147,9 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         return Err(Problem::invalid(format!("note: a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")));
     }
     let ask = move |turn: Turn<Handset>| {
-        let sales = load_sales(&turn)?;
+        let mut sales = load_sales(&turn)?;
+        // Each member has a till of their own, whose ticks say nothing of a housemate's. Only ids are shared.
+        sales.retain(|&other, sale| sale.seller == seller || other == id);
         let sale = match sales.get(&id) {
             Some(it)
                 if (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note) =>

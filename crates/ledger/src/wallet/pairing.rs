@@ -52,7 +52,7 @@ impl Sale {
     }
 }
 
-/// A number that no sale on the disk has. It is drawn at random, since a restored handset that counted upwards would
+/// A number that none of the till's sales has. It is drawn at random, since a restored handset that counted upwards would
 /// give out the very numbers that it has forgotten.
 pub fn free_number<'a>(
     sales: impl Iterator<Item = &'a Sale>,
