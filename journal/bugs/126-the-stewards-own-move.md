@@ -12,7 +12,7 @@ A relay takes frames for relays from the steward's handset without a proof, as i
 Waiting with the words until relays hold the move was rejected on paper: the first relay to hold it refuses the old key, so the desk might never hear that it does.
 
 ## Tests
-`the_stewards_own_move_leaves_a_handset_that_already_has_the_new_key` in `crates/sim/tests/steward.rs` failed first.
+`the_stewards_own_move_leaves_a_handset_that_already_has_the_new_key` in `crates/sim/tests/steward.rs` failed first. The first case was run again, and passes.
 
 ## Cost
 Any member can pose as the steward's handset, and so use that share, which is as large as one member's. While they use it up, such a move waits. The desk's own share is not touched.

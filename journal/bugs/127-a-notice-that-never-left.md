@@ -12,7 +12,7 @@ Only the last notice was tried, eight times, and only in memory.
 The desk saves which relays have yet to note each notice, and tries until they do or it is six hours old, when relays would turn it away (`crates/steward/src/desk/notices.rs`). The page then says *May not have left*.
 
 ## Tests
-`a_notice_outlives_a_restart_and_a_later_notice…` in `crates/sim/tests/steward.rs`.
+`a_notice_outlives_a_restart_and_a_later_notice…` in `crates/sim/tests/steward.rs`. The first case was run again, and passes.
 
 ## Cost
 The desk has one more table. Each notice in `GET /v1/steward` has a `state`: `leaving`, `sent` or `unconfirmed`. A relay that is down gets about ten more tries. An older database lists all its notices as sent.

@@ -219,6 +219,11 @@ impl Reader {
         }
     }
 
+    /// Whether the charter is known to lack an amendment, or `None` until a relay has answered the last question.
+    pub fn is_behind(&self) -> Option<bool> {
+        if self.gossip.is_fetching() { Some(true) } else { (!self.is_asking_now()).then_some(false) }
+    }
+
     fn is_asking_now(&self) -> bool {
         self.is_asking() && !self.is_leisurely
     }

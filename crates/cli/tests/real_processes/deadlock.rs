@@ -50,7 +50,7 @@ fn vote(relay: &Folder, seat: usize, order: SignedOrder, charter: &Charter) {
 }
 
 /// A request to the demo's own page.
-fn call(link: &str, request: &str, body: Value) -> String {
+pub fn call(link: &str, request: &str, body: Value) -> String {
     let (host, token) = link.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
     let (mut stream, body, mut answer) = (TcpStream::connect(host).unwrap(), body.to_string(), String::new());
     let head = format!("Host: {host}\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");

@@ -5,6 +5,7 @@ mod commands;
 mod daily_use;
 mod deadlock;
 mod founding;
+mod old_terms;
 mod rehearsals;
 
 use std::io::{BufRead, BufReader};

@@ -265,6 +265,9 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
         let paid = money::show(taking.amount);
         return Err(Problem::invalid(format!("amount: they paid {paid}: refund that much or less")));
     }
+    let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
+    let purchase = Purchase { payer, payee, amount, note: "Refund".into(), paid_for };
+    super::steward::await_terms(&caller, None, &purchase).await?;
     let ask = move |turn: Turn<Handset>| {
         let payments = turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
         match refund_of(&taking, &payments) {
@@ -273,10 +276,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
             Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
                 "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
             )),
-            Err(id) => {
-                let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
-                key_in_payment(turn, id, Purchase { payer, payee, amount, note: "Refund".into(), paid_for })
-            }
+            Err(id) => key_in_payment(turn, id, purchase),
         }
     };
     let refund = caller.handle.ask(ask).await??;

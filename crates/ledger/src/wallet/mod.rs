@@ -141,6 +141,13 @@ impl Wallet {
         Ok(())
     }
 
+    /// Whether this purchase would be refused at once, and is not a repeat of that request.
+    pub fn would_refuse(&self, turn: &Turn, request: Option<RequestId>, purchase: &Purchase) -> bool {
+        let refuses = |purse: &Purse| purse.is_surely_refused(turn, purchase.payee, purchase.amount.into());
+        self.purses.iter().all(|purse| request.and_then(|it| purse.payments.get(it)).is_none())
+            && self.purses.iter().any(|purse| purse.member == purchase.payer && refuses(purse))
+    }
+
     /// For fault tests: from now on, sign for the first round unseen, as a cheat who wants a split would.
     #[cfg(feature = "lying")]
     pub fn start_splitting(&mut self) {

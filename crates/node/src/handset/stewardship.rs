@@ -4,10 +4,11 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{Start, Time};
+use harrow_base::{RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, MemberId};
+use harrow_ledger::wallet::Purchase;
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
 use harrow_steward::{Desk, Notice, Reader};
@@ -45,6 +46,22 @@ impl Handset {
         if let Some(reader) = &mut self.reader {
             self.chassis.with_turn(now, |turn| reader.refresh(turn));
         }
+    }
+
+    /// See [`Reader::is_behind`].
+    pub fn is_charter_behind(&self) -> Option<bool> {
+        self.reader.as_ref().map_or(Some(false), Reader::is_behind)
+    }
+
+    /// Whether a new request would be refused at once by a charter that the steward may have amended since.
+    pub fn may_refuse_on_old_terms(
+        &mut self,
+        now: Time,
+        request: Option<RequestId>,
+        purchase: &Purchase,
+    ) -> bool {
+        self.reader.is_some()
+            && self.chassis.with_turn(now, |turn| self.wallet.would_refuse(turn, request, purchase))
     }
 
     /// Straight after the start, where the charter's file may one day be an older one.

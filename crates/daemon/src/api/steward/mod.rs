@@ -14,11 +14,11 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use harrow_base::Time;
+use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{Application, Card};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
 use harrow_charter::{Amount, Charter, MemberId, SiteId};
-use harrow_node::Handset;
+use harrow_node::{Handset, Purchase};
 use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
 
@@ -31,6 +31,8 @@ type Form<T> = Result<Json<T>, JsonRejection>;
 
 /// A request for what the desk withholds is refused after this long, before its client would give up on it.
 const RELEASE_WAIT: Duration = Duration::from_secs(20);
+/// A relay that is in reach and not jammed has answered within this long.
+const ANSWER_WAIT: Duration = Duration::from_secs(8);
 const RELEASE_LOOK_GAP: Duration = Duration::from_millis(250);
 
 pub fn routes() -> Router<Arc<Household>> {
@@ -98,6 +100,37 @@ pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result
         let _ = await_release(&caller.handle, &charter.amendments()[..number as usize]).await;
     }
     Ok(())
+}
+
+/// A refusal is final, and the handset may have missed a higher limit or a thaw. So it first asks a relay for any
+/// amendments. If none answers, it goes by what it has. A repeat of a request that has this `id` does not wait.
+pub(super) async fn await_terms(
+    caller: &Caller,
+    id: Option<RequestId>,
+    purchase: &Purchase,
+) -> Result<(), Problem> {
+    let (began, mut is_first) = (Instant::now(), true);
+    loop {
+        let purchase = purchase.clone();
+        let look = move |turn: Turn<Handset>| {
+            if !turn.node.may_refuse_on_old_terms(turn.now, id, &purchase) {
+                return Some(false);
+            } else if is_first {
+                turn.node.refresh_charter(turn.now);
+            }
+            turn.node.is_charter_behind()
+        };
+        match caller.handle.ask(look).await? {
+            Some(false) => return Ok(()),
+            None if began.elapsed() > ANSWER_WAIT => return Ok(()),
+            Some(true) if began.elapsed() > RELEASE_WAIT => {
+                let sentence = "this handset is fetching the steward's latest changes, and cannot tell yet whether they allow this payment. Nothing was paid: try again in a few minutes";
+                return Err(Problem(StatusCode::CONFLICT, sentence.into()));
+            }
+            _ => tokio::time::sleep(RELEASE_LOOK_GAP).await,
+        }
+        is_first = false;
+    }
 }
 
 /// An admission can be taken back while a request waits, and the newcomer's number may be another's by then.

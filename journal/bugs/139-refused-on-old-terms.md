@@ -1,0 +1,24 @@
+# 139. A handset that had missed a higher limit refused every payment that needed it, for good
+**State:** partly fixed. A handset that no relay answers still refuses by the terms that it knows.
+
+## How it showed
+The tester who checks the clients' record found it on real processes. A member was out of range for five hours while their limit was raised. Back in range, four payments in six hours were refused.
+After a missed thaw, or a payee's missed return, the first payment was refused and the next went through.
+
+## Cause
+A handset refuses at once by its own charter. It asked for amendments only after a refusal for a freeze or a leaving, and never after one for a limit. The desk calls a member's handset for only about two hours.
+
+## Fix
+Before the API keys in a payment or a refund that would be refused at once, the handset asks a relay for amendments (`await_terms` in `crates/daemon/src/api/steward/mod.rs`). It waits up to 8 s for the answer, and up to 20 s for what it lacks.
+If it is still fetching then, it answers 409 and keys nothing in.
+
+## Tests
+`a_handset_asks_for_amendments_before_it_refuses_a_payment` in `crates/cli/tests/real_processes/old_terms.rs` failed first.
+
+## Cost
+In an exchange with a steward, each such refusal takes one question to a relay, and as long as its answer or 8 s. Its airtime on a market day was not measured, since the benchmark has no steward.
+
+## What is left
+If no relay answers within 8 s, or the one that does lacks the amendment too, the payment is refused by the old terms. So is one that waited in line and was refused there. No money moves, and the next try in reach asks again.
+A handset that hears nothing cannot tell a raised limit from an unchanged one. To be never wrong it would have to refuse nothing while out of reach, so that a member who is truly over their limit would be told only to try again. That was not built.
+`and_refuses_none_by_an_old_limit_though_no_relay_answers` is expected to fail.
