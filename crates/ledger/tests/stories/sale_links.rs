@@ -329,6 +329,38 @@ fn a_sale_that_was_paid_after_the_backup_does_not_come_back_as_unpaid() {
     );
 }
 
+/// Ann has orders in hand for four sales of one price when `upset` takes the first one's number. She then pays for as
+/// many of them as `paid` says, and makes so many payments of that price with no sale. Returns which sales are shown as paid.
+fn after_a_dead_chain(upset: impl Fn(&mut Exchange), paid: usize, unlinked: usize) -> [bool; 4] {
+    let mut exchange = Exchange::new();
+    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
+    exchange.wait_s(600);
+    assert_eq!(links(&mut exchange).len(), 4);
+    upset(&mut exchange);
+    exchange.settle();
+    sales[..paid].iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
+    (0..unlinked).for_each(|_| _ = exchange.pay(ANN, VENDOR, 450));
+    exchange.settle();
+    assert_eq!(exchange.takings(VENDOR).len(), paid + unlinked);
+    sales.map(|sale| exchange.is_sale_paid(VENDOR, sale))
+}
+
+#[test]
+fn the_link_of_a_lost_handsets_order_ties_no_payment_of_its_replacement_to_a_sale() {
+    let lose = |exchange: &mut Exchange| exchange.restart_from(handset(ANN), Disk::new());
+    assert_eq!(after_a_dead_chain(lose, 2, 0), [true, true, false, false]);
+    assert_eq!(after_a_dead_chain(lose, 0, 3), [false; 4]);
+}
+
+#[test]
+fn nor_any_that_is_made_from_an_old_disk() {
+    let put_back = |exchange: &mut Exchange| exchange.restart_from(handset(ANN), first_disk(ANN));
+    assert_eq!(after_a_dead_chain(put_back, 3, 0), [true, true, true, false]);
+    assert_eq!(after_a_dead_chain(put_back, 0, 4), [false; 4]);
+}
+
 #[test]
 fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
     for is_challenge in [false, true] {

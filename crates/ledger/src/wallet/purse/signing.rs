@@ -27,7 +27,10 @@ impl Purse {
             if is_payment {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
-            let is_marked = !is_payment || self.payments.needs_mark(&keyed) || !self.is_sole_signer;
+            // A chained order never says that all before it are receipted.
+            let may_be_twin = seq < self.dead_chains_end && !self.deliveries.are_receipted();
+            let is_marked =
+                !is_payment || self.payments.needs_mark(&keyed) || !self.is_sole_signer || may_be_twin;
             (deed, is_marked.then_some(self.mark_for(&keyed).random))
         } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
             || self.keeps_appointment(turn)
@@ -120,9 +123,11 @@ impl Purse {
                 break;
             };
             let is_payment = matches!(deed, Deed::Pay { .. });
-            let mark = (!is_payment || self.payments.needs_mark(keyed) || first.mark.is_some())
-                .then_some(self.mark_for(keyed));
             let seq = first.seq + place as Seq;
+            let may_be_twin = seq < self.dead_chains_end;
+            let mark =
+                (!is_payment || self.payments.needs_mark(keyed) || first.mark.is_some() || may_be_twin)
+                    .then_some(self.mark_for(keyed));
             let order = Order { seq, deed, mark, all_receipted: false, ..first };
             if let Some(link) = self.link_for(turn, &order, &keyed.purchase) {
                 self.telling.add(turn, order, link);
