@@ -20,6 +20,8 @@ pub const STEPS: &[Step] = &[
     harrow_node::make_room_for_prevotes,
     extend_totals,
     extend_payments,
+    // The totals gain one more field that may be `None`: a later midnight.
+    extend_totals,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.

@@ -46,6 +46,8 @@ pub struct Totals {
     /// The [kept marks](super::Mark::KEPT) that ended a request, so that a device can tell that its own is not among them.
     /// `None` in totals from before these were kept.
     pub takeovers: Option<BTreeMap<MemberId, Marks>>,
+    /// The latest midnight that the ward has closed, if that is later than this closing's, since the date has gone back.
+    pub later_midnight: Option<Stamp>,
 }
 
 impl Totals {
@@ -78,12 +80,13 @@ impl Totals {
     /// Postcard writes `None` as a zero, which the closings of older totals were signed without.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = postcard::to_allocvec(self).expect("totals are plain data");
-        bytes.pop_if(|_| self.takeovers.is_none());
+        bytes.pop_if(|_| self.later_midnight.is_none());
+        bytes.pop_if(|_| self.later_midnight.is_none() && self.takeovers.is_none());
         bytes
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()
     }
 }
 
@@ -188,6 +191,11 @@ impl ClosedBooks {
     pub fn supersede(&self, other: &Self) -> bool {
         self.totals.exceed(&other.totals)
             || self.totals.follow(&other.totals) && self.closing.until > other.closing.until
+    }
+
+    /// Every certificate that the ward has dropped, in this closing or any before it, was stamped earlier.
+    pub fn latest_midnight(&self) -> Stamp {
+        self.totals.later_midnight.unwrap_or(self.closing.until)
     }
 
     /// Empty beyond the last page.

@@ -414,7 +414,13 @@ impl Till {
         let Some(Question { held: Some(held), asked_at, disturbed, .. }) = asked.take_if(is_answer) else {
             return false;
         };
-        if drawer.forgotten(Some(statement)) >= drawer.forgotten(drawer.statement.as_ref()) {
+        let figures = statement.figures;
+        let (unseen, claimed) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
+        // The old one adds more than the ward can have paid, so it counted takings that are stamped after it.
+        let refutes = |old: &Statement| {
+            scope != Scope::Certificates && old.figures.least <= figures.least && claimed > unseen
+        };
+        if drawer.forgotten(Some(statement)) >= claimed || drawer.statement.as_ref().is_some_and(refutes) {
             STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
             drawer.statement = Some(statement.clone());
             if core::mem::take(&mut drawer.is_statement_restored) {
@@ -424,8 +430,7 @@ impl Till {
         if scope == Scope::Votes && self.suspicion.hear_statement(statement, held, turn.charter) {
             self.suspicion.save(self.member, turn.writes());
         }
-        let figures = statement.figures;
-        let (unseen, forgotten) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
+        let forgotten = drawer.forgotten(drawer.statement.as_ref());
         let is_tight = unseen <= forgotten
             || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until);
         let is_exact = match scope {

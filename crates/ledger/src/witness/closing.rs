@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::{QUORUM, Urgency, WardId};
+use harrow_charter::{MemberId, QUORUM, Urgency, WardId};
 
 use super::lobby::Aside;
 use super::{Witness, ask_payee};
@@ -61,6 +61,14 @@ fn next_try(now: Time, seat: Seat) -> Time {
 }
 
 impl Witness {
+    /// The latest stamp that a taking of the member's can bear, if it is in the closed books. Totals can fail to name a
+    /// later midnight: an earlier version drew them up, or witnesses that never learnt of that closing. But any five
+    /// witnesses include a sound one that signed it.
+    pub(super) fn closed_takings_until(&self, member: MemberId) -> Stamp {
+        let has_any = self.books.closed().is_some_and(|it| it.totals.paid.contains_key(&member));
+        self.closer.midnights.last().copied().filter(|_| has_any).unwrap_or_default()
+    }
+
     pub(super) fn tend_closing(&mut self, turn: &mut Turn) {
         if turn.now < self.closer.due {
             return;

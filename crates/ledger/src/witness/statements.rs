@@ -60,7 +60,7 @@ impl Witness {
         Figures {
             least: takings.certified,
             most: takings.certified + voted,
-            until: takings.until,
+            until: takings.until.max(self.closed_takings_until(member)),
             resume_at,
             spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
             closed: (carried.open_from, carried.spent),

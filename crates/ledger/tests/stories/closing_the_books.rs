@@ -1,14 +1,17 @@
-use harrow_base::disk::Disk;
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{
-    ClosedBooks, Closing, Deed, Marks, Order, Record, SignedOrder, Stamp, Submission,
+    ClosedBooks, Closing, Deed, Figures, Marks, Order, Record, SignedOrder, Stamp, Statement, Submission,
+    Wire,
 };
 use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_ledger::wallet::{PaidFor, Waiting, mark_as_restored};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::exchange::*;
 use crate::stewards_word::{self, amend, freeze};
@@ -108,6 +111,119 @@ fn with_a_false_closing_overtaken() -> (Exchange, Closing) {
     let later = closed(&exchange, witnesses[1]).unwrap();
     assert!(later.closing.until < premature.until && later.totals.account(ANN).spent == 590);
     (exchange, premature)
+}
+
+/// Ann pays Cat 700 while the date is two months ahead, and the books are closed on that. The date is put right, and the
+/// ward closes an earlier midnight. All then restart.
+fn with_a_taking_stamped_after_the_last_closing() -> Exchange {
+    let mut exchange = Exchange::new();
+    let (witness, true_time) = (exchange.witnesses(ANN)[0], exchange.now);
+    set_clocks(&mut exchange, true_time + Duration::from_secs(60 * DAY_S));
+    exchange.pay(ANN, CAT, 700);
+    let closings = [true_time, true_time + Duration::from_secs(WEEK_S + DAY_S)].map(|next_time| {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        set_clocks(&mut exchange, next_time);
+        closed(&exchange, witness).unwrap()
+    });
+    assert!(closings[1].closing.until < closings[0].closing.until && closings[0].totals.paid[&CAT] == 700);
+    exchange
+}
+
+fn assert_cat_has_700(exchange: &mut Exchange) {
+    exchange.wait_s(DAY_S);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (700, true));
+    assert_can_spend(exchange, CAT, LIMIT + 700);
+}
+
+#[test]
+fn closed_takings_count_once_after_a_closing_of_an_earlier_midnight() {
+    assert_cat_has_700(&mut with_a_taking_stamped_after_the_last_closing());
+}
+
+#[test]
+fn so_they_do_when_no_witness_is_left_that_saw_the_false_closing() {
+    let mut exchange = with_a_taking_stamped_after_the_last_closing();
+    for _ in 0..2 {
+        for witness in exchange.witnesses(ANN) {
+            exchange.restart_from(witness, Disk::new());
+            exchange.wait_s(3600);
+            assert!(exchange.is_awake(witness));
+        }
+        exchange.switch_on(handset(CAT));
+        exchange.wait_s(DAY_S);
+        assert_eq!(exchange.balance(CAT), 700);
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+}
+
+/// Those of an earlier version do not name the false midnight.
+#[test]
+fn so_they_do_under_totals_that_say_nothing_of_the_false_closing() {
+    let mut exchange = with_a_taking_stamped_after_the_last_closing();
+    let seats = exchange.charter.witnesses(ANN);
+    let ClosedBooks { closing, mut totals } = closed(&exchange, Address::Relay(seats[0])).unwrap();
+    totals.later_midnight = None;
+    let mut closing = Closing::unsigned(closing.ward, closing.until, &totals.to_bytes());
+    (0..5).for_each(|seat| closing.sign(seat, &relay_secret(seats[seat]), &exchange.charter));
+    let (ward, books) = (closing.ward, ClosedBooks { closing, totals });
+    for witness in seats.map(Address::Relay) {
+        put_row(&mut exchange, witness, Table::new(0x13), &ward, &books);
+    }
+    assert_cat_has_700(&mut exchange);
+}
+
+/// The node restarts with it.
+fn put_row<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
+    exchange: &mut Exchange,
+    node: Address,
+    table: Table<K, V>,
+    key: &K,
+    value: &V,
+) {
+    let mut writes = Writes::default();
+    table.put(&mut writes, key, value);
+    writes.apply_to(exchange.disks.get_mut(&node).unwrap());
+    exchange.switch_on(node);
+}
+
+/// An earlier version's witnesses gave it a statement that counts its taking, and is stamped before that.
+#[test]
+fn a_till_drops_a_statement_that_a_later_one_refutes() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 700);
+    exchange.wait_s(600);
+    let ward = exchange.charter.member(ANN).ward;
+    let wrong = Statement::unsigned(ward, CAT, 0, Figures { least: 700, most: 700, ..Figures::default() });
+    put_row(&mut exchange, handset(CAT), Table::new(0x24), &(CAT, ward), &wrong);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (1400, false));
+    let request = exchange.pay(CAT, DAN, LIMIT + 1000);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Refused));
+    assert_cat_has_700(&mut exchange);
+}
+
+/// Cat's handset is lost after a refund of the 700. Ann then shows the new one her payment, in hope of another.
+#[test]
+fn a_taking_that_is_stamped_after_the_last_closing_may_have_been_refunded() {
+    for has_wrong_horizon in [false, true] {
+        let mut exchange = with_a_taking_stamped_after_the_last_closing();
+        let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+        exchange.pay(CAT, ANN, 700);
+        exchange.wait_s(600);
+        exchange.restart_from(handset(CAT), Disk::new());
+        exchange.wait_s(DAY_S);
+        if has_wrong_horizon {
+            let horizons = vec![(exchange.charter.member(ANN).ward, (700_i128, 0_i128, Stamp::default()))];
+            put_row(&mut exchange, handset(CAT), Table::new(0x27), &CAT, &(false, vec![ANN], horizons));
+            exchange.wait_s(DAY_S);
+        }
+        exchange.say(handset(ANN), handset(CAT), Message::Show { record: Record::Certificate(certificate) });
+        exchange.wait_s(3600);
+        let refund = exchange.key_in(handset(CAT), purchase(CAT, ANN, 700, PaidFor::Refund(0)));
+        assert!(refund.is_err() && exchange.balance(CAT) == 0);
+    }
 }
 
 /// Nothing more is paid. The witness that holds the false closing shows it to a peer, and withholds its totals.

@@ -31,11 +31,11 @@ impl Books {
             takings: BTreeMap::new(),
             latest_takings: BTreeMap::new(),
         };
-        let Some(ClosedBooks { closing, totals }) = &closed else { return books };
+        let Some(last @ ClosedBooks { totals, .. }) = &closed else { return books };
         books.accounts.extend(totals.accounts.iter().map(|(&member, &carried)| (member, carried.into())));
         for (&payee, &paid) in &totals.paid {
             let takings = books.takings.entry((payee, ward)).or_default();
-            (takings.certified, takings.until) = (paid, closing.until);
+            (takings.certified, takings.until) = (paid, last.latest_midnight());
         }
         for (&source, &proven) in &totals.proven {
             books.takings.entry(source).or_default().stated = proven;
@@ -135,7 +135,8 @@ impl Books {
             }
         }
         takeovers.retain(|_, marks| !marks.is_empty());
-        Totals { takeovers: Some(takeovers), ..totals }
+        let later_midnight = self.closed().map(ClosedBooks::latest_midnight).filter(|&it| it > until);
+        Totals { takeovers: Some(takeovers), later_midnight, ..totals }
     }
 
     /// How many records the books would be rid of.
