@@ -45,7 +45,7 @@ Whole days, one run each. Every promise was kept in all of them, and nothing was
 The slowest payment of the plain day took 6.2 hours, against 23 minutes before, and was not traced. Its other seeds, and days with three relays off, were not measured.
 
 The wire format of submissions, steps and reports has changed, so all nodes must be upgraded together. Certificates have not. A relay's locks and papers are rewritten by a step of the disk's format.
-A number that an old copy had split three or four to three before the upgrade cannot be settled, nor can one that a thief splits. A new key bypasses it: see [bug 27](27-a-thief-locks-an-account.md).
+A number that an old copy had split three or four to three before the upgrade cannot be settled, nor can one that a thief splits. A new key bypasses it: see bugs [27](27-a-thief-locks-an-account.md) and [135](135-a-split-standing-at-the-upgrade.md).
 
 ## Review
 A second reader went through chains, mixed batches, clearances from other rounds, batches and benches, curbs, moved keys and upgraded locks, and found no second certificate with two faulty witnesses.

@@ -137,5 +137,6 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [132](132-a-backup-drops-a-link.md) | Adding a backup threw away a sale link that the till had acknowledged | fixed |
 | [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |
 | [134](134-closed-takings-counted-twice.md) | After a closing of an earlier midnight, a checked balance counted closed takings twice | fixed |
+| [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | partly fixed |
 | [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | partly fixed |
 | [140](140-the-link-of-a-dead-order.md) | A payment from a replacement handset turned the wrong sale green, by the link of a lost handset's order | fixed |

@@ -46,13 +46,11 @@ impl Bypass {
 }
 
 impl Reports {
-    /// Whether they give a witness cause to promise the last round: they show the first one split, or the finishing round
+    /// Whether they give a witness cause to promise the last round: they show the votes split, or the finishing round
     /// of no use, or a sound witness has promised it already.
     /// An order with five sound voters leaves two reports against it, so it cannot be bypassed.
     pub fn call_for_bypass(&self) -> bool {
-        let votes = self.latest_votes();
-        let sides = votes.iter().filter(|((round, _), seats)| *round == 0 && seats.count() >= VOUCHERS);
-        sides.count() > 1
+        rules::is_split(&self.to_vec())
             || rules::is_beyond_finishing(&self.to_vec())
             || self.by_seat.values().filter(|it| it.promised == LAST_ROUND).count() >= VOUCHERS
     }

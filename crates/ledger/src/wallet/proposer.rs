@@ -13,7 +13,11 @@ use crate::papers::{
     is_keys_own,
 };
 use crate::proposal::{self, Evidence, Grant, Proposal};
-use crate::rules::{FINISHING_ROUND, LAST_ROUND, Opener, Round, Seq, VOUCHERS};
+use crate::rules::{self, FINISHING_ROUND, LAST_ROUND, Opener, Round, Seq, VOUCHERS};
+
+/// Votes from before there were prevotes have no clearance, and nothing can prove that. So one is taken to be missing
+/// once a split has outlasted so many openings, each of which has a voter asked for its paper.
+const OPENINGS_FOR_A_CLEARANCE: u32 = 6;
 
 /// What to do next.
 pub enum Step {
@@ -51,6 +55,8 @@ pub struct Proposer {
     papers: BTreeMap<(Round, Order), Shown>,
     /// Papers are asked for once for each opening that is sent.
     has_fetched: bool,
+    /// How many openings have been sent since reports first showed a split.
+    split_for: Option<u32>,
     /// Nothing can be certified at the number, so it has to be bypassed.
     pub is_deadlocked: bool,
     /// Once the last round is opened, the reports that called for it. Witnesses promise it only on seeing them.
@@ -70,6 +76,7 @@ impl Proposer {
             reports: None,
             papers: BTreeMap::new(),
             has_fetched: false,
+            split_for: None,
             is_deadlocked: false,
             cause: None,
         }
@@ -79,6 +86,7 @@ impl Proposer {
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
+        self.split_for = self.split_for.map(|openings| openings + 1);
         let round = self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
         if self.cause.is_none() && is_keys_own(self.payer, FINISHING_ROUND, charter) {
             *round = FINISHING_ROUND.min(*round);
@@ -94,6 +102,7 @@ impl Proposer {
         }
         let votes = reports.latest_votes();
         self.papers.retain(|vote, _| votes.contains_key(vote));
+        self.split_for = self.split_for.or(rules::is_split(&reports.to_vec()).then_some(0));
         self.reports = Some(reports.clone());
         true
     }
@@ -170,7 +179,7 @@ impl Proposer {
                 return self.give_up_for(round.saturating_add(1));
             }
             (self.signed, self.is_asking, self.reports) = (Some(order), false, None);
-            self.is_deadlocked = false;
+            (self.is_deadlocked, self.split_for) = (false, None);
             Step::Submit(Submission {
                 batch: Batch { ward: charter.member(self.payer).ward, stamp, round, orders: [order].into() },
                 signature: secret.sign(&order.claim(round, charter).message),
@@ -188,13 +197,17 @@ impl Proposer {
         }
     }
 
-    /// Whether two orders that needed no clearance have three votes or more each. An honest key signs one such at most.
+    /// Whether two orders that needed no clearance have three votes or more each. An honest key signs one such at most,
+    /// but before there were prevotes no order needed one.
     fn is_split(&self, reports: &Reports) -> bool {
         let is_direct = |vote: &(Round, Order)| {
             vote.0 == 0 && (vote.1.mark.is_none() || self.papers.get(vote).is_some_and(|it| it.is_chained))
         };
+        let is_uncleared = self.split_for >= Some(OPENINGS_FOR_A_CLEARANCE)
+            && self.papers.values().all(|it| it.clearance.is_none());
         let votes = reports.latest_votes();
         votes.iter().filter(|(vote, seats)| seats.count() >= VOUCHERS && is_direct(vote)).count() > 1
+            || is_uncleared && rules::is_split(&reports.to_vec())
     }
 
     /// A witness has turned down a ballot of this round as locked. Reports do not show prevotes, so it may be for good.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_charter::{QUORUM, SEATS};
 use harrow_ledger::proposal::{Evidence, Grant, Proposal, grant, propose};
 use harrow_ledger::rules::{
-    FINISHING_ROUND, LAST_ROUND, Proof, Round, VOUCHERS, is_beyond_finishing, undecided,
+    FINISHING_ROUND, LAST_ROUND, Proof, Round, VOUCHERS, is_beyond_finishing, is_split, undecided,
 };
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
@@ -181,6 +181,16 @@ fn after_a_thief(honest: usize) -> Vec<State> {
         all.extend(states.iter().cloned());
     }
     all
+}
+
+/// So no rounds that a cheat leaves half done give cause for a bypass, though votes from before prevotes can.
+#[test]
+fn seven_honest_witnesses_show_a_split_only_if_round_0_was_split() {
+    for state in after_a_thief(SEATS) {
+        let first = state.survivors.iter().filter_map(|lock| lock.vote_in(0)).counts();
+        let sides = first.values().filter(|&&votes| votes >= VOUCHERS).count();
+        assert_eq!(is_split(&state.reports()), sides > 1, "{state:#?}");
+    }
 }
 
 /// Each honest report in it may be from the last round or from before any vote, and two liars may say anything.

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use harrow_base::RequestId;
-use harrow_base::disk::Disk;
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, SEATS};
 use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
+use harrow_ledger::make_room_for_prevotes;
 use harrow_ledger::message::Message;
-use harrow_ledger::papers::{Bypass, Certificate, Mark, Opening, Order, Record, Reports, Stamp, Submission};
+use harrow_ledger::papers::{
+    Batch, Bypass, Certificate, Mark, Opening, Order, Record, Reports, Stamp, Submission,
+};
 use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::{Waiting, mark_as_restored};
@@ -824,4 +827,78 @@ fn a_ward_takes_no_bypass_that_is_forged_or_early_or_has_too_few_reports_or_a_su
         reports(LAST_ROUND, 6, 3, false),
     ];
     assert_eq!(all.map(|it| is_taken_up(&mut exchange, it)), [false, false, false, false, true]);
+}
+
+/// For a marked payment of Ann's: the round, the payee and sum, and the seats.
+type OldVote = (Round, MemberId, u64, &'static [usize]);
+
+/// Leaves the locks and papers of a version that had no prevotes, and upgrades the ward.
+fn upgrade_with_votes(exchange: &mut Exchange, votes: &[OldVote]) {
+    let (ward, witnesses) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN));
+    for &(round, payee, sum, seats) in votes {
+        let order =
+            Order { mark: Some(Mark { random: payee.0, is_guest: false }), ..order(ANN, 0, payee, sum) };
+        let batch = Batch { ward, stamp: Stamp::at(exchange.now), round, orders: vec![order] };
+        let (paper, signature) =
+            (batch.reference(), secret(ANN).sign(&order.claim(round, &exchange.charter).message));
+        let lock = (0_u32, (round, vec![(round, order)]), vec![paper], (0_u8, 0_u8, batch.stamp));
+        let mut writes = Writes::default();
+        Table::new(0x11).put(&mut writes, &(ward, ANN), &lock);
+        Table::new(0x12).put(&mut writes, &(ward, paper), &(0_u8, batch, signature, 0_u8));
+        let mut rows = Disk::new();
+        writes.apply_to(&mut rows);
+        make_room_for_prevotes(&mut rows).unwrap();
+        seats.iter().for_each(|&seat| exchange.disks.get_mut(&witnesses[seat]).unwrap().extend(rows.clone()));
+    }
+    witnesses.into_iter().for_each(|witness| exchange.switch_on(witness));
+    exchange.switch_on(handset(ANN));
+}
+
+/// Honest copies of a handset could leave each of these, and that version could settle them.
+#[test]
+fn a_split_from_before_there_were_prevotes_is_shown_and_a_new_key_bypasses_it() {
+    let splits: [&[OldVote]; 5] = [
+        &[(0, BEN, 300, FOUR), (0, DAN, 200, THREE)],
+        &[(0, BEN, 300, &[3, 4, 5]), (0, DAN, 200, THREE)],
+        &[(0, BEN, 300, &[3, 4]), (1, BEN, 300, &[5, 6]), (0, DAN, 200, THREE)],
+        &[(1, BEN, 300, FOUR), (0, DAN, 200, THREE)],
+        &[(2, BEN, 300, FOUR), (1, DAN, 200, THREE)],
+    ];
+    splits.into_iter().for_each(assert_is_shown_and_bypassed);
+}
+
+#[test]
+#[should_panic(expected = "no deadlock is shown")]
+fn so_is_one_in_which_neither_order_has_three_votes_in_one_round() {
+    assert_is_shown_and_bypassed(&[
+        (0, BEN, 300, &[0, 1]),
+        (0, DAN, 200, &[2, 3]),
+        (1, BEN, 300, &[4]),
+        (2, DAN, 200, &[5]),
+    ]);
+}
+
+fn assert_is_shown_and_bypassed(votes: &[OldVote]) {
+    let mut exchange = exchange();
+    upgrade_with_votes(&mut exchange, votes);
+    let request = exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(3 * HOUR_S);
+    assert_eq!(waiting(&mut exchange, request), Some(Waiting::Steward), "no deadlock is shown: {votes:?}");
+    assert_eq!(Vec::from_iter(exchange.wallet(ANN).deadlocked()), [ANN]);
+    move_key(&mut exchange, 1..=1);
+    exchange.restart_from(handset(ANN), Disk::new());
+    assert_ann_can_spend(&mut exchange, LIMIT - 300);
+}
+
+#[test]
+fn one_of_three_to_two_is_settled_once_all_seven_answer() {
+    let mut exchange = exchange();
+    upgrade_with_votes(&mut exchange, &[(0, BEN, 300, &[3, 4]), (0, DAN, 200, THREE)]);
+    kill(&mut exchange, &[5, 6]);
+    let request = exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(3 * HOUR_S);
+    assert_eq!(exchange.wallet(ANN).deadlocked().count(), 0);
+    exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    exchange.wait_s(3 * HOUR_S);
+    assert_eq!((exchange.outcome(request), balances(&exchange)), (Some(Completed), [-201, 0, 1, 200]));
 }
