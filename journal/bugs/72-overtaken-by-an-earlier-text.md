@@ -24,3 +24,6 @@ None beyond that of 38.
 
 ## What is left
 It takes two losses of the sender's disk, and a text between them that has not reached its recipient. The sender is told that it was not sent, and should write it again.
+
+A tester's storms on real processes showed a further form. Where both ends restore older backups, the text may have been delivered once, and lost with the recipient's disk. Neither disk then knows that, and it is shown as not sent.
+Two handsets that write with one key at the same time can also deliver texts out of their order of writing, as in 38, since nothing but their clocks orders them.

@@ -140,3 +140,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | partly fixed |
 | [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | partly fixed |
 | [140](140-the-link-of-a-dead-order.md) | A payment from a replacement handset turned the wrong sale green, by the link of a lost handset's order | fixed |
+| [141](141-a-twins-payment-to-itself.md) | With two handsets on one key, one showed a checked balance that the account had never had | fixed |

@@ -358,6 +358,39 @@ fn a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_
     assert!(!is_stale, "a stale balance is called checked");
 }
 
+/// Ann's replacement is back in reach. Meanwhile the lost handset has paid Ben 20, and then herself 5,000.
+fn after_the_lost_handset_paid_its_own_member() -> Exchange {
+    let mut exchange = Exchange::new();
+    let lost = exchange.pause(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    let (replacement, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.resume(lost);
+    for (payee, sum) in [(BEN, 20), (ANN, 5000)] {
+        exchange.pay(ANN, payee, sum);
+        exchange.wait_s(600);
+    }
+    assert_eq!(exchange.balance(ANN), -20);
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(replacement);
+    exchange
+}
+
+#[test]
+fn a_replacement_that_overhears_that_payment_does_not_count_it_as_a_checked_taking() {
+    let mut exchange = after_the_lost_handset_paid_its_own_member();
+    let witness = exchange.witnesses(ANN)[0];
+    let mut log = certificates(&exchange.disks[&witness]).unwrap().into_iter();
+    let certificate = log.find(|it| it.certified().any(|(_, order)| order.amount() == 5000)).unwrap();
+    exchange.say(witness, handset(ANN), Message::Cry { certificate, spare: None });
+    for _ in 0..600 {
+        exchange.wait_s(1);
+        let shown = exchange.is_balance_checked(handset(ANN), ANN).then(|| exchange.balance(ANN));
+        assert!(matches!(shown, None | Some(0 | -20)), "{shown:?} was never her balance");
+    }
+    assert_eq!(exchange.balance(ANN), -20);
+}
+
 #[test]
 fn a_replacement_learns_of_a_taking_that_went_to_the_lost_handset() {
     let mut exchange = after_the_lost_handset_was_paid();

@@ -33,8 +33,16 @@ impl Purse {
             }
             self.settle(turn, *order, certificate, bustle);
         }
+        // Another device has gone on with the account. An order that is signed will find that out for itself.
+        let may_fence =
+            !self.is_guest && !self.is_blank && self.account.signed.is_none() && self.fence_at.is_none();
+        let is_later = |(_, order): (_, &Order)| order.payer == self.member && order.seq > self.account.next;
+        let is_behind = may_fence && certificate.certified().any(is_later) && heard.is_genuine(turn);
+        if is_behind {
+            self.fence_at = Some(turn.now);
+        }
         let is_found = !self.traces.is_empty() && self.find_traced(turn, heard, bustle);
-        is_paid || is_payer || is_found
+        is_paid || is_payer || is_found || is_behind
     }
 
     /// The request that a certified order stands for, if it is one that this device knows.

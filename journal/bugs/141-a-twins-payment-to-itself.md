@@ -1,0 +1,18 @@
+# 141. With two handsets on one key, one showed a checked balance that the account had never had
+**State:** fixed.
+
+## How it showed
+The tester who checks the clients' record saw it once in 41 storms on real processes: 107.39 was shown as checked, and the truth was 2.79. That run was not traced, and its timing cannot be repeated.
+A story then showed one way to it. The other handset pays someone, and then pays its own member, and this one overhears the second certificate.
+
+## Cause
+The till counted the taking. The account ignored the same order, since it was not at the open number, though it proved that another device had gone on.
+
+## Fix
+A genuine certificate of a later number of the handset's own account prompts a fence, and the balance is unchecked until that has caught up (`crates/ledger/src/wallet/purse/settling.rs`).
+
+## Tests
+`a_replacement_that_overhears_that_payment…` in `stories/lost_handsets.rs` failed first. The same story with the taking learnt from a statement showed nothing false, even before the fix.
+
+## Cost
+One fence, only where another device has paid. It was not measured.
