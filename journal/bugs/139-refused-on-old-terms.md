@@ -13,7 +13,7 @@ Before the API keys in a payment or a refund that would be refused at once, the 
 If it is still fetching then, it answers 409 and keys nothing in.
 
 ## Tests
-`a_handset_asks_for_amendments_before_it_refuses_a_payment` in `crates/cli/tests/real_processes/old_terms.rs` failed first.
+`a_handset_asks_for_amendments_before_it_refuses_a_payment` in `crates/cli/tests/real_processes/old_terms.rs` failed first. The three first cases were run again, and pass.
 
 ## Cost
 In an exchange with a steward, each such refusal takes one question to a relay, and as long as its answer or 8 s. Its airtime on a market day was not measured, since the benchmark has no steward.

@@ -268,15 +268,17 @@ impl Handset {
             }
             match self.chassis.mesh.poll_event() {
                 Some(Event::Arrived { port, from, bytes }) => self.receive(now, port, from, &bytes),
-                Some(Event::Stranded { port: Port::Post, parcel }) => {
-                    self.with_post(now, |post| post.handle_stranded(now, &parcel));
-                    // The relay in earshot may have a new key.
+                Some(Event::Stranded { port, parcel }) => {
+                    // The wallet tries again by its own clock.
+                    if port == Port::Post {
+                        self.with_post(now, |post| post.handle_stranded(now, &parcel));
+                    }
+                    // The relay in earshot may have a new key, or this handset's may have been retired.
                     if let Some(reader) = &mut self.reader {
                         self.chassis.with_turn(now, |turn| reader.wonder(turn));
                     }
                 }
-                // The wallet tries again by its own clock.
-                Some(Event::Stranded { .. } | Event::Overheard { .. }) => {}
+                Some(Event::Overheard { .. }) => {}
                 None => break,
             }
         }

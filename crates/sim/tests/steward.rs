@@ -508,6 +508,25 @@ fn a_housemate_still_pays_and_writes_when_the_handsets_first_member_has_been_mov
     }
 }
 
+/// The handset is deaf for longer than the desk calls it, and has nothing of its own to send but the receipt.
+#[test]
+fn and_is_paid_though_the_handset_missed_that_move_and_has_not_restarted() {
+    let valley = || Recipe { handsets: 8, ..QUIET }.draw(1);
+    let founded = scenario_in(valley(), []);
+    let mut households = founded.charter.handsets.iter().enumerate().skip(1);
+    let (shared, household) = households.find(|(_, it)| it.members.len() > 1).unwrap();
+    let (moved, payee) = (household.members[0], format!("m{}", household.members[1].0));
+    let new_key = Move::sign(moved, 1, &founded.member_words(moved), &founded.charter);
+    let node = || format!("h{shared}");
+    let pay = Verb::Pay { id: "p".into(), payer: "m0".into(), payee, amount: 1, handset: None };
+    let events =
+        [(1, Verb::Pause { node: node() }), (6 * HOUR, Verb::Resume { node: node() }), (7 * HOUR, pay)];
+    let scenario = scenario_in(valley(), events);
+    let mut simulation = play(&scenario, &[(10, Task::Amend(Change::Move(new_key)))], 10 * HOUR);
+    let run = simulation.take_stock();
+    assert_eq!(Fates::of(&scenario, &run.record).payments[0].told.map(|it| it.1), Some(Outcome::Completed));
+}
+
 /// The steward enters their words before any relay has the move, so no relay knows the key that the handset then has.
 #[test]
 fn the_stewards_own_move_leaves_a_handset_that_already_has_the_new_key() {
