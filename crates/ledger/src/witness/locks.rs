@@ -135,11 +135,11 @@ impl Locks {
     }
 
     /// Prevotes on each order of a genuine submission that needs a clearance, and returns what it turned down.
-    /// It takes no notice of those that it `passes_over`.
+    /// It takes no notice of hearsay.
     pub fn prevote(
         &mut self,
         submission: &Submission,
-        passes_over: impl Fn(&Order) -> bool,
+        footing: impl Fn(&Order) -> Footing,
         books: &Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -150,12 +150,12 @@ impl Locks {
         let (proof, paper) = (Proof { reports: &reports, cleared_in }, Paper::Submission(submission.clone()));
         let mut objections = Objections::new();
         for (place, order) in (0..).zip(&batch.orders) {
-            if !batch.needs_clearance(usize::from(place)) || passes_over(order) {
+            if !batch.needs_clearance(usize::from(place)) || footing(order) == Footing::Hearsay {
                 continue;
             }
             let mut open = self.opened(order.payer, books.account(order.payer).next);
             let before = open.lock.clone();
-            let verdict = books.admits(order, &[], submission.is_under_way(), charter);
+            let verdict = footing(order).excuse(books.admits(order, &[], submission.is_under_way(), charter));
             let verdict = verdict.and(self.doubts.allow(batch.round, order, false));
             if let Err(objection) = verdict.and_then(|()| open.lock.prevote(batch.round, order, &proof)) {
                 objections.insert(place, objection);

@@ -18,6 +18,7 @@ pub enum Footing {
     /// The account's key has signed it.
     Signed,
     /// The witness is waking, and three peers have voted for it. So it may have too, before any curb, move or closing.
+    /// For a prevote, one peer is enough.
     Recalled,
     /// One or two have, under a key since moved, and they may be liars in league with the thief. Or more have voted for a rival.
     Hearsay,

@@ -217,7 +217,9 @@ impl Witness {
         }
         let (books, writes) = (&mut self.books, &mut turn.effects.writes);
         let objections = match phase {
-            Phase::Prevote => self.locks.prevote(submission, |_| false, books, turn.charter, writes),
+            Phase::Prevote => {
+                self.locks.prevote(submission, |_| Footing::Signed, books, turn.charter, writes)
+            }
             Phase::Vote => self.locks.vote(submission, |_| Footing::Signed, books, turn.charter, writes),
         };
         submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));

@@ -10,7 +10,7 @@ use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
 use harrow_ledger::make_room_for_prevotes;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{
-    Batch, Bypass, Certificate, Mark, Opening, Order, Record, Reports, Stamp, Submission,
+    Batch, Bypass, Certificate, Grounds, Mark, Opening, Order, Record, Reports, Stamp, Submission,
 };
 use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
@@ -33,7 +33,7 @@ fn half_steal(exchange: &mut Exchange, payments: &[(MemberId, u64)], seats: &[us
     submit_chain(exchange, &Vec::from_iter(orders), seats);
 }
 
-fn anns_key(exchange: &Exchange) -> Secret {
+pub fn anns_key(exchange: &Exchange) -> Secret {
     exchange.moved_keys.get(&ANN).cloned().unwrap_or(secret(ANN))
 }
 
@@ -570,6 +570,17 @@ pub fn inquire(exchange: &mut Exchange, seq: u32, round: Round) -> Option<Report
         Message::Reported { reports } => Some(reports.clone()),
         _ => None,
     })
+}
+
+/// What it submits for that round.
+pub fn ballot(exchange: &Exchange, round: Round, order: Order, grounds: Grounds) -> Submission {
+    let (ward, stamp) = (exchange.charter.member(ANN).ward, Stamp::at(exchange.now));
+    Submission {
+        batch: Batch { ward, stamp, round, orders: vec![order] },
+        signature: anns_key(exchange).sign(&order.claim(round, &exchange.charter).message),
+        grounds: Some(grounds.into()),
+        prevotes: None,
+    }
 }
 
 /// It shows these seats how the votes stand, and opens the last round.

@@ -1,4 +1,4 @@
-//! Three witnesses are wiped after they have voted, and before any of them has learnt of a certificate.
+//! Three witnesses are wiped or put back after they have voted, and before any of them has learnt of a certificate.
 
 use std::collections::BTreeMap;
 
@@ -7,14 +7,16 @@ use harrow_base::disk::Disk;
 use harrow_charter::{Address, MemberId, Parcel};
 use harrow_ledger::audit::{open_prevotes, open_votes};
 use harrow_ledger::message::{Lacks, Message, Nonce};
-use harrow_ledger::papers::{Batch, Mark, Order, Pledge, Stamp, Submission, Wire};
+use harrow_ledger::papers::{Batch, Clearance, Grounds, Mark, Order, Pledge, Stamp, Submission, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
 use itertools::Itertools;
 
-use crate::cheats::{chain, order};
-use crate::clogging::split;
+use crate::bypasses::{anns_key, ballot, inquire};
+use crate::cheats::{chain, order, submission};
+use crate::clogging::{move_key, split};
 use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
+use crate::forged_papers::prevotes_of;
 use crate::stewards_word::{self, amend, freeze};
 
 /// Two batches of six orders, which witnesses name as wholes. Ann pays Ben in the first, and Cat in the second, whose
@@ -311,4 +313,72 @@ fn votes_that_no_peer_heard_of_do_no_harm_if_the_steward_first_replaces_one_of_t
         wipe(exchange, &[0, 1]);
     });
     assert_eq!(findings, [""; 0]);
+}
+
+/// Five prevote for a marked order of Ann's, and she keeps the clearance. It is overtaken, and three of the five are
+/// put back in turn. She then gets five votes for a rival, which the clearance would set aside in round 2.
+fn put_back_after_prevotes(overtake: fn(&mut Exchange), relent: fn(&mut Exchange)) {
+    let mut exchange = stewards_word::exchange();
+    exchange.switch_off(handset(ANN));
+    let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let marked = Order { mark: Some(Mark { random: 1, is_guest: false }), ..order(ANN, 0, CAT, LIMIT) };
+    let first = submission(&exchange, marked, ANN);
+    submit_only_to(&mut exchange, &first, &[0, 1, 2, 3, 4]);
+    let prevotes = prevotes_of(&exchange, &first.batch, &[0, 1, 2, 3, 4]);
+    exchange.heal();
+    overtake(&mut exchange);
+    for witness in [2, 3, 4].map(|seat| witnesses[seat]) {
+        exchange.restart_from(witness, old[&witness].clone());
+        exchange.wait_s(3600);
+        assert!(exchange.is_awake(witness));
+    }
+    relent(&mut exchange);
+    let rival = order(ANN, 0, DAN, LIMIT);
+    let signed = rival.sign(&anns_key(&exchange), &exchange.charter);
+    let second = Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap();
+    exchange.lose(|from, _, _| from != GUEST);
+    for &witness in &witnesses[2..] {
+        exchange.say(GUEST, witness, Message::Submit { submission: second.clone() });
+    }
+    exchange.wait_s(600);
+    let voters =
+        witnesses.iter().filter(|it| open_votes(&exchange.disks[it]).unwrap() == [(0, rival)]).count();
+    exchange.heal();
+    let reports = inquire(&mut exchange, 0, 2).unwrap();
+    let grounds = Grounds { reports, clearance: Some(Clearance { batch: first.batch, prevotes }) };
+    let submission = ballot(&exchange, 2, marked, grounds);
+    exchange.say(GUEST, witnesses[0], Message::Submit { submission });
+    exchange.wait_s(300);
+    assert_eq!(exchange.audit().balances[&CAT], i128::from(LIMIT));
+    assert!(voters < 5, "two certificates at one number");
+}
+
+#[test]
+fn witnesses_that_are_put_back_in_turn_keep_to_a_prevote_through_a_freeze() {
+    put_back_after_prevotes(|it| amend(it, freeze(true), &[]), |it| amend(it, freeze(false), &[]));
+}
+
+#[test]
+fn witnesses_that_are_put_back_in_turn_keep_to_a_prevote_through_a_move() {
+    put_back_after_prevotes(|it| move_key(it, 1..=1), |_| {});
+}
+
+/// The batch has one signature for all its payers, which is no longer good once any of them has a new key.
+#[test]
+fn witnesses_that_are_put_back_in_turn_keep_to_a_vote_though_another_payer_of_its_batch_has_moved() {
+    let mut exchange = stewards_word::exchange();
+    let orders = [ANN, DAN].map(|payer| order(payer, 0, BEN, 5));
+    orders.iter().for_each(|it| exchange.switch_off(handset(it.payer)));
+    let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let signed = orders.map(|it| it.sign(&secret(it.payer), &exchange.charter));
+    let batch = Submission::gather(&signed, Stamp::at(exchange.now), &exchange.charter).unwrap();
+    submit_only_to(&mut exchange, &batch, &[0, 1, 2, 3, 4]);
+    exchange.heal();
+    move_key(&mut exchange, 1..=1);
+    for witness in [2, 3, 4].map(|seat| witnesses[seat]) {
+        exchange.restart_from(witness, old[&witness].clone());
+        exchange.wait_s(300);
+        assert!(exchange.is_awake(witness));
+        assert_eq!(open_votes(&exchange.disks[&witness]).unwrap(), orders.map(|it| (0, it)));
+    }
 }

@@ -1,7 +1,7 @@
 //! What a witness tells and gives a peer that is catching up. Waking witnesses answer too, so a ward that lost
 //! power all at once comes back.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
@@ -93,9 +93,13 @@ impl Witness {
         if let Some(lacking) = sketch::lacking(&question.locks, &open) {
             open.retain(|name| lacking.contains(name));
         }
+        // One payer's move spoils the signature on the whole batch.
+        let batches = self.locks.papers().values().map(Paper::orders);
+        let moved = batches.filter(|orders| orders.iter().any(|it| charter.moves(it.payer) > 0));
+        let moved = BTreeSet::from_iter(moved.flatten());
         let is_overtaken = |order: &&Order| {
             self.books.is_curbed(order, charter)
-                || charter.moves(order.payer) > 0
+                || moved.contains(order)
                 || self.locks.is_uncovered(order.payer, &self.books, charter)
         };
         let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();

@@ -182,7 +182,7 @@ impl Witness {
                 voters.keys().filter(|(round, it)| (*round, it.payer, it.seq) == (0, order.payer, order.seq));
             rivals.any(|(_, rival)| weight(rival) > weight(order))
         };
-        let mut signed = Vec::new();
+        let mut submissions = Vec::new();
         for paper in papers {
             let alone = if paper.is_genuine(turn.charter, turn.verifier) {
                 Footing::Signed
@@ -219,14 +219,17 @@ impl Witness {
                         &mut turn.effects.writes,
                     );
                     self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
-                    signed.extend((alone == Footing::Signed).then_some(it));
+                    submissions.push(it);
                 }
             }
         }
         // Prevotes come last, so that none stands in the way of a vote that most peers hold.
-        for submission in signed {
-            let passes_over = |order: &Order| submission.batch.round == 0 && is_outvoted(order);
-            self.locks.prevote(&submission, passes_over, &self.books, turn.charter, &mut turn.effects.writes);
+        // One peer's word will do, whatever has overtaken the order, since a prevote that is only held counts for nothing.
+        for submission in submissions {
+            let is_passed_over = |order: &Order| submission.batch.round == 0 && is_outvoted(order);
+            let footing =
+                |order: &Order| if is_passed_over(order) { Footing::Hearsay } else { Footing::Recalled };
+            self.locks.prevote(&submission, footing, &self.books, turn.charter, &mut turn.effects.writes);
         }
         self.locks.payers().collect::<Vec<_>>().into_iter().for_each(|payer| self.watch(turn, payer));
     }
