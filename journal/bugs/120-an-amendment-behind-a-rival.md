@@ -17,3 +17,8 @@ Where a charter's file differs from the disk, a relay or a handset drops whateve
 
 ## Cost
 None measured. No format changes. A signature that named its predecessor would also do, but would not let earlier charters open.
+
+## Review
+Another tester brought it back on real processes, by a repair. A ruined page left a gap in the desk's log, with withheld amendments beyond it, and one of those later followed a new amendment.
+A node now drops at its start every amendment that its charter does not follow. `nor_does_one_that_a_repair_has_left_beyond_a_gap` failed first.
+By reading, a repair that loses the mark on withheld amendments, and keeps them, lets them leave with no reservation. That does harm only if a second desk has used their numbers.

@@ -440,6 +440,20 @@ async fn an_amendment_that_was_withheld_does_not_follow_one_that_has_taken_its_p
     assert_eq!(log(&rows_of(&start(relay, run_relay).await.0)), (vec![], vec![]));
 }
 
+/// A ruined page took the first amendment. The second was withheld, and must not follow whichever is signed in its place.
+#[tokio::test]
+async fn nor_does_one_that_a_repair_has_left_beyond_a_gap() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
+    let (desk, mut writes) = (folder(&valley, "payer"), Writes::default());
+    AMENDMENTS.put(&mut writes, &2, &freeze(&charter));
+    WITHHELD.put(&mut writes, &(), &1);
+    Store::open(&desk.database()).unwrap().keep(&writes).unwrap();
+    let rows = rows_of(&start(desk, run_handset).await.0);
+    assert!(!rows.keys().any(|key| [AMENDMENTS.prefix, WITHHELD.prefix].contains(&key[0])));
+}
+
 /// Ann's admission is taken back, and her number goes to Joe. A request that is later than this is turned away too.
 async fn displace(client: &Client, charter: &Charter) {
     tokio::time::sleep(Duration::from_millis(550)).await;

@@ -39,7 +39,7 @@ pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Resul
     }
     let mut restored = None;
     for (_, amendment) in kept.range(charter.edition() + 1..) {
-        // The charter's file may have been put back. What does not follow on from it is fetched again.
+        // The charter's file may have been put back, or a row lost. What does not follow on from it is fetched again.
         let Ok(next) = restored.as_ref().unwrap_or(charter).amended(amendment, verifier) else { break };
         restored = Some(next);
     }
@@ -136,17 +136,20 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    /// The charter's file takes the place of a log that has parted from it, such as a retired key may have signed.
+    /// Drops whatever on the disk the charter does not follow: a log that has parted from its file, such as a retired
+    /// key may have signed, or the rest of one that has a gap. It could pass later, behind other amendments.
     pub fn load(turn: &mut Turn, disk: &Disk) -> Result<Self, Damaged> {
-        let (mut kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
-        if has_rival(charter, &kept) {
-            kept.retain(|_, it| !charter.amendments().contains(it));
-            kept.keys().for_each(|number| AMENDMENTS.remove(turn.writes(), number));
-            WITHHELD.remove(turn.writes(), &());
-            return Ok(Self::default());
+        let (kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
+        let held = |number: u32| charter.amendments().get((number as usize).wrapping_sub(1));
+        for (number, _) in kept.iter().filter(|&(&number, it)| held(number) != Some(it)) {
+            AMENDMENTS.remove(turn.writes(), number);
         }
         let withheld_from = WITHHELD.load::<Vec<_>>(disk)?.pop().map(|((), number)| number);
-        Ok(Self { withheld_from: withheld_from.filter(|&it| it <= charter.edition()), ..Self::default() })
+        let mut gossip = Self { withheld_from, ..Self::default() };
+        if withheld_from > Some(charter.edition()) || has_rival(charter, &kept) {
+            gossip.withhold_from(turn, None);
+        }
+        Ok(gossip)
     }
 
     /// The amendments that others may have.
