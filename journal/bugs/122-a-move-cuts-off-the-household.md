@@ -19,4 +19,4 @@ None. Whoever has stolen a shared handset has every key on it, so all of its mem
 ## Review
 Another tester broke it on real processes. A handset that had been out of range, and not off, did not learn of the move if all that it had to send was a receipt. The housemate was paid, and the payer stayed pending for ten hours.
 Any parcel that no relay takes now prompts the question for amendments, where only a text did. It is asked only while the relays are idle, and in the end once in half an hour.
-`and_is_paid_though_the_handset_missed_that_move…` failed first.
+`and_is_paid_though_the_handset_missed_that_move…` failed first. The tester's case then passed three times in three.

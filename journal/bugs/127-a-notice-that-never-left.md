@@ -16,3 +16,8 @@ The desk saves which relays have yet to note each notice, and tries until they d
 
 ## Cost
 The desk has one more table. Each notice in `GET /v1/steward` has a `state`: `leaving`, `sent` or `unconfirmed`. A relay that is down gets about ten more tries. An older database lists all its notices as sent.
+
+## Review
+Another tester restarted the desk with a wrong clock. A waiting notice was given up at once. One that was dated a day ahead had later ones numbered after it, and a backup then used a number twice, so a notice was listed as sent and never cried.
+A restarted desk now neither dates a notice nor gives one up until a relay has given it the date, and until then it answers a new one with 409. `no_notice_is_dated_or_given_up…` failed first.
+A notice that is waiting when the desk's key is changed is never signed again, and ends as unconfirmed.

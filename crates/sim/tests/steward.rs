@@ -165,6 +165,20 @@ fn a_notice_outlives_a_restart_and_a_later_notice_and_is_not_called_sent_until_i
     }
 }
 
+/// While no relay is on, the desk restarts with its clock a day ahead. One notice was waiting, and another is given.
+#[test]
+fn no_notice_is_dated_or_given_up_by_a_clock_that_no_relay_has_borne_out() {
+    let charter = scenario([]).charter;
+    let relays = charter.relays_in_service().map(|relay| charter.relay_name(relay).to_string());
+    let outage = relays.flat_map(|node| [(1, Verb::Off { node: node.clone() }), (HOUR, Verb::On { node })]);
+    let scenario = scenario(outage.chain(restart_desk(300, DAY as f64)));
+    let announce = |body: &str| Task::Announce { village: None, body: body.into() };
+    let mut simulation = play(&scenario, &[(10, announce("ford")), (1800, announce("market"))], 4 * HOUR);
+    let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
+    assert_eq!(Vec::from_iter(desk.notices().map(|(_, it)| it)), [Passage::Sent]);
+    assert!(simulation.take_stock().troubles.concat().contains("has not had the date"));
+}
+
 #[test]
 fn the_map_shows_each_relay_that_answers_and_which_one_does_not() {
     let scenario = scenario([(1, Verb::Off { node: "r4".into() })]);

@@ -75,6 +75,10 @@ pub enum TaskError {
     BadNotice,
     #[error("the last notice has not reached the relays yet: wait for it to leave")]
     NoticeWaiting,
+    #[error(
+        "this handset has not had the date from a relay since it started, and a notice needs it: try again in a minute, in reach of one"
+    )]
+    NoDate,
     #[error("the wards have not shown that the balance is at rest at zero: wait for that")]
     NotAtZero,
 }
@@ -150,7 +154,7 @@ impl Desk {
             last_heard: None,
             vitals: VITALS.load(disk)?,
             auditor: Auditor::load(disk)?,
-            notices: Notices::load(disk, turn.now)?,
+            notices: Notices::load(disk, start, turn.now)?,
         };
         desk.in_office = desk.appointed_key(turn.charter).map(|(key, _)| key.clone());
         desk.asking_as = desk.known_key(turn.charter, reader).map(|(key, _)| key.clone());

@@ -5,8 +5,8 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, RelayId, SEATS, SiteId, Urgency};
 use harrow_ledger::{Backoff, Turn};
@@ -38,12 +38,18 @@ pub struct Notices {
     issued: BTreeMap<u32, Notice>,
     /// For each notice, the relays that have yet to say that they have it: when to try next, and how often they were.
     unnoted: BTreeMap<(u32, RelayId), (Option<Time>, u32)>,
+    start: Start,
 }
 
 impl Notices {
-    pub fn load(disk: &Disk, now: Time) -> Result<Self, Damaged> {
+    pub fn load(disk: &Disk, start: Start, now: Time) -> Result<Self, Damaged> {
         let unnoted = UNNOTED.load::<Vec<_>>(disk)?.into_iter().map(|(key, ())| (key, (Some(now), 0)));
-        Ok(Self { issued: ISSUED.load(disk)?, unnoted: unnoted.collect() })
+        Ok(Self { issued: ISSUED.load(disk)?, unnoted: unnoted.collect(), start })
+    }
+
+    /// After a restart the clock may be anywhere, until a relay has given the date.
+    fn date(&self, turn: &Turn) -> Option<Time> {
+        (self.start == Start::Founding || turn.carrier.has_time()).then(|| turn.date())
     }
 
     /// Oldest first.
@@ -73,8 +79,8 @@ impl Notices {
         } else if self.unnoted.values().any(|&(due, tries)| due.is_some() && tries <= 1) {
             return Err(TaskError::NoticeWaiting);
         }
-        let issued_s =
-            (turn.date().as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
+        let date = self.date(turn).ok_or(TaskError::NoDate)?;
+        let issued_s = (date.as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
         let notice = Notice::sign(issued_s, village, body, steward, charter);
         let spots = (charter.relays.len()..charter.survey.sites.len()).map(SiteId::at);
         let relays: Vec<_> = match village {
@@ -112,11 +118,12 @@ impl Notices {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        let now = turn.now;
+        let (now, date) = (turn.now, self.date(turn));
+        let is_stale = |notice: &Notice| date.is_some_and(|date| notice.is_stale(date));
         let ready = self.unnoted.iter_mut().filter(|(_, (due, _))| due.is_some_and(|due| due <= now));
         for (&(issued_s, relay), (due, tries)) in ready {
             *due = None;
-            let Some(notice) = self.issued.get(&issued_s).filter(|it| !it.is_stale(turn.date())) else {
+            let Some(notice) = self.issued.get(&issued_s).filter(|it| !is_stale(it)) else {
                 continue;
             };
             // A notice to all can start from any relay, so it does not wait for one that is down.

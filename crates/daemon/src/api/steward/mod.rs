@@ -229,6 +229,7 @@ fn problem(error: TaskError) -> Problem {
         TaskError::CatchingUp
         | TaskError::SeatChanging(_)
         | TaskError::NoticeWaiting
+        | TaskError::NoDate
         | TaskError::NotAtZero => (StatusCode::CONFLICT, ""),
         TaskError::BadNotice => (StatusCode::UNPROCESSABLE_ENTITY, "body: "),
         TaskError::Amendment(
