@@ -14,7 +14,7 @@ No two requests make the same order. A dead chain reaches at most three numbers 
 never says that all before it are receipted. So at those numbers the device marks each order that does not say so. It goes by no knowledge of the old chain, so it holds for any start, and after another device's order.
 
 Letting a later link replace an earlier one would not do: the later one may be lost, or the payment may have none.
-Marking every chained order that has a link was tried, and cost more. It is the last row below.
+Marking every chained order that has a link was tried, and cost more. It is the third row below.
 
 ## Tests
 `the_link_of_a_lost_handsets_order_ties_no_payment…` and `nor_any_that_is_made_from_an_old_disk`, in `crates/ledger/tests/stories/sale_links.rs`, failed before the fix. The first case was run again on real processes.
@@ -28,6 +28,8 @@ No format has changed. These are from `harrow sim`, one run each, on days that `
 | `market-day` | Before the fix | 60 / 100 / 181 s | 0 |
 | | This fix | 63 / 125 / 654 s | 0 |
 | | Every chained order with a link is marked | 68 / 202 / 1,745 s | 0 |
+| `market-day-restarted --seed 2` | Before the fix | 69 / 114 / 306 s | 0 |
+| | This fix | 71 / 126 / 330 s | 0 |
 
 ## What is left
 The till goes on showing a dead order as in hand, until another payment from that member takes its number or the sale leaves the list.
