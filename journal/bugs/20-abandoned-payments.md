@@ -22,7 +22,7 @@ The first two demanded the guesses. With three votes they now demand that the pa
 `stories/restarting_handsets.rs`: `two_liars_and_two_witnesses_that_were_cut_off…`, and the control `a_balance_is_checked_with_two_of_its_witnesses_dead…`. Two tests that counted four summaries now count five, and a third was renamed.
 ## Cost
 The top two bits of a statement's challenge name its scope, so the challenge has 30 random bits. No more questions are sent than before.
-A half-done payment may be finished in its payer's absence, and its payee gets the certificate only when the payer's key is next used. With three votes, the payee's balance is checked only after that.
+A half-done payment may be finished in its payer's absence, and its payee gets the certificate only when the payer's key is next used, or [a reminder](129-a-payer-who-never-returns.md) comes. With three votes, the payee's balance is checked only after that.
 Later payments pass one that waits after eight inexact statements, and that count begins again at each start. One table is new, with a row for the request that went out of turn.
 A payment that cannot be finished costs a tour at every third question, which is every three hours in the end.
 

@@ -16,7 +16,7 @@ If it was lost, the payee never got one, and showed a checked balance without th
 `a_payment_and_a_text_to_a_member_who_has_left_do_not_stay_pending` in `crates/sim/tests/growth.rs`, and `once_a_silent_payee_has_left_the_payers_orders_say_again…` in `stories/stewards_word.rs`.
 `a_payee_who_was_long_away_gets_the_certificate…` in `stories/closing_the_books.rs` fails with the rule that was undone.
 ## Cost
-The API has one more state of a payment, and one more field of a text. The count of tries begins again at each start. A member who is brought back after that gets the money by a statement, and no certificate.
+The API has one more state of a payment, and one more field of a text. The count of tries begins again at each start. A member who is brought back after that gets the certificate from the witnesses, since [bug 130](130-a-leaver-who-is-brought-back.md).
 ## What is left
 Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So *pending* is the true word, and the payment stays so.
 The payer's witnesses keep all that payer's later certificates too, and a replacement handset walks through them.

@@ -3,6 +3,7 @@
 mod comparing;
 mod fields;
 mod market;
+mod reminder;
 mod summary;
 mod touring;
 mod tracing;
@@ -17,6 +18,7 @@ use harrow_charter::{Address, Charter, MemberId, WardId};
 pub use self::comparing::{Fingerprint, Holding, LOG_END, Lacks, Memory, Position, Question};
 pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
+pub use self::reminder::reminder_tag;
 pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
 pub use self::tracing::{Sought, Unmarked};
@@ -108,6 +110,10 @@ messages! {
     /// The answer to `Trace`: it was not, or the payee cannot tell. Its till has forgotten nothing for `sure_min` minutes.
     /// `tag` authenticates it.
     43 Traced Retries { payer: MemberId, is_unpaid: bool, sure_min: u32, tag: Nonce }
+    /// A witness to a payee, long after: no later order has called these payments receipted. Do you hold their certificates?
+    54 Remind Upkeep { ward: WardId, payee: MemberId, payments: Vec<(MemberId, Seq)> }
+    /// The answer to `Remind`: all but these. The tag is [`reminder_tag`].
+    55 Reminded Upkeep { ward: WardId, payee: MemberId, lacking: Vec<(MemberId, Seq)>, tag: Nonce }
 
     // Unlocking a number.
 

@@ -12,6 +12,8 @@ use crate::message::Message;
 use crate::papers::Wire;
 use crate::wallet::Notice;
 
+/// Nothing unprompted is asked for once the relays in earshot have spent this share of their airtime.
+const IDLE_SCARCITY_MAX: f32 = 0.5;
 /// The scarcity from which relays keep even payments waiting,
 const QUEUEING: f32 = 0.85;
 /// and how many times longer an answer is then waited for. `journal/storms.md` has the trials.
@@ -113,6 +115,10 @@ impl Turn<'_> {
 
     pub fn is_narrow(&self) -> bool {
         self.charter.band.is_narrow()
+    }
+
+    pub fn are_relays_idle(&self) -> bool {
+        self.carrier.scarcity() < IDLE_SCARCITY_MAX
     }
 
     pub fn is_queueing(&self) -> bool {

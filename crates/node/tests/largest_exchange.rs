@@ -185,6 +185,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
+        Message::Remind { ward, payee: member, payments: vec![(payer, seq)] },
+        Message::Reminded { ward, payee: member, lacking: vec![(payer, seq)], tag },
         Message::AskSummary { member, nonce: tag, unchanged_min: u32::MAX, is_urgent: true },
         Message::AskPaid { ward, asker: ward, nonce: tag, is_urgent: true, members: vec![member] },
         Message::Paid { ward, payer: ward, tag, is_whole: true, paid: vec![(member, Checksum::of(-1))] },

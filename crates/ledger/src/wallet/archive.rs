@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::drawer::{Drawer, Held, TAKINGS};
 use super::links::Links;
-use crate::papers::{Certificate, DAY, Order, Wire};
+use crate::papers::{Certificate, DAY, Wire};
 use crate::rules::Seq;
 use crate::turn::Turn;
 
@@ -59,8 +59,8 @@ impl Archive {
         self.payers.values().map(|archived| archived.sum).sum()
     }
 
-    pub fn covers(&self, order: &Order) -> bool {
-        self.payers.get(&order.payer).is_some_and(|archived| archived.covers(order.seq))
+    pub fn covers(&self, payer: MemberId, seq: Seq) -> bool {
+        self.payers.get(&payer).is_some_and(|archived| archived.covers(seq))
     }
 }
 

@@ -403,7 +403,7 @@ impl Deliveries {
     }
 
     /// Lets go of what is owed to members who have left and are silent, and returns its requests. A member leaves only
-    /// at a balance of zero, which counted these payments. Should they come back, a statement has them.
+    /// at a balance of zero, which counted these payments. Should they come back, the witnesses have kept the certificates.
     pub fn give_up_on_leavers(&mut self, turn: &mut Turn) -> Vec<RequestId> {
         let mut requests = Vec::new();
         for (seq, delivery) in self.open.extract_if(.., |_, it| it.parting_tries > PARTING_TRIES) {

@@ -26,7 +26,7 @@ use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::{Memory, SaleOpening, Tick, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
-use crate::message::{Message, Nonce};
+use crate::message::{Message, Nonce, reminder_tag};
 use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
@@ -259,7 +259,7 @@ impl Till {
             if known.is_none_or(|held| held.taking.certificate != bytes) && !heard.is_genuine(turn) {
                 return false;
             }
-            let is_new = known.is_none() && !drawer.archive.covers(order);
+            let is_new = known.is_none() && !drawer.archive.covers(order.payer, order.seq);
             if known.is_none() && !is_new {
                 // Only its payer's word says that it was counted.
                 (drawer.ceiling, drawer.seems_current) = (None, false);
@@ -360,6 +360,26 @@ impl Till {
         if let Some(certificate) = is_payer.then(|| self.certificate(turn, payer, seq)).flatten() {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare: None });
         }
+    }
+
+    /// Tells a witness which of these certificates to show. Its word alone puts nothing in doubt, since it may lie.
+    pub fn hear_reminder(
+        &self,
+        turn: &mut Turn,
+        secret: &Secret,
+        from: Address,
+        ward: WardId,
+        payments: &[(MemberId, Seq)],
+    ) {
+        let seats = turn.charter.ward(ward).seats;
+        let Some(relay) = seats.into_iter().find(|&relay| from == Address::Relay(relay)) else { return };
+        let drawer = &self.drawers[ward.index()];
+        let is_lacking = |&(payer, seq): &(MemberId, Seq)| {
+            !drawer.held.contains_key(&(payer, seq)) && !drawer.archive.covers(payer, seq)
+        };
+        let lacking: Vec<_> = payments.iter().copied().filter(is_lacking).collect();
+        let tag = reminder_tag(secret, &turn.charter.relay(relay).key, payments, &lacking, turn.charter);
+        turn.send(from, Urgency::Errand, &Message::Reminded { ward, payee: self.member, lacking, tag });
     }
 
     fn store(&mut self, turn: &mut Turn, ward: WardId, held: Held) {

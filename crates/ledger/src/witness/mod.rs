@@ -17,6 +17,7 @@ mod means;
 mod nudges;
 mod paper;
 pub(crate) mod position;
+mod reminders;
 mod statements;
 mod summaries;
 mod supplies;
@@ -46,6 +47,7 @@ use self::locks::Locks;
 use self::means::Means;
 use self::nudges::Nudges;
 use self::paper::Paper;
+use self::reminders::Reminders;
 use self::summaries::Summaries;
 use self::supplies::Supplies;
 use self::telling::Told;
@@ -79,6 +81,7 @@ pub struct Witness {
     closer: Closer,
     copyist: Option<Copyist>,
     nudges: Nudges,
+    reminders: Reminders,
     summaries: Summaries,
     allowances: Allowances,
     payers_allowances: Allowances,
@@ -123,6 +126,7 @@ impl Witness {
             closer: Closer::load(turn.now, ward, seat, disk)?,
             copyist: None,
             nudges: Nudges::default(),
+            reminders: Reminders::load(turn.now, ward, disk)?,
             summaries: Summaries::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
@@ -209,6 +213,7 @@ impl Witness {
             Message::AskSummary { member, nonce, unchanged_min, is_urgent } => {
                 self.hear_ask_summary(turn, member, from, nonce, unchanged_min, is_urgent)
             }
+            Message::Reminded { payee, lacking, tag, .. } => self.hear_reminded(turn, payee, &lacking, tag),
             Message::AskStatement { member, challenge, is_urgent, sought, .. } => {
                 self.begin_statement(turn, member, challenge.0, sought, from, is_urgent);
             }
@@ -315,6 +320,7 @@ impl Witness {
         self.tend_closing(turn);
         self.tend_copying(turn);
         self.send_nudges(turn);
+        self.tend_reminders(turn);
         self.tend_summaries(turn);
     }
 
@@ -328,6 +334,7 @@ impl Witness {
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
+            self.reminders.due,
             self.summaries.due,
         ])
     }
@@ -340,6 +347,7 @@ impl Witness {
             | Message::AskStatement { ward, .. }
             | Message::AskPaid { ward, .. }
             | Message::Paid { ward, .. }
+            | Message::Reminded { ward, .. }
             | Message::Want { ward, .. }
             | Message::Closed { ward, .. }
             | Message::WantTotals { ward, .. }
@@ -390,6 +398,7 @@ impl Witness {
             self.lobby.hear_end(batch.reference());
             self.hearsay.note_sealed(turn.now, batch.reference(), key);
             batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+            self.note_payees(turn, &batch);
         }
         self.note_record(turn, &key);
         self.resume_tours(turn);

@@ -636,11 +636,15 @@ fn a_statement_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_re
     exchange.pay(CAT, VENDOR, 50);
     exchange.wait_s(600);
     exchange.resume(replacement);
+    // A reminder would bring it Cat's certificate.
+    exchange.lose(|_, _, it| matches!(it, Message::Remind { .. }));
     for _ in 0..12 {
         exchange.pay(ANN, VENDOR, 100);
         exchange.wait_s(1200);
     }
-    exchange.lose(|_, _, it| matches!(it, Message::AskStatement { .. } | Message::AskSummary { .. }));
+    exchange.lose(|_, _, it| {
+        matches!(it, Message::AskStatement { .. } | Message::AskSummary { .. } | Message::Remind { .. })
+    });
     let limit = i128::from(exchange.charter.member(VENDOR).credit_limit);
     exchange.said.clear();
     exchange.pay(VENDOR, BEN, limit as u64 + 1200);
@@ -657,7 +661,7 @@ fn a_statement_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_re
     exchange.say(Address::Relay(seats[4]), till, Message::Show { record: Record::Statement(statement) });
     exchange.lose(move |_, _, it| match it {
         Message::AskStatement { ward: asked, .. } => *asked == ward,
-        _ => matches!(it, Message::AskSummary { .. }),
+        _ => matches!(it, Message::AskSummary { .. } | Message::Remind { .. }),
     });
     exchange.wait_s(600);
     assert_eq!(exchange.balance(VENDOR), -limit);

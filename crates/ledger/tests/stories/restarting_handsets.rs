@@ -262,7 +262,7 @@ fn an_old_backup_is_found_out_in_the_end_with_no_summary_at_all() {
 fn false_summaries_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
     let mut exchange = after_trade();
     let witnesses = exchange.witnesses(ANN);
-    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. }));
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. } | Message::Remind { .. }));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(SUMMARIES_S);
     witnesses.into_iter().for_each(|liar| deny_all(&mut exchange, liar));
@@ -569,8 +569,10 @@ fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_o
     assert_eq!(exchange.outcome(taking), Some(Completed));
 
     other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
-    // The third liar denies whatever the other ward tells it.
-    exchange.lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && to == own[2]);
+    // The third liar denies whatever the other ward tells it. No reminder comes, as none would for an older taking.
+    exchange.lose(move |from, to, it| {
+        is_cut(from, to) || from == handset(ANN) && to == own[2] || matches!(it, Message::Remind { .. })
+    });
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(4 * SUMMARIES_S);
     deny_all(&mut exchange, own[2]);

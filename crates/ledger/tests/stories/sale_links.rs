@@ -188,6 +188,8 @@ fn a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills_new_sale() {
         exchange.switch_off(handset(ANN));
         let stamp = Stamp::at(exchange.now + Duration::from_secs(hours_ahead * 3600));
         let show = exchange.certify_as_ann(anns_order(0), stamp);
+        // It is the cheat who shows it, after the sale has been opened.
+        exchange.lose(|_, _, it| matches!(it, Message::Remind { .. }));
         exchange.restart_from(handset(VENDOR), Disk::new());
         exchange.wait_s(blank_for_s);
 

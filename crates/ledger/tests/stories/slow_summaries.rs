@@ -58,7 +58,8 @@ fn another_wards_answer_counts_when_it_takes_an_hour() {
 #[test]
 fn a_question_that_was_lost_does_not_keep_a_later_start_unchecked() {
     let mut exchange = after_a_payment();
-    exchange.lose(|_, _, message| matches!(message, Message::AskPaid { .. }));
+    // A scrub falls within the day about one time in four, and its statements would check the balance.
+    exchange.lose(|_, _, message| matches!(message, Message::AskPaid { .. } | Message::AskStatement { .. }));
     exchange.switch_on(handset(ANN));
     exchange.wait_s(24 * 3600);
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));

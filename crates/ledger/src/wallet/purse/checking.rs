@@ -29,9 +29,7 @@ const URGENT_ASKS: u32 = 5;
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(60, 600);
 /// The least time that a witness is given to answer a question that no payment waits for.
 const ANSWER_WAIT: Duration = Duration::from_secs(1200);
-/// Nothing unprompted is asked for once the relays in earshot have spent this share of their airtime.
-const IDLE_SCARCITY_MAX: f32 = 0.5;
-/// But some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
+/// Some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
 const PUT_OFFS_MAX: u32 = 30;
 /// A member of a large market with under this share of the usual credit left will need the answer there, where it is
 /// dear. So they ask beforehand unless the relays are queueing, and look again within `NEEDY_SPREAD`.
@@ -63,7 +61,7 @@ struct Asked {
 }
 
 pub(in crate::wallet) fn is_idle(turn: &Turn) -> bool {
-    !turn.carrier.is_in_crowd() && turn.carrier.scarcity() < IDLE_SCARCITY_MAX
+    !turn.carrier.is_in_crowd() && turn.are_relays_idle()
 }
 
 pub(super) fn spread(turn: &Turn, ward: WardId, each: Duration) -> Duration {

@@ -302,7 +302,7 @@ impl Purse {
         let (ward, home) = (turn.charter.member(payer).ward, turn.charter.member(payer).handset);
         let to = if matches!(from, Address::Guest { .. }) { from } else { Address::Handset(home) };
         let Some(drawer) = self.till.drawers.get(ward.index()) else { return };
-        let mut is_in_doubt = drawer.archive.covers(&sought.order);
+        let mut is_in_doubt = drawer.archive.covers(sought.order.payer, sought.order.seq);
         for (&(_, seq), held) in drawer.held.range((payer, seq)..=(payer, Seq::MAX)) {
             let Ok(certificate) = Certificate::from_bytes(&held.taking.certificate, turn.charter) else {
                 return;

@@ -375,6 +375,9 @@ impl Purse {
                 self.hear_summary(turn, from, *tag, summary);
                 self.hear_lookouts_summary(turn, from, *tag, summary);
             }
+            Message::Remind { ward, payee, payments } if *payee == self.member && !self.is_guest => {
+                self.till.hear_reminder(turn, &self.secret, from, *ward, payments);
+            }
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
             Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
                 self.hear_statement(turn, statement);

@@ -215,6 +215,14 @@ impl Books {
         self.settled.values().map(|(order, _)| order)
     }
 
+    /// The ward's own orders that no later one has called receipted. No closing drops these.
+    pub fn unreceipted(&self) -> impl Iterator<Item = &(Order, RecordKey)> {
+        let of = |(&payer, it): (&MemberId, &Account)| {
+            self.settled.range((payer, it.resume_at)..=(payer, Seq::MAX))
+        };
+        self.accounts.iter().flat_map(of).map(|(_, settled)| settled)
+    }
+
     pub fn record(&self, key: &RecordKey) -> Option<&Record> {
         self.log.get(key)
     }

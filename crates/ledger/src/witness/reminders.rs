@@ -1,0 +1,193 @@
+//! Seeing a certificate to its payee when its payer does not. The payer's handset may die at any time after the quorum has
+//! signed, and the payee then has no cause to ask anything.
+//!
+//! A witness cannot tell that from a payer who has had the receipt and bought nothing since. So it asks the payee about
+//! every payment that no later order has called receipted, and shows the certificates that they lack. Nearly every answer
+//! is that none is lacking, so the question is short, names all of one payee's payments, and waits for idle relays.
+//! It is upkeep, and does not keep a witness from being settled.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId, QUORUM, SEATS, Urgency, WardId};
+
+use super::{RECORDS_PER_ANSWER, Witness};
+use crate::message::{Message, Nonce, reminder_tag};
+use crate::papers::{Batch, DAY, Record};
+use crate::rules::Seq;
+use crate::turn::{Backoff, Turn};
+
+/// By payer and number.
+type Payment = (MemberId, Seq);
+
+/// The payments whose payees have said that they hold the certificate, until a later order says so too.
+const CONFIRMED: Table<(WardId, Payment), ()> = Table::new(0x1a);
+/// The payee and certificate of each unconfirmed payment to a member who has left. Its payer gives up on them and calls it
+/// receipted, and the books then drop it. But the steward can bring them back.
+const KEPT: Table<(WardId, Payment), (MemberId, Record)> = Table::new(0x1b);
+
+/// So many seats look after each payee, which is one more than can be faulty.
+const SEATS_PER_PAYEE: usize = SEATS - QUORUM + 1;
+/// The first of them waits this long after the ward's last payment to the payee, beside a share for each member of the
+/// ward. The second waits twice as long, and so on. In a large ward that outlasts a market.
+const WAIT: Duration = Duration::from_secs(1800);
+const WAIT_PER_MEMBER: Duration = Duration::from_secs(15);
+/// Further payments put a reminder off to so many waits at most.
+const WAITS_MAX: u32 = 4;
+/// A witness sends one reminder in this long at most.
+const PACE: Duration = Duration::from_secs(120);
+/// While relays are busy it sends only those that are overdue by this much, since some relays are never idle.
+const PUT_OFF_MAX: Duration = DAY;
+/// So many fit a frame.
+const PAYMENTS_MAX: usize = 40;
+/// A member who has left is asked so often, in case their handset is still on, and then not until they are back.
+const PARTING_TRIES: u32 = 6;
+
+pub struct Reminders {
+    confirmed: BTreeSet<Payment>,
+    kept: BTreeMap<Payment, (MemberId, Record)>,
+    payees: BTreeMap<MemberId, Reminder>,
+    pub due: Option<Time>,
+}
+
+struct Reminder {
+    since: Time,
+    due: Time,
+    tries: u32,
+    /// It stays the same until it is answered, so that a slow answer still counts.
+    question: Vec<Payment>,
+    has_left: bool,
+}
+
+impl Reminders {
+    pub fn load(now: Time, ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
+        let (confirmed, kept) = (CONFIRMED.load::<Vec<_>>(disk)?, KEPT.load::<Vec<_>>(disk)?);
+        Ok(Self {
+            confirmed: confirmed
+                .into_iter()
+                .filter_map(|((of, it), ())| (of == ward).then_some(it))
+                .collect(),
+            kept: kept.into_iter().filter_map(|((of, it), row)| (of == ward).then_some((it, row))).collect(),
+            payees: BTreeMap::new(),
+            due: Some(now + PACE),
+        })
+    }
+}
+
+impl Witness {
+    /// `None` if other seats look after this payee.
+    fn wait_to_remind(&self, turn: &Turn, payee: MemberId) -> Option<Duration> {
+        let place = (self.seat + payee.index()) % SEATS;
+        let wait = WAIT + WAIT_PER_MEMBER * turn.charter.ward(self.ward).members.len() as u32;
+        (place < SEATS_PER_PAYEE).then(|| wait * (place as u32 + 1))
+    }
+
+    /// One of the ward's batches has been certified.
+    pub(super) fn note_payees(&mut self, turn: &Turn, batch: &Batch) {
+        self.reminders.due.get_or_insert(turn.now + PACE);
+        for (payee, _) in batch.orders.iter().filter_map(|order| order.payment()) {
+            if let Some(wait) = self.wait_to_remind(turn, payee)
+                && let Some(reminder) = self.reminders.payees.get_mut(&payee).filter(|it| it.tries == 0)
+            {
+                reminder.due = (turn.now + wait).min(reminder.since + wait * WAITS_MAX);
+            }
+        }
+    }
+
+    /// The payments that this seat has yet to have confirmed, by payee. It brings both tables up to date on the way.
+    fn review_unconfirmed(&mut self, turn: &mut Turn) -> BTreeMap<MemberId, BTreeSet<Payment>> {
+        let (mut unconfirmed, mut confirmed) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+        for (order, key) in self.books.unreceipted() {
+            let payment = (order.payer, order.seq);
+            let is_ours = |&payee: &MemberId| self.wait_to_remind(turn, payee).is_some();
+            let Some(payee) = order.payment().map(|(payee, _)| payee).filter(is_ours) else { continue };
+            if self.reminders.confirmed.remove(&payment) {
+                confirmed.insert(payment);
+                continue;
+            }
+            unconfirmed.entry(payee).or_default().insert(payment);
+            let is_to_keep = turn.charter.has_left(payee) && !self.reminders.kept.contains_key(&payment);
+            if let Some(record) = is_to_keep.then(|| self.books.record(key)).flatten() {
+                let row = (payee, record.clone());
+                KEPT.put(turn.writes(), &(self.ward, payment), &row);
+                self.reminders.kept.insert(payment, row);
+            }
+        }
+        for payment in core::mem::replace(&mut self.reminders.confirmed, confirmed) {
+            CONFIRMED.remove(turn.writes(), &(self.ward, payment));
+        }
+        for (&payment, (payee, _)) in &self.reminders.kept {
+            unconfirmed.entry(*payee).or_default().insert(payment);
+        }
+        unconfirmed
+    }
+
+    pub(super) fn tend_reminders(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        if self.reminders.due.is_none_or(|due| now < due) {
+            return;
+        }
+        let unconfirmed = self.review_unconfirmed(turn);
+        self.reminders.due = (!unconfirmed.is_empty()).then_some(now + PACE);
+        self.reminders.payees.retain(|payee, it| {
+            unconfirmed.contains_key(payee) && it.has_left == turn.charter.has_left(*payee)
+        });
+        for &payee in unconfirmed.keys().filter(|&&payee| turn.charter.is_member(payee)) {
+            let (due, has_left) =
+                (now + self.wait_to_remind(turn, payee).unwrap_or(WAIT), turn.charter.has_left(payee));
+            let first = Reminder { since: now, due, tries: 0, question: Vec::new(), has_left };
+            self.reminders.payees.entry(payee).or_insert(first);
+        }
+
+        let put_off =
+            if turn.are_relays_idle() && !turn.is_any_jam_on() { Duration::ZERO } else { PUT_OFF_MAX };
+        let is_due = |it: &Reminder| it.due + put_off <= now && !(it.has_left && it.tries >= PARTING_TRIES);
+        let next = self.reminders.payees.iter().filter(|(_, it)| is_due(it)).min_by_key(|(_, it)| it.due);
+        let Some((&payee, _)) = next else { return };
+        let again = Backoff { first: self.wait_to_remind(turn, payee).unwrap_or(WAIT), longest: DAY };
+        let Some(reminder) = self.reminders.payees.get_mut(&payee) else { return };
+        if reminder.question.is_empty() {
+            reminder.question = unconfirmed[&payee].iter().copied().take(PAYMENTS_MAX).collect();
+        }
+        (reminder.due, reminder.tries) = (now + again.after(reminder.tries), reminder.tries + 1);
+        let message = Message::Remind { ward: self.ward, payee, payments: reminder.question.clone() };
+        turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Errand, &message);
+    }
+
+    /// What is shown now, and what must wait its turn, is asked about again in the next reminder.
+    pub(super) fn hear_reminded(
+        &mut self,
+        turn: &mut Turn,
+        payee: MemberId,
+        lacking: &[Payment],
+        tag: Nonce,
+    ) {
+        let member = turn.charter.member(payee);
+        let is_answered = |_: &MemberId, it: &mut Reminder| {
+            it.tries > 0
+                && tag == reminder_tag(&self.secret, &member.key, &it.question, lacking, turn.charter)
+        };
+        let Some((_, reminder)) = self.reminders.payees.extract_if(payee..=payee, is_answered).next() else {
+            return;
+        };
+        let mut records = BTreeMap::new();
+        for payment @ (payer, seq) in reminder.question {
+            if lacking.contains(&payment) {
+                let kept = self.reminders.kept.get(&payment).map(|(_, record)| record);
+                let record = kept.or_else(|| self.books.record(&self.books.settling(payer, seq).next()?));
+                records.extend(record.map(|it| (it.key(), it.clone())));
+                continue;
+            }
+            CONFIRMED.put(turn.writes(), &(self.ward, payment), &());
+            self.reminders.confirmed.insert(payment);
+            if self.reminders.kept.remove(&payment).is_some() {
+                KEPT.remove(turn.writes(), &(self.ward, payment));
+            }
+        }
+        for record in records.into_values().take(RECORDS_PER_ANSWER) {
+            turn.send(Address::Handset(member.handset), Urgency::Errand, &Message::Show { record });
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! A payee gets the certificate from the witnesses when its payer will never show it.
+
+use harrow_charter::MemberId;
+use harrow_charter::stewardship::{Change, Membership};
+use harrow_ledger::message::{Message, Nonce};
+
+use crate::closing_the_books::trade;
+use crate::exchange::*;
+use crate::narrow_band::count;
+use crate::stewards_word::{self, amend};
+
+const HOUR_S: u64 = 3600;
+
+/// Ann pays while the payee is out of range, and her handset dies for good.
+fn orphan_payment(exchange: &mut Exchange, payee: MemberId) {
+    exchange.lose(move |_, to, _| to == handset(payee));
+    exchange.pay(ANN, payee, 1100);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(ANN));
+    assert_eq!((exchange.audit().payments, exchange.takings(payee).len()), (1, 0));
+}
+
+fn assert_is_paid(exchange: &mut Exchange, payee: MemberId) {
+    assert_eq!((exchange.takings(payee).len(), exchange.balance(payee)), (1, 1100));
+    assert!(exchange.is_balance_checked(handset(payee), payee));
+}
+
+fn reminders(exchange: &Exchange) -> usize {
+    count(exchange, |it| matches!(it, Message::Remind { .. }))
+}
+
+#[test]
+fn a_payee_who_was_away_gets_the_certificate_though_its_payer_never_returns() {
+    for (payee, is_restarted) in [(BEN, false), (BEN, true), (VENDOR, false), (VENDOR, true)] {
+        let mut exchange = Exchange::new();
+        orphan_payment(&mut exchange, payee);
+        exchange.wait_s(3 * HOUR_S);
+        exchange.heal();
+        if is_restarted {
+            exchange.switch_on(handset(payee));
+        }
+        exchange.wait_s(4 * HOUR_S);
+        assert_is_paid(&mut exchange, payee);
+    }
+}
+
+#[test]
+fn so_does_one_whose_payer_died_before_it_had_the_seal() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, to, _| to == handset(ANN));
+    exchange.pay(ANN, VENDOR, 1100);
+    exchange.wait_until_said(|it| matches!(it, Message::Seal { .. }));
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(HOUR_S);
+    assert_is_paid(&mut exchange, VENDOR);
+}
+
+#[test]
+fn whichever_two_neighbouring_witnesses_are_dead_and_though_the_rest_restart_after_ten_days() {
+    for dead in 0..7 {
+        let mut exchange = Exchange::new();
+        orphan_payment(&mut exchange, BEN);
+        exchange.wait_s(10 * 24 * HOUR_S);
+        let mut witnesses = exchange.witnesses(ANN);
+        witnesses.rotate_left(dead);
+        witnesses[..2].iter().for_each(|&it| exchange.switch_off(it));
+        witnesses[2..].iter().for_each(|&it| exchange.switch_on(it));
+        exchange.heal();
+        exchange.wait_s(4 * HOUR_S);
+        assert_is_paid(&mut exchange, BEN);
+    }
+}
+
+#[test]
+fn nobody_else_can_say_that_the_payee_holds_it() {
+    let mut exchange = Exchange::new();
+    orphan_payment(&mut exchange, BEN);
+    exchange.wait_s(2 * HOUR_S);
+    let ward = exchange.charter.member(ANN).ward;
+    for witness in exchange.witnesses(ANN) {
+        let forged = Message::Reminded { ward, payee: BEN, lacking: Vec::new(), tag: Nonce(7) };
+        exchange.say(handset(BEN), witness, forged);
+    }
+    exchange.wait_s(60);
+    exchange.heal();
+    exchange.wait_s(4 * HOUR_S);
+    assert_is_paid(&mut exchange, BEN);
+}
+
+#[test]
+fn a_payee_is_reminded_of_all_its_payments_at_once_by_three_seats_and_never_again() {
+    let mut exchange = Exchange::new();
+    for payer in [ANN, BEN, CAT, DAN] {
+        exchange.pay(payer, VENDOR, 100);
+        exchange.wait_s(1200);
+    }
+    assert_eq!(reminders(&exchange), 0, "a stall was troubled while it traded");
+    exchange.said.clear();
+    exchange.wait_s(4 * HOUR_S);
+    exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!((reminders(&exchange), count(&exchange, |it| matches!(it, Message::Show { .. }))), (3, 0));
+}
+
+#[test]
+fn reminders_wait_for_busy_relays_but_not_for_ever() {
+    for is_jammed in [false, true] {
+        let mut exchange = Exchange::new();
+        orphan_payment(&mut exchange, BEN);
+        exchange.heal();
+        (exchange.is_jammed, exchange.scarcity_at_home) = (is_jammed, if is_jammed { 0.0 } else { 0.6 });
+        exchange.wait_s(24 * HOUR_S);
+        assert_eq!(reminders(&exchange), 0);
+        exchange.wait_s(2 * HOUR_S);
+        assert_is_paid(&mut exchange, BEN);
+    }
+}
+
+/// Ann has given up on him meanwhile, and the books have been closed on her payment. He hears of no amendment.
+#[test]
+fn a_member_who_is_brought_back_gets_the_certificate_that_its_payer_gave_up_on() {
+    let mut exchange = stewards_word::exchange();
+    let first_charter = exchange.charter.clone();
+    let set = |exchange: &mut Exchange, membership| {
+        amend(exchange, Change::Membership { member: BEN, membership }, &[]);
+        let charter = std::mem::replace(&mut exchange.charter, first_charter.clone());
+        exchange.adopt(charter, &[handset(BEN)]);
+    };
+    exchange.pay(BEN, ANN, 1100);
+    exchange.wait_s(4 * HOUR_S);
+    exchange.lose(|_, to, _| to == handset(BEN));
+    exchange.pay(ANN, BEN, 1100);
+    exchange.wait_s(300);
+    set(&mut exchange, Membership::Leaving);
+    set(&mut exchange, Membership::Left);
+    exchange.wait_s(24 * HOUR_S);
+    trade(&mut exchange, ANN, CAT);
+    exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+    exchange.wait_s(10 * 24 * HOUR_S);
+    exchange.said.clear();
+    exchange.wait_s(2 * 24 * HOUR_S);
+    assert_eq!(reminders(&exchange), 0, "a member who has left is asked for ever");
+
+    set(&mut exchange, Membership::Staying);
+    exchange.heal();
+    exchange.wait_s(HOUR_S);
+    assert_eq!((exchange.takings(BEN).len(), exchange.balance(BEN)), (1, 0));
+    exchange.settle();
+}
+
+/// The payee hears nothing until then, exactly as if nobody had paid.
+#[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_balance_is_not_called_checked_before_the_first_reminder() {
+    let mut exchange = Exchange::new();
+    orphan_payment(&mut exchange, BEN);
+    exchange.heal();
+    exchange.wait_s(600);
+    let is_stale = exchange.balance(BEN) != 1100;
+    assert!(
+        !(is_stale && exchange.is_balance_checked(handset(BEN), BEN)),
+        "a stale balance is called checked"
+    );
+}

@@ -1,0 +1,52 @@
+# 129. A payee never got the certificate if the payer's handset died for good
+**State:** fixed, but for the wait until a reminder comes.
+
+## How it showed
+A tester of the clients found it, on real processes. Bob was out of range, and Ann paid him. The quorum signed, her handset died, and she did not recover the account.
+Twelve hours after Bob was back he had no certificate, and showed his old balance as checked. After a restart a statement put his balance right, but he still had no taking to list or refund.
+
+## Cause
+Only a device with the payer's key ever delivered a certificate. Witnesses watched only open numbers, and a payee who has not restarted has no cause to ask anything.
+The existing story of a payer who dies passed because its payer recovers at once.
+
+## Fix
+Witnesses ask the payee about every payment that no later order has called receipted, and show the certificates that it lacks. [protocol.md](../../docs/protocol.md#reminders) has the rules, and `witness/reminders.rs` the code.
+
+Every member's last payment is such a one, so the question had to be cheap. It takes about three bytes a payment, and one question names all of a payee's. Three seats ask, and each saves the answer.
+They wait until the ward has not paid that payee for some hours, and until the relays are idle.
+
+Two other ways were considered and not built.
+- The payee could fetch the certificates behind a surplus in a summary or a statement. But a running handset asks for neither. It need not even have been away, since the payer can die before it hears the seal.
+  So every handset would have to poll every ward for ever, and a poll is five summaries.
+- The payer could tell its witnesses of each receipt. That is one more message for each payment, and says nothing if it is lost.
+
+## Tests
+In `crates/ledger/tests/stories/reminders.rs`. The first case is `a_payee_who_was_away_gets_the_certificate_though_its_payer_never_returns`. The others have a payer that dies before the seal, two dead witnesses, a forged answer, busy relays, and a count of the messages.
+All of them fail if no reminder is sent. The tester's two cases were run again on real processes, once each. Bob had the certificate within an hour of coming back.
+
+The swarm passed 200 seeds each of the plain storm, `--deaths`, `--steward`, `--growth`, `--liars` and `--tills`, 30 of `--crowd`, and 12 of `--days 12`.
+
+Five older stories were changed, in what their network loses and in no assertion.
+- Four need a till that lacks a taking, which a reminder now brings, so they lose reminders: `a_statement_that_leaves_room…`, `false_summaries_neither_pass…`, `a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills…` and the expected failure `three_liars_in_two_wards…`.
+- `a_question_that_was_lost_does_not_keep_a_later_start_unchecked` passed only if a random scrub fell outside its first day, and the new timer moved the dice. It now loses that scrub's questions too.
+
+## Cost
+Two new messages and two new tables at a witness. Old databases open as they are, and their unreceipted payments are asked about once.
+
+| reference scenario, one run each | relays' airtime before | after | payments p99 before, after | texts p99 before, after |
+|---|---|---|---|---|
+| `market-day` to 11:00 | 9,898 s | the same, frame for frame, until 14:32 | 748 s, 748 s | |
+| `market-day`, its first 28.5 hours | 32,829 s | 33,851 s | 467 s, 467 s | 25,528 s, 25,606 s |
+| `ordinary-day`, its first 25.8 hours | 25,478 s | 25,686 s | 28 s, 36 s | 471 s, 532 s |
+
+Nearly all of market day's extra airtime falls between midnight and 03:00. Every promise was kept, and every node came to rest.
+The runs before the fix stopped early at those hours. With reminders still going both run to hour 36, and have then taken 34,146 s and 26,276 s.
+
+A replaced or restored handset may be shown a few old certificates again, which it lists as recovered. A payee who is gone for good, and has not left, is sent three short parcels a day by each ward that has paid them.
+
+## What is left
+Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.
+Further payments to that payee can make it four times as long, and busy relays add a day. After a long absence it can take as long as the absence did, up to a day.
+No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_is_not_called_checked_before_the_first_reminder` is expected to fail.
+
+A sale link is only ever on the payer's handset. If it died with that, the till has the taking, and says of the sale that it cannot tell.
