@@ -40,10 +40,10 @@ impl ShortCut {
 }
 
 impl Purse {
-    /// Those in line, and those that are being traced.
+    /// Those in line, those whose lapse is not yet recorded, and those that are being traced.
     fn unended(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
         let traced = self.traces.keys().filter_map(|&request| Some((request, self.payments.get(request)?)));
-        self.payments.line().chain(traced)
+        self.payments.line().chain(self.payments.lapsing()).chain(traced)
     }
 
     /// What the ward is to look for, in case a statement is asked for now.
