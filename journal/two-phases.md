@@ -34,6 +34,7 @@ when both pay one sale whose number is in the mark. It also fails for a copy of 
 | The same with seven honest witnesses, after a thief, for a new key | 227,238 states after three rounds. 2,232,117 after four, in the long check | They settle, unless two unmarked orders have three votes each |
 | The same states, and then the last round. Can seven always make a bypass? Can two liars keep a certified value out of one, or put in one that nobody voted for? | Three half-done rounds, any of the honest reports, and any two lies | Always, and never |
 | The same states, with every round used up but the finishing round. Can seven either settle there or show cause for a bypass? Can two liars clear two values there, or give cause against five sound votes? | Three half-done rounds, and then any five honest votes with any two lies | Always one and never both, and never |
+| Five sound witnesses vote for one value in a round. Is any set of their reports, however old, cause to one of them? And do three of seven heed the cause that their latest reports show? | Rounds 0, 2 and the finishing round, with any two lies. Three half-done rounds | Never, and always |
 | Can two liars make an honest payer sign an order that it never made? | Every set of reports | No. Three can |
 | Does a real witness act at each number of a chain as one ordinary lock, prevotes included? | Three numbers, two rounds | Yes |
 

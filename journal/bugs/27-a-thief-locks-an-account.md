@@ -87,6 +87,9 @@ The request stays pending until that void is certified. A backup must pass the v
 
 The tests are `nor_does_it_make_one_that_was_marked`, the two after it, and `an_undecided_request_is_pending_until…`. Each failed first.
 
+A tester found, with a story, that a handset which was far behind skipped the number at which a backup had paid such a request, and then showed it as lapsed. It did not ask the ward to look for that request's marks.
+It now does (`it_completes_too_if_the_backup_paid_it…`, which failed first). If the books have been closed on that payment, the request still shows as lapsed, which means that its outcome is not known.
+
 ## A sound payment could be bypassed
 The key after fifteen moves owned the last round, and needed no cause. So it could bypass a payment that five sound witnesses had signed, and a payee who then lost the only certificate was never credited.
 To accept "no rounds are left" as cause would not do, since that key can use them up itself.
@@ -100,8 +103,31 @@ Reading the code for other ways round the need for cause found one more. A wakin
 A cheat with a moved key could name an opening of the last round like an ordinary one, and hand it to three witnesses as they restarted. Their promises were then cause for the rest.
 Peers now list a promise of the last round by 120 bits (`a_waking_witness_does_not_promise_the_last_round…`, which failed first).
 
+A tester who attacked these mends with stories found two more ways. In each the payee lost the handset and was never credited.
+
+| what happened | what mends it |
+|---|---|
+| One peer's promise of the last round was cause for a waking witness. So one liar and two plain restarts made three promises, with no split at all | It takes three peers, as it takes three reports. If one or two list the promise, the other peers are asked too |
+| Cause never went out of date. A payer kept the reports of a split, which ended when a relay was wiped. Five sound witnesses then voted in round 2, and the old reports still opened the last round | A witness counts only reports on a round after that of its own latest vote (`rules::cause`, `Lock::heeds`). That also covers votes in the finishing round |
+
+*Why that is enough.* Say that five sound witnesses vote for X in one round. A bypass needs three of them to promise the last round, so take the first that does. It has voted already, since it casts no vote afterwards.
+The reports that it counts are on a later round, and in those each of the five shows X. So only two are against X, and only two have promised the last round. Every kind of cause needs three.
+
+*Why nothing is stuck.* Where the latest reports are cause, three honest witnesses of seven heed them, and their promises are cause for the rest. The handset keeps the latest cause that it has seen.
+If it sees a later vote it goes back to the ordinary rounds, which costs it one round. A liar can make it do so, as it can with an objection.
+
+| also tried, on paper | why it was not kept |
+|---|---|
+| Reports that show five votes for one order make no bypass | The payer chooses which reports to show, and three voters with two others are a bypass |
+| A bypass needs three reports against each order, and an order with five is finished in the last round | Witnesses would vote after they had reported for a bypass. One liar could then have five sound witnesses sign a payment whose bypass was already made |
+
+The tests are `witnesses_that_restart_do_not_promise…` and `reports_of_a_split_are_no_cause…`, which failed first, and in the model `none_of_five_sound_voters…` and `three_of_seven_heed…`.
+`a_handset_whose_cause_has_gone_out_of_date…` and `a_waking_witness_asks_all_its_peers…` guard what the mends could have broken. No format changed.
+An old disk with fewer than three such peers in reach wakes without its promise of the last round, and counts as one of the two faults.
+The same tester found [bug 142](142-a-forgotten-prevote.md).
+
 ## What is left
-If a lying witness helps to split the votes, a payment with a certificate can be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited. The sum stays held back from the payer.
+If a witness that lies or has forgotten reports one order and votes for another, a payment whose certificate needs that vote can be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited. The sum stays held back from the payer.
 The test is `a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival`, which is expected to fail.
 
 *No rule can credit that payee.* Take history B above, and let the payee of X lose the certificate. Take history C, where the payee of Y keeps theirs quiet and the payee of X has lost a disk with nothing on it.

@@ -126,6 +126,12 @@ impl<V: Clone + Eq> Lock<V> {
         Ok(())
     }
 
+    /// Whether reports that are [`cause`] as of this round let it promise the last. Any from before its latest vote may
+    /// show a split that has ended since.
+    pub fn heeds(&self, cause: Round) -> bool {
+        self.votes.iter().all(|(voted_in, _)| *voted_in < cause)
+    }
+
     fn backs_a_rival(&self, round: Round, value: &V) -> bool {
         let prevote = self.prevote.as_ref().filter(|_| round == self.promised);
         self.vote_in(round).or(prevote).is_some_and(|backed| backed != value)
@@ -207,6 +213,23 @@ pub fn is_beyond_finishing<V: Eq>(reports: &[Report<V>]) -> bool {
     let voters = |(_, value): &(Round, V)| sworn().filter(|report| report.is_for(value)).count();
     let most = sworn().filter_map(|report| report.vote.as_ref()).map(voters).max();
     sworn().count() - most.unwrap_or(0) > SEATS - QUORUM
+}
+
+/// The latest round as of which different witnesses' reports are cause to promise the last one: those that have promised
+/// it show the votes split, or the finishing round of no use, or that a sound witness has promised the last already.
+///
+/// Say that five sound witnesses vote for a value in one round. Each shows it in every report on a later round, which
+/// leaves two against it. So none of the five is the first of them to [heed](Lock::heeds) any cause, and there is no bypass.
+pub fn cause<V: Clone + Eq>(reports: &[Report<V>]) -> Option<Round> {
+    let is_cause = |&round: &Round| {
+        let sworn = Vec::from_iter(reports.iter().filter(|report| report.promised >= round).cloned());
+        match round {
+            LAST_ROUND => sworn.len() >= VOUCHERS,
+            FINISHING_ROUND => is_beyond_finishing(&sworn),
+            _ => is_split(&sworn),
+        }
+    };
+    reports.iter().map(|report| report.promised).filter(is_cause).max()
 }
 
 /// The only values that can ever have a certificate, by different witnesses' reports on the last round. As in a

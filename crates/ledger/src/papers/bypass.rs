@@ -12,7 +12,7 @@ use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{Order, Reports, SignedOrder};
-use crate::rules::{self, LAST_ROUND, Seq, VOUCHERS};
+use crate::rules::{self, Round, Seq};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bypass(pub Reports);
@@ -46,12 +46,8 @@ impl Bypass {
 }
 
 impl Reports {
-    /// Whether they give a witness cause to promise the last round: they show the votes split, or the finishing round
-    /// of no use, or a sound witness has promised it already.
-    /// An order with five sound voters leaves two reports against it, so it cannot be bypassed.
-    pub fn call_for_bypass(&self) -> bool {
-        rules::is_split(&self.to_vec())
-            || rules::is_beyond_finishing(&self.to_vec())
-            || self.by_seat.values().filter(|it| it.promised == LAST_ROUND).count() >= VOUCHERS
+    /// The round as of which they are [cause](rules::cause) to promise the last one, if they are.
+    pub fn cause(&self) -> Option<Round> {
+        rules::cause(&self.to_vec())
     }
 }

@@ -160,7 +160,7 @@ impl Proposer {
         // These reports are too few for a bypass, or the account may have no more under this key.
         if round == LAST_ROUND {
             self.is_deadlocked |= is_split;
-            return Step::Wait;
+            return self.review_cause(reports.clone());
         }
         // Those who have promised the last round grant no other, and may leave too few that do.
         if is_split && reports.by_seat.values().any(|it| it.promised == LAST_ROUND) && may_bypass {
@@ -168,7 +168,7 @@ impl Proposer {
         }
         match proposal::grant(round, self.opener, self.signed.is_some(), &reports.to_vec()) {
             // All devices can sign only the same order in it, so they need no grant.
-            _ if round == FINISHING_ROUND && !reports.call_for_bypass() => {}
+            _ if round == FINISHING_ROUND && reports.cause().is_none() => {}
             _ if round == FINISHING_ROUND => return self.give_up_for(LAST_ROUND),
             Grant::Held => {}
             Grant::Awaited => return Step::Wait,
@@ -217,8 +217,21 @@ impl Proposer {
         }
     }
 
+    /// A witness heeds no cause from before its latest vote. So the device keeps the latest that it has seen, and goes
+    /// back to the ordinary rounds if somebody has voted since.
+    fn review_cause(&mut self, reports: Reports) -> Step {
+        let voted_in = reports.latest_votes().into_keys().map(|(round, _)| round).max();
+        self.cause = self.cause.take().into_iter().chain([reports]).max_by_key(Reports::cause);
+        if voted_in < self.cause.as_ref().and_then(Reports::cause) {
+            return Step::Wait;
+        }
+        (self.opened, self.cause, self.reports, self.is_asking) = (None, None, None, false);
+        self.rounds_given_up += 1;
+        Step::Reopen
+    }
+
     fn give_up_for(&mut self, later: Round) -> Step {
-        self.cause = self.reports.take().filter(|it| later == LAST_ROUND && it.call_for_bypass());
+        self.cause = self.reports.take().filter(|it| later == LAST_ROUND && it.cause().is_some());
         (self.opened, self.signed, self.is_asking) = (Some(later), None, false);
         self.rounds_given_up += 1;
         Step::Reopen

@@ -31,14 +31,15 @@ impl Witness {
     /// The key holder shows these to each seat before it opens the last round.
     pub(super) fn hear_of_deadlock(&mut self, turn: &Turn, reports: &Reports) {
         let Reports { payer, seq, .. } = *reports;
-        let is_news = seq == self.books.account(payer).next && self.deadlocked.get(&payer) != Some(&seq);
+        let Some(cause) = reports.cause() else { return };
+        let is_news =
+            seq == self.books.account(payer).next && self.deadlocked.get(&payer) < Some(&(seq, cause));
         let is_genuine = |then: &Charter| reports.are_genuine(then, turn.verifier);
         if turn.charter.member(payer).ward == self.ward
             && is_news
-            && reports.call_for_bypass()
             && turn.charter.ever(self.ward, &[], is_genuine)
         {
-            self.deadlocked.insert(payer, seq);
+            self.deadlocked.insert(payer, (seq, cause));
         }
     }
 
@@ -75,8 +76,8 @@ impl Witness {
         let report = if self.is_lying() {
             Some(Report { promised: round, vote: None, opener: opening.opener })
         } else if self.is_awake() {
-            let has_cause = self.deadlocked.get(&payer) == Some(&seq);
-            self.locks.promise(&opening, has_cause, &self.books, turn.charter, &mut turn.effects.writes)
+            let cause = self.deadlocked.get(&payer).filter(|(at, _)| *at == seq).map(|(_, cause)| *cause);
+            self.locks.promise(&opening, cause, &self.books, turn.charter, &mut turn.effects.writes)
         } else {
             None
         };

@@ -288,11 +288,11 @@ impl Locks {
 
     /// Makes the promise that a genuine opening asks for, and returns what to report.
     /// `None` unless the number is the account's next, and the witness knows what it has voted for there.
-    /// The last round is promised only if the witness `has_cause`.
+    /// The last round is promised only if the witness has `cause`, as of a round after its latest vote.
     pub fn promise(
         &mut self,
         opening: &Opening,
-        has_cause: bool,
+        cause: Option<Round>,
         books: &Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -301,8 +301,8 @@ impl Locks {
             return None;
         }
         let mut open = self.opened(opening.payer, opening.seq);
-        let may_bypass =
-            has_cause && books.bypassed(opening.payer).count() < Bypass::allowance(opening.payer, charter);
+        let may_bypass = cause.is_some_and(|it| open.lock.heeds(it))
+            && books.bypassed(opening.payer).count() < Bypass::allowance(opening.payer, charter);
         if open.lock.promised < opening.round && (opening.round < LAST_ROUND || may_bypass) {
             let paper = Paper::Opening(*opening);
             open.lock.promise(opening.round);

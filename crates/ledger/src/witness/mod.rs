@@ -54,7 +54,7 @@ use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
 use crate::papers::{ClosedBooks, Order, Record, RecordKey, Seat};
-use crate::rules::Seq;
+use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
@@ -67,8 +67,8 @@ pub struct Witness {
     secret: Secret,
     books: Books,
     locks: Locks,
-    /// The latest number of each account for which it has been shown cause to promise the last round.
-    deadlocked: BTreeMap<MemberId, Seq>,
+    /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
+    deadlocked: BTreeMap<MemberId, (Seq, Round)>,
     hearsay: Hearsay,
     supplies: Supplies,
     told: Told,

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_charter::{QUORUM, SEATS};
 use harrow_ledger::proposal::{Evidence, Grant, Proposal, grant, propose};
 use harrow_ledger::rules::{
-    FINISHING_ROUND, LAST_ROUND, Proof, Round, VOUCHERS, is_beyond_finishing, is_split, undecided,
+    FINISHING_ROUND, LAST_ROUND, Proof, Round, VOUCHERS, cause, is_beyond_finishing, is_split, undecided,
 };
 use itertools::{Itertools, iproduct};
 use rayon::prelude::*;
@@ -247,6 +247,44 @@ fn two_liars_can_clear_only_one_value_in_the_finishing_round_and_give_no_cause_a
         let is_sound = VALUES.iter().any(|value| truths.iter().all(|it| it.is_for(value)));
         assert!(!is_sound || !heard().any(|reports| is_beyond_finishing(&reports)), "{truths:?}");
     }
+}
+
+/// Every report that the five have ever made is kept, whatever it showed before their vote. The other two say anything.
+#[test]
+fn none_of_five_sound_voters_is_the_first_to_heed_any_cause() {
+    for round in [0, 2, FINISHING_ROUND] {
+        let mut voter = Lock::default();
+        assert_eq!(voter.vote(round, &Cheese, true), Ok(()));
+        let later =
+            [round + 1, FINISHING_ROUND].into_iter().filter(|it| (round + 1..LAST_ROUND).contains(it));
+        let report = |(promised, vote)| Report { promised, vote, opener: 0 };
+        let any = [None, Some((0, Cheese)), Some((0, Eggs)), Some((round, Cheese))];
+        let truths = iproduct!([round.saturating_sub(1), round], any);
+        let truths = truths.chain(later.map(|it| (it, Some((round, Cheese))))).unique().map(report);
+        let lies = iproduct!([round, round + 1, FINISHING_ROUND, LAST_ROUND], any).unique().map(report);
+        let lies = (0..=2).flat_map(|liars| lies.clone().combinations_with_replacement(liars));
+        let truths = (0..=QUORUM).flat_map(|heard| truths.clone().combinations_with_replacement(heard));
+        for (truths, lies) in iproduct!(truths, lies.collect_vec()) {
+            let reports = [truths, lies].concat();
+            assert!(cause(&reports).is_none_or(|it| !voter.heeds(it)), "{reports:?}");
+        }
+    }
+}
+
+/// Their promises are then cause for the rest, even if some have just voted in the finishing round.
+#[test]
+fn three_of_seven_heed_the_cause_that_their_latest_reports_show() {
+    after_a_thief(SEATS).into_par_iter().for_each(|state| {
+        let mut finishing = state.with_no_rounds_left();
+        for lock in &mut finishing.survivors {
+            _ = lock.report(0).is_for(&Cheese).then(|| lock.vote(FINISHING_ROUND, &Cheese, true));
+        }
+        for state in [state, finishing] {
+            let heeders = |cause| state.survivors.iter().filter(|lock| lock.heeds(cause)).count();
+            assert!(cause(&state.reports()).is_none_or(|it| heeders(it) >= VOUCHERS), "{state:#?}");
+            assert_eq!(heeders(LAST_ROUND), SEATS);
+        }
+    });
 }
 
 #[test]

@@ -15,11 +15,11 @@ use harrow_ledger::papers::{
 use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
 use harrow_ledger::wallet::{Waiting, mark_as_restored};
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 
 use crate::cheats::{order, signed_by};
 use crate::clogging::{move_key, pay_after};
-use crate::dead_witnesses::{half_pay, kill, replace, submissions, submit_only_to};
+use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submissions, submit_only_to};
 use crate::exchange::*;
 use crate::stewards_word::exchange;
 
@@ -332,9 +332,8 @@ fn nor_one_whose_lapse_is_far_behind_or_in_closed_books() {
     }
 }
 
-/// Until its lapse is on the ledger a backup could pay it, so the member must not take it to have ended.
-#[test]
-fn an_undecided_request_is_pending_until_its_lapse_is_certified_and_completes_if_a_backup_pays_it_first() {
+/// Ann's handset has yet to record the lapse when a backup pays her request, after so many payments of a guest's.
+fn pay_an_undecided_request_from_a_backup(between: usize) {
     let mut story = Undecided::marked();
     story.exchange.lose(|from, _, it| match it {
         Message::Submit { submission } => from == handset(ANN) && submission.batch.orders[0].seq > 1,
@@ -348,11 +347,28 @@ fn an_undecided_request_is_pending_until_its_lapse_is_certified_and_completes_if
     let later = story.exchange.disks[&handset(ANN)].clone();
     story.exchange.heal();
     story.turn_up(story.stolen);
+    story.exchange.switch_on(GUEST);
+    for _ in 0..between {
+        story.exchange.pay_from(GUEST, ANN, CAT, 1);
+        story.exchange.wait_s(100);
+    }
+    story.exchange.switch_off(GUEST);
     for disk in [story.backup, later] {
         story.exchange.restart_from(handset(ANN), disk);
         story.exchange.wait_s(3 * HOUR_S);
         assert_eq!((balances(&story.exchange)[1], waiting(&mut story.exchange, story.request)), (300, None));
     }
+}
+
+/// Until its lapse is on the ledger a backup could pay it, so the member must not take it to have ended.
+#[test]
+fn an_undecided_request_is_pending_until_its_lapse_is_certified_and_completes_if_a_backup_pays_it_first() {
+    pay_an_undecided_request_from_a_backup(0);
+}
+
+#[test]
+fn it_completes_too_if_the_backup_paid_it_further_on_than_the_handset_would_walk() {
+    pay_an_undecided_request_from_a_backup(20);
 }
 
 /// One of the three who voted for Ann's chain lies. The ward is shown a bypass with its vote, and her handset one without.
@@ -708,6 +724,114 @@ fn a_payment_outlives_its_payees_handset_though_its_payer_has_moved_fifteen_time
     try_to_bypass_a_payment(15, 5);
 }
 
+/// Five sound witnesses have voted for Ann's 200 to Dan. He takes the certificate and loses his handset, and she cheats.
+fn assert_outlives_dans_handset(exchange: &mut Exchange, cheat: impl FnOnce(&mut Exchange)) {
+    exchange.lose(|from, _, _| from != GUEST);
+    show(exchange, &signed_by(exchange, order(ANN, 0, DAN, 200), 5), DAN);
+    assert_eq!(exchange.balance(DAN), 200);
+    exchange.switch_off(handset(DAN));
+    exchange.heal();
+    cheat(exchange);
+    let is_bypassed = try_to_bypass(exchange, 0);
+    exchange.restart_from(handset(DAN), Default::default());
+    exchange.wait_s(3 * 24 * HOUR_S);
+    assert_eq!((exchange.balance(DAN), is_bypassed), (200, false), "a completed payment has vanished");
+}
+
+#[test]
+fn witnesses_that_restart_do_not_promise_the_last_round_on_the_word_of_liars() {
+    for liars in [&[6][..], &[5, 6]] {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        move_key(&mut exchange, 1..=1);
+        half_steal(&mut exchange, &[(DAN, 200)], &[0, 1, 2, 3, 4]);
+        let witnesses = exchange.witnesses(ANN);
+        assert_outlives_dans_handset(&mut exchange, |exchange| {
+            // Forged cause, shown to them alone, makes the liars promise as altered firmware would.
+            let opening = Opening::sign(ANN, 0, LAST_ROUND, 0, &anns_key(exchange), &exchange.charter);
+            exchange.lose(|from, _, _| from != GUEST);
+            for &liar in liars {
+                let reports = last_reports(exchange, 0, None);
+                exchange.say(GUEST, witnesses[liar], Message::Reported { reports });
+                exchange.say(GUEST, witnesses[liar], Message::Open { opening });
+            }
+            exchange.wait_s(1);
+            exchange.heal();
+            // Two seats are away, so that the liars are among the four that are asked.
+            for witness in [3, 4].map(|seat| witnesses[seat]) {
+                let away = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
+                exchange.switch_on(witness);
+                exchange.wait_s(120);
+                away.into_iter().for_each(|it| exchange.resume(it));
+                exchange.wait_s(120);
+                assert!(exchange.is_awake(witness));
+            }
+        });
+    }
+}
+
+/// One of the three who voted against Dan's 200 is wiped, and sides with the four. So these seats can vote for it in `round`.
+fn end_split(exchange: &mut Exchange, round: Round, voters: &[usize]) {
+    exchange.restart_from(exchange.witnesses(ANN)[6], Default::default());
+    exchange.wait_s(600);
+    // An inquiry that is repeated may leave two seats out.
+    let reports = (0..10).find_map(|_| inquire(exchange, 0, round).filter(|it| it.by_seat.len() == SEATS));
+    let grounds = Grounds { reports: reports.unwrap(), clearance: None };
+    let ballot = ballot(exchange, round, order(ANN, 0, DAN, 200), grounds);
+    clear_only_for(exchange, &ballot, [0, 1, 2, 3, 4], voters);
+}
+
+fn split_four_to_three(exchange: &mut Exchange) {
+    half_steal(exchange, &[(DAN, 200)], &[0, 1, 2, 3]);
+    half_steal(exchange, &[(BEN, 300)], &[4, 5, 6]);
+    exchange.heal();
+}
+
+#[test]
+fn reports_of_a_split_are_no_cause_to_witnesses_that_have_voted_since() {
+    let rounds = [(1, 1, 2), (1, 2, 2), (15, FINISHING_ROUND, FINISHING_ROUND)];
+    for ((moves, reported_in, voted_in), is_shown_first) in iproduct!(rounds, [false, true]) {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        move_key(&mut exchange, 1..=moves);
+        split_four_to_three(&mut exchange);
+        let reports = inquire(&mut exchange, 0, reported_in).unwrap();
+        let show_cause = |exchange: &mut Exchange| {
+            for witness in exchange.witnesses(ANN) {
+                exchange.say(GUEST, witness, Message::Reported { reports: reports.clone() });
+            }
+        };
+        is_shown_first.then(|| show_cause(&mut exchange));
+        end_split(&mut exchange, voted_in, &[0, 1, 2, 3, 4]);
+        assert_outlives_dans_handset(&mut exchange, |exchange| {
+            _ = (!is_shown_first).then(|| show_cause(exchange))
+        });
+    }
+}
+
+/// Ann's handset has set out to bypass the number when another device ends the split, and leaves its round half done.
+#[test]
+fn a_handset_whose_cause_has_gone_out_of_date_still_pays() {
+    for voters in 1..=5 {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        move_key(&mut exchange, 1..=1);
+        split_four_to_three(&mut exchange);
+        exchange.lose(|from, _, it| from == handset(ANN) && matches!(it, Message::Reported { .. }));
+        exchange.restart_from(handset(ANN), Default::default());
+        exchange.wait_s(HOUR_S);
+        let is_last = |it: &Message| matches!(it, Message::Open { opening } if opening.round == LAST_ROUND);
+        assert!(exchange.said.iter().any(|(.., it)| is_last(it)));
+        let away = exchange.pause(handset(ANN));
+        end_split(&mut exchange, 4100, &Vec::from_iter(0..voters));
+        exchange.heal();
+        exchange.resume(away);
+        let request = exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(3 * HOUR_S);
+        assert_eq!(exchange.outcome(request), Some(Completed), "{voters} voters");
+    }
+}
+
 /// What one seat reports when round 2 is opened.
 fn promised_by(exchange: &mut Exchange, seat: usize) -> Round {
     let opening = Opening::sign(ANN, 0, 2, seat as u32, &anns_key(exchange), &exchange.charter);
@@ -763,6 +887,21 @@ fn a_waking_witness_takes_up_its_peers_promise_of_the_last_round() {
     exchange.switch_on(exchange.witnesses(ANN)[6]);
     exchange.wait_s(300);
     assert_eq!(promised_by(&mut exchange, 6), LAST_ROUND);
+}
+
+/// It may have been the fifth of a bypass, and asks only four of its six peers at first.
+#[test]
+fn a_waking_witness_asks_all_its_peers_if_too_few_have_listed_that_promise() {
+    for others in (0..6).combinations(4) {
+        let mut exchange = exchange();
+        exchange.switch_off(handset(ANN));
+        move_key(&mut exchange, 1..=1);
+        deadlock(&mut exchange);
+        open_last_round(&mut exchange, 0, &others);
+        exchange.switch_on(exchange.witnesses(ANN)[6]);
+        exchange.wait_s(300);
+        assert_eq!(promised_by(&mut exchange, 6), LAST_ROUND, "{others:?}");
+    }
 }
 
 /// The thief's order is finished if five have voted for it, and otherwise the number is bypassed.

@@ -7,9 +7,9 @@ use core::cmp::Reverse;
 
 use crate::message::{Fingerprint, Memory};
 use crate::papers::{
-    Certificate, Order, Phase, Pledge, Record, RecordKey, Reference, Seat, Seats, Submission,
+    Certificate, Opening, Order, Phase, Pledge, Record, RecordKey, Reference, Seat, Seats, Submission,
 };
-use crate::rules::{Round, Seq, VOUCHERS};
+use crate::rules::{LAST_ROUND, Round, Seq, VOUCHERS};
 use crate::turn::Turn;
 use crate::witness::Witness;
 use crate::witness::paper::{Paper, vote_name};
@@ -116,14 +116,23 @@ impl Witness {
         self.listers(Fingerprint::of(order))
     }
 
+    /// How many peers have promised the last round at that number. Three are cause, as their reports would be.
+    /// An opening's name does not show its round.
+    fn last_promisers(&self, opening: &Opening) -> usize {
+        self.listers(Fingerprint::of_last_promise((opening.payer, opening.seq)))
+    }
+
     fn listers(&self, fingerprint: Fingerprint) -> usize {
         self.catch_up.comparisons.values().filter(|it| it.overtaken.contains(&fingerprint)).count()
     }
 
-    /// Whether some such order has too few peers' word for it. Others may bear it out.
+    /// Whether some such order or promise has too few peers' word for it. Others may bear it out.
     pub(super) fn is_in_doubt(&self) -> bool {
-        let mut orders = self.catch_up.papers.iter().flat_map(Paper::orders);
-        orders.any(|it| (1..RECALLERS_MIN).contains(&self.recallers(it)))
+        let is_too_few = |peers| (1..RECALLERS_MIN).contains(&peers);
+        self.catch_up.papers.iter().any(|paper| match paper {
+            Paper::Opening(opening) => is_too_few(self.last_promisers(opening)),
+            Paper::Submission(_) => paper.orders().iter().any(|it| is_too_few(self.recallers(it))),
+        })
     }
 
     /// Whether peers back rival orders at one number. Four may be evenly split, but most of the six hold to one that is certified.
@@ -199,12 +208,10 @@ impl Witness {
             };
             match paper {
                 Paper::Opening(opening) => {
-                    // That a peer has promised the last round is cause, but a name does not show it.
-                    let promise = Fingerprint::of_last_promise((opening.payer, opening.seq));
-                    let has_cause = self.listers(promise) > 0;
+                    let cause = (self.last_promisers(&opening) >= VOUCHERS).then_some(LAST_ROUND);
                     _ = self.locks.promise(
                         &opening,
-                        has_cause,
+                        cause,
                         &self.books,
                         turn.charter,
                         &mut turn.effects.writes,
