@@ -144,3 +144,5 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [140](140-the-link-of-a-dead-order.md) | A payment from a replacement handset turned the wrong sale green, by the link of a lost handset's order | fixed |
 | [141](141-a-twins-payment-to-itself.md) | With two handsets on one key, one showed a checked balance that the account had never had | fixed |
 | [142](142-a-forgotten-prevote.md) | A witness on an old disk forgot a prevote that a freeze or a move had overtaken, and three such gave two certificates | fixed |
+| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | fixed |
+| [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed |

@@ -177,6 +177,11 @@ impl Atlas {
         relay.index() < self.charter.founded().relays
     }
 
+    /// Whether this edition of the charter has the relay's number as a spare one.
+    pub(crate) fn is_unlisted(&self, relay: RelayId) -> bool {
+        !self.was_surveyed(relay) && self.charter.relay(relay).is_vacant()
+    }
+
     pub(crate) fn links(&self, from: SiteId) -> &[Link] {
         &self.links[from.index()]
     }

@@ -27,7 +27,7 @@ pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 pub use health::Trouble;
 
 use crate::handset::Handset;
@@ -69,6 +69,8 @@ pub enum Event {
     /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
     /// given up in silence.
     Stranded { port: Port, parcel: Parcel },
+    /// A relay was heard whose number is a spare one in this node's charter. For a while, parcels to it go there directly.
+    Unlisted { relay: RelayId },
 }
 
 /// One node's share of the mesh.
@@ -103,11 +105,16 @@ impl Mesh {
         }
     }
 
-    /// Relays only: says a parcel once to the handsets that this relay keeps, whatever its address.
-    pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel) {
+    /// Relays only: says a parcel once to the handsets that this relay keeps and to those at `others`, whatever its address.
+    pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel, others: &[SiteId]) {
         if let Kind::Relay(relay) = &mut self.0 {
-            relay.cry(now, port, parcel);
+            relay.cry(now, port, parcel, others);
         }
+    }
+
+    /// Relays only: the spots that this relay reaches, and whose louder relays all seem to be down.
+    pub fn unkept_spots(&self, now: Time) -> Vec<SiteId> {
+        if let Kind::Relay(relay) = &self.0 { relay.unkept_spots(now) } else { Vec::new() }
     }
 
     /// Relays only: the ledger's answers to handsets that begin with these bytes are not worth carrying any more.

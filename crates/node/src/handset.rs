@@ -278,6 +278,11 @@ impl Handset {
                         self.chassis.with_turn(now, |turn| reader.wonder(turn));
                     }
                 }
+                Some(Event::Unlisted { relay }) => {
+                    if let Some(reader) = &mut self.reader {
+                        self.chassis.with_turn(now, |turn| reader.hear_unlisted(turn, relay));
+                    }
+                }
                 Some(Event::Overheard { .. }) => {}
                 None => break,
             }

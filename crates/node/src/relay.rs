@@ -107,6 +107,11 @@ impl Relay {
                         witness.handle_stranded(turn, parcel.to, message);
                     });
                 }
+                Event::Unlisted { relay } => {
+                    if let Some(crier) = &mut self.crier {
+                        self.chassis.with_turn(now, |turn| crier.doubt(turn, Some(Address::Relay(relay))));
+                    }
+                }
                 Event::Arrived { .. } | Event::Stranded { .. } => {}
             }
         }

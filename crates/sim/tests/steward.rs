@@ -4,6 +4,8 @@
 mod bypass;
 #[path = "steward/fetching.rs"]
 mod fetching;
+#[path = "steward/reach.rs"]
+mod reach;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 

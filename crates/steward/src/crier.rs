@@ -7,8 +7,8 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
+use harrow_charter::stewardship::{Amendment, Change};
+use harrow_charter::{Address, Charter, Parcel, RelayId, SiteId, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Turn, Witness};
 use rand::Rng;
@@ -19,7 +19,7 @@ use crate::answers::{Answerer, Load};
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::Message;
 use crate::pace::is_idle;
-use crate::tree::Tree;
+use crate::tree::{Tree, stand_ins};
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
 /// But not where it may only be busy, or in a jam every relay ends up calling every other.
@@ -32,7 +32,20 @@ const CALL_DELAY: Duration = Duration::from_secs(10);
 const WAKING_PATIENCE: Duration = Duration::from_secs(300);
 /// A longer run is a relay catching up on old news.
 const CRIED_MAX: usize = 3;
+/// An added relay cries for those who lack its amendment this often in the long run, which is about a tenth of its airtime.
+const LAGGARDS_GAP: Duration = Duration::from_secs(2 * 3600);
+const LAGGARDS_GAP_MIN: Duration = Duration::from_secs(900);
+const LAGGARDS_SAVED_MAX: u32 = 6;
 const NOTICES_MAX: usize = 64;
+
+/// The spots to which something is cried.
+pub enum Audience {
+    /// Those that the relay keeps.
+    Kept,
+    /// Also those whose keepers seem to be down.
+    AlsoUnkept,
+    Also(Vec<SiteId>),
+}
 
 pub struct Crier {
     id: RelayId,
@@ -42,11 +55,13 @@ pub struct Crier {
     doubts: BTreeMap<RelayId, Doubts>,
     /// When to cry the amendments after this edition.
     news: Option<(Time, u32)>,
-    /// When each notice that has been passed on was issued.
-    noted: BTreeSet<u32>,
+    /// When each notice that has been passed on was issued, and in the place of which other keeper it was cried.
+    noted: BTreeSet<(u32, Option<RelayId>)>,
     /// When to wonder why a witness is still waking.
     woken_by: Option<Time>,
-    cries: Vec<(Time, Message)>,
+    cries: Vec<(Time, Parcel, Audience)>,
+    /// When it may next cry for laggards, and when it will have all such cries saved up again.
+    laggards_pace: (Time, Time),
 }
 
 impl Crier {
@@ -71,6 +86,7 @@ impl Crier {
             noted: BTreeSet::new(),
             woken_by: None,
             cries: Vec::new(),
+            laggards_pace: Default::default(),
         };
         if start == Start::Restart {
             for &peer in crier.tree.neighbours(id) {
@@ -99,9 +115,13 @@ impl Crier {
     ) -> Option<Charter> {
         match message {
             Message::Edition { edition, is_question } => {
+                self.cry_for_laggards(turn, from, edition);
                 self.gossip.hear_edition(turn, from, edition, is_question)
             }
-            Message::Want { number } => self.gossip.hear_want(turn, from, number),
+            Message::Want { number } => {
+                self.cry_for_laggards(turn, from, number.saturating_sub(1));
+                self.gossip.hear_want(turn, from, number)
+            }
             Message::Amendment(amendment) => {
                 let charter = self.gossip.hear_amendment(turn, &amendment)?;
                 if let Change::AddRelay(_) = amendment.change {
@@ -120,14 +140,32 @@ impl Crier {
             }
             Message::Introduce { to } => self.gossip.hear_introduction(turn, from, to),
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
+            Message::StandIn { notice, keeper } => self.stand_in(turn, from, notice, keeper),
             Message::Question { serial, question, tag } => {
                 if self.answerer.admits(turn.charter, serial, &question, tag) {
                     self.answerer.answer(turn, serial, &question, witnesses, load)
                 }
             }
-            Message::Cried(_) | Message::Noted { .. } | Message::Answer { .. } => {}
+            Message::Cried(_) | Message::Noted { .. } | Message::StoodIn { .. } | Message::Answer { .. } => {}
         }
         None
+    }
+
+    /// A handset that does not know of this added relay may be one of a whole village, which it could not serve one by one.
+    /// So it also cries there the next amendment that this one lacks.
+    fn cry_for_laggards(&mut self, turn: &Turn, from: Address, edition: u32) {
+        let lacked = turn.charter.amendments().get(edition as usize..).unwrap_or_default();
+        let is_own = |it: &Amendment| matches!(&it.change, Change::AddRelay(added) if added.relay == self.id);
+        let (next_at, rested) = self.laggards_pace;
+        if let Some(handset) = from.handset().filter(|_| lacked.iter().any(is_own))
+            && turn.now >= next_at.max(rested - LAGGARDS_GAP * LAGGARDS_SAVED_MAX)
+        {
+            self.laggards_pace = (turn.now + LAGGARDS_GAP_MIN, rested.max(turn.now) + LAGGARDS_GAP);
+            let audience = Audience::Also([turn.charter.handset(handset).home].into());
+            // As a text it would wait for ever behind the answers to their questions.
+            let parcel = Message::Amendment(lacked[0].clone()).to_parcel(Address::Nearby, Urgency::Payment);
+            self.cries.push((turn.now + CRY_DELAY, parcel, audience));
+        }
     }
 
     /// A handset that does not know this relay's new key, or that its own is retired, cannot get a parcel taken.
@@ -153,33 +191,53 @@ impl Crier {
         }
     }
 
-    /// A signature has failed, perhaps because this relay or `sender` lacks a new key.
+    /// A signature has failed, perhaps because this relay or `sender` lacks a new key. Or `sender` is a relay that it does not know.
     pub fn doubt(&mut self, turn: &mut Turn, sender: Option<Address>) {
         let peer = match sender {
             Some(Address::Relay(peer)) if peer != self.id => Some(peer),
             _ => self.peers(turn.charter).choose(turn.dice).copied(),
         };
         if let Some(peer) = peer.filter(|&peer| self.doubts.entry(peer).or_default().heeds(turn)) {
-            // Asked once: if it matters, another signature will fail.
+            // Asked once: if it matters, another signature will fail, or that relay will be heard again.
             let question = Message::Edition { edition: turn.charter.edition(), is_question: true };
             question.send(turn, Address::Relay(peer), Urgency::Payment);
         }
     }
 
-    fn hear_notice(&mut self, turn: &mut Turn, from: Address, notice: Notice) {
-        let issued_s = notice.issued_s;
-        let is_forgotten = self.noted.len() >= NOTICES_MAX && self.noted.first() > Some(&issued_s);
+    /// Whether the notice is sound and new. The desk is told of any that is sound.
+    fn note(&mut self, turn: &mut Turn, from: Address, notice: &Notice, keeper: Option<RelayId>) -> bool {
+        let (issued_s, key) = (notice.issued_s, (notice.issued_s, keeper));
+        let is_forgotten = self.noted.len() >= NOTICES_MAX && self.noted.first() > Some(&key);
         if is_forgotten || notice.is_stale(turn.date()) || !notice.is_genuine(turn.charter, turn.verifier) {
-            return;
+            return false;
         }
         if turn.charter.steward().is_some_and(|steward| from == Address::Handset(steward.handset)) {
-            Message::Noted { issued_s }.send(turn, from, Urgency::Text);
+            let answer =
+                keeper.map_or(Message::Noted { issued_s }, |keeper| Message::StoodIn { issued_s, keeper });
+            answer.send(turn, from, Urgency::Text);
         }
-        if !self.noted.insert(issued_s) {
-            return;
-        }
+        let is_new = self.noted.insert(key);
         if self.noted.len() > NOTICES_MAX {
             self.noted.pop_first();
+        }
+        is_new
+    }
+
+    fn stand_in(&mut self, turn: &mut Turn, from: Address, notice: Notice, keeper: RelayId) {
+        let is_in_reach = |&spot: &SiteId| stand_ins(turn.charter, spot).contains(&self.id);
+        let spots = Vec::from_iter(notice.spots_of(keeper, turn.charter).filter(is_in_reach));
+        if notice.village.is_some() && !spots.is_empty() && self.note(turn, from, &notice, Some(keeper)) {
+            self.cries.push((
+                turn.now + CRY_DELAY.mul_f32(turn.dice.random()),
+                Message::Cried(notice).to_parcel(Address::Nearby, Urgency::Text),
+                Audience::Also(spots),
+            ));
+        }
+    }
+
+    fn hear_notice(&mut self, turn: &mut Turn, from: Address, notice: Notice) {
+        if !self.note(turn, from, &notice, None) {
+            return;
         }
         let source = if let Address::Relay(relay) = from { Some(relay) } else { None };
         let mut onward: Vec<_> =
@@ -191,11 +249,17 @@ impl Crier {
                 onward.extend(self.tree.beyond(next, Some(self.id)));
             }
         }
-        self.cries.push((turn.now + CRY_DELAY.mul_f32(turn.dice.random()), Message::Cried(notice)));
+        // For a village's notice it is the desk that finds a stand-in.
+        let audience = if notice.village.is_none() { Audience::AlsoUnkept } else { Audience::Kept };
+        self.cries.push((
+            turn.now + CRY_DELAY.mul_f32(turn.dice.random()),
+            Message::Cried(notice).to_parcel(Address::Nearby, Urgency::Text),
+            audience,
+        ));
     }
 
     /// Returns what is now to be said to the handsets in earshot.
-    pub fn handle_timeout(&mut self, turn: &mut Turn, witnesses: &[Witness]) -> Vec<Parcel> {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, witnesses: &[Witness]) -> Vec<(Parcel, Audience)> {
         if self.woken_by.take_if(|by| *by <= turn.now).is_some() && !witnesses.iter().all(Witness::is_awake) {
             self.woken_by = Some(turn.now + WAKING_PATIENCE);
             self.doubt(turn, None);
@@ -209,17 +273,16 @@ impl Crier {
                 }
             }
         }
-        let notices = self.cries.extract_if(.., |(at, _)| *at <= turn.now);
-        let mut cries: Vec<_> =
-            notices.map(|(_, notice)| notice.to_parcel(Address::Nearby, Urgency::Text)).collect();
+        let due = self.cries.extract_if(.., |(at, ..)| *at <= turn.now);
+        let mut cries: Vec<_> = due.map(|(_, parcel, audience)| (parcel, audience)).collect();
         if let Some((_, since)) = self.news.take_if(|(at, _)| *at <= turn.now)
             && let news = &turn.charter.amendments()[since as usize..]
             && news.len() <= CRIED_MAX
         {
             let urgency = urgency_for_handsets(turn.charter, since, Address::Nearby);
-            cries.extend(
-                news.iter().map(|it| Message::Amendment(it.clone()).to_parcel(Address::Nearby, urgency)),
-            );
+            cries.extend(news.iter().map(|it| {
+                (Message::Amendment(it.clone()).to_parcel(Address::Nearby, urgency), Audience::Kept)
+            }));
         }
         cries
     }
@@ -227,7 +290,7 @@ impl Crier {
     pub fn poll_timeout(&self) -> Option<Time> {
         self.cries
             .iter()
-            .map(|(at, _)| *at)
+            .map(|(at, ..)| *at)
             .chain(self.news.map(|(at, _)| at))
             .chain(self.gossip.due())
             .chain(self.woken_by)

@@ -22,7 +22,7 @@ mod tree;
 pub mod vitals;
 
 pub use answers::Load;
-pub use crier::Crier;
+pub use crier::{Audience, Crier};
 pub use desk::Desk;
 pub use gossip::{drop_rivals, drop_withheld, has_foreign_amendments, keep_amendments, restore};
 pub use notice::{NOTICE_BYTES_MAX, Notice};

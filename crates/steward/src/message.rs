@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, Urgency, WardId};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use harrow_ledger::message::{Nonce, Position};
 use harrow_ledger::papers::{Closing, Record, RecordKey, Stamp};
 use harrow_ledger::{NetPosition, Turn};
@@ -54,6 +54,15 @@ pub enum Message {
     /// A newcomer to a relay: call this handset, which may be too far behind to read my number.
     Introduce {
         to: HandsetId,
+    },
+    /// The desk to a relay: cry this village's notice in the place of a keeper that does not answer.
+    StandIn {
+        notice: Notice,
+        keeper: RelayId,
+    },
+    StoodIn {
+        issued_s: u32,
+        keeper: RelayId,
     },
 }
 

@@ -4,8 +4,10 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Signature, Verifier};
-use harrow_charter::{Charter, SiteId};
+use harrow_charter::{Charter, RelayId, SiteId};
 use serde::{Deserialize, Serialize};
+
+use crate::tree::keeper;
 
 /// With its signature it then fits one frame.
 pub const NOTICE_BYTES_MAX: usize = 110;
@@ -51,6 +53,18 @@ impl Notice {
 
     pub fn village_name<'a>(&self, charter: &'a Charter) -> Option<&'a str> {
         Some(&charter.survey.sites.get(self.village?.index())?.village)
+    }
+
+    /// The spots that it is for.
+    pub(crate) fn spots(&self, charter: &Charter) -> impl Iterator<Item = SiteId> {
+        (charter.relays.len()..charter.survey.sites.len())
+            .map(SiteId::at)
+            .filter(|&spot| self.is_for(spot, charter))
+    }
+
+    /// Those of them that this relay keeps.
+    pub(crate) fn spots_of(&self, relay: RelayId, charter: &Charter) -> impl Iterator<Item = SiteId> {
+        self.spots(charter).filter(move |&spot| keeper(charter, spot) == relay)
     }
 
     pub(crate) fn is_for(&self, site: SiteId, charter: &Charter) -> bool {

@@ -7,7 +7,7 @@ use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, Change, Move};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, Urgency};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, RelayId, SEATS, Urgency};
 use harrow_ledger::Turn;
 use rand::Rng;
 
@@ -51,6 +51,8 @@ pub struct Reader {
     doubts: Doubts,
     /// The relay that is being asked, and how many have been.
     source: Option<(Address, u32)>,
+    /// A relay in earshot that the charter does not list yet. It has what is missing, and may be the only way out.
+    unlisted: Option<RelayId>,
     /// It is in no hurry to ask.
     is_leisurely: bool,
     /// No relay has said since the start that it holds no more. Peers that knew this handset before will not tell it.
@@ -82,6 +84,7 @@ impl Reader {
             gossip: Gossip::load(turn, disk)?,
             doubts: Doubts::default(),
             source: None,
+            unlisted: None,
             is_leisurely: false,
             may_be_behind: start == Start::Restart,
             impatient_at: None,
@@ -134,10 +137,7 @@ impl Reader {
                 None
             }
             Message::Amendment(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
-                if !self.is_asking() {
-                    let wait = LEISURE.mul_f32(turn.dice.random());
-                    self.ask(turn, wait);
-                }
+                self.ask_at_leisure(turn);
                 None
             }
             Message::Amendment(ref amendment) => self.gossip.hear_amendment(turn, amendment),
@@ -148,6 +148,8 @@ impl Reader {
             Message::Notice(_)
             | Message::Introduce { .. }
             | Message::Noted { .. }
+            | Message::StandIn { .. }
+            | Message::StoodIn { .. }
             | Message::Question { .. }
             | Message::Answer { .. } => None,
         }?;
@@ -224,6 +226,23 @@ impl Reader {
         if self.gossip.is_fetching() { Some(true) } else { (!self.is_asking_now()).then_some(false) }
     }
 
+    /// A relay was heard that has a spare number in this handset's charter.
+    pub fn hear_unlisted(&mut self, turn: &mut Turn, relay: RelayId) {
+        self.unlisted = Some(relay);
+        self.ask_at_leisure(turn);
+    }
+
+    fn ask_at_leisure(&mut self, turn: &mut Turn) {
+        if !self.is_asking() {
+            let wait = LEISURE.mul_f32(turn.dice.random());
+            self.ask(turn, wait);
+        }
+    }
+
+    fn unlisted(&self, charter: &Charter) -> Option<RelayId> {
+        self.unlisted.filter(|&relay| charter.relay(relay).is_vacant())
+    }
+
     fn is_asking_now(&self) -> bool {
         self.is_asking() && !self.is_leisurely
     }
@@ -248,7 +267,8 @@ impl Reader {
     fn ask(&mut self, turn: &mut Turn, wait: Duration) {
         self.is_leisurely = !wait.is_zero();
         let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
-        self.turn_to(Address::Relay(keeper(turn.charter, home)), 1, turn.now + wait);
+        let relay = self.unlisted(turn.charter).unwrap_or_else(|| keeper(turn.charter, home));
+        self.turn_to(Address::Relay(relay), 1, turn.now + wait);
     }
 
     fn turn_to(&mut self, source: Address, count: u32, at: Time) {
@@ -278,7 +298,10 @@ impl Reader {
                 self.source.filter(|&(source, _)| source == peer && tries > TRIES_PER_RELAY)
             {
                 let any_seat = turn.charter.witnesses(self.member)[turn.dice.random_range(0..SEATS)];
-                self.turn_to(Address::Relay(any_seat), count + 1, turn.now);
+                self.unlisted.take_if(|relay| peer == Address::Relay(*relay));
+                // The last is always a seat, since any member can pose as an unlisted relay.
+                let unlisted = self.unlisted(turn.charter).filter(|_| count + 1 < RELAYS_MAX);
+                self.turn_to(Address::Relay(unlisted.unwrap_or(any_seat)), count + 1, turn.now);
             }
         }
     }

@@ -4,11 +4,14 @@
 
 use alloc::vec::Vec;
 
-use harrow_charter::{Charter, RelayId, SiteId};
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::{Charter, Link, RelayId, SiteId};
 
 /// What a link that the survey did not find counts as, less a decibel for each kilometre. The mesh finds
 /// some way round.
 const UNHEARD_DB: f32 = -100.0;
+/// A relay stands in for a keeper only at spots that hear its loudest frames this often.
+const HEARD_CHANCE: f32 = 0.75;
 
 /// Each relay's neighbours.
 pub struct Tree(Vec<Vec<RelayId>>);
@@ -66,4 +69,15 @@ fn level(charter: &Charter, from: SiteId, to: SiteId) -> f32 {
 pub fn keeper(charter: &Charter, spot: SiteId) -> RelayId {
     let level = |relay: &RelayId| level(charter, (*relay).into(), spot);
     charter.relays_in_service().max_by(|a, b| level(a).total_cmp(&level(b))).expect("an exchange has relays")
+}
+
+/// The other relays that a spot hears well enough to be told something once, the loudest first.
+pub fn stand_ins(charter: &Charter, spot: SiteId) -> Vec<RelayId> {
+    let (keeper, level) = (keeper(charter, spot), |relay: &RelayId| level(charter, (*relay).into(), spot));
+    let is_heard = |link: &Link| link.delivery(SpreadingFactor::Sf10, charter.band.fading_db) >= HEARD_CHANCE;
+    let can_stand_in =
+        |&relay: &RelayId| relay != keeper && charter.survey.link(relay.into(), spot).is_some_and(is_heard);
+    let mut relays = Vec::from_iter(charter.relays_in_service().filter(can_stand_in));
+    relays.sort_by(|a, b| level(b).total_cmp(&level(a)));
+    relays
 }

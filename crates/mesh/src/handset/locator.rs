@@ -218,7 +218,7 @@ impl Locator {
         if is_relay {
             self.relay_heard = now;
             self.relays_heard.insert(site, now);
-            self.choose_sf(core, site, was_lost);
+            self.choose_sf(core, now, site, was_lost);
         }
         if self.place.spot != before.spot {
             self.note_move(atlas, now, before.spot, site, snr_db);
@@ -251,7 +251,7 @@ impl Locator {
     }
 
     /// With the relay of its spot gone, or far fainter than surveyed, a handset listens at whatever the one that answered needs.
-    fn choose_sf(&mut self, core: &Core, relay: SiteId, was_lost: bool) {
+    fn choose_sf(&mut self, core: &Core, now: Time, relay: SiteId, was_lost: bool) {
         let atlas = &*core.atlas;
         let usual = atlas.place(self.place.spot).sf;
         if (was_lost || self.place.sf != usual) && !atlas.markets.contains(&self.place.spot) {
@@ -264,7 +264,8 @@ impl Locator {
                     && (is_keeper || chance(sf, 0.0) >= 0.75)
                     && chance(sf, loss_db) >= LISTENING_CHANCE
             };
-            let needed = SpreadingFactor::ALL.into_iter().find(enough).unwrap_or(Sf10);
+            let unlisted = || core.neighbours.unlisted.sf_to(now, RelayId(relay.0)).map(|sf| sf.max(usual));
+            let needed = SpreadingFactor::ALL.into_iter().find(enough).or_else(unlisted).unwrap_or(Sf10);
             self.place.sf = if was_lost { needed } else { needed.min(self.place.sf) };
         }
     }

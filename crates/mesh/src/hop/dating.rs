@@ -8,6 +8,7 @@ use harrow_charter::{RelayId, SiteId};
 use rand::Rng;
 
 use super::{Core, patience};
+use crate::Event;
 use crate::channels::COMMON;
 use crate::clock::Question;
 use crate::wire::{self, Header, Opened, STAMP_CYCLE, Speaker, TICK};
@@ -30,7 +31,17 @@ impl Core {
         // A handset learns nothing from the strength of its neighbours in a market, and hears too many to remember.
         let is_chatter = site == frame.speaker.site() && self.atlas.markets.contains(&site);
         (is_chatter || self.frames_heard.insert(now, name_of(&frame), patience::REPLAY_MEMORY))
-            .then_some(frame)
+            .then_some(())?;
+        if let (Speaker::Relay { id, .. }, None) = (frame.speaker, frame.copies_left) {
+            self.note_if_unlisted(now, id, heard);
+        }
+        Some(frame)
+    }
+
+    fn note_if_unlisted(&mut self, now: Time, relay: RelayId, heard: Heard) {
+        if self.atlas.is_unlisted(relay) && self.neighbours.unlisted.hear(now, relay, heard) {
+            self.tell(Event::Unlisted { relay });
+        }
     }
 
     /// Also learns what it can of the time.
@@ -47,6 +58,7 @@ impl Core {
             let (challenge, ..) = self.clock.awaited(now)?;
             let answer = wire::open_time_answer(atlas, heard.bytes, challenge)?;
             self.clock.hear_answer(&atlas.seniority, began, relay, answer);
+            self.note_if_unlisted(now, relay, heard);
             return None;
         }
         let (is_relay, is_guess) = (atlas.relay_at(site).is_some(), opened.is_none());

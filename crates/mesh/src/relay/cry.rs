@@ -2,25 +2,57 @@
 //! nobody acks it.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::Parcel;
+use harrow_base::radio::SpreadingFactor;
+use harrow_charter::{Link, Parcel, RelayId, SiteId};
 
 use super::Relay;
 use crate::Port;
-use crate::route::Route;
-use crate::wire::{End, Hop, Piece};
+use crate::route::{GONE_PRICE, KEEPER_SILENCE_MAX, Route};
+use crate::wire::{End, Hop, Piece, Place};
+
+/// A radio that is heard this often is in earshot.
+const EARSHOT_CHANCE: f32 = 0.75;
 
 impl Relay {
-    pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel) {
+    /// It also stands in for the keepers of `others`, whose handsets may have gone to any higher spreading factor.
+    pub fn cry(&mut self, now: Time, port: Port, parcel: &Parcel, others: &[SiteId]) {
         let atlas = self.core.atlas.clone();
         let kept = atlas.links(self.id.into()).iter().filter(|link| atlas.keeper(link.to) == Some(self.id));
-        let places: BTreeMap<_, _> = kept.map(|link| atlas.place(link.to)).map(|it| (it.sf, it)).collect();
-        for place in places.into_values() {
-            for held in self.core.cut(now, port, End::Relay(self.id), End::Around(place), parcel) {
-                self.core.hold(now, held);
-            }
+        let others = others.iter().map(|&spot| atlas.place(spot)).flat_map(|usual| {
+            SpreadingFactor::ALL
+                .into_iter()
+                .filter(move |&sf| sf >= usual.sf)
+                .map(move |sf| Place { sf, ..usual })
+        });
+        let places: BTreeMap<_, _> =
+            others.chain(kept.map(|link| atlas.place(link.to))).map(|it| (it.sf, it)).collect();
+        // All are cut before any is held, or one for the same spot would pass for a duplicate.
+        let cut = |place| self.core.cut(now, port, End::Relay(self.id), End::Around(place), parcel);
+        for held in Vec::from_iter(places.into_values().flat_map(cut)) {
+            self.core.hold(now, held);
         }
+    }
+
+    /// The spots of other keepers at which this is the loudest relay that seems to be up.
+    pub fn unkept_spots(&self, now: Time) -> Vec<SiteId> {
+        let (atlas, neighbours) = (self.core.atlas.surveyed(), &self.core.neighbours);
+        let prices = neighbours.prices(atlas, now);
+        let seems_down = |relay: RelayId| {
+            let silence = now.since(neighbours.last_heard(relay).unwrap_or(self.core.clock.started_at));
+            let is_in_earshot = atlas.chance(relay, self.id, SpreadingFactor::Sf7) >= EARSHOT_CHANCE;
+            prices[relay.index()] >= GONE_PRICE || is_in_earshot && silence >= KEEPER_SILENCE_MAX
+        };
+        let is_unkept = |own: &&Link| {
+            let is_louder =
+                |&relay: &RelayId| atlas.link(relay, own.to).is_some_and(|it| it.snr_db > own.snr_db);
+            atlas.keeper(own.to) != Some(self.id)
+                && atlas.chance_over(own, SpreadingFactor::Sf10, 0.0) >= EARSHOT_CHANCE
+                && atlas.relays().filter(is_louder).all(seems_down)
+        };
+        atlas.spot_links(self.id.into()).iter().filter(is_unkept).map(|link| link.to).collect()
     }
 
     /// `None` unless the piece is a cry of this relay's.

@@ -70,14 +70,15 @@ impl Fairness {
             .iter()
             .map(|&it| self.proofs.make(it, &charter.member(it).key, frame.ticks, digest(pieces)));
         if !expected.any(|expected| frame.body.proofs.get(proof) == Some(&expected)) && !cfg!(fuzzing) {
-            // A handset that hears no other relay can learn of this one's new key only by asking it.
+            // A handset that hears no other relay can learn of this one's new key, or that it was added, only by asking it.
             // And the steward's may have a new key by an amendment that no relay has had from it yet.
             let is_desk = charter
                 .steward()
                 .is_some_and(|it| matches!(frame.speaker, Speaker::Handset { id, .. } if id == it.handset));
-            let may_ask = pieces.iter().any(|(_, piece)| {
-                matches!(piece.to, End::Relay(to) if is_desk || to == self.id && charter.was_replaced(to))
-            });
+            let has_new_key = || charter.was_replaced(self.id) || self.id.index() >= charter.founded().relays;
+            let may_ask = pieces.iter().any(
+                |(_, piece)| matches!(piece.to, End::Relay(to) if is_desk || to == self.id && has_new_key()),
+            );
             return if may_ask { self.unproved.charge(now, pieces) } else { Standing::Refused };
         }
         self.shares.entry(member).or_default().charge(now, pieces)

@@ -32,14 +32,25 @@ pub struct Posers {
     /// Until when each relay that said so is taken to be wary.
     wary_neighbours: BTreeMap<RelayId, Time>,
     strangers: Share,
+    /// For what an added relay and a neighbour say to each other. Until both have its amendment they have no codes, and
+    /// their other frames must not crowd that amendment out.
+    introductions: Share,
     /// No two frames may share a stamp.
     next_stamp: Time,
 }
 
 impl Posers {
     pub fn new(id: RelayId, secret: Secret) -> Self {
-        let (wary_until, wary_neighbours, strangers, next_stamp) = Default::default();
-        Self { id, proofs: Proofs::new(secret), wary_until, wary_neighbours, strangers, next_stamp }
+        let (wary_until, wary_neighbours, strangers, introductions, next_stamp) = Default::default();
+        Self {
+            id,
+            proofs: Proofs::new(secret),
+            wary_until,
+            wary_neighbours,
+            strangers,
+            introductions,
+            next_stamp,
+        }
     }
 
     /// A neighbour with a new key looks like a poser until the amendment has come.
@@ -76,7 +87,11 @@ impl Posers {
                 return true;
             }
         }
-        self.strangers.charge(now, &body.pieces) == Standing::Within
+        let is_between = |piece: &Piece| (piece.from, piece.to) == (End::Relay(speaker), End::Relay(self.id));
+        let is_introduction = !(atlas.was_surveyed(speaker) && atlas.was_surveyed(self.id))
+            && body.pieces.iter().any(|(_, piece)| is_between(piece));
+        let share = if is_introduction { &mut self.introductions } else { &mut self.strangers };
+        share.charge(now, &body.pieces) == Standing::Within
     }
 
     /// Makes room in a frame for as many codes as are wanted and fit.

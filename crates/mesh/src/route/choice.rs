@@ -85,6 +85,13 @@ impl Sender<'_> {
     /// If every way downhill is dead, or all that are left to a payment are poor, the piece is told which relays to go
     /// round. Every relay after this one then sees the same new slope.
     pub fn route(&self, piece: &mut Piece, pocket_misses: u8) -> Option<Route> {
+        if let End::Relay(near) = piece.to
+            && self.atlas.is_unlisted(near)
+        {
+            let sf = self.neighbours.unlisted.sf_to(self.now, near)?;
+            let route = Route::direct(Hop::Relay { near, far: None }, sf);
+            return Some(Route { ack_sf: self.listening.unwrap_or(sf), ..route });
+        }
         self.route_round(piece, pocket_misses).or_else(|| {
             // A relay that it was told to go round may be back, and be the only way.
             let is_back = |relay: &RelayId| self.neighbours.is_heard_lately(self.now, *relay);
@@ -218,9 +225,14 @@ impl Sender<'_> {
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        let is_express = piece.urgency == Urgency::Payment && self.names_takers;
+        let may_echo = !self.is_added_relays_word_to_neighbour(piece);
+        let is_express = piece.urgency == Urgency::Payment && self.names_takers && may_echo;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
-        let leaps = if piece.urgency == Urgency::Payment { Vec::new() } else { self.leaps(size, &steps) };
+        let leaps = if piece.urgency == Urgency::Payment || !may_echo {
+            Vec::new()
+        } else {
+            self.leaps(size, &steps)
+        };
         for near in steps.iter().filter(|_| by_any.is_none()) {
             self.weigh(piece, size, near, &steps, &leaps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
@@ -229,6 +241,12 @@ impl Sender<'_> {
             });
         }
         best.into_iter().chain(by_any).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
+    }
+
+    /// An echo's spot is named by the speaker's links, so a neighbour that lacks those cannot read a frame that asks for one.
+    fn is_added_relays_word_to_neighbour(&self, piece: &Piece) -> bool {
+        matches!((piece.from, piece.to), (End::Relay(from), End::Relay(to))
+            if !self.atlas.was_surveyed(from) && self.site == from.into() && cost::hop_ms(self.atlas, from, to).is_some())
     }
 
     /// The last hop of a ward's answer, whatever it costs.

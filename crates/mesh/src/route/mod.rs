@@ -15,6 +15,7 @@ mod odds;
 mod outages;
 mod reach;
 mod slope;
+mod unlisted;
 mod whereabouts;
 
 pub use choice::{KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};

@@ -10,6 +10,7 @@ use harrow_charter::{Link, RelayId, SiteId};
 
 use super::estimate::{Estimate, MISPLACED_DB};
 use super::outages::Outages;
+use super::unlisted::Unlisted;
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::wire::{Hop, Outage};
@@ -140,6 +141,7 @@ pub struct Neighbours {
     /// A handset's, of the link from each relay to where it is. A relay has its own in its atlas.
     estimates: BTreeMap<RelayId, Estimate>,
     pub outages: Outages,
+    pub unlisted: Unlisted,
     weather_db: f32,
     /// Whether that has been measured since `aged_at`.
     is_weather_fresh: bool,

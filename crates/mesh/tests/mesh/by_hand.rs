@@ -44,7 +44,7 @@ fn bustle(valley: &mut Valley, seconds: u64) {
         for relay in [3, 7] {
             let (to, purpose) = (address(relay), Purpose::Upkeep);
             let parcel = Parcel { to, urgency: Text, purpose, bytes: bytes[..4].into() };
-            valley.with(relay, |mesh, now| mesh.cry(now, Port::Ledger, &parcel));
+            valley.with(relay, |mesh, now| mesh.cry(now, Port::Ledger, &parcel, &[]));
         }
         valley.run(30);
     }

@@ -49,7 +49,7 @@ fn market_day(seed: u64) -> Valley {
 fn cry(valley: &mut Valley, relay: usize) {
     let bytes = valley.now.as_secs().to_le_bytes().into();
     let parcel = Parcel { to: address(relay), urgency: Text, purpose: Purpose::Upkeep, bytes };
-    valley.with(relay, |mesh, now| mesh.cry(now, Port::Ledger, &parcel));
+    valley.with(relay, |mesh, now| mesh.cry(now, Port::Ledger, &parcel, &[]));
 }
 
 fn trade(valley: &mut Valley, seconds: u64) {

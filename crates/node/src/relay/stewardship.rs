@@ -1,12 +1,13 @@
 //! A relay's dealings with the steward.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::{Address, Charter};
 use harrow_mesh::{Event, Port};
-use harrow_steward::Load;
 use harrow_steward::message::{Message, Question};
+use harrow_steward::{Audience, Load};
 
 use super::Relay;
 use crate::chassis::is_due;
@@ -71,8 +72,15 @@ impl Relay {
     pub(super) fn tend_crier(&mut self, now: Time) {
         self.heed_failures(now, None);
         if let Some(crier) = self.crier.as_mut().filter(|crier| is_due(crier.poll_timeout(), now)) {
-            for parcel in self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses)) {
-                self.chassis.mesh.cry(now, Port::Ledger, &parcel);
+            for (parcel, audience) in
+                self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses))
+            {
+                let others = match audience {
+                    Audience::Kept => Vec::new(),
+                    Audience::AlsoUnkept => self.chassis.mesh.unkept_spots(now),
+                    Audience::Also(spots) => spots,
+                };
+                self.chassis.mesh.cry(now, Port::Ledger, &parcel, &others);
             }
         }
     }

@@ -342,6 +342,9 @@ impl Desk {
         let Address::Relay(relay) = from else { return };
         match *message {
             Message::Noted { issued_s } => self.notices.hear_noted(turn, relay, issued_s),
+            Message::StoodIn { issued_s, keeper } => {
+                self.notices.hear_stood_in(turn, relay, issued_s, keeper)
+            }
             Message::Answer { serial, ref answer, tag }
                 if self.asker.serials.contains(&serial)
                     && tag == answer.tag(&self.asker.secret, &turn.charter.relay(relay).key, serial) =>

@@ -1,7 +1,7 @@
 //! The notices that the steward has issued. Each is sent until the relays that start it off have it, or would
 //! turn it away as stale.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -15,13 +15,14 @@ use serde::{Deserialize, Serialize};
 use super::{TaskError, own_relay, own_ward};
 use crate::message::Message;
 use crate::pace::after_patience;
-use crate::tree::keeper;
+use crate::tree::{keeper, stand_ins};
 use crate::{NOTICE_BYTES_MAX, Notice};
 
 const ISSUED: Table<u32, Notice> = Table::new(0x72);
 const UNNOTED: Table<(u32, RelayId), ()> = Table::new(0x7c);
 
 const AGAIN: Backoff = Backoff::secs(40, 1800);
+const KEEPER_TRIES: u32 = 2;
 const ISSUED_MAX: usize = 50;
 
 /// How far a notice has got.
@@ -39,12 +40,14 @@ pub struct Notices {
     /// For each notice, the relays that have yet to say that they have it: when to try next, and how often they were.
     unnoted: BTreeMap<(u32, RelayId), (Option<Time>, u32)>,
     start: Start,
+    /// The spots at which another relay has cried a notice, while their keeper is still waited for.
+    stood_in: BTreeSet<(u32, SiteId)>,
 }
 
 impl Notices {
     pub fn load(disk: &Disk, start: Start, now: Time) -> Result<Self, Damaged> {
         let unnoted = UNNOTED.load::<Vec<_>>(disk)?.into_iter().map(|(key, ())| (key, (Some(now), 0)));
-        Ok(Self { issued: ISSUED.load(disk)?, unnoted: unnoted.collect(), start })
+        Ok(Self { issued: ISSUED.load(disk)?, unnoted: unnoted.collect(), start, stood_in: BTreeSet::new() })
     }
 
     /// After a restart the clock may be anywhere, until a relay has given the date.
@@ -82,12 +85,9 @@ impl Notices {
         let date = self.date(turn).ok_or(TaskError::NoDate)?;
         let issued_s = (date.as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
         let notice = Notice::sign(issued_s, village, body, steward, charter);
-        let spots = (charter.relays.len()..charter.survey.sites.len()).map(SiteId::at);
         let relays: Vec<_> = match village {
             None => [own_relay(charter)].into(),
-            Some(_) => {
-                spots.filter(|&spot| notice.is_for(spot, charter)).map(|spot| keeper(charter, spot)).collect()
-            }
+            Some(_) => notice.spots(charter).map(|spot| keeper(charter, spot)).collect(),
         };
         for relay in relays {
             UNNOTED.put(turn.writes(), &(issued_s, relay), &());
@@ -109,12 +109,27 @@ impl Notices {
         self.strike(turn, issued_s, is_for_village.then_some(relay));
     }
 
+    /// A keeper is no longer waited for once others have stood in at all its spots.
+    pub fn hear_stood_in(&mut self, turn: &mut Turn, relay: RelayId, issued_s: u32, keeper: RelayId) {
+        let is_awaited = self.unnoted.contains_key(&(issued_s, keeper));
+        let Some(notice) = self.issued.get(&issued_s).filter(|it| is_awaited && it.village.is_some()) else {
+            return;
+        };
+        let spots = Vec::from_iter(notice.spots_of(keeper, turn.charter));
+        let reached = spots.iter().filter(|&&spot| stand_ins(turn.charter, spot).contains(&relay));
+        self.stood_in.extend(reached.map(|&spot| (issued_s, spot)));
+        if spots.iter().all(|&spot| self.stood_in.contains(&(issued_s, spot))) {
+            self.strike(turn, issued_s, Some(keeper));
+        }
+    }
+
     /// No longer waits for that relay, or with `None` for any.
     fn strike(&mut self, turn: &mut Turn, issued_s: u32, relay: Option<RelayId>) {
         let is_over = |key: &(u32, RelayId)| key.0 == issued_s && relay.is_none_or(|relay| relay == key.1);
         for (key, _) in self.unnoted.extract_if(.., |key, _| is_over(key)) {
             UNNOTED.remove(turn.writes(), &key);
         }
+        self.stood_in.retain(|&(issued_s, _)| self.unnoted.keys().any(|key| key.0 == issued_s));
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
@@ -126,11 +141,30 @@ impl Notices {
             let Some(notice) = self.issued.get(&issued_s).filter(|it| !is_stale(it)) else {
                 continue;
             };
-            // A notice to all can start from any relay, so it does not wait for one that is down.
-            let stand_in =
-                own_ward(turn.charter).map(|ward| turn.charter.ward(ward).seats[*tries as usize % SEATS]);
-            let to = stand_in.filter(|_| notice.village.is_none() && *tries % 2 == 1).unwrap_or(relay);
-            Message::Notice(notice.clone()).send(turn, Address::Relay(to), Urgency::Text);
+            let (charter, mut starter, mut others) = (turn.charter, relay, BTreeSet::new());
+            if notice.village.is_some() {
+                // The keeper has two tries, and then takes turns with the others that its spots hear.
+                let in_turn = |spot| {
+                    let relays = stand_ins(charter, spot);
+                    relays.get(tries.checked_sub(KEEPER_TRIES)? as usize % (relays.len() + 1)).copied()
+                };
+                let unserved =
+                    notice.spots_of(relay, charter).filter(|&it| !self.stood_in.contains(&(issued_s, it)));
+                others = unserved.filter_map(in_turn).collect();
+            } else if let Some(ward) = own_ward(charter).filter(|_| *tries % 2 == 1) {
+                // A notice to all can start from any relay, so it does not wait for one that is down.
+                starter = charter.ward(ward).seats[*tries as usize % SEATS];
+            }
+            if others.is_empty() {
+                Message::Notice(notice.clone()).send(turn, Address::Relay(starter), Urgency::Text);
+            }
+            for other in others {
+                Message::StandIn { notice: notice.clone(), keeper: relay }.send(
+                    turn,
+                    Address::Relay(other),
+                    Urgency::Text,
+                );
+            }
             (*due, *tries) = (Some(after_patience(turn, AGAIN.after(*tries))), *tries + 1);
         }
     }

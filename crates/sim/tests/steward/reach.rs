@@ -1,0 +1,245 @@
+//! Villages whose way to the rest of the valley dies, is replaced, or is a relay that was added.
+
+use std::sync::Arc;
+
+use harrow_charter::estimate_snr_db;
+use harrow_charter::stewardship::NewRelay;
+use harrow_scenario::draft::{HandsetRow, LinkRow, MemberRow, SiteKind, SiteRow};
+
+use super::*;
+
+/// The first of those who live in the village `far`.
+const FAY: MemberId = MemberId(2);
+
+/// Seven relays stand round the village `west`. The links are as the map suggests, and sites whose names begin with `r` are relays.
+fn valley(beyond: &[(&str, f64, f64)], villagers: usize) -> Draft {
+    let near = [
+        ("west", 0.0, 0.0),
+        ("r0", 0.0, 0.6),
+        ("r1", -0.4, -0.5),
+        ("r2", 0.7, 0.0),
+        ("r3", 1.3, 0.5),
+        ("r4", 1.6, -0.4),
+        ("r5", 2.3, 0.7),
+        ("r6", 2.7, -0.2),
+    ];
+    let site = |&(name, x_km, y_km): &(&str, f64, f64)| {
+        let (kind, village) =
+            if name.starts_with('r') { (SiteKind::Relay, "hill") } else { (SiteKind::Spot, name) };
+        SiteRow { site: name.into(), kind, village: village.into(), x_km, y_km, market: None }
+    };
+    let mut sites = Vec::from_iter(near.iter().chain(beyond).map(site));
+    sites.sort_by_key(|it| it.kind == SiteKind::Spot);
+    let link = |from: &SiteRow, to: &SiteRow| {
+        let roofs = [from, to].iter().filter(|it| it.kind == SiteKind::Relay).count();
+        let snr_db = estimate_snr_db((from.x_km - to.x_km).hypot(from.y_km - to.y_km), roofs);
+        LinkRow { from: from.site.clone(), to: to.site.clone(), snr_db, loss: 0.02 }
+    };
+    let links = sites.iter().flat_map(|from| sites.iter().map(move |to| link(from, to)));
+    let links =
+        links.filter(|it| it.snr_db > -15.0 && (it.from != it.to || !it.to.starts_with('r'))).collect();
+    let handset = |(home, n): (&str, u8)| HandsetRow { handset: format!("h{n}"), home: home.into() };
+    let handsets = ["west", "west"].into_iter().chain(vec!["far"; villagers]).zip(0..).map(handset).collect();
+    let member = |n| MemberRow { member: format!("m{n}"), handset: format!("h{n}"), credit_limit: 1000 };
+    Draft { sites, links, handsets, members: (0..2 + villagers).map(member).collect(), ..QUIET.draw(1) }
+}
+
+fn pay(payer: &str, payee: &str) -> Verb {
+    Verb::Pay { id: payer.into(), payer: payer.into(), payee: payee.into(), amount: 100, handset: None }
+}
+
+fn are_completed<const N: usize>(
+    scenario: &Scenario,
+    simulation: &Simulation<()>,
+    payers: [MemberId; N],
+) -> bool {
+    payers
+        .iter()
+        .all(|&it| handset(scenario, simulation, it).payments()[0].outcome == Some(Outcome::Completed))
+}
+
+/// The last of `beyond` is added in the first hour, and starts at the end of it.
+fn with_added_relay(
+    beyond: &[(&str, f64, f64)],
+    villagers: usize,
+    events: impl IntoIterator<Item = (u64, Verb)>,
+) -> (Scenario, Mischief) {
+    let (&(name, x_km, y_km), founded) = beyond.split_last().unwrap();
+    let mut founding = Arc::unwrap_or_clone(scenario_in(valley(founded, villagers), []).charter);
+    founding.reserve_relays(1);
+    let own = [(0, Verb::Off { node: name.into() }), (HOUR, Verb::On { node: name.into() })];
+    let mut scenario = scenario_in(valley(beyond, villagers), own.into_iter().chain(events));
+    let judges = Arc::make_mut(&mut scenario.charter);
+    (judges.wards, judges.numbering) = (founding.wards.clone(), founding.numbering);
+
+    let relay = founding.spare_relay().unwrap();
+    let card = Card::of(&Secret::from_seed(&scenario.relay_seed(relay)));
+    let added = NewRelay::estimate(name.into(), (x_km, y_km), card, &founding).unwrap();
+    let mut mischief = mischief(&scenario, &[(600, Task::Amend(Change::AddRelay(added)))]);
+    mischief.pranks.push((Time::from_secs(HOUR - 10), relay.into(), Prank::Refit));
+    (scenario, Mischief { founding: Some(founding.into()), ..mischief })
+}
+
+/// The village pays, and is paid, at the sixth hour. A blank handset has little airtime, and over a faint link needs more than an hour.
+fn trades_by_added_relay(beyond: &[(&str, f64, f64)], events: impl IntoIterator<Item = (u64, Verb)>) -> bool {
+    let trade = [(6 * HOUR, pay("m2", "m1")), (6 * HOUR, pay("m1", "m2"))];
+    let (scenario, mischief) = with_added_relay(beyond, 1, events.into_iter().chain(trade));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 8 * HOUR);
+    are_completed(&scenario, &simulation, [FAY, BEN])
+}
+
+fn off(at: u64, node: &str) -> (u64, Verb) {
+    (at, Verb::Off { node: node.into() })
+}
+
+/// `r7` is the only way to `r8`, until `r9` is added this far along the valley.
+fn behind_a_bridge(x_km: f64) -> [(&'static str, f64, f64); 4] {
+    [("far", 9.4, 0.0), ("r7", 5.6, -0.2), ("r8", 9.0, 0.0), ("r9", x_km, 0.3)]
+}
+
+#[test]
+fn a_relay_that_is_cut_off_learns_of_the_relay_that_is_added_to_reach_it() {
+    assert_eq!(
+        [5.0, 5.7, 6.5].map(|x_km| trades_by_added_relay(&behind_a_bridge(x_km), [off(10, "r7")])),
+        [true; 3]
+    );
+}
+
+/// Nobody pays, since a handset that has the amendment would then hand it to its relay.
+#[test]
+fn a_relay_behind_an_added_one_comes_back_from_its_founding_charter() {
+    let node = || "r8".to_string();
+    let wiped = [
+        off(3 * HOUR, "r8"),
+        (3 * HOUR + 1, Verb::Wipe { node: node() }),
+        (3 * HOUR + 60, Verb::On { node: node() }),
+    ];
+    let edition = |x_km| {
+        let (scenario, mischief) =
+            with_added_relay(&behind_a_bridge(x_km), 1, wiped.iter().cloned().chain([off(2 * HOUR, "r7")]));
+        let mut simulation = Simulation::new(&scenario, mischief, ());
+        play_on(&mut simulation, 4 * HOUR);
+        simulation.relay(RelayId(8).into()).unwrap().charter().edition()
+    };
+    assert_eq!([5.0, 5.7, 6.5].map(edition), [1; 3]);
+}
+
+#[test]
+fn a_handset_that_hears_only_an_added_relay_learns_of_it() {
+    let node = || "h2".to_string();
+    let ways_to_miss = [
+        [off(10, "h2"), (6 * HOUR - 1, Verb::On { node: node() })],
+        [(2 * HOUR, Verb::Destroy { node: node() }), (6 * HOUR - 1, Verb::Recover { handset: node() })],
+        [(10, Verb::Pause { node: node() }), (3 * HOUR, Verb::Resume { node: node() })],
+    ];
+    // The added relay is nearer to the village than the one that dies, or further from it.
+    let traded = [5.7, 4.6].map(|x_km| {
+        let beyond = [("far", 6.2, 0.0), ("r7", 5.6, -0.2), ("r8", x_km, 0.3)];
+        ways_to_miss
+            .clone()
+            .map(|it| trades_by_added_relay(&beyond, it.into_iter().chain([off(2 * HOUR, "r7")])))
+    });
+    assert_eq!(traded, [[true; 3]; 2]);
+}
+
+#[test]
+fn a_payee_that_lacks_the_added_relay_fetches_it_to_send_its_receipt() {
+    let beyond = [("far", 6.2, 0.0), ("r7", 5.6, -0.2), ("r8", 5.7, 0.3)];
+    let (scenario, mischief) = with_added_relay(&beyond, 1, [off(10, "r7"), (HOUR + 600, pay("m1", "m2"))]);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 3 * HOUR);
+    assert!(are_completed(&scenario, &simulation, [BEN]));
+}
+
+#[test]
+fn a_hundred_handsets_learn_of_an_added_relay_that_they_hear_only_faintly() {
+    let beyond = [("far", 6.2, 0.0), ("r7", 5.6, -0.2), ("r8", 4.6, 0.3)];
+    let (scenario, mischief) = with_added_relay(&beyond, 100, [off(10, "r7")]);
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, DAY);
+    let has_it = |&member: &u32| handset(&scenario, &simulation, MemberId(member)).charter().edition() == 1;
+    let count = (2..102).filter(has_it).count();
+    assert!(count >= 90, "{count} have the amendment");
+}
+
+/// Of ten notices, how many Fay has, and how many the desk lists as sent.
+fn notices_at_far(beyond: &[(&str, f64, f64)], dead: &[&str], is_for_all: bool) -> (usize, usize) {
+    let scenario = scenario_in(valley(beyond, 1), dead.iter().map(|node| off(HOUR, node)));
+    let home = scenario.charter.handset(scenario.charter.member(FAY).handset).home;
+    let village = (!is_for_all).then_some(home);
+    let tasks =
+        Vec::from_iter((3..13).map(|it| (it * HOUR, Task::Announce { village, body: it.to_string() })));
+    let simulation = play(&scenario, &tasks, DAY);
+    let sent =
+        handset(&scenario, &simulation, STEWARD).desk().unwrap().notices().filter(|it| it.1 == Passage::Sent);
+    (handset(&scenario, &simulation, FAY).notices().len(), sent.count())
+}
+
+/// The village's keeper is `r7`. The others keep no spot, and the village hears them well or only above SF7.
+fn beside_two_more(x_km: f64) -> [(&'static str, f64, f64); 4] {
+    [("far", 6.2, 0.0), ("r7", 6.0, -0.2), ("r8", x_km, 0.3), ("r9", x_km - 0.1, -0.3)]
+}
+
+/// A cry can be lost, so the measure is a valley that never had the dead relays. The count may fall two short of that.
+fn check_notices(is_for_all: bool) {
+    for (x_km, dead) in [(5.7, &["r7"][..]), (4.7, &["r7"]), (5.7, &["r7", "r8"])] {
+        let beyond = beside_two_more(x_km);
+        let alive = Vec::from_iter(beyond.into_iter().filter(|(name, ..)| !dead.contains(name)));
+        let (usual, _) = notices_at_far(&alive, &[], is_for_all);
+        let (heard, sent) = notices_at_far(&beyond, dead, is_for_all);
+        assert!(
+            usual > 2 && heard + 2 >= usual && sent == 10,
+            "{heard} of {usual}, {sent} sent: {x_km}, {dead:?}"
+        );
+    }
+}
+
+#[test]
+fn a_village_whose_keeper_is_dead_gets_its_notices_from_another_relay() {
+    check_notices(false);
+    assert_eq!(notices_at_far(&beside_two_more(5.7), &["r7", "r8", "r9"], false), (0, 0));
+}
+
+#[test]
+fn a_village_whose_keeper_is_dead_gets_the_notices_to_all() {
+    check_notices(true);
+}
+
+/// The old relay runs on for three hours before its successor takes its place.
+#[test]
+fn the_steward_replaces_the_only_relay_that_the_desk_hears_while_it_is_alive() {
+    let (node, relay) = (|| "r7".to_string(), RelayId(7));
+    let events = [
+        (4 * HOUR, Verb::Destroy { node: node() }),
+        (4 * HOUR + 20, Verb::On { node: node() }),
+        (5 * HOUR, pay("m2", "m1")),
+    ];
+    for restarts in [false, true] {
+        let restart = [off(HOUR + 1, "h2"), (HOUR + 60, Verb::On { node: "h2".into() })];
+        let events = events.iter().cloned().chain(restart.into_iter().filter(|_| restarts));
+        let mut scenario = scenario_in(valley(&[("far", 6.2, 0.0), ("r7", 5.6, -0.2)], 1), events);
+        scenario.appoint_steward(HandsetId(2), 0);
+        let card = Card::of(&Secret::from_seed(&successor_seed(&scenario, relay)));
+        let pranks = vec![
+            (Time::from_secs(HOUR), scenario.handset_of(FAY), Prank::Task(0)),
+            (Time::from_secs(4 * HOUR + 10), relay.into(), Prank::Refit),
+        ];
+        let tasks = vec![Task::Amend(Change::Replace { relay, card })];
+        let mut simulation =
+            Simulation::new(&scenario, Mischief { pranks, tasks, is_warm: true, ..Mischief::default() }, ());
+        play_on(&mut simulation, 3 * HOUR);
+        assert!(!handset(&scenario, &simulation, FAY).withholds(1), "today's charter cannot be had");
+        assert_eq!(simulation.relay(RelayId(0).into()).unwrap().charter().edition(), 1);
+        play_on(&mut simulation, 6 * HOUR);
+        let steward = handset(&scenario, &simulation, FAY);
+        assert!(
+            steward
+                .desk()
+                .unwrap()
+                .progress(&steward.charter().amendments()[0], steward.charter())
+                .is_in_force
+        );
+        assert!(are_completed(&scenario, &simulation, [FAY]));
+    }
+}
