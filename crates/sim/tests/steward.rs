@@ -12,7 +12,7 @@ mod two_desks;
 use harrow_base::Time;
 use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret, Words};
-use harrow_charter::stewardship::{Change, Move, Successor};
+use harrow_charter::stewardship::{Change, Membership, Move, Successor};
 use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId};
 use harrow_node::{Handset, Outcome, Relay};
 use harrow_scenario::draft::{Line, Verb};
@@ -22,7 +22,7 @@ use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Trial, replay_command};
 use harrow_sim::{Simulation, successor_seed};
-use harrow_steward::desk::{Audit, Passage, Task, Verdict};
+use harrow_steward::desk::{Audit, Departure, Passage, Task, Verdict};
 use rayon::prelude::*;
 
 const STEWARD: MemberId = MemberId(0);
@@ -784,4 +784,38 @@ fn a_steward_who_keeps_asking_for_reports_does_not_keep_the_desk_waiting_for_thr
     let scenario = scenario(dead.into_iter().chain(restart_desk(HOUR, 0.0)));
     let asking = (HOUR + 120..3 * HOUR).step_by(120).map(|at| (at, Task::AskForReports));
     assert_eq!(refusals(&scenario, &Vec::from_iter(asking.chain([(3 * HOUR, freeze(BEN))]))), [""; 0]);
+}
+
+/// The payer's ward is out of touch with the desk from before Ben begins to leave until the fourth hour.
+#[test]
+fn a_leaving_is_not_in_force_while_another_ward_can_still_pay_the_member() {
+    let mut valley = Recipe { handsets: 40, members: 40, relays: 24, ..QUIET }.draw(1);
+    valley.members.iter_mut().for_each(|member| member.credit_limit = 1000);
+    let charter = scenario_in(valley.clone(), []).charter;
+    let ward = charter.wards.iter().find(|ward| !ward.members.contains(&BEN)).unwrap();
+    let payer = charter.member(ward.members[0]);
+    let villages = Vec::from_iter(ward.members.iter().map(|&it| village(&charter, it)));
+    let spots =
+        charter.survey.sites[charter.relays.len()..].iter().filter(|it| villages.contains(&&*it.village));
+    let seats = ward.seats.iter().map(|&relay| charter.survey.site(relay.into()));
+    let sites = seats.chain(spots).map(|site| site.name.clone()).collect();
+    let pay = Verb::Pay {
+        id: "p".into(),
+        payer: payer.name.clone(),
+        payee: "m1".into(),
+        amount: 300,
+        handset: None,
+    };
+    let scenario = scenario_in(valley, [(1, Verb::Cut { sites }), (2 * HOUR, pay), (4 * HOUR, Verb::Heal)]);
+    let leave = Task::Amend(Change::Membership { member: BEN, membership: Membership::Leaving });
+    let state = |simulation: &Simulation<()>| {
+        let steward = handset(&scenario, simulation, STEWARD);
+        let (desk, charter) = (steward.desk().unwrap(), steward.charter());
+        (desk.departure(BEN), desk.progress(&charter.amendments()[0], charter).is_in_force)
+    };
+    let mut simulation = play(&scenario, &[(10, leave)], 3 * HOUR);
+    let while_cut = state(&simulation);
+    play_on(&mut simulation, 10 * HOUR);
+    assert_eq!(state(&simulation), (Some(Departure::Settled { balance: 300 }), true));
+    assert_eq!(while_cut, (Some(Departure::Checking { wards_left: 1 }), false));
 }

@@ -15,7 +15,7 @@ use super::Asker;
 use crate::message::Question;
 use crate::pace::{EARNING, affordable, after_patience};
 
-const AGREEING_MIN: usize = SEATS - 1;
+pub const AGREEING_MIN: usize = SEATS - 1;
 /// The wards are asked one after another, which also gives the amendment time to reach them.
 const WARD_PACE: Duration = Duration::from_secs(30);
 const AGAIN: Backoff = Backoff::secs(60, 1800);

@@ -493,10 +493,12 @@ fn handset_concerned(change: &Change, charter: &Charter) -> Option<HandsetId> {
 
 /// A payment that three witnesses report having voted for may be finished in spite of a freeze, a lower limit or a
 /// move. Two liars and one witness that has not heard are three, so these are in force only once all seven hold them.
+/// A leaving takes as many as the check that ends it, so that one dead relay in the valley holds up neither.
 fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
     let is_curb = match amendment.change {
         Change::Freeze { is_frozen, .. } => is_frozen,
         Change::Move(_) => true,
+        Change::Membership { membership: Membership::Leaving, .. } => return departures::AGREEING_MIN,
         Change::Limit { member, limit } => {
             let before = charter.limits(member).iter().rfind(|(number, _)| *number < amendment.number);
             before.is_some_and(|&(_, before)| limit < before)
@@ -509,6 +511,10 @@ fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
 /// The wards whose witnesses must know of a change for it to take effect.
 fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId> {
     match *change {
+        // It is the payer's ward that refuses a payment to the member.
+        Change::Membership { membership: Membership::Leaving, .. } => {
+            (0..charter.wards.len()).map(WardId::at).collect()
+        }
         Change::Admit { member, .. }
         | Change::Limit { member, .. }
         | Change::Freeze { member, .. }
