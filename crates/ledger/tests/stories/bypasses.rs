@@ -738,6 +738,19 @@ fn assert_outlives_dans_handset(exchange: &mut Exchange, cheat: impl FnOnce(&mut
     assert_eq!((exchange.balance(DAN), is_bypassed), (200, false), "a completed payment has vanished");
 }
 
+/// Forged cause, shown to these seats alone, makes them promise as altered firmware would.
+fn promise_the_last_round(exchange: &mut Exchange, seats: &[usize]) {
+    let opening = Opening::sign(ANN, 0, LAST_ROUND, 0, &anns_key(exchange), &exchange.charter);
+    let (reports, witnesses) = (last_reports(exchange, 0, None), exchange.witnesses(ANN));
+    exchange.lose(|from, _, _| from != GUEST);
+    for &seat in seats {
+        exchange.say(GUEST, witnesses[seat], Message::Reported { reports: reports.clone() });
+        exchange.say(GUEST, witnesses[seat], Message::Open { opening });
+    }
+    exchange.wait_s(1);
+    exchange.heal();
+}
+
 #[test]
 fn witnesses_that_restart_do_not_promise_the_last_round_on_the_word_of_liars() {
     for liars in [&[6][..], &[5, 6]] {
@@ -747,16 +760,7 @@ fn witnesses_that_restart_do_not_promise_the_last_round_on_the_word_of_liars() {
         half_steal(&mut exchange, &[(DAN, 200)], &[0, 1, 2, 3, 4]);
         let witnesses = exchange.witnesses(ANN);
         assert_outlives_dans_handset(&mut exchange, |exchange| {
-            // Forged cause, shown to them alone, makes the liars promise as altered firmware would.
-            let opening = Opening::sign(ANN, 0, LAST_ROUND, 0, &anns_key(exchange), &exchange.charter);
-            exchange.lose(|from, _, _| from != GUEST);
-            for &liar in liars {
-                let reports = last_reports(exchange, 0, None);
-                exchange.say(GUEST, witnesses[liar], Message::Reported { reports });
-                exchange.say(GUEST, witnesses[liar], Message::Open { opening });
-            }
-            exchange.wait_s(1);
-            exchange.heal();
+            promise_the_last_round(exchange, liars);
             // Two seats are away, so that the liars are among the four that are asked.
             for witness in [3, 4].map(|seat| witnesses[seat]) {
                 let away = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
@@ -896,8 +900,8 @@ fn a_waking_witness_asks_all_its_peers_if_too_few_have_listed_that_promise() {
         let mut exchange = exchange();
         exchange.switch_off(handset(ANN));
         move_key(&mut exchange, 1..=1);
-        deadlock(&mut exchange);
-        open_last_round(&mut exchange, 0, &others);
+        // With no votes, which would be another reason to ask them all.
+        promise_the_last_round(&mut exchange, &others);
         exchange.switch_on(exchange.witnesses(ANN)[6]);
         exchange.wait_s(300);
         assert_eq!(promised_by(&mut exchange, 6), LAST_ROUND, "{others:?}");
