@@ -16,3 +16,9 @@ A read that differs fails, and nothing more is written. The node then restarts, 
 
 ## Cost
 A hash of each page that is read or written, and about 40 bytes of memory for each page of 4,096. The time was not measured. No format changes. The request that meets the damage gets an error, and may be repeated.
+
+## Review
+Another tester flipped bits in running handsets and relays for 88 rounds. Balances and payments were always right. Relays met the damage only four times.
+
+The fix made `harrow cluster` fail now and then with "another process has the database open": two of its tests failed 11 times in 75 runs of the pair. The store locks the file while it looks at the header, and now did so for a new file too.
+It let go by closing the file, but a child process that another thread was starting held a copy. It now unlocks the file.

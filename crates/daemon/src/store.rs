@@ -102,15 +102,15 @@ impl Store {
     /// Checks every page, upgrades an older format, and makes an empty database if there is none.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let mut header = [0; pages::HEADER_BYTES];
-        let open = || fs::File::options().read(true).write(true).create(true).truncate(false).open(path);
-        if let Ok(file) = open()
-            && file.try_lock().is_ok()
-            && file.read_exact_at(&mut header, 0).is_ok()
-            && pages::prefer_the_later_commit(&mut header)
-        {
-            file.write_all_at(&header, 0)?;
+        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        if file.try_lock().is_ok() {
+            if file.read_exact_at(&mut header, 0).is_ok() && pages::prefer_the_later_commit(&mut header) {
+                file.write_all_at(&header, 0)?;
+            }
+            // Closing it would not do, since a child that another thread is starting holds a copy for a moment.
+            file.unlock()?;
         }
-        let store = Self::open_on(FileBackend::new(open()?))?;
+        let store = Self::open_on(FileBackend::new(file))?;
         sync_parent(path)?;
         Ok(store)
     }
@@ -192,7 +192,7 @@ impl Store {
     }
 
     fn noting<T>(&self, done: Result<T, StoreError>) -> Result<T, StoreError> {
-        done.inspect_err(|error| self.failure.set(Some(error.clone())))
+        done.inspect_err(|error| self.failure.set(self.failure.take().or(Some(error.clone()))))
     }
 
     fn commit(&self, writes: &Writes, at: Time, notices: &[Notice]) -> Result<(), StoreError> {

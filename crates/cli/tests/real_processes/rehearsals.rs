@@ -188,6 +188,6 @@ fn a_balance_that_is_still_unchecked_at_the_end_of_a_rehearsal_is_not_called_wro
     let rehearsal = Rehearsal::of(&[(0.0, cut)]);
     let played = rehearsal.cluster("run", &["--speed", "60", "--until", "60"]).output().unwrap();
     let summary = String::from_utf8_lossy(&played.stdout);
-    assert!(summary.contains("every promise was kept") && summary.contains("UNCHECKED"), "{summary}");
+    assert!(summary.contains("every promise was kept") && summary.contains("UNCHECKED"), "{played:?}");
     assert_eq!(played.status.code(), Some(3));
 }
