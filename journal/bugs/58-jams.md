@@ -81,6 +81,37 @@ and repeats and slower frames took about a third of its airtime. A relay with a 
 | `market-day-storm` | 1,676, 3,321 | **233, 248; 186, 134** |
 | `market-day-double` | 1,213, 3,540 | **2,384, 3,903 in a trial build without 114; 649, 2,298; 602, 2,093 with seed 901** |
 
+## The two slowest days, piece by piece
+Both were played at `9069c472` with every piece logged, and then again with a later end, only to see when they clear. Neither hangs.
+
+**`market-day-outage --seed 2 --valley 6`** has 1,825 texts left at hour 36. The last is acknowledged at hour 40.8, and every promise is then kept.
+The two dead witnesses were two of the five relays of village v20, and 1,806 of those texts are from or to that village or the three beyond it. Their way is by r58, r61, r62 and r64.
+
+- No airtime lies idle there. From hour 14 to 36 those four sent for 2,878 s, which is 91% of their budget. The reserve for payments is 7% of it.
+- They needed 468 s more, or 16%, to finish. At hour 36 they held 2,953 of the 3,060 pieces in all the relays' queues, and r61 alone held 1,996.
+- Of the 2,878 s, 61% was first copies, 18% repeats after a lost frame or ack, 12% copies of what had arrived, and 8% frames with no piece in them, such as lone acks.
+
+The trials below are one run each, and are the same as the first row up to hour 14. An *oracle* gives the relays knowledge that no radio could, for nothing, and so shows about the most that a rule could gain. None was kept.
+
+| from hour 14 | texts not stored at hour 36 | not acknowledged | last ack, at hour |
+|---|--:|--:|--:|
+| As it is | 1,825 | 3,848 | 40.8 |
+| Nudges wait out a jam, since the answer to each is a whole certificate | 2,026 | 4,013 | 41.6 |
+| An oracle drops every copy of what has arrived | 892 | 2,344 | |
+| That, and nudges wait | 331 | 927 | |
+| Relays in earshot are priced by their true queues, which an oracle tells | 259 | 1,422 | 39.6 |
+| All three | 50 | 59 | |
+
+With the first oracle, 2 to 8 texts never came, probably because it also drops a text that its reader asks for again. So the day is not clean even with both oracles.
+The second gains most. A relay with ten hours waiting reports the same scarcity as one with twenty minutes, so r61 goes on drawing pieces. A longer scale needs another frame format, and those that were tried before did not help.
+
+**`market-day --rough --seed 14 --valley 21`** has its last payment at hour 28.8, and is settled at 42.3. Nearly all of the slowest payments' wait is between the fifth vote and the payee.
+Of 26 that were followed, nearly all made three crossings of the jam, of up to seven hours each as a rule: the payer asks for the receipt, the payee says that it has no certificate, and the payer shows it.
+To show it unasked would spare two crossings, but 73% of the questions that were answered needed only a receipt, and a certificate is about ten times as long as a question.
+
+Of the 381 balances that are unchecked at hour 36, 378 are in the two wards of over 1,000 members. Checks wait for the jam, which ends at about hour 32, and are then spread over 15 s for each member of the ward, or four to five hours.
+For 172 of them no question had been asked since hour 32.
+
 ## In small valleys
 At `ab0efe1`, `tests/ordeal` left 81 and 92 payments with seeds 2 and 3. Following each message's airtime in replays of its storms showed bugs [80](80-lone-refusals.md), [81](81-needless-inquiries.md), [84](84-parked-acks.md) and [85](85-routine-scrubs.md), and three smaller faults:
 - Behind queues, a payer showed the whole certificate again at each try. It now shows it once, and then asks.

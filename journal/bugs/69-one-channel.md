@@ -1,5 +1,5 @@
 # 69. A market day on one channel leaves payments and thousands of texts waiting at its scenario's end
-**State:** partly fixed. The regression is mended: every payment is made, and about a hundred texts are left at 36 hours, where c985e28 left 54 to 1,785. The day is still not clean.
+**State:** partly fixed. The regression is mended: every payment is made, and from none to 1,319 texts are left at 36 hours, where c985e28 left 54 to 1,785. The day is still not clean.
 
 ## How it showed
 `market-day-one-channel --seed 901` left 159 to 396 payments and over 3,000 texts at 36 hours, where c985e28 left none and 102.
@@ -33,6 +33,18 @@ Each pair is the payments and the texts left at 36 hours, in one run. The last t
 In the last two runs of seed 901, payers also waited up to three hours to ask again during a jam of texts. That was not kept, since it made no difference on `market-day-outage`.
 Saying a link only three times in the square was tried, and did not help.
 
+## After 143
+Handsets' acks collided on a single channel, which is mended in [143](143-acks-that-spoil-each-other.md). Each pair below is the texts not stored at hour 36, and the hour of the last ack, in one run with a later end.
+Every payment was made by hour 36, and every promise was kept in the end.
+
+| build | the scenario's seed | 901 | the second valley | 902 | 903 |
+|---|---|---|---|---|---|
+| `9069c472` | 99, 39.2 | 65, 38.5 | 110, 38.7 | | |
+| With 143 | 30, 37.2 | 0, 36.0 | 124, 38.2 | 219, 41.0 | 1,319, 42.9 |
+| Without 143, and from hour 14 every receipt from a village travels as a text | 4, 37.0 | 14, 37.2 | 50, 37.2 | | |
+
+The last row is a trial, and was not kept. It helped in all three runs, but made none of them clean.
+
 ## Tests
 `one_who_goes_home_from_a_line_lets_the_market_finish…` in `crates/ledger/tests/stories/narrow_band.rs`, `on_one_channel_a_late_link_is_acknowledged…` in `sale_links.rs` beside it, and
 `on_one_channel_certificates_get_three_quarters…` in `crates/mesh/tests/mesh/backlogs.rs`. A whole market day is too long for CI, and `scripts/bench` plays it.
@@ -42,8 +54,8 @@ One who goes home with a payment unmade waits five hours, but fewer do: the paym
 While both wait on a narrow band, texts have a quarter of a relay and not half. A link that is missed twice in the square is said again after four minutes, and one that is taken home waits for the jam to clear, or for about a day.
 
 ## What is left
-About one text in a thousand can still be waiting at noon on the day after a full market. In the run that was examined, the queues of texts had gone by hour 32. Some 2,000 links that had waited for that then set out together,
-and their receipts, most of which travel as payments in frames of their own, kept the last acks and probes waiting. Sending those receipts as texts is the thing to try next.
+About one text in a thousand, and on the worst day that was played one in 75, can still be waiting at noon on the day after a full market. In the run that was examined, the queues of texts had gone by hour 32. Some 2,000 links that had waited for that then set out together,
+and their receipts, most of which travel as payments in frames of their own, kept the last acks and probes waiting. Sending those receipts as texts [helps a little](#after-143).
 Relays cannot sense the channel, and at night a quarter of the frames between them are lost, where fading alone would lose 15%.
 A steward who can have a second channel should take it. `an_overload_drains_in_those_six_hours_on_one_channel` in `crates/sim/tests/runs.rs` is expected to fail.
 

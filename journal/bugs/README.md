@@ -147,3 +147,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | fixed |
 | [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed |
 | [138](138-a-leaving-in-force-too-soon.md) | A leaving was shown as in force while another ward could still pay the member | fixed |
+| [143](143-acks-that-spoil-each-other.md) | With under eight channels, the handsets that one frame was for spoilt each other's acks | fixed |
