@@ -35,15 +35,17 @@ Saying a link only three times in the square was tried, and did not help.
 
 ## After 143
 Handsets' acks collided on a single channel, which is mended in [143](143-acks-that-spoil-each-other.md). Each pair below is the texts not stored at hour 36, and the hour of the last ack, in one run with a later end.
-Every payment was made by hour 36, and every promise was kept in the end.
+Every run that was played to its end kept every promise. All payments were made by hour 36, except in two runs of the last row.
 
 | build | the scenario's seed | 901 | the second valley | 902 | 903 |
 |---|---|---|---|---|---|
-| `9069c472` | 99, 39.2 | 65, 38.5 | 110, 38.7 | | |
+| `9069c472` | 99, 39.2 | 65, 38.5 | 110, 38.7 | 88, not played further | 151, not played further |
 | With 143 | 30, 37.2 | 0, 36.0 | 124, 38.2 | 219, 41.0 | 1,319, 42.9 |
 | Without 143, and from hour 14 every receipt from a village travels as a text | 4, 37.0 | 14, 37.2 | 50, 37.2 | | |
+| With 143, and that rule all day | 6,186, 45.4 | 7,792, 46.2 | 2,346, 43.4 | | |
 
-The last row is a trial, and was not kept. It helped in all three runs, but made none of them clean.
+The last two rows are trials, and were not kept. After the close the rule helped in all three runs, but made none clean. Applied all day it did great harm, which was not traced.
+A rule for the receipts of late links alone has not been tried.
 
 ## Tests
 `one_who_goes_home_from_a_line_lets_the_market_finish…` in `crates/ledger/tests/stories/narrow_band.rs`, `on_one_channel_a_late_link_is_acknowledged…` in `sale_links.rs` beside it, and
@@ -55,7 +57,7 @@ While both wait on a narrow band, texts have a quarter of a relay and not half. 
 
 ## What is left
 About one text in a thousand, and on the worst day that was played one in 75, can still be waiting at noon on the day after a full market. In the run that was examined, the queues of texts had gone by hour 32. Some 2,000 links that had waited for that then set out together,
-and their receipts, most of which travel as payments in frames of their own, kept the last acks and probes waiting. Sending those receipts as texts [helps a little](#after-143).
+and their receipts, most of which travel as payments in frames of their own, kept the last acks and probes waiting. Sending receipts as texts [helps a little after the close, and does harm before it](#after-143).
 Relays cannot sense the channel, and at night a quarter of the frames between them are lost, where fading alone would lose 15%.
 A steward who can have a second channel should take it. `an_overload_drains_in_those_six_hours_on_one_channel` in `crates/sim/tests/runs.rs` is expected to fail.
 
