@@ -19,10 +19,11 @@ Where the second ack would be on the channel of the first, only the handset with
 
 ## Tests
 `the_handsets_that_one_frame_is_for_do_not_spoil_each_others_acks` in `crates/mesh/tests/mesh/backlogs.rs`. On one channel and five seeds, its 350 texts took 278 to 337 repeats without the fix, and 47 to 70 with it.
-[69](69-one-channel.md#after-143) has the whole days.
+[69](69-one-channel.md#after-143) has the whole days, and they show no gain: of five, two left fewer texts at hour 36 and three left more, one of them 1,319 for 151.
+Whether that is luck or a cost of the fix was not traced.
 
 ## Cost
-On such a band the other handsets ack only once, so an ack that fades costs a repeat. No format changes, and nothing changes on eight channels.
+On such a band the other handsets ack only once, so an ack that fades costs a repeat. That includes a second ack at a higher spreading factor, as in a market, which would have collided less. No format changes, and nothing changes on eight channels.
 
 ## What is left
 On eight channels that test's texts take 80 to 114 repeats, with the fix or without. Its frames leave back to back, so a handset may still be sending its second ack when the next begins. That was not traced, and the night in the table shows little of it.
