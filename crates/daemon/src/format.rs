@@ -22,6 +22,7 @@ pub const STEPS: &[Step] = &[
     extend_payments,
     // The totals gain one more field that may be `None`: a later midnight.
     extend_totals,
+    harrow_node::drop_old_horizons,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.

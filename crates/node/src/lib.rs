@@ -29,7 +29,7 @@ pub use harrow_ledger::audit::remembers;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
     LinkedOrder, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
-    open_account, pairing,
+    drop_old_horizons, open_account, pairing,
 };
 pub use harrow_ledger::{make_room_for_prevotes, open_seats};
 pub use harrow_mesh::{Atlas, Trouble};

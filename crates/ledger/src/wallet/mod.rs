@@ -32,6 +32,7 @@ mod suspicion;
 mod terms;
 mod till;
 mod today;
+mod upgrade;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -53,6 +54,7 @@ pub use self::purse::restoring::{add_takings, has_own_past, mark_as_restored, ow
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
+pub use self::upgrade::drop_old_horizons;
 use crate::message::{Message, Ticket};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::Turn;

@@ -66,14 +66,11 @@ impl Suspicion {
         let is_vague = self.horizons.get(&ward).is_some_and(|it| it.unseen.min(it.open) > 0);
         let is_of_use =
             (is_vague || self.wants_statement(ward, charter)) && !self.too_early.contains(&challenge);
-        let (unseen, open) = (figures.most - held, figures.most - figures.least);
         if is_of_use {
+            let (unseen, open) = (figures.most - held, figures.most - figures.least);
             self.horizons.insert(ward, Horizon { unseen, open, until: figures.until });
         }
-        // With no more unseen than before, a later stamp may be that of a taking which the earlier statement counted.
-        let is_too_early = |it: &&mut Horizon| (1..=it.unseen).contains(&unseen) && it.until < figures.until;
-        let mended = self.horizons.get_mut(&ward).filter(is_too_early).map(|it| it.until = figures.until);
-        is_of_use || mended.is_some()
+        is_of_use
     }
 
     pub fn may_have_paid(&self, payee: MemberId) -> bool {

@@ -44,8 +44,10 @@ impl Closer {
         let mut signed: BTreeMap<_, _> = SIGNED.load(disk)?;
         let signed_totals = SIGNED_TOTALS.load::<BTreeMap<_, _>>(disk)?.remove(&ward);
         let rows = MIDNIGHTS.load::<Vec<_>>(disk)?.into_iter();
-        let midnights = rows.filter_map(|((of, until), ())| (of == ward).then_some(until)).collect();
         let signed = signed.remove(&ward);
+        // The first release kept only the last.
+        let midnights = rows.filter_map(|((of, until), ())| (of == ward).then_some(until));
+        let midnights = midnights.chain(signed.map(|it| it.0)).collect();
         Ok(Self { due: next_try(now, seat), signed, signed_totals, midnights, outdated: None })
     }
 
@@ -108,7 +110,11 @@ impl Witness {
                     && counted.is_some_and(|it| totals.exceed(it))
         };
         let Closer { signed, signed_totals, midnights, .. } = &self.closer;
-        let is_new = |last| !midnights.contains(&until) && may_follow(last, signed_totals.as_ref());
+        // The first release kept no totals of what it signed. A closing of that midnight or a later one counts them all.
+        let covering =
+            |last| self.books.closed().filter(|it| last <= it.latest_midnight()).map(|it| &it.totals);
+        let is_new =
+            |last| !midnights.contains(&until) && may_follow(last, signed_totals.as_ref().or(covering(last)));
         let is_free = signed.is_none_or(|it| it == (until, closing.digest) || is_new(it.0))
             && self.books.closed().is_none_or(|it| may_follow(it.closing.until, Some(&it.totals)));
         is_free.then_some(ClosedBooks { closing, totals })
@@ -125,7 +131,9 @@ impl Witness {
             self.closer.signed_totals = Some(totals);
             closing = if closing.endorsement.count() == 0 { own } else { closing };
             self.closer.midnights.insert(closing.until);
-            MIDNIGHTS.put(turn.writes(), &(self.ward, closing.until), &());
+            for until in self.closer.signed.map(|it| it.0).into_iter().chain([closing.until]) {
+                MIDNIGHTS.put(turn.writes(), &(self.ward, until), &());
+            }
             self.closer.signed = Some((closing.until, closing.digest));
             SIGNED.put(turn.writes(), &self.ward, &(closing.until, closing.digest));
             closing.sign(self.seat, &self.secret, turn.charter);

@@ -1,7 +1,7 @@
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::stewardship::{Change, Membership};
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::message::{Message, Nonce};
 use harrow_ledger::papers::{
@@ -9,7 +9,7 @@ use harrow_ledger::papers::{
     Wire,
 };
 use harrow_ledger::wallet::Outcome::{self, Completed, Refused, Released};
-use harrow_ledger::wallet::{PaidFor, Waiting, mark_as_restored};
+use harrow_ledger::wallet::{PaidFor, Waiting, drop_old_horizons, mark_as_restored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -113,6 +113,59 @@ fn with_a_false_closing_overtaken() -> (Exchange, Closing) {
     (exchange, premature)
 }
 
+/// The first release signs a closing under a date that is a month ahead, and keeps neither its totals nor a list of midnights.
+/// All is then upgraded, the date is put right, and the ward trades for a week. Returns the false midnight.
+fn upgrade_after_a_false_closing(exchange: &mut Exchange) -> Stamp {
+    trade(exchange, ANN, BEN);
+    let true_time = exchange.now;
+    set_clocks(exchange, true_time + Duration::from_secs(30 * DAY_S));
+    exchange.wait_s(DAY_S);
+    let (midnight, _) = Table::<WardId, (Stamp, [u8; 32])>::new(0x14)
+        .load::<Vec<_>>(&exchange.disks[&exchange.witnesses(ANN)[0]])
+        .unwrap()[0]
+        .1;
+    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| !matches!(key[0], 0x17 | 0x18)));
+    exchange.heal();
+    set_clocks(exchange, true_time);
+    trade(exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    midnight
+}
+
+fn assert_is_closed_before(exchange: &Exchange, midnight: Stamp) {
+    let is_closed = |witness| closed(exchange, witness).is_some_and(|it| it.closing.until < midnight);
+    assert!(exchange.witnesses(ANN).into_iter().all(is_closed), "the books were not closed");
+}
+
+#[test]
+fn a_ward_closes_its_books_again_after_the_first_releases_false_closing_but_not_at_its_midnight() {
+    let mut exchange = Exchange::new();
+    let midnight = upgrade_after_a_false_closing(&mut exchange);
+    assert_is_closed_before(&exchange, midnight);
+    set_clocks(&mut exchange, midnight.time() - Duration::from_secs(DAY_S));
+    exchange.wait_s(DAY_S / 2);
+    for _ in 0..8 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(DAY_S);
+        assert_ne!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until, midnight);
+    }
+    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until > midnight);
+}
+
+#[test]
+#[should_panic(expected = "the books were not closed")]
+fn so_it_does_if_only_four_signed_the_false_closing() {
+    let mut exchange = Exchange::new();
+    let deaf = exchange.witnesses(ANN)[4..].to_vec();
+    let far = exchange.now + Duration::from_secs(WEEK_S);
+    exchange.lose(move |from, to, it| {
+        matches!(it, Message::Close { closing, .. } if closing.until.time() > far)
+            && (deaf.contains(&to) || deaf.contains(&from))
+    });
+    let midnight = upgrade_after_a_false_closing(&mut exchange);
+    assert_is_closed_before(&exchange, midnight);
+}
+
 /// Ann pays Cat 700 while the date is two months ahead, and the books are closed on that. The date is put right, and the
 /// ward closes an earlier midnight. All then restart.
 fn with_a_taking_stamped_after_the_last_closing() -> Exchange {
@@ -161,6 +214,38 @@ fn so_they_do_when_no_witness_is_left_that_saw_the_false_closing() {
 /// Those of an earlier version do not name the false midnight.
 #[test]
 fn so_they_do_under_totals_that_say_nothing_of_the_false_closing() {
+    assert_cat_has_700(&mut with_totals_of_an_earlier_version());
+}
+
+/// Then nothing is left that names it.
+fn with_the_false_midnight_forgotten() -> Exchange {
+    let mut exchange = with_totals_of_an_earlier_version();
+    for witness in exchange.witnesses(ANN) {
+        exchange.restart_from(witness, Disk::new());
+        exchange.wait_s(3600);
+    }
+    exchange
+}
+
+#[test]
+#[should_panic(expected = "closed takings were counted twice")]
+fn closed_takings_count_once_though_the_false_midnight_is_forgotten() {
+    let mut exchange = with_the_false_midnight_forgotten();
+    exchange.switch_on(handset(CAT));
+    exchange.wait_s(DAY_S);
+    let is_checked = exchange.is_balance_checked(handset(CAT), CAT);
+    assert!(!is_checked || exchange.balance(CAT) == 700, "closed takings were counted twice");
+}
+
+#[test]
+#[should_panic(expected = "it was refunded twice")]
+fn a_taking_is_refunded_once_though_the_false_midnight_is_forgotten() {
+    let mut exchange = with_the_false_midnight_forgotten();
+    let show = refund_and_replace_cats_handset(&mut exchange);
+    assert_cat_refunds_no_more(&mut exchange, show);
+}
+
+fn with_totals_of_an_earlier_version() -> Exchange {
     let mut exchange = with_a_taking_stamped_after_the_last_closing();
     let seats = exchange.charter.witnesses(ANN);
     let ClosedBooks { closing, mut totals } = closed(&exchange, Address::Relay(seats[0])).unwrap();
@@ -171,7 +256,7 @@ fn so_they_do_under_totals_that_say_nothing_of_the_false_closing() {
     for witness in seats.map(Address::Relay) {
         put_row(&mut exchange, witness, Table::new(0x13), &ward, &books);
     }
-    assert_cat_has_700(&mut exchange);
+    exchange
 }
 
 /// The node restarts with it.
@@ -204,25 +289,47 @@ fn a_till_drops_a_statement_that_a_later_one_refutes() {
     assert_cat_has_700(&mut exchange);
 }
 
-/// Cat's handset is lost after a refund of the 700. Ann then shows the new one her payment, in hope of another.
+/// Cat's handset is lost after a refund of the 700. Returns what would show the new one that payment, in hope of another.
+fn refund_and_replace_cats_handset(exchange: &mut Exchange) -> Message {
+    let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+    exchange.pay(CAT, ANN, 700);
+    exchange.wait_s(600);
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(DAY_S);
+    Message::Show { record: Record::Certificate(certificate) }
+}
+
+fn assert_cat_refunds_no_more(exchange: &mut Exchange, show: Message) {
+    exchange.say(handset(ANN), handset(CAT), show);
+    exchange.wait_s(3600);
+    let refund = exchange.key_in(handset(CAT), purchase(CAT, ANN, 700, PaidFor::Refund(0)));
+    assert!(refund.is_err(), "it was refunded twice");
+    assert_eq!(exchange.balance(CAT), 0);
+}
+
 #[test]
 fn a_taking_that_is_stamped_after_the_last_closing_may_have_been_refunded() {
-    for has_wrong_horizon in [false, true] {
+    let mut exchange = with_a_taking_stamped_after_the_last_closing();
+    let show = refund_and_replace_cats_handset(&mut exchange);
+    assert_cat_refunds_no_more(&mut exchange, show);
+}
+
+/// The certificate comes before the upgrade, just after it, or a day after.
+#[test]
+fn so_it_may_at_a_till_that_an_earlier_version_gave_too_early_a_stamp() {
+    for (comes_before, wait_s) in [(true, 0), (false, 0), (false, DAY_S)] {
         let mut exchange = with_a_taking_stamped_after_the_last_closing();
-        let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
-        exchange.pay(CAT, ANN, 700);
-        exchange.wait_s(600);
-        exchange.restart_from(handset(CAT), Disk::new());
-        exchange.wait_s(DAY_S);
-        if has_wrong_horizon {
-            let horizons = vec![(exchange.charter.member(ANN).ward, (700_i128, 0_i128, Stamp::default()))];
-            put_row(&mut exchange, handset(CAT), Table::new(0x27), &CAT, &(false, vec![ANN], horizons));
-            exchange.wait_s(DAY_S);
+        let show = refund_and_replace_cats_handset(&mut exchange);
+        let horizons = vec![(exchange.charter.member(ANN).ward, (700_i128, 0_i128, Stamp::default()))];
+        put_row(&mut exchange, handset(CAT), Table::new(0x27), &CAT, &(false, vec![ANN], horizons));
+        if comes_before {
+            exchange.say(handset(ANN), handset(CAT), show.clone());
+            exchange.wait_s(60);
         }
-        exchange.say(handset(ANN), handset(CAT), Message::Show { record: Record::Certificate(certificate) });
-        exchange.wait_s(3600);
-        let refund = exchange.key_in(handset(CAT), purchase(CAT, ANN, 700, PaidFor::Refund(0)));
-        assert!(refund.is_err() && exchange.balance(CAT) == 0);
+        drop_old_horizons(exchange.disks.get_mut(&handset(CAT)).unwrap()).unwrap();
+        exchange.switch_on(handset(CAT));
+        exchange.wait_s(wait_s);
+        assert_cat_refunds_no_more(&mut exchange, show);
     }
 }
 

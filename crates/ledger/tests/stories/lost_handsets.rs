@@ -358,6 +358,17 @@ fn a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_
     assert!(!is_stale, "a stale balance is called checked");
 }
 
+/// The replacement hears exactly the same as if the lost handset had paid nothing.
+#[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_replacements_balance_is_not_called_checked_with_a_new_taking_and_without_the_lost_handsets_payment() {
+    let mut exchange = after_the_lost_handset_paid_its_own_member();
+    exchange.pay(CAT, ANN, 50);
+    exchange.wait_s(60);
+    let is_false = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 50;
+    assert!(!is_false, "a stale balance is called checked");
+}
+
 /// Ann's replacement is back in reach. Meanwhile the lost handset has paid Ben 20, and then herself 5,000.
 fn after_the_lost_handset_paid_its_own_member() -> Exchange {
     let mut exchange = Exchange::new();

@@ -2,11 +2,11 @@
 
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::Address;
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
-use harrow_ledger::wallet::{PaidFor, PayError};
+use harrow_ledger::wallet::{PaidFor, PayError, drop_old_horizons};
 
 use crate::exchange::*;
 
@@ -148,6 +148,78 @@ fn a_blank_till_does_not_refund_twice_a_taking_that_was_stamped_ahead_and_still_
         exchange.wait_s(60);
         assert_eq!(exchange.outcome(new), Some(Completed));
     }
+}
+
+/// Ben's handset is lost with a taking of Ann's, after payments that the new one cannot tell from refunds.
+fn with_a_till_that_lacks_a_taking(before_it_starts: impl Fn(&mut Exchange)) -> Exchange {
+    let mut exchange = Exchange::new();
+    for (payer, payee, hundredths) in [(ANN, BEN, 7000), (ANN, CAT, 1), (BEN, ANN, 100), (BEN, CAT, 100)] {
+        exchange.pay(payer, payee, hundredths);
+        exchange.wait_s(600);
+    }
+    exchange.switch_off(handset(BEN));
+    before_it_starts(&mut exchange);
+    exchange.restart_from(handset(BEN), Disk::new());
+    exchange.wait_s(3600);
+    exchange
+}
+
+/// Ben's handset is off, and the payer's is switched off once the witnesses have signed.
+fn pay_absent_ben(exchange: &mut Exchange, payer: MemberId, hundredths: u64) {
+    exchange.pay(payer, BEN, hundredths);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(payer));
+}
+
+fn assert_anns_450_is_refunded(exchange: &mut Exchange) {
+    let seq = exchange.wallet(BEN).takings().iter().find(|it| it.amount == amount(450)).unwrap().seq;
+    let request = refund(exchange, seq).unwrap();
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The first statement counted a payment that has come since, so the one after the restart shows less that is unseen.
+#[test]
+fn a_replaced_till_refunds_a_new_taking_that_was_made_while_it_was_off() {
+    let mut exchange = with_a_till_that_lacks_a_taking(|exchange| pay_absent_ben(exchange, ANN, 2000));
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3600);
+    exchange.switch_off(handset(BEN));
+    pay_absent_ben(&mut exchange, ANN, 450);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(900);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3600);
+    assert_anns_450_is_refunded(&mut exchange);
+}
+
+#[test]
+fn a_replaced_till_refunds_new_takings_after_one_under_a_false_date() {
+    let mut exchange = with_a_till_that_lacks_a_taking(|_| ());
+    exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(600);
+    let true_time = exchange.now;
+    for (time, hundredths) in [(true_time + Duration::from_secs(60 * 86_400), 10), (true_time, 450)] {
+        exchange.now = time;
+        Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|it| exchange.switch_on(it));
+        exchange.wait_s(7200);
+        let request = exchange.pay(ANN, BEN, hundredths);
+        exchange.wait_s(600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+    }
+    assert!(exchange.wallet(BEN).takings().iter().all(|it| it.seq > 0), "it still lacks the old one");
+    assert_anns_450_is_refunded(&mut exchange);
+}
+
+#[test]
+fn a_replaced_till_refunds_new_takings_after_an_upgrade() {
+    let mut exchange = with_a_till_that_lacks_a_taking(|_| ());
+    drop_old_horizons(exchange.disks.get_mut(&handset(BEN)).unwrap()).unwrap();
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(600);
+    exchange.pay(ANN, BEN, 450);
+    exchange.wait_s(60);
+    assert_anns_450_is_refunded(&mut exchange);
 }
 
 /// The two take turns on the air, and neither restarts. The second was running before the taking was made.
