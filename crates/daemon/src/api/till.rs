@@ -88,6 +88,10 @@ pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, 
     Ok(turn.node.till(seller, load_sales(turn)?.into_values().collect()))
 }
 
+fn payments_by_id(handset: &Handset) -> BTreeMap<RequestId, Payment> {
+    handset.payments().into_iter().map(|payment| (payment.request, payment)).collect()
+}
+
 async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<forms::Till> {
     let Query(listing) = listing?;
     let (own, charter) = (caller.own("member", listing.member.as_deref())?, caller.charter());
@@ -267,17 +271,17 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
     }
     let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
     let purchase = Purchase { payer, payee, amount, note: "Refund".into(), paid_for };
-    super::steward::await_terms(&caller, None, &purchase).await?;
-    let ask = move |turn: Turn<Handset>| {
-        let payments = turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
-        match refund_of(&taking, &payments) {
-            Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
-            Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
-            Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
-                "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
-            )),
-            Err(id) => key_in_payment(turn, id, purchase),
-        }
+    let payments = caller.handle.ask(|turn| payments_by_id(turn.node)).await?;
+    if let Err(id) = refund_of(&taking, &payments) {
+        super::steward::await_terms(&caller, id, &purchase).await?;
+    }
+    let ask = move |turn: Turn<Handset>| match refund_of(&taking, &payments_by_id(turn.node)) {
+        Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
+        Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
+        Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
+            "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
+        )),
+        Err(id) => key_in_payment(turn, id, purchase),
     };
     let refund = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), refund)))

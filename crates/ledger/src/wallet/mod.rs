@@ -144,9 +144,9 @@ impl Wallet {
     }
 
     /// Whether this purchase would be refused at once, and is not a repeat of that request.
-    pub fn would_refuse(&self, turn: &Turn, request: Option<RequestId>, purchase: &Purchase) -> bool {
+    pub fn would_refuse(&self, turn: &Turn, request: RequestId, purchase: &Purchase) -> bool {
         let refuses = |purse: &Purse| purse.is_surely_refused(turn, purchase.payee, purchase.amount.into());
-        self.purses.iter().all(|purse| request.and_then(|it| purse.payments.get(it)).is_none())
+        self.purses.iter().all(|purse| purse.payments.get(request).is_none())
             && self.purses.iter().any(|purse| purse.member == purchase.payer && refuses(purse))
     }
 

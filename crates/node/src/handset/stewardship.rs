@@ -54,12 +54,7 @@ impl Handset {
     }
 
     /// Whether a new request would be refused at once by a charter that the steward may have amended since.
-    pub fn may_refuse_on_old_terms(
-        &mut self,
-        now: Time,
-        request: Option<RequestId>,
-        purchase: &Purchase,
-    ) -> bool {
+    pub fn may_refuse_on_old_terms(&mut self, now: Time, request: RequestId, purchase: &Purchase) -> bool {
         self.reader.is_some()
             && self.chassis.with_turn(now, |turn| self.wallet.would_refuse(turn, request, purchase))
     }
