@@ -195,4 +195,8 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     }
     assert_eq!(refund_of(&paid, &payments).unwrap().outcome, None);
     assert!(refund_of(&taking(2, 450, ADA), &payments).is_err());
+
+    payments.values_mut().for_each(|it| it.purchase.payer = MemberId(99));
+    let next = refund_of(&paid, &payments).expect_err("a housemate's payment is taken for the refund");
+    assert!(!payments.contains_key(&next));
 }

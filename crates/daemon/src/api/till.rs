@@ -13,10 +13,11 @@ use harrow_base::disk::Writes;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
 use harrow_node::pairing::{SALES, Sale, TABLE, Till, free_number, refund_of};
-use harrow_node::{Handset, NOTE_BYTES_MAX, PaidFor, Payment, Purchase, SALES_KEPT, Taking, Text, Tick};
+use harrow_node::{
+    Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, Taking, Text, Tick,
+};
 use serde::Deserialize;
 
-use super::account::payments_of;
 use super::forms::{self, NewRefund, NewSale, State};
 use super::handset::{amount, key_in_payment, taken};
 use super::texts::key_in_text;
@@ -106,7 +107,7 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
         let next_tick = turn.node.next_tick(own).map_or(0, |tick| tick.0);
         let till = load_till(&turn, own)?;
         let are_todays: Vec<_> = till.paid.iter().map(|paid| is_today(&paid.taking)).collect();
-        let payments = payments_of(turn.node, own).into_iter().map(|it| (it.request, it)).collect();
+        let payments = payments_by_id(turn.node);
         let is_counted = |refund: &&Payment| match listing.since_s {
             _ if !State::of(refund).is_paid() => false,
             Some(since_s) => refund.keyed_at.as_secs_f64() >= since_s,
@@ -219,8 +220,7 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
         let till = load_till(&turn, sale.ok_or_else(unknown)?.seller)?;
         if let Some(paid) = till.paid.iter().find(|paid| paid.sale.as_ref().is_some_and(|sale| sale.id == id))
         {
-            let payments =
-                turn.node.payments().into_iter().map(|payment| (payment.request, payment)).collect();
+            let payments = payments_by_id(turn.node);
             return Ok(forms::Sale::paid(&charter, paid, refund_of(&paid.taking, &payments).ok()));
         }
         let mut unpaid = till.unpaid.into_iter().find(|unpaid| unpaid.sale.id == id).ok_or_else(unknown)?;
@@ -275,13 +275,20 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
     if let Err(id) = refund_of(&taking, &payments) {
         super::steward::await_terms(&caller, id, &purchase).await?;
     }
-    let ask = move |turn: Turn<Handset>| match refund_of(&taking, &payments_by_id(turn.node)) {
-        Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
-        Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
-        Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
-            "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
-        )),
-        Err(id) => key_in_payment(turn, id, purchase),
+    let ask = move |turn: Turn<Handset>| {
+        let payments = payments_by_id(turn.node);
+        // One that went past an id of a housemate's is not found by its id while their key is away.
+        let is_live = |it: &&Payment| matches!(it.outcome, None | Some(Outcome::Completed));
+        let is_for_it = |it: &Purchase| (it.payer, it.payee, it.paid_for) == (payer, payee, paid_for);
+        let made = payments.values().filter(is_live).find(|it| is_for_it(&it.purchase));
+        match made.map_or_else(|| refund_of(&taking, &payments), Ok) {
+            Ok(refund) if refund.purchase.amount == amount => Ok(refund.clone()),
+            Ok(_) => Err(Problem::invalid("that has a refund already: pay any more by name")),
+            Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
+                "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
+            )),
+            Err(id) => key_in_payment(turn, id, purchase),
+        }
     };
     let refund = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), refund)))
@@ -299,11 +306,10 @@ async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) ->
     let (taking, charter) = (find_taking(&caller, &payer, seq).await?, caller.charter());
     let asked = taking.clone();
     let ask = move |turn: Turn<Handset>| {
-        (load_till(&turn, asked.payee), turn.node.payments(), turn.node.may_have_refunded(&asked))
+        (load_till(&turn, asked.payee), payments_by_id(turn.node), turn.node.may_have_refunded(&asked))
     };
     let (till, payments, may_be_refunded) = caller.handle.ask(ask).await?;
     let recovered = till?.paid.iter().any(|paid| paid.is_recovered && paid.taking == taking);
-    let payments = payments.into_iter().map(|payment| (payment.request, payment)).collect();
     let refund =
         refund_of(&taking, &payments).ok().map(|refund| forms::Payment::new(&charter, refund.clone()));
     Ok(Json(forms::Receipt {

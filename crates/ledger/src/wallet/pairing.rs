@@ -196,7 +196,7 @@ impl Till {
 }
 
 /// A refund is an ordinary payment whose id follows from the taking, so that it can be made only once.
-/// Returns the refund that is pending or completed, or else the id for the next try.
+/// Returns the refund that is pending or completed, or else the id for the next try. `payments` are the household's.
 pub fn refund_of<'a>(
     taking: &Taking,
     payments: &'a BTreeMap<RequestId, Payment>,
@@ -210,7 +210,10 @@ pub fn refund_of<'a>(
         tries.fill(&mut bytes);
         let id = RequestId(u64::from_le_bytes(bytes) >> 11);
         let payment = payments.get(&id).ok_or(id)?;
-        if matches!(payment.outcome, None | Some(Outcome::Completed)) {
+        // A housemate can work the id out, and use it first.
+        if payment.purchase.payer == taking.payee
+            && matches!(payment.outcome, None | Some(Outcome::Completed))
+        {
             return Ok(payment);
         }
     }
