@@ -23,6 +23,7 @@ pub const STEPS: &[Step] = &[
     // The totals gain one more field that may be `None`: a later midnight.
     extend_totals,
     harrow_node::drop_old_horizons,
+    extend_sales,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.
@@ -56,6 +57,12 @@ fn extend_totals(rows: &mut Disk) -> Result<(), Damaged> {
 /// From here on, a payment ends with its date by radio, or with `None`.
 fn extend_payments(rows: &mut Disk) -> Result<(), Damaged> {
     rows.iter_mut().filter(|(key, _)| key.first() == Some(&0x20)).for_each(|(_, row)| row.push(0));
+    Ok(())
+}
+
+/// From here on, so does a sale.
+fn extend_sales(rows: &mut Disk) -> Result<(), Damaged> {
+    rows.iter_mut().filter(|(key, _)| key.first() == Some(&0x60)).for_each(|(_, row)| row.push(0));
     Ok(())
 }
 

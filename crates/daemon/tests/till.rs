@@ -29,6 +29,7 @@ fn sale(at_s: u64) -> Sale {
         opening: SaleOpening { tick: Tick(at_s), memory: Memory::Whole },
         opened_at: Time::from_secs(at_s),
         cancelled_at: None,
+        opened_on: None,
     }
 }
 
@@ -162,6 +163,16 @@ fn an_upgrade_leaves_each_sale_as_paid_or_unpaid_as_the_clock_had_it() {
     );
     assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.sale.id.0).collect::<Vec<_>>(), [22, 23]);
     assert_eq!(Table::new(0x28).load::<Vec<_>>(&disk), Ok(vec![(STALL, Tick(at(40).as_micros() + 1))]));
+}
+
+#[test]
+fn a_sale_lapses_by_the_relays_date_whatever_the_tills_clock_has_done() {
+    let hour = |count: u64| Time::from_secs(count * 3600);
+    let dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
+    assert!(dated.is_open(hour(24), Some(hour(101))), "the clock was set forward");
+    assert!(!dated.is_open(hour(1), Some(hour(113))), "the clock stood still");
+    assert!(dated.is_open(hour(24), None), "no relay has given the date since a restart");
+    assert_eq!([11, 13].map(|at| sale(20).is_open(hour(at), Some(hour(100)))), [true, false]);
 }
 
 #[test]

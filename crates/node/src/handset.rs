@@ -174,6 +174,11 @@ impl Handset {
         self.chassis.mesh.date(reading)
     }
 
+    /// The same, once a relay has borne it out.
+    pub fn known_date(&self, reading: Time) -> Option<Time> {
+        self.chassis.mesh.known_date(reading)
+    }
+
     pub fn arrival(&self, taking: &Taking) -> (Tick, Time) {
         self.wallet.arrival(taking)
     }

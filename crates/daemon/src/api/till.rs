@@ -115,22 +115,31 @@ async fn till(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -
         };
         let refunds = till.paid.iter().filter_map(|paid| refund_of(&paid.taking, &payments).ok());
         let refunded = refunds.filter(is_counted).map(|refund| i128::from(refund.purchase.amount)).sum();
-        Ok::<_, Problem>((till, are_todays, since_s, next_tick, payments, refunded, turn.now))
+        Ok::<_, Problem>((
+            till,
+            are_todays,
+            since_s,
+            next_tick,
+            payments,
+            refunded,
+            (turn.now, turn.node.known_date(turn.now)),
+        ))
     };
-    let (till, are_todays, since_s, next_tick, payments, refunded, now) = caller.handle.ask(ask).await??;
+    let (till, are_todays, since_s, next_tick, payments, refunded, (now, date)) =
+        caller.handle.ask(ask).await??;
 
     let today =
         || till.paid.iter().zip(&are_todays).rev().filter(|(_, is_today)| **is_today).map(|(paid, _)| paid);
     let counted = || today().filter(|paid| !paid.is_recovered);
     let paid = today().filter(|paid| listing.finds(&charter.member(paid.taking.payer).name));
-    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open(now));
+    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open(now, date));
     Ok(Json(forms::Till {
         since_s,
         next_tick,
         count: counted().count(),
         total: counted().map(|paid| i128::from(paid.taking.amount)).sum(),
         refunded,
-        waiting: waiting.map(|sale| forms::Sale::unpaid(&charter, sale, now)).collect(),
+        waiting: waiting.map(|sale| forms::Sale::unpaid(&charter, sale, true)).collect(),
         paid: (paid.take(listing.limit.unwrap_or(usize::MAX)))
             .map(|paid| forms::Sale::paid(&charter, paid, refund_of(&paid.taking, &payments).ok()))
             .collect(),
@@ -167,8 +176,19 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
                     Problem::invalid("seller: this handset no longer holds that member's key: restart it")
                 })?;
                 let number = free_number(sales.values(), || opening.number(Client::fresh_id() as u16));
-                let (opened_at, cancelled_at) = (turn.now, None);
-                Sale { id, number, seller, amount, customer, note, opening, opened_at, cancelled_at }
+                let (opened_at, opened_on, cancelled_at) = (turn.now, turn.node.known_date(turn.now), None);
+                Sale {
+                    id,
+                    number,
+                    seller,
+                    amount,
+                    customer,
+                    note,
+                    opening,
+                    opened_at,
+                    cancelled_at,
+                    opened_on,
+                }
             }
         };
         if sales.contains_key(&id) { ask_customer(turn, &sale) } else { open(turn, &sales, &sale) }
@@ -224,13 +244,14 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
             return Ok(forms::Sale::paid(&charter, paid, refund_of(&paid.taking, &payments).ok()));
         }
         let mut unpaid = till.unpaid.into_iter().find(|unpaid| unpaid.sale.id == id).ok_or_else(unknown)?;
-        if cancels && unpaid.sale.is_open(turn.now) {
+        let is_open = unpaid.sale.is_open(turn.now, turn.node.known_date(turn.now));
+        if cancels && is_open {
             let mut writes = Writes::default();
             unpaid.sale.cancelled_at = Some(turn.now);
             SALES.put(&mut writes, &id, &unpaid.sale);
             turn.store.keep(&writes)?;
         }
-        Ok(forms::Sale::unpaid(&charter, &unpaid, turn.now))
+        Ok(forms::Sale::unpaid(&charter, &unpaid, is_open && !cancels))
     };
     caller.handle.ask(ask).await?.map(Json)
 }

@@ -34,11 +34,15 @@ pub struct Sale {
     pub opening: SaleOpening,
     pub opened_at: Time,
     pub cancelled_at: Option<Time>,
+    /// The date by radio at which it was opened, if a relay had given that.
+    pub opened_on: Option<Time>,
 }
 
 impl Sale {
-    pub fn is_open(&self, at: Time) -> bool {
-        self.cancelled_at.is_none() && at < self.opened_at + LAPSE
+    /// It lapses by the `date` that the relays give, and by the till's own clock only if it was opened without one.
+    pub fn is_open(&self, now: Time, date: Option<Time>) -> bool {
+        let (opened, now) = self.opened_on.map_or((self.opened_at, Some(now)), |on| (on, date));
+        self.cancelled_at.is_none() && now.is_none_or(|now| now < opened + LAPSE)
     }
 
     /// A link can name only a sale that was open to be named, and only its whole price pays it.

@@ -51,7 +51,18 @@ impl<W: Watcher> Simulation<'_, W> {
         let Some(opening) = handset.open_sale(seller, opened_at) else { return };
         let number = free_number(sales.iter(), || opening.number(self.dice.random()));
         let (customer, note, cancelled_at) = (None, String::new(), None);
-        let sale = Sale { id, number, seller, amount, customer, note, opening, opened_at, cancelled_at };
+        let sale = Sale {
+            id,
+            number,
+            seller,
+            amount,
+            customer,
+            note,
+            opening,
+            opened_at,
+            cancelled_at,
+            opened_on: None,
+        };
         let mut writes = Writes::default();
         SALES.put(&mut writes, &id, &sale);
         writes.apply_to(&mut station.disk);

@@ -1,6 +1,5 @@
 //! The JSON of the till.
 
-use harrow_base::Time;
 use harrow_charter::Charter;
 use harrow_node::pairing::{Paid, Unpaid};
 use serde::{Deserialize, Serialize};
@@ -61,7 +60,11 @@ pub struct Sale {
 }
 
 impl Sale {
-    pub fn unpaid(charter: &Charter, Unpaid { sale, order_from, may_be_paid }: &Unpaid, now: Time) -> Self {
+    pub fn unpaid(
+        charter: &Charter,
+        Unpaid { sale, order_from, may_be_paid }: &Unpaid,
+        is_open: bool,
+    ) -> Self {
         Self {
             id: Some(sale.id.0),
             number: Some(sale.number.0),
@@ -69,7 +72,7 @@ impl Sale {
             customer: sale.customer.map(|customer| name(charter, customer)),
             note: sale.note.clone(),
             at_s: sale.opened_at.as_secs_f64(),
-            state: if sale.is_open(now) { SaleState::Waiting } else { SaleState::Cancelled },
+            state: if is_open { SaleState::Waiting } else { SaleState::Cancelled },
             order_from: order_from.map(|payer| name(charter, payer)),
             may_be_paid: *may_be_paid,
             recovered: false,
