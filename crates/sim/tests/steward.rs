@@ -181,6 +181,28 @@ fn no_notice_is_dated_or_given_up_by_a_clock_that_no_relay_has_borne_out() {
     assert!(simulation.take_stock().troubles.concat().contains("has not had the date"));
 }
 
+/// Relays and handsets take a notice under a number that they know for the same one.
+#[test]
+fn a_notice_is_not_numbered_after_one_that_was_dated_ahead() {
+    let charter = scenario([]).charter;
+    let relays = || charter.relays_in_service().map(|relay| charter.relay_name(relay).to_string());
+    let set_clocks = |at: u64, error_s: f64| {
+        relays().chain(["h0".to_string()]).flat_map(move |node| {
+            let node = || node.clone();
+            [
+                (at, Verb::Off { node: node() }),
+                (at + 1, Verb::Clock { node: node(), error_s }),
+                (at + 60, Verb::On { node: node() }),
+            ]
+        })
+    };
+    let scenario = scenario(set_clocks(1, DAY as f64).chain(set_clocks(2 * HOUR, 0.0)));
+    let announce = |body: &str| Task::Announce { village: None, body: body.into() };
+    let simulation = play(&scenario, &[(HOUR, announce("ahead")), (4 * HOUR, announce("after"))], 5 * HOUR);
+    let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
+    assert_eq!(Vec::from_iter(desk.notices().map(|(it, _)| u64::from(it.issued_s) / DAY)), [0, 1]);
+}
+
 #[test]
 fn the_map_shows_each_relay_that_answers_and_which_one_does_not() {
     let scenario = scenario([(1, Verb::Off { node: "r4".into() })]);

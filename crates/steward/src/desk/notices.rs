@@ -83,7 +83,11 @@ impl Notices {
             return Err(TaskError::NoticeWaiting);
         }
         let date = self.date(turn).ok_or(TaskError::NoDate)?;
-        let issued_s = (date.as_secs() as u32).max(self.issued.keys().last().map_or(0, |last| last + 1));
+        // To count on from one that was dated ahead would give a backup's next notice a number that has been used.
+        let mut issued_s = date.as_secs() as u32;
+        while self.issued.contains_key(&issued_s) {
+            issued_s += 1;
+        }
         let notice = Notice::sign(issued_s, village, body, steward, charter);
         let relays: Vec<_> = match village {
             None => [own_relay(charter)].into(),
