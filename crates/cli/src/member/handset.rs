@@ -33,6 +33,30 @@ pub struct Request {
     pub handset: Handset,
 }
 
+impl Request {
+    /// Unless the handset has turned the request down, an error says how to repeat it safely.
+    pub async fn post<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        form: &impl Serialize,
+        words: impl Fn(&T) -> String,
+    ) -> Result<()> {
+        let mut may_be_taken = false;
+        let work = async |visit: &Visit| {
+            let made = visit.post(path, form).await;
+            may_be_taken = !matches!(made, Err(ClientError::Refused { status: 400..500, .. }));
+            made
+        };
+        match self.handset.visit(work).await {
+            Err(error) if may_be_taken => Err(anyhow!(
+                "{error}. It may be done all the same: try again with --id {}, which cannot do it twice",
+                self.id
+            )),
+            made => self.handset.print(&made?, words),
+        }
+    }
+}
+
 impl Handset {
     pub fn at(handset: PathBuf, json: bool) -> Self {
         Self { handset, member: None, json }

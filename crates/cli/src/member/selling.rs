@@ -65,8 +65,10 @@ pub struct Taking {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Sell { amount, customer, note, request: Request { id, handset } } => {
-            handset.post("/v1/sales", &NewSale { id, seller: None, amount, customer, note }, sale).await
+        Command::Sell { amount, customer, note, request } => {
+            request
+                .post("/v1/sales", &NewSale { id: request.id, seller: None, amount, customer, note }, sale)
+                .await
         }
         Command::CancelSale { id, handset } => {
             handset.post(&format!("/v1/sales/{id}/cancel"), &(), sale).await

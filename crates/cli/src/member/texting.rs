@@ -87,8 +87,10 @@ impl Listing {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Text { recipient, body, request: Request { id, handset } } => {
-            handset.post("/v1/texts", &NewText { id, sender: None, recipient, body }, outgoing).await
+        Command::Text { recipient, body, request } => {
+            request
+                .post("/v1/texts", &NewText { id: request.id, sender: None, recipient, body }, outgoing)
+                .await
         }
         Command::Inbox(listing) => listing.handset.list(&listing.path("inbox"), incoming).await,
         Command::Sent(listing) => listing.handset.list(&listing.path("texts"), outgoing).await,

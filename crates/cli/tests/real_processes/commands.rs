@@ -173,7 +173,8 @@ fn a_handset_carries_on_when_its_full_disk_has_room_again() {
     // A sale is saved by the API, and not by the state machine.
     set_room(&handset, "1024");
     let sell = ["sell", "4.50", "--id", "1"];
-    assert!(fails(&mut valley.on("h1", &sell)).contains("the disk is full"));
+    let said = fails(&mut valley.on("h1", &sell));
+    assert!(said.contains("the disk is full") && said.contains("try again with --id 1,"), "{said}");
     set_room(&handset, "unlimited");
     assert!(valley.at_last(&sell).contains("4.50"));
 }
