@@ -200,7 +200,8 @@ fn a_notice_is_not_numbered_after_one_that_was_dated_ahead() {
     let announce = |body: &str| Task::Announce { village: None, body: body.into() };
     let simulation = play(&scenario, &[(HOUR, announce("ahead")), (4 * HOUR, announce("after"))], 5 * HOUR);
     let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
-    assert_eq!(Vec::from_iter(desk.notices().map(|(it, _)| u64::from(it.issued_s) / DAY)), [0, 1]);
+    let issued = Vec::from_iter(desk.notices().map(|(it, _)| (it.body.as_str(), u64::from(it.issued_s))));
+    assert!(matches!(issued[..], [("after", on), ("ahead", later)] if on + DAY / 2 < later), "{issued:?}");
 }
 
 #[test]
