@@ -76,9 +76,8 @@ impl Fairness {
                 .steward()
                 .is_some_and(|it| matches!(frame.speaker, Speaker::Handset { id, .. } if id == it.handset));
             let has_new_key = || charter.was_replaced(self.id) || self.id.index() >= charter.founded().relays;
-            let may_ask = pieces.iter().any(
-                |(_, piece)| matches!(piece.to, End::Relay(to) if is_desk || to == self.id && has_new_key()),
-            );
+            let may_ask = is_desk && pieces.iter().all(|(_, piece)| matches!(piece.to, End::Relay(_)))
+                || has_new_key() && pieces.iter().any(|(_, piece)| piece.to == End::Relay(self.id));
             return if may_ask { self.unproved.charge(now, pieces) } else { Standing::Refused };
         }
         self.shares.entry(member).or_default().charge(now, pieces)

@@ -1,11 +1,14 @@
 //! Parcels when relays die, the valley is cut, or someone misbehaves.
 
+use std::sync::Arc;
+
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{HandsetId, Link, RelayId, SiteId};
+use harrow_charter::stewardship::Steward;
+use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
 use harrow_mesh::wire::{self, Body, End, Hint, Speaker};
-use harrow_mesh::{Event, Role};
+use harrow_mesh::{Atlas, Event, Role};
 
 use crate::valley::*;
 
@@ -152,6 +155,26 @@ fn a_member_cannot_draw_on_the_share_of_another() {
     valley.send(ANN, address(0), Payment, b"in Alf's name");
     valley.run(60);
     assert!(!valley.has(0, b"in Alf's name"));
+}
+
+/// Ann's is the steward's handset, and has a key that the charter does not list.
+#[test]
+fn the_stewards_handset_reaches_relays_unproved_and_nobody_else() {
+    let mut charter = Charter::clone(atlas(BAND).charter());
+    charter.appoint(Steward { key: secret(ANN).enrol().key, handset: HandsetId(0) }, 0);
+    let mut valley = Valley::of(Arc::new(Atlas::new(Arc::new(charter))), 1);
+    valley.switch_off(ANN);
+    valley.start(
+        ANN,
+        Role::Handset { id: HandsetId(0), secret: secret(EVE), forwards: true },
+        Start::Founding,
+    );
+    valley.send(ANN, address(4), Text, b"an amendment");
+    valley.send(ANN, address(EVE), Text, b"a text");
+    valley.run(600);
+    valley.send(ANN, address(4), Text, b"an amendment");
+    valley.run(600);
+    assert_eq!([valley.has(4, b"an amendment"), valley.has(EVE, b"a text")], [true, false]);
 }
 
 #[test]
