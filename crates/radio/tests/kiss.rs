@@ -139,6 +139,14 @@ fn a_board_that_restarts_without_a_word_is_found_out_and_set_up_again() {
     board.expect(&[SET_UP, TUNE_COMMON]);
 }
 
+/// Once it has been tuned again, nothing that it says shows the restart.
+#[test]
+fn a_board_that_is_only_ever_retuned_is_set_up_again_from_time_to_time() {
+    let (_folder, _, mut board, mut host) = plugged_in();
+    host.modem.handle_command(Time::from_secs(600), Command::Sense(ROOM));
+    board.expect(&[SET_UP]);
+}
+
 #[test]
 fn a_modem_that_is_unplugged_in_mid_frame_is_set_up_again_when_it_comes_back() {
     let (_folder, device, board, mut host) = plugged_in();

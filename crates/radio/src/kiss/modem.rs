@@ -13,6 +13,8 @@ use crate::{Event, Plan, Radio};
 /// How often an idle modem is asked for its tuning. A board that restarts says nothing, and without this a
 /// handset that only listens would stay deaf.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
+/// A restart does not show if the modem is retuned before the next check, so it is also set up again this often.
+const SET_UP_EVERY: Duration = Duration::from_secs(600);
 
 pub struct Modem {
     plan: Plan,
@@ -30,6 +32,7 @@ pub struct Modem {
     packet: Option<Vec<u8>>,
     owed: Option<Owed>,
     check_at: Time,
+    set_up_at: Time,
     events: VecDeque<Event>,
 }
 
@@ -61,14 +64,16 @@ impl Modem {
             packet: None,
             owed: None,
             check_at: Time::ZERO,
+            set_up_at: Time::ZERO,
             events: VecDeque::new(),
         }
     }
 
     /// Tunes, and then says `message`. With no modem there, the words are lost like a frame in a storm.
-    fn say(&mut self, tuning: Tuning, message: Option<ToModem>) {
+    fn say(&mut self, now: Time, tuning: Tuning, message: Option<ToModem>) {
         let mut messages = Vec::new();
-        if self.told.is_none() {
+        if self.told.is_none() || self.set_up_at <= now {
+            self.set_up_at = now + SET_UP_EVERY;
             // The mesh decides when to send, so the modem must neither wait nor listen first.
             let power = ToModem::SetTxPower(self.plan.power_dbm);
             messages.extend([ToModem::TxDelay(0), ToModem::FullDuplex(true), power]);
@@ -138,13 +143,13 @@ impl Radio for Modem {
             Command::Listen(tuning) => self.listening = Some(tuning),
             Command::Sense(tuning) => {
                 self.owed = Some(Owed { is_sending: false, give_up_at: now + self.patience });
-                self.say(tuning, Some(ToModem::IsChannelBusy));
+                self.say(now, tuning, Some(ToModem::IsChannelBusy));
             }
             Command::Send(frame) => {
                 let give_up_at =
                     now + self.band.time_on_air(frame.tuning.sf, frame.bytes.len()) + self.patience;
                 self.owed = Some(Owed { is_sending: true, give_up_at });
-                self.say(frame.tuning, Some(ToModem::Data(frame.bytes)));
+                self.say(now, frame.tuning, Some(ToModem::Data(frame.bytes)));
             }
         }
     }
@@ -156,11 +161,11 @@ impl Radio for Modem {
             self.events.push_back(Event::Answer(if owed.is_sending { Answer::Sent } else { Answer::Busy }));
         } else if let Some(tuning) = self.way_back() {
             self.check_at = now + CHECK_EVERY;
-            self.say(tuning, None);
+            self.say(now, tuning, None);
         } else if let Some(tuning) = self.told.filter(|_| self.owed.is_none() && self.check_at <= now) {
             self.check_at = now + CHECK_EVERY;
             self.told = self.tuned.filter(|&tuned| tuned == tuning);
-            self.say(tuning, Some(ToModem::GetRadio));
+            self.say(now, tuning, Some(ToModem::GetRadio));
         }
     }
 
