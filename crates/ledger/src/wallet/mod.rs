@@ -143,9 +143,12 @@ impl Wallet {
         Ok(())
     }
 
-    /// Whether this purchase would be refused at once, and is not a repeat of that request.
-    pub fn would_refuse(&self, turn: &Turn, request: RequestId, purchase: &Purchase) -> bool {
-        let refuses = |purse: &Purse| purse.is_surely_refused(turn, purchase.payee, purchase.amount.into());
+    /// Whether this purchase is barred or needs more than the member is known to have, and is not a repeat of that request.
+    pub fn may_refuse(&self, turn: &Turn, request: RequestId, purchase: &Purchase) -> bool {
+        let refuses = |purse: &Purse| {
+            turn.charter.bars(purchase.payer, purchase.payee)
+                || i128::from(purchase.amount) > purse.credit_left(turn) + purse.till.at_least()
+        };
         self.purses.iter().all(|purse| purse.payments.get(request).is_none())
             && self.purses.iter().any(|purse| purse.member == purchase.payer && refuses(purse))
     }

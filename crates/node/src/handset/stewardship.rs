@@ -53,10 +53,10 @@ impl Handset {
         self.reader.as_ref().map_or(Some(false), Reader::is_behind)
     }
 
-    /// Whether a new request would be refused at once by a charter that the steward may have amended since.
+    /// Whether a new request may be refused by a charter that the steward may have amended since.
     pub fn may_refuse_on_old_terms(&mut self, now: Time, request: RequestId, purchase: &Purchase) -> bool {
         self.reader.is_some()
-            && self.chassis.with_turn(now, |turn| self.wallet.would_refuse(turn, request, purchase))
+            && self.chassis.with_turn(now, |turn| self.wallet.may_refuse(turn, request, purchase))
     }
 
     /// Straight after the start, where the charter's file may one day be an older one.
