@@ -21,3 +21,5 @@ The desk has one more table. Each notice in `GET /v1/steward` has a `state`: `le
 Another tester restarted the desk with a wrong clock. A waiting notice was given up at once. One that was dated a day ahead had later ones numbered after it, and a backup then used a number twice, so a notice was listed as sent and never cried.
 A restarted desk now neither dates a notice nor gives one up until a relay has given it the date, and until then it answers a new one with 409. `no_notice_is_dated_or_given_up…` failed first.
 A notice that is waiting when the desk's key is changed is never signed again, and ends as unconfirmed.
+
+A third tester got the same by a valley whose date was ahead. A notice now takes its own date as its number, and no longer counts on from the last. `a_notice_is_not_numbered_after_one_that_was_dated_ahead` failed first.
