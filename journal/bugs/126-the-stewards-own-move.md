@@ -18,6 +18,6 @@ Waiting with the words until relays hold the move was rejected on paper: the fir
 Any member can pose as the steward's handset, and so use that share, which is as large as one member's. While they use it up, such a move waits. The desk's own share is not touched.
 
 ## Review
-Another tester showed that a text under the steward's retired key rode in the same frame as a piece for a relay, and reached members who had missed the move. An unproved frame of the steward's handset is now taken only if every piece is for a relay.
-`the_stewards_handset_reaches_relays_unproved_and_nobody_else` in `crates/mesh/tests/mesh/faults.rs` shows it.
+Another tester showed that a text under the steward's retired key rode in the same frame as a piece for a relay, and reached members who had missed the move. Of an unproved frame of the steward's handset, a relay now keeps only the pieces that are for relays. Refusing the whole frame was tried, and left the amendment waiting beside the text.
+`the_stewards_handset_reaches_relays_unproved_and_nobody_else` in `crates/mesh/tests/mesh/faults.rs` failed first.
 A stolen desk's notices and amendments now get through after its member's key has been moved. They bear the steward's key, which only a handover retires.

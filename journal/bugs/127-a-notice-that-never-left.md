@@ -22,4 +22,4 @@ Another tester restarted the desk with a wrong clock. A waiting notice was given
 A restarted desk now neither dates a notice nor gives one up until a relay has given it the date, and until then it answers a new one with 409. `no_notice_is_dated_or_given_up…` failed first.
 A notice that is waiting when the desk's key is changed is never signed again, and ends as unconfirmed.
 
-A third tester got the same by a valley whose date was ahead. A notice now takes its own date as its number, and no longer counts on from the last. `a_notice_is_not_numbered_after_one_that_was_dated_ahead` failed first.
+A third tester got the same by a valley whose date was ahead. A notice now takes its own date as its number, and no longer counts on from the last. `a_notice_is_not_numbered_after_one_that_was_dated_ahead` failed first, and the cases of both testers now pass.

@@ -71,9 +71,9 @@ impl Relay {
                 let charter = self.core.atlas.charter();
                 let mut held = Held::new(now, piece.clone());
                 match *standing.get_or_insert_with(|| self.fairness.charge(charter, now, frame, place)) {
-                    Standing::Within => {}
+                    standing if !standing.admits(piece) => continue,
                     Standing::Over => (held.urgency, held.piece.urgency) = (Urgency::Errand, Urgency::Errand),
-                    Standing::Refused => continue,
+                    _ => {}
                 }
                 let rivals =
                     Rivals::of(&self.core.atlas, frame, piece, takers.iter().skip(place + 1).collect());

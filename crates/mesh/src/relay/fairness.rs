@@ -23,8 +23,16 @@ const PIECE_BYTES: usize = 10;
 pub enum Standing {
     Within,
     Over,
+    /// It has no proof, and its other pieces are dropped.
+    OnlyForRelays,
     /// The frame is not taken.
     Refused,
+}
+
+impl Standing {
+    pub fn admits(self, piece: &Piece) -> bool {
+        self != Self::Refused && (self != Self::OnlyForRelays || matches!(piece.to, End::Relay(_)))
+    }
 }
 
 #[derive(Default)]
@@ -76,9 +84,16 @@ impl Fairness {
                 .steward()
                 .is_some_and(|it| matches!(frame.speaker, Speaker::Handset { id, .. } if id == it.handset));
             let has_new_key = || charter.was_replaced(self.id) || self.id.index() >= charter.founded().relays;
-            let may_ask = is_desk && pieces.iter().all(|(_, piece)| matches!(piece.to, End::Relay(_)))
-                || has_new_key() && pieces.iter().any(|(_, piece)| piece.to == End::Relay(self.id));
-            return if may_ask { self.unproved.charge(now, pieces) } else { Standing::Refused };
+            let is_for = |is_it: &dyn Fn(RelayId) -> bool| {
+                pieces.iter().any(|(_, piece)| matches!(piece.to, End::Relay(to) if is_it(to)))
+            };
+            return if has_new_key() && is_for(&|to| to == self.id) {
+                self.unproved.charge(now, pieces)
+            } else if is_desk && is_for(&|_| true) && self.unproved.charge(now, pieces) != Standing::Refused {
+                Standing::OnlyForRelays
+            } else {
+                Standing::Refused
+            };
         }
         self.shares.entry(member).or_default().charge(now, pieces)
     }

@@ -200,7 +200,7 @@ impl Relay {
         for (hop, piece) in frame.body.pieces {
             let (Hop::Relay { far, .. }, Some(_)) = (hop, self.place_in(hop)) else { continue };
             let mut held = Held::new(now, piece);
-            if !self.core.is_new(now, &held) {
+            if !standing.admits(&held.piece) || !self.core.is_new(now, &held) {
                 continue;
             }
             self.drop_parked_errand(held.gist);

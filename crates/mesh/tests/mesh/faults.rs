@@ -172,8 +172,6 @@ fn the_stewards_handset_reaches_relays_unproved_and_nobody_else() {
     valley.send(ANN, address(4), Text, b"an amendment");
     valley.send(ANN, address(EVE), Text, b"a text");
     valley.run(600);
-    valley.send(ANN, address(4), Text, b"an amendment");
-    valley.run(600);
     assert_eq!([valley.has(4, b"an amendment"), valley.has(EVE, b"a text")], [true, false]);
 }
 
