@@ -34,7 +34,7 @@ In the last two runs of seed 901, payers also waited up to three hours to ask ag
 Saying a link only three times in the square was tried, and did not help.
 
 ## After 143
-Handsets' acks collided on a single channel, which is mended in [143](143-acks-that-spoil-each-other.md). Each pair below is the texts not stored at hour 36, and the hour of the last ack, in one run with a later end.
+Handsets' acks collide on a single channel, and a fix for that was built and undone ([143](143-acks-that-spoil-each-other.md)). Each pair below is the texts not stored at hour 36, and the hour of the last ack, in one run with a later end.
 Every run that was played to its end kept every promise. All payments were made by hour 36, except in two runs of the last row.
 
 | build | the scenario's seed | 901 | the second valley | 902 | 903 |

@@ -147,7 +147,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [140](140-the-link-of-a-dead-order.md) | A payment from a replacement handset turned the wrong sale green, by the link of a lost handset's order | fixed |
 | [141](141-a-twins-payment-to-itself.md) | With two handsets on one key, one showed a checked balance that the account had never had | partly fixed; the rest is bug 33 |
 | [142](142-a-forgotten-prevote.md) | A witness on an old disk forgot a prevote that a freeze or a move had overtaken, and three such gave two certificates | fixed |
-| [143](143-acks-that-spoil-each-other.md) | With under eight channels, the handsets that one frame was for spoilt each other's acks | fixed |
+| [143](143-acks-that-spoil-each-other.md) | With under eight channels, the handsets that one frame was for spoilt each other's acks | open; a fix was built and undone |
 | [145](145-a-housemate-takes-a-refunds-id.md) | A housemate's payment under a refund's id blocked the refund, and was shown as it | fixed |
 | [146](146-a-sale-lapses-by-the-wrong-clock.md) | A sale ten minutes old was shown as cancelled once the till's clock was put right | fixed |
 | [147](147-a-text-that-fails-with-no-id.md) | `harrow text` and `harrow sell` failed with no id, so that trying again did the thing twice | fixed |

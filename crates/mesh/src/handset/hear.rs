@@ -223,21 +223,17 @@ impl Handset {
                 _ => {}
             }
         }
-        let is_last = own_turn == Some(turn);
         let Some(turn) = own_turn.filter(|_| self.owed.len() < OWED_MAX) else { return has_answer };
         let (receipt, channel) = (frame.receipt, self.core.atlas.channels.ack(frame.receipt.0));
         let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
         let mut owed =
             Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
-        // The second ack falls in the next handset's turn. On the same channel the two would spoil each other.
-        let second_channel = self.core.atlas.channels.ack(receipt.0 + 1);
-        let is_free = is_last || second_channel != channel;
         if let Who::Pocket(speaker) = speaker {
             owed.hint = Hint::of(speaker);
             if heard.tuning.channel != COMMON {
                 owed.tuning = heard.tuning;
             }
-        } else if is_free && self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
+        } else if self.core.shares.allowance(now, false).headroom > SECOND_ACK_HEADROOM {
             self.owed.push(owed);
             // In a market the rooms keep SF7 busy, and a ward's answer is the dearest frame to send again.
             let least = match self.was_in_crowd(now) {
@@ -249,7 +245,7 @@ impl Handset {
                 |&sf: &SpreadingFactor| sf >= least && heard.snr_db - ACK_MARGIN_DB >= sf.snr_floor_db();
             owed.tuning.sf =
                 SpreadingFactor::ALL.into_iter().find(strong_enough).unwrap_or(SpreadingFactor::Sf9);
-            owed.tuning.channel = second_channel;
+            owed.tuning.channel = self.core.atlas.channels.ack(receipt.0 + 1);
             owed.due += patience::pocket_ack_turn(heard.tuning.sf) + self.core.jitter(SECOND_ACK);
         }
         self.owed.push(owed);
