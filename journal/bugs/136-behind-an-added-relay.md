@@ -31,3 +31,10 @@ Over 20 seeds, a cut-off relay had the amendment 13 to 64 minutes after the adde
 
 ## What is left
 The two must hear each other without an echo. The handset shows no trouble while it waits.
+
+A member who poses as a real neighbour can draw an amendment with every question, since a relay that is behind must be answered without limit. One question a minute delayed a village's payments by 21 to 29 minutes, as it did before this fix.
+`and_a_neighbours_number_draws_only_a_few` in `crates/sim/tests/steward/two_desks.rs` is expected to fail.
+
+## Review
+Another tester found that this fix had made that attack worse. Under a spare number the answers went at SF10, and none of eight payments completed in half an hour.
+A question for an amendment under a number that is not in service is now ignored. `a_spare_number_draws_no_amendment` failed first.

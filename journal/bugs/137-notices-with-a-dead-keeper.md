@@ -22,3 +22,7 @@ There are two new messages, `StandIn` and `StoodIn`. A relay of an earlier versi
 ## What is left
 A broadcast can be lost, and nothing repeats it. With the keeper alive the tester's handsets had 21 of 24, and in the simulator one on a faint link has 5 to 8 of 10. `docs/steward.md` now says so.
 A notice to everyone can miss the village in the first 25 minutes after its keeper's death, or for longer if the next relay is out of that one's earshot and has had no word that it is gone.
+So can one to a village, if the stand-in is heard only above SF7: 5 of 24 copies arrived in a tester's runs, and about half just after the keeper's return. *Sent* says only that a relay has taken it.
+
+## Review
+Another tester found that a notice which was waiting for a dead keeper never went to the relay that was added in its place. It now does, and `a_notice_that_waits_for_a_dead_keeper…` in `crates/sim/tests/steward/reach.rs` failed first.

@@ -19,3 +19,7 @@ The same tester asked whether the steward can replace the only relay that the de
 
 ## Cost
 The desk asks every seat of every ward for one more report at each leaving. With two relays of any ward down, the leaving is not shown as in force.
+
+## Review
+Another tester found this kept on real processes, and found its mirror: the undoing of a leaving was shown as in force while a ward that had missed it still refused to pay the member.
+It now takes five witnesses of every ward. The test above has that case too, which failed first.

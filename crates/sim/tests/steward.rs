@@ -841,4 +841,13 @@ fn a_leaving_is_not_in_force_while_another_ward_can_still_pay_the_member() {
     play_on(&mut simulation, 10 * HOUR);
     assert_eq!(state(&simulation), (Some(Departure::Settled { balance: 300 }), true));
     assert_eq!(while_cut, (Some(Departure::Checking { wards_left: 1 }), false));
+
+    let [leave, stay] = [Membership::Leaving, Membership::Staying]
+        .map(|membership| Task::Amend(Change::Membership { member: BEN, membership }));
+    let simulation = play(&scenario, &[(10, leave), (HOUR, stay)], 3 * HOUR);
+    assert_eq!(
+        in_force(&scenario, &simulation),
+        [false; 2],
+        "nor is its undoing, which that ward must hear too"
+    );
 }

@@ -246,6 +246,10 @@ impl Gossip {
     }
 
     pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
+        // A relay that this charter does not list yet is ahead of it, so whoever asks under its number is a poser.
+        if matches!(from, Address::Relay(relay) if turn.charter.relays_in_service().all(|it| it != relay)) {
+            return;
+        }
         let wanted = self.released(turn.charter).get((number as usize).wrapping_sub(1));
         if let Some(amendment) =
             wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))

@@ -206,6 +206,19 @@ fn a_village_whose_keeper_is_dead_gets_the_notices_to_all() {
     check_notices(true);
 }
 
+#[test]
+fn a_notice_that_waits_for_a_dead_keeper_goes_to_the_relay_that_is_added_in_its_place() {
+    let beyond = [("far", 6.2, 0.0), ("r7", 5.7, 0.3), ("r8", 6.0, -0.2)];
+    let (scenario, mut mischief) = with_added_relay(&beyond, 1, [off(1, "r7")]);
+    let home = scenario.charter.handset(scenario.charter.member(FAY).handset).home;
+    mischief.tasks.push(Task::Announce { village: Some(home), body: "ford".into() });
+    mischief.pranks.insert(0, (Time::from_secs(10), scenario.handset_of(STEWARD), Prank::Task(1)));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 5 * HOUR);
+    let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
+    assert_eq!(Vec::from_iter(desk.notices().map(|it| it.1)), [Passage::Sent]);
+}
+
 /// The old relay runs on for three hours before its successor takes its place.
 #[test]
 fn the_steward_replaces_the_only_relay_that_the_desk_hears_while_it_is_alive() {

@@ -4,6 +4,7 @@
 use harrow_base::{Dice, Duration, Start};
 use harrow_charter::Address;
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::Amendment;
 use harrow_ledger::{Carrier, Effects, Turn};
 use harrow_steward::message::Message;
 use harrow_steward::{Crier, Desk, Load, Reader};
@@ -261,4 +262,28 @@ fn a_blank_desk_signs_though_the_last_one_was_lost_just_after_it_reserved_a_numb
     let blank = &mut wires.start(Start::Restart);
     wires.connect(blank, &wires.everyone());
     assert!(blank.desk.is_ready(&blank.charter), "the desk cannot sign");
+}
+
+/// How many amendments a relay sends to a member who asks for one every minute for an hour, under this relay's number.
+fn amendments_drawn_by_a_poser(number: impl Fn(&Charter) -> RelayId) -> usize {
+    let scenario = scenario([]);
+    let Wires { charter: (mut charter, steward), mut dice, mut relays, .. } = Wires::new(&scenario);
+    charter.reserve_relays(1);
+    let freeze = Amendment::sign(Change::Freeze { member: BEN, is_frozen: true }, &steward, &charter);
+    let (from, charter) = (Address::Relay(number(&charter)), charter.amended(&freeze, &Pairings).unwrap());
+    let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
+    let mut ask =
+        |turn: &mut Turn| relays[0].handle_message(turn, from, Message::Want { number: 1 }, &[], load);
+    (0..60).map(|minute| turn(&mut dice, minute * 60, &charter, &mut ask).1.len()).sum()
+}
+
+#[test]
+fn a_spare_number_draws_no_amendment() {
+    assert_eq!(amendments_drawn_by_a_poser(|charter| charter.spare_relay().unwrap()), 0);
+}
+
+#[test]
+#[should_panic(expected = "every question is answered")]
+fn and_a_neighbours_number_draws_only_a_few() {
+    assert!(amendments_drawn_by_a_poser(|_| RelayId(1)) < 60, "every question is answered");
 }

@@ -206,6 +206,7 @@ impl Desk {
 
     /// After the handset has taken up an amended charter, whoever signed it.
     pub fn handle_amendment(&mut self, turn: &mut Turn, reader: &Reader) {
+        self.notices.handle_amendment(turn);
         self.in_office = self.appointed_key(turn.charter).map(|(key, _)| key.clone());
         let known = self.known_key(turn.charter, reader).cloned();
         let before = core::mem::replace(&mut self.asking_as, known.as_ref().map(|(key, _)| key.clone()));
@@ -512,7 +513,7 @@ fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
 fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId> {
     match *change {
         // It is the payer's ward that refuses a payment to the member.
-        Change::Membership { membership: Membership::Leaving, .. } => {
+        Change::Membership { membership: Membership::Leaving | Membership::Staying, .. } => {
             (0..charter.wards.len()).map(WardId::at).collect()
         }
         Change::Admit { member, .. }

@@ -93,10 +93,7 @@ impl Notices {
             None => [own_relay(charter)].into(),
             Some(_) => notice.spots(charter).map(|spot| keeper(charter, spot)).collect(),
         };
-        for relay in relays {
-            UNNOTED.put(turn.writes(), &(issued_s, relay), &());
-            self.unnoted.insert((issued_s, relay), (Some(turn.now), 0));
-        }
+        self.await_relays(turn, issued_s, relays);
         ISSUED.put(turn.writes(), &issued_s, &notice);
         self.issued.insert(issued_s, notice.clone());
         if self.issued.len() > ISSUED_MAX
@@ -134,6 +131,26 @@ impl Notices {
             UNNOTED.remove(turn.writes(), &key);
         }
         self.stood_in.retain(|&(issued_s, _)| self.unnoted.keys().any(|key| key.0 == issued_s));
+    }
+
+    /// A relay that has been added may keep the spots that a notice is waiting to reach.
+    pub fn handle_amendment(&mut self, turn: &mut Turn) {
+        let charter = turn.charter;
+        for (issued_s, relay) in Vec::from_iter(self.unnoted.keys().copied()) {
+            let Some(notice) = self.issued.get(&issued_s).filter(|it| it.village.is_some()) else { continue };
+            if notice.spots_of(relay, charter).next().is_none() {
+                let keepers = Vec::from_iter(notice.spots(charter).map(|spot| keeper(charter, spot)));
+                self.await_relays(turn, issued_s, keepers);
+                self.strike(turn, issued_s, Some(relay));
+            }
+        }
+    }
+
+    fn await_relays(&mut self, turn: &mut Turn, issued_s: u32, relays: Vec<RelayId>) {
+        for relay in relays {
+            UNNOTED.put(turn.writes(), &(issued_s, relay), &());
+            self.unnoted.insert((issued_s, relay), (Some(turn.now), 0));
+        }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
