@@ -363,6 +363,29 @@ fn nor_any_that_is_made_from_an_old_disk() {
     assert_eq!(after_a_dead_chain(put_back, 0, 4), [false; 4]);
 }
 
+/// Ann's handset has caught up from that disk, and she pays while there is word of a jam.
+fn in_a_jam_from(disk: Disk) -> [bool; 4] {
+    let upset = |exchange: &mut Exchange| {
+        exchange.restart_from(handset(ANN), disk.clone());
+        exchange.heal();
+        exchange.pay(ANN, BEN, 1);
+        exchange.settle();
+        exchange.is_jammed = true;
+    };
+    after_a_dead_chain(upset, 0, 3)
+}
+
+#[test]
+fn nor_any_of_a_replacements_in_a_jam() {
+    assert_eq!(in_a_jam_from(Disk::new()), [false; 4]);
+}
+
+#[test]
+#[should_panic(expected = "a payment with no sale has paid one")]
+fn nor_any_from_a_disk_that_was_put_back_by_hand_in_a_jam() {
+    assert_eq!(in_a_jam_from(first_disk(ANN)), [false; 4], "a payment with no sale has paid one");
+}
+
 #[test]
 fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
     for is_challenge in [false, true] {

@@ -57,14 +57,21 @@ fn another_wards_answer_counts_when_it_takes_an_hour() {
 
 #[test]
 fn a_question_that_was_lost_does_not_keep_a_later_start_unchecked() {
-    let mut exchange = after_a_payment();
-    // A scrub falls within the day about one time in four, and its statements would check the balance.
-    exchange.lose(|_, _, message| matches!(message, Message::AskPaid { .. } | Message::AskStatement { .. }));
-    exchange.switch_on(handset(ANN));
-    exchange.wait_s(24 * 3600);
-    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
-    exchange.heal();
-    exchange.switch_on(handset(ANN));
-    exchange.wait_s(5 * 3600);
-    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    // A scrub can fall late in the day, and its statements would check the balance. The shorter wait ends before it.
+    for hours in [12, 24] {
+        let mut exchange = after_a_payment();
+        exchange.lose(move |_, _, message| {
+            matches!(message, Message::AskPaid { .. })
+                || hours > 12 && matches!(message, Message::AskStatement { .. })
+        });
+        exchange.switch_on(handset(ANN));
+        for _ in 0..hours {
+            exchange.wait_s(3600);
+            assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+        }
+        exchange.heal();
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(5 * 3600);
+        assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    }
 }
