@@ -10,7 +10,6 @@ A handset refuses at once by its own charter. It asked for amendments only after
 
 ## Fix
 Before the API keys in a payment or a refund that may be refused, the handset asks a relay for amendments (`await_terms` in `crates/daemon/src/api/steward/mod.rs`). It waits up to 8 s for the answer, and up to 20 s for what it lacks.
-If it is still fetching then, it answers 409 and keys nothing in.
 
 ## Tests
 `a_handset_asks_for_amendments_before_it_refuses_a_payment` in `crates/cli/tests/real_processes/old_terms.rs` failed first. The three first cases were run again, and pass.
@@ -19,10 +18,11 @@ If it is still fetching then, it answers 409 and keys nothing in.
 In an exchange with a steward, each such refusal takes one question to a relay, and as long as its answer or 8 s. Its airtime on a market day was not measured, since the benchmark has no steward.
 
 ## What is left
-If no relay answers within 8 s, or the one that does lacks the amendment too, the payment is refused by the old terms. So is one that waited in line and was refused there. No money moves, and the next try in reach asks again.
+If no relay answers within 8 s, or the amendment takes over 20 s to come, or the relay lacks it too, the payment is refused by the old terms. So is one that waited in line and was refused there. No money moves, and the next try in reach asks again.
 A handset that hears nothing cannot tell a raised limit from an unchanged one. To be never wrong it would have to refuse nothing while out of reach, so that a member who is truly over their limit would be told only to try again. That was not built.
 `and_refuses_none_by_an_old_limit_though_no_relay_answers` is expected to fail.
 
 ## Review
-Another tester found that the repeat of a completed refund could be answered with that 409, which said that nothing was paid. A repeat now gets its own answer first, and so does a payment that an old disk may have forgotten. The tester's case passes, and CI has no test of it.
-By their reading, a handset with an unchecked balance skipped the question, and one that had lately asked in vain did not ask again. It now asks whenever the payment needs more than the member is known to have, and at once. Neither has a test.
+A handset that was still fetching after 20 s at first answered 409, and keyed nothing in. Another tester got that answer, which said that nothing was paid, to the repeat of a completed refund.
+The check from outside then found promise A2 broken in five storms, since a repeat got another answer than the first try. So the 409 was taken out, and a repeat does not wait.
+By that tester's reading, a handset with an unchecked balance skipped the question, and one that had lately asked in vain did not ask again. It now asks whenever the payment needs more than the member is known to have, and at once. Neither has a test.

@@ -6,7 +6,7 @@ use harrow_daemon::{Folder, Store};
 use serde_json::json;
 
 use crate::deadlock::call;
-use crate::{Running, eventually, harrow, succeeds};
+use crate::{Running, harrow, succeeds};
 
 /// What her handset says of a payment that needs the raise, with the relays on again or still off.
 fn pay_after_a_missed_raise(is_in_reach: bool) -> String {
@@ -40,8 +40,7 @@ fn pay_after_a_missed_raise(is_in_reach: bool) -> String {
         // Once they vote again they have the airtime to answer.
         succeeds(harrow(&["pay", "Hugo", "1", "--wait"]).env("HARROW_HANDSET", desk.path()));
     }
-    // While it is fetching the raise, it may say that it cannot tell yet.
-    eventually("the payment is keyed in", || ada(&["pay", "Hugo", "800"]).output().unwrap().status.success());
+    succeeds(&mut ada(&["pay", "Hugo", "800"]));
     succeeds(&mut ada(&["payments"]))
 }
 

@@ -92,12 +92,11 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let paid_for = form.sale.map_or(PaidFor::Anything, |sale| PaidFor::Sale(SaleNumber(sale)));
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
     steward::await_admission(&caller, payee).await?;
-    let terms = steward::await_terms(&caller, id, &purchase).await;
+    steward::await_terms(&caller, id, &purchase).await?;
     let ask = move |turn: Turn<Handset>| {
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
-        terms?;
         steward::check_still_named(turn.node, "payee", &form.payee, payee)?;
         key_in_payment(turn, id, purchase)
     };

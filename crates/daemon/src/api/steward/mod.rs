@@ -103,7 +103,7 @@ pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result
 }
 
 /// A refusal is final, and the handset may have missed a higher limit or a thaw. So it first asks a relay for any
-/// amendments. If none answers, it goes by what it has. A repeat of a request that has this `id` does not wait.
+/// amendments. If they do not come soon, it goes by what it has. A repeat of a request that has this `id` does not wait.
 pub(super) async fn await_terms(caller: &Caller, id: RequestId, purchase: &Purchase) -> Result<(), Problem> {
     let (began, mut is_first) = (Instant::now(), true);
     loop {
@@ -119,10 +119,7 @@ pub(super) async fn await_terms(caller: &Caller, id: RequestId, purchase: &Purch
         match caller.handle.ask(look).await? {
             Some(false) => return Ok(()),
             None if began.elapsed() > ANSWER_WAIT => return Ok(()),
-            Some(true) if began.elapsed() > RELEASE_WAIT => {
-                let sentence = "this handset is fetching the steward's latest changes, and cannot tell yet whether they allow this payment, so it has not keyed it in: try again in a few minutes";
-                return Err(Problem(StatusCode::CONFLICT, sentence.into()));
-            }
+            Some(true) if began.elapsed() > RELEASE_WAIT => return Ok(()),
             _ => tokio::time::sleep(RELEASE_LOOK_GAP).await,
         }
         is_first = false;
