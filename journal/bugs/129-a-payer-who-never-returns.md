@@ -44,9 +44,23 @@ The runs before the fix stopped early at those hours. With reminders still going
 
 A replaced or restored handset may be shown a few old certificates again, which it lists as recovered. A payee who is gone for good, and has not left, is sent three short parcels a day by each ward that has paid them.
 
+## Review
+A tester of the fix found two holes, on real processes.
+
+**A payee who had missed a relay's replacement was never shown the certificate.** It tagged its answers under the old key, the new relay dropped them in silence, and nothing made the handset ask for the amendment.
+A seat now meets a wrong tag with an empty reminder, which the handset takes as a doubt about its charter, and asks again within ten minutes. Anyone can send a wrong tag, so that happens for every second question at most, and a handset's doubts are already rationed.
+A forger can thereby make the gaps between unanswered questions reach a day sooner. The story is `a_payee_who_missed_a_relays_replacement_is_told_to_fetch_it_and_gets_the_certificate`, and `forged_answers_do_not_keep_a_witness_asking` holds the bound.
+
+**Each wait brought only three certificates,** so twelve took 68 minutes in a small ward. A seat now follows up after two minutes, about only what was lacking, for as long as that shrinks.
+A lying payee gets one follow-up for nothing, and each further one only by confirming a payment for good. The story is `twelve_certificates_follow_the_first_reminder_within_minutes`, and `a_payee_who_goes_on_lacking_them_all_is_followed_up_only_once` holds the bound.
+
+Both stories fail without their fixes. Neither fix sends anything while tags are right and nothing is lacking.
+
 ## What is left
 Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.
 Further payments to that payee can make it four times as long, and busy relays add a day. After a long absence it can take as long as the absence did, up to a day.
 No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_is_not_called_checked_before_the_first_reminder` is expected to fail.
+
+A question names 40 payments, so a payee with more that are unconfirmed waits again for each 40. So does one who loses all three certificates of one answer.
 
 A sale link is only ever on the payer's handset. If it died with that, the till has the taking, and says of the sale that it cannot tell.

@@ -111,6 +111,7 @@ messages! {
     /// `tag` authenticates it.
     43 Traced Retries { payer: MemberId, is_unpaid: bool, sure_min: u32, tag: Nonce }
     /// A witness to a payee, long after: no later order has called these payments receipted. Do you hold their certificates?
+    /// If it names none, your last answer bore the wrong tag, and your charter may lack this relay's key.
     54 Remind Upkeep { ward: WardId, payee: MemberId, payments: Vec<(MemberId, Seq)> }
     /// The answer to `Remind`: all but these. The tag is [`reminder_tag`].
     55 Reminded Upkeep { ward: WardId, payee: MemberId, lacking: Vec<(MemberId, Seq)>, tag: Nonce }

@@ -203,6 +203,9 @@ impl Wallet {
                     mattered = true;
                 }
             }
+            Message::Remind { payee, payments, .. } if payments.is_empty() => {
+                self.strangers.is_news |= self.purses.iter().any(|purse| purse.member == *payee);
+            }
             Message::Departed { ticket, queue } => {
                 self.bustle.hear_departure(turn.now, *ticket);
                 self.bustle.hear_queue(turn, *queue);

@@ -16,8 +16,8 @@ const WAITING_MAX: usize = 16;
 #[derive(Default)]
 pub struct Strangers {
     waiting: VecDeque<(Address, Certificate)>,
-    /// One has come since [`Wallet::take_want_of_amendment`] was last called.
-    is_news: bool,
+    /// One has come, or a witness has refused this handset's tag, since [`Wallet::take_want_of_amendment`] was last called.
+    pub(super) is_news: bool,
 }
 
 impl Strangers {
@@ -40,7 +40,7 @@ impl Strangers {
 }
 
 impl Wallet {
-    /// Whether a payment has just shown that the charter lacks an amendment.
+    /// Whether a payment or a witness has just suggested that the charter lacks an amendment.
     pub fn take_want_of_amendment(&mut self) -> bool {
         core::mem::take(&mut self.strangers.is_news)
     }

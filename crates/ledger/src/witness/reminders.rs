@@ -40,6 +40,8 @@ const WAITS_MAX: u32 = 4;
 const PACE: Duration = Duration::from_secs(120);
 /// While relays are busy it sends only those that are overdue by this much, since some relays are never idle.
 const PUT_OFF_MAX: Duration = DAY;
+/// A payee whose tag was wrong has this long to fetch amendments before it is asked again.
+const AMENDING: Duration = Duration::from_secs(600);
 /// So many fit a frame.
 const PAYMENTS_MAX: usize = 40;
 /// A member who has left is asked so often, in case their handset is still on, and then not until they are back.
@@ -52,6 +54,7 @@ pub struct Reminders {
     pub due: Option<Time>,
 }
 
+#[derive(Default)]
 struct Reminder {
     since: Time,
     due: Time,
@@ -59,6 +62,17 @@ struct Reminder {
     /// It stays the same until it is answered, so that a slow answer still counts.
     question: Vec<Payment>,
     has_left: bool,
+    /// The question is what the payee has just said that it lacks.
+    is_follow_up: bool,
+    /// A wrong tag is ignored up to this try, since anyone can send one.
+    warned_until: u32,
+}
+
+impl Reminder {
+    /// A payee is in reach and known to lack certificates, so this goes before the questions that are routine.
+    fn is_pressing(&self) -> bool {
+        self.is_follow_up && self.tries == 0
+    }
 }
 
 impl Reminders {
@@ -89,7 +103,9 @@ impl Witness {
         self.reminders.due.get_or_insert(turn.now + PACE);
         for (payee, _) in batch.orders.iter().filter_map(|order| order.payment()) {
             if let Some(wait) = self.wait_to_remind(turn, payee)
-                && let Some(reminder) = self.reminders.payees.get_mut(&payee).filter(|it| it.tries == 0)
+                && let Some(reminder) = self.reminders.payees.get_mut(&payee)
+                && reminder.tries == 0
+                && !reminder.is_follow_up
             {
                 reminder.due = (turn.now + wait).min(reminder.since + wait * WAITS_MAX);
             }
@@ -137,14 +153,19 @@ impl Witness {
         for &payee in unconfirmed.keys().filter(|&&payee| turn.charter.is_member(payee)) {
             let (due, has_left) =
                 (now + self.wait_to_remind(turn, payee).unwrap_or(WAIT), turn.charter.has_left(payee));
-            let first = Reminder { since: now, due, tries: 0, question: Vec::new(), has_left };
+            let first = Reminder { since: now, due, has_left, ..Reminder::default() };
             self.reminders.payees.entry(payee).or_insert(first);
         }
 
         let put_off =
             if turn.are_relays_idle() && !turn.is_any_jam_on() { Duration::ZERO } else { PUT_OFF_MAX };
         let is_due = |it: &Reminder| it.due + put_off <= now && !(it.has_left && it.tries >= PARTING_TRIES);
-        let next = self.reminders.payees.iter().filter(|(_, it)| is_due(it)).min_by_key(|(_, it)| it.due);
+        let next = self
+            .reminders
+            .payees
+            .iter()
+            .filter(|(_, it)| is_due(it))
+            .min_by_key(|(_, it)| (!it.is_pressing(), it.due));
         let Some((&payee, _)) = next else { return };
         let again = Backoff { first: self.wait_to_remind(turn, payee).unwrap_or(WAIT), longest: DAY };
         let Some(reminder) = self.reminders.payees.get_mut(&payee) else { return };
@@ -156,7 +177,7 @@ impl Witness {
         turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Errand, &message);
     }
 
-    /// What is shown now, and what must wait its turn, is asked about again in the next reminder.
+    /// What is lacking is asked about again at once, for as long as each answer lacks less than the last.
     pub(super) fn hear_reminded(
         &mut self,
         turn: &mut Turn,
@@ -165,16 +186,21 @@ impl Witness {
         tag: Nonce,
     ) {
         let member = turn.charter.member(payee);
-        let is_answered = |_: &MemberId, it: &mut Reminder| {
-            it.tries > 0
-                && tag == reminder_tag(&self.secret, &member.key, &it.question, lacking, turn.charter)
-        };
-        let Some((_, reminder)) = self.reminders.payees.extract_if(payee..=payee, is_answered).next() else {
+        let Some(asked) = self.reminders.payees.get_mut(&payee).filter(|it| it.tries > 0) else { return };
+        if tag != reminder_tag(&self.secret, &member.key, &asked.question, lacking, turn.charter) {
+            // The payee may have missed this relay's replacement, and nothing else would tell it.
+            if asked.tries > asked.warned_until {
+                (asked.due, asked.warned_until) = (asked.due.min(turn.now + AMENDING), asked.tries + 1);
+                let warning = Message::Remind { ward: self.ward, payee, payments: Vec::new() };
+                turn.send(Address::Handset(member.handset), Urgency::Errand, &warning);
+            }
             return;
-        };
-        let mut records = BTreeMap::new();
-        for payment @ (payer, seq) in reminder.question {
+        }
+        let Some(reminder) = self.reminders.payees.remove(&payee) else { return };
+        let (mut records, mut question) = (BTreeMap::new(), Vec::new());
+        for &payment @ (payer, seq) in &reminder.question {
             if lacking.contains(&payment) {
+                question.push(payment);
                 let kept = self.reminders.kept.get(&payment).map(|(_, record)| record);
                 let record = kept.or_else(|| self.books.record(&self.books.settling(payer, seq).next()?));
                 records.extend(record.map(|it| (it.key(), it.clone())));
@@ -185,6 +211,11 @@ impl Witness {
             if self.reminders.kept.remove(&payment).is_some() {
                 KEPT.remove(turn.writes(), &(self.ward, payment));
             }
+        }
+        if !records.is_empty() && (!reminder.is_follow_up || question.len() < reminder.question.len()) {
+            let due = turn.now + PACE;
+            let next = Reminder { due, question, is_follow_up: true, tries: 0, warned_until: 0, ..reminder };
+            self.reminders.payees.insert(payee, next);
         }
         for record in records.into_values().take(RECORDS_PER_ANSWER) {
             turn.send(Address::Handset(member.handset), Urgency::Errand, &Message::Show { record });

@@ -1,7 +1,9 @@
 //! A payee gets the certificate from the witnesses when its payer will never show it.
 
-use harrow_charter::MemberId;
+use harrow_base::disk::Disk;
+use harrow_charter::keys::Card;
 use harrow_charter::stewardship::{Change, Membership};
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::{Message, Nonce};
 
 use crate::closing_the_books::trade;
@@ -114,6 +116,85 @@ fn reminders_wait_for_busy_relays_but_not_for_ever() {
         exchange.wait_s(2 * HOUR_S);
         assert_is_paid(&mut exchange, BEN);
     }
+}
+
+fn shown(exchange: &Exchange) -> usize {
+    count(exchange, |it| matches!(it, Message::Show { .. }))
+}
+
+/// Only the new relay's questions reach him.
+#[test]
+fn a_payee_who_missed_a_relays_replacement_is_told_to_fetch_it_and_gets_the_certificate() {
+    let mut exchange = stewards_word::exchange();
+    orphan_payment(&mut exchange, BEN);
+    let node @ Address::Relay(relay) = exchange.witnesses(ANN)[(7 - BEN.index()) % 7] else { unreachable!() };
+    amend(&mut exchange, Change::Replace { relay, card: Card::of(&successor_secret()) }, &[handset(BEN)]);
+    exchange.restart_from(node, Disk::new());
+    exchange.heal();
+    exchange.lose(move |from, _, it| from != node && matches!(it, Message::Remind { .. }));
+    for _ in 0..60 {
+        exchange.wait_s(60);
+        if exchange.take_want_of_amendment(BEN) {
+            exchange.adopt(exchange.charter.clone(), &[]);
+        }
+    }
+    assert_is_paid(&mut exchange, BEN);
+    exchange.said.clear();
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!(count(&exchange, |it| matches!(it, Message::Reminded { .. })), 0, "he is asked for ever");
+}
+
+#[test]
+fn forged_answers_do_not_keep_a_witness_asking() {
+    let mut exchange = Exchange::new();
+    orphan_payment(&mut exchange, BEN);
+    let (ward, first) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN)[(7 - BEN.index()) % 7]);
+    exchange.said.clear();
+    for _ in 0..6 * 30 {
+        exchange.wait_s(120);
+        let forged = Message::Reminded { ward, payee: BEN, lacking: vec![(ANN, 0)], tag: Nonce(7) };
+        exchange.say(handset(BEN), first, forged);
+    }
+    let sent = exchange.said.iter().filter(|it| it.0 == first && it.1 == handset(BEN)).count();
+    assert!(sent <= 9, "{sent} parcels in six hours");
+}
+
+/// Returns when Ben, who is back, is first reminded.
+fn orphan_twelve_payments(exchange: &mut Exchange) {
+    exchange.lose(|_, to, _| to == handset(BEN));
+    for _ in 0..12 {
+        exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(60);
+    }
+    exchange.switch_off(handset(ANN));
+    assert_eq!((exchange.audit().payments, exchange.takings(BEN).len()), (12, 0));
+    exchange.heal();
+    exchange.said.clear();
+    while reminders(exchange) == 0 {
+        exchange.wait_s(1);
+    }
+}
+
+#[test]
+fn twelve_certificates_follow_the_first_reminder_within_minutes() {
+    let mut exchange = Exchange::new();
+    orphan_twelve_payments(&mut exchange);
+    exchange.wait_s(600);
+    assert_eq!((exchange.takings(BEN).len(), exchange.balance(BEN)), (12, 1200));
+}
+
+#[test]
+fn a_payee_who_goes_on_lacking_them_all_is_followed_up_only_once() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, to, _| to == handset(BEN));
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    exchange.lose(|_, to, it| to == handset(BEN) && matches!(it, Message::Show { .. }));
+    exchange.said.clear();
+    exchange.wait_s(55 * 60);
+    assert_eq!((reminders(&exchange), shown(&exchange)), (2, 2));
 }
 
 /// Ann has given up on him meanwhile, and the books have been closed on her payment. He hears of no amendment.

@@ -375,7 +375,9 @@ impl Purse {
                 self.hear_summary(turn, from, *tag, summary);
                 self.hear_lookouts_summary(turn, from, *tag, summary);
             }
-            Message::Remind { ward, payee, payments } if *payee == self.member && !self.is_guest => {
+            Message::Remind { ward, payee, payments }
+                if *payee == self.member && !self.is_guest && !payments.is_empty() =>
+            {
                 self.till.hear_reminder(turn, &self.secret, from, *ward, payments);
             }
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
