@@ -54,7 +54,8 @@ A forger can thereby make the gaps between unanswered questions reach a day soon
 **Each wait brought only three certificates,** so twelve took 68 minutes in a small ward. A seat now follows up after two minutes, about only what was lacking, for as long as that shrinks.
 A lying payee gets one follow-up for nothing, and each further one only by confirming a payment for good. The story is `twelve_certificates_follow_the_first_reminder_within_minutes`, and `a_payee_who_goes_on_lacking_them_all_is_followed_up_only_once` holds the bound.
 
-Both stories fail without their fixes. Neither fix sends anything while tags are right and nothing is lacking.
+The tester's scripts were run again, once each. The payee had the certificate 63 minutes after coming back with one relay replaced, and 26 with three. The twelfth certificate came 13 minutes after the first.
+A third hole is in [bug 130](130-a-leaver-who-is-brought-back.md#review). Both stories fail without their fixes. Neither fix sends anything while tags are right and nothing is lacking.
 
 ## What is left
 Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.

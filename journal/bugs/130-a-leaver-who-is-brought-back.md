@@ -1,5 +1,5 @@
 # 130. A member who was brought back never got a payment that had ended as unreceipted
-**State:** fixed.
+**State:** fixed, unless none of the three seats has a copy.
 
 ## How it showed
 A tester of the clients found it, on real processes. Cat was out of range when Ann paid off her debt. The steward let her leave, Ann's payment ended as *unreceipted*, and the steward then undid the leaving.
@@ -20,6 +20,12 @@ The tester's case was run again on real processes, once: Cat had the certificate
 ## Cost
 Three witnesses each keep such a certificate for as long as its payee stays away. The payer's handset goes on showing the payment as *unreceipted*.
 
+## Review
+A tester of the fix found, on real processes, that a seat which was off during the leaving kept no copy. It caught up on the payment and the payer's next order together, and so never saw the payment as unreceipted. When the other two seats died, the case came back.
+A seat now copies whatever in its open books pays a member who has left, receipted or not. That costs disk, and one short question for each 40 copies if the member is brought back. While they are away it asks only about what no order calls receipted, so an ordinary leaving sends nothing more.
+`a_seat_that_was_off_during_the_leaving_keeps_a_copy_too` fails without this.
+
 ## What is left
-The copies are not in the log, so a relay that is wiped or replaced does not get them from its peers. If that befalls all three seats while the member is away, or the payer gave up under an earlier version,
+The copies are not in the log, so a relay that is wiped or replaced does not get them from its peers. Nor does one that was off until the books had closed on the payment.
+`a_seat_that_was_off_until_the_books_had_closed_keeps_a_copy_too` is expected to fail. If each of the three seats is dead or has no copy, or the payer gave up under an earlier version,
 the member gets the money only by a statement, after their handset's next start.

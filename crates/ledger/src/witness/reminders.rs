@@ -115,7 +115,7 @@ impl Witness {
     /// The payments that this seat has yet to have confirmed, by payee. It brings both tables up to date on the way.
     fn review_unconfirmed(&mut self, turn: &mut Turn) -> BTreeMap<MemberId, BTreeSet<Payment>> {
         let (mut unconfirmed, mut confirmed) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
-        for (order, key) in self.books.unreceipted() {
+        for (order, _) in self.books.unreceipted() {
             let payment = (order.payer, order.seq);
             let is_ours = |&payee: &MemberId| self.wait_to_remind(turn, payee).is_some();
             let Some(payee) = order.payment().map(|(payee, _)| payee).filter(is_ours) else { continue };
@@ -124,20 +124,35 @@ impl Witness {
                 continue;
             }
             unconfirmed.entry(payee).or_default().insert(payment);
-            let is_to_keep = turn.charter.has_left(payee) && !self.reminders.kept.contains_key(&payment);
-            if let Some(record) = is_to_keep.then(|| self.books.record(key)).flatten() {
+        }
+        for payment in core::mem::replace(&mut self.reminders.confirmed, confirmed) {
+            CONFIRMED.remove(turn.writes(), &(self.ward, payment));
+        }
+        self.keep_for_leavers(turn);
+        for (&payment, (payee, _)) in &self.reminders.kept {
+            if !turn.charter.has_left(*payee) {
+                unconfirmed.entry(*payee).or_default().insert(payment);
+            }
+        }
+        unconfirmed
+    }
+
+    /// Even what is called receipted is kept: a seat that has been off cannot tell whether the payer only gave up.
+    fn keep_for_leavers(&mut self, turn: &mut Turn) {
+        for order in self.books.settled_orders() {
+            let payment = (order.payer, order.seq);
+            if let Some((payee, _)) = order.payment()
+                && turn.charter.has_left(payee)
+                && self.wait_to_remind(turn, payee).is_some()
+                && !self.reminders.confirmed.contains(&payment)
+                && !self.reminders.kept.contains_key(&payment)
+                && let Some(record) = self.books.certificate(order.payer, order.seq)
+            {
                 let row = (payee, record.clone());
                 KEPT.put(turn.writes(), &(self.ward, payment), &row);
                 self.reminders.kept.insert(payment, row);
             }
         }
-        for payment in core::mem::replace(&mut self.reminders.confirmed, confirmed) {
-            CONFIRMED.remove(turn.writes(), &(self.ward, payment));
-        }
-        for (&payment, (payee, _)) in &self.reminders.kept {
-            unconfirmed.entry(*payee).or_default().insert(payment);
-        }
-        unconfirmed
     }
 
     pub(super) fn tend_reminders(&mut self, turn: &mut Turn) {
@@ -146,7 +161,9 @@ impl Witness {
             return;
         }
         let unconfirmed = self.review_unconfirmed(turn);
-        self.reminders.due = (!unconfirmed.is_empty()).then_some(now + PACE);
+        // One that is not awake may yet learn of a leaving.
+        let is_done = unconfirmed.is_empty() && self.reminders.kept.is_empty() && self.is_awake();
+        self.reminders.due = (!is_done).then_some(now + PACE);
         self.reminders.payees.retain(|payee, it| {
             unconfirmed.contains_key(payee) && it.has_left == turn.charter.has_left(*payee)
         });
@@ -197,12 +214,13 @@ impl Witness {
             return;
         }
         let Some(reminder) = self.reminders.payees.remove(&payee) else { return };
+        let kept_before = self.reminders.kept.len();
         let (mut records, mut question) = (BTreeMap::new(), Vec::new());
         for &payment @ (payer, seq) in &reminder.question {
             if lacking.contains(&payment) {
                 question.push(payment);
                 let kept = self.reminders.kept.get(&payment).map(|(_, record)| record);
-                let record = kept.or_else(|| self.books.record(&self.books.settling(payer, seq).next()?));
+                let record = kept.or_else(|| self.books.certificate(payer, seq));
                 records.extend(record.map(|it| (it.key(), it.clone())));
                 continue;
             }
@@ -215,6 +233,10 @@ impl Witness {
         if !records.is_empty() && (!reminder.is_follow_up || question.len() < reminder.question.len()) {
             let due = turn.now + PACE;
             let next = Reminder { due, question, is_follow_up: true, tries: 0, warned_until: 0, ..reminder };
+            self.reminders.payees.insert(payee, next);
+        } else if self.reminders.kept.len() < kept_before && !reminder.has_left {
+            // A member who is back may have many copies to confirm before the one that it lacks.
+            let next = Reminder { since: turn.now, due: turn.now + PACE, ..Reminder::default() };
             self.reminders.payees.insert(payee, next);
         }
         for record in records.into_values().take(RECORDS_PER_ANSWER) {

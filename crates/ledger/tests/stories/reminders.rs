@@ -229,6 +229,51 @@ fn a_member_who_is_brought_back_gets_the_certificate_that_its_payer_gave_up_on()
     exchange.settle();
 }
 
+/// Ben's first seat is off while he leaves and Ann gives up on him and trades on. The other two die before he is back.
+fn bring_back_with_one_seat_that_was_off(has_closed: bool) {
+    let mut exchange = stewards_word::exchange();
+    let set = |exchange: &mut Exchange, membership| {
+        amend(exchange, Change::Membership { member: BEN, membership }, &[]);
+    };
+    let mut seats = exchange.witnesses(ANN);
+    seats.rotate_right(BEN.index() % 7);
+    // More than one question can name.
+    (0..2).for_each(|_| trade(&mut exchange, ANN, BEN));
+    exchange.pay(BEN, ANN, 1700);
+    exchange.wait_s(4 * HOUR_S);
+    exchange.switch_off(seats[0]);
+    exchange.lose(|_, to, _| to == handset(BEN));
+    exchange.pay(ANN, BEN, 1100);
+    exchange.wait_s(300);
+    set(&mut exchange, Membership::Leaving);
+    set(&mut exchange, Membership::Left);
+    exchange.wait_s(24 * HOUR_S);
+    trade(&mut exchange, ANN, CAT);
+    exchange.wait_s(if has_closed { 10 * 24 * HOUR_S } else { 0 });
+    exchange.switch_on(seats[0]);
+    exchange.said.clear();
+    exchange.wait_s(10 * 24 * HOUR_S);
+    assert!(!exchange.said.iter().any(|it| it.0 == seats[0] && it.1 == handset(BEN)));
+
+    seats[1..3].iter().for_each(|&it| exchange.switch_off(it));
+    set(&mut exchange, Membership::Staying);
+    exchange.heal();
+    exchange.wait_s(HOUR_S);
+    assert_eq!(exchange.balance(BEN), 0, "no living seat kept the certificate");
+}
+
+#[test]
+fn a_seat_that_was_off_during_the_leaving_keeps_a_copy_too() {
+    bring_back_with_one_seat_that_was_off(false);
+}
+
+/// It takes the ward's totals from its peers, and never sees the certificate.
+#[test]
+#[should_panic(expected = "no living seat kept the certificate")]
+fn a_seat_that_was_off_until_the_books_had_closed_keeps_a_copy_too() {
+    bring_back_with_one_seat_that_was_off(true);
+}
+
 /// The payee hears nothing until then, exactly as if nobody had paid.
 #[test]
 #[should_panic(expected = "a stale balance is called checked")]

@@ -223,6 +223,10 @@ impl Books {
         self.accounts.iter().flat_map(of).map(|(_, settled)| settled)
     }
 
+    pub fn certificate(&self, payer: MemberId, seq: Seq) -> Option<&Record> {
+        self.record(&self.settled.get(&(payer, seq))?.1)
+    }
+
     pub fn record(&self, key: &RecordKey) -> Option<&Record> {
         self.log.get(key)
     }
