@@ -145,6 +145,19 @@ def payer_dies_before_the_payee_knows(valley, ann, bob, cat, sam, spare):
 
 
 @story
+def payer_dies_and_is_not_recovered(valley, ann, bob):
+    """No device with Ann's key is on until Bob has the certificate, so it must come from a witness."""
+    pays(valley, ann, "sam", 100)
+    bob.kill()
+    id = ann.pay("bob", 1100)
+    valley.stage("the quorum signs", lambda: ann.find("payments", id=id, waiting="receipt"))
+    ann.kill()
+    bob.start()
+    valley.expect("R2", "bob gets the certificate", valley.wait_for(lambda: bob.find("takings", amount=1100), 8))
+    ann.recover()
+
+
+@story
 def old_copy_splits_five_witnesses(valley, ann):
     """Two relays are gone for good. A disk is put back to just before a payment that three of the other five voted for."""
     pays(valley, ann, "sam", 100)
