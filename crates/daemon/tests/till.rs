@@ -171,7 +171,7 @@ fn a_sale_lapses_by_the_relays_date_whatever_the_tills_clock_has_done() {
     let dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
     assert!(dated.is_open(hour(24), Some(hour(101))), "the clock was set forward");
     assert!(!dated.is_open(hour(1), Some(hour(113))), "the clock stood still");
-    assert!(dated.is_open(hour(24), None), "no relay has given the date since a restart");
+    assert_eq!([11, 13].map(|at| dated.is_open(hour(at), None)), [true, false], "just after a restart");
     assert_eq!([11, 13].map(|at| sale(20).is_open(hour(at), Some(hour(100)))), [true, false]);
 }
 

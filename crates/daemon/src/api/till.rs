@@ -245,7 +245,7 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
         }
         let mut unpaid = till.unpaid.into_iter().find(|unpaid| unpaid.sale.id == id).ok_or_else(unknown)?;
         let is_open = unpaid.sale.is_open(turn.now, turn.node.known_date(turn.now));
-        if cancels && is_open {
+        if cancels && unpaid.sale.cancelled_at.is_none() {
             let mut writes = Writes::default();
             unpaid.sale.cancelled_at = Some(turn.now);
             SALES.put(&mut writes, &id, &unpaid.sale);

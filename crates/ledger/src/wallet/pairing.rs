@@ -39,10 +39,10 @@ pub struct Sale {
 }
 
 impl Sale {
-    /// It lapses by the `date` that the relays give, and by the till's own clock only if it was opened without one.
+    /// It lapses by the `date` that the relays give, and by the till's own clock if there is none, now or from its opening.
     pub fn is_open(&self, now: Time, date: Option<Time>) -> bool {
-        let (opened, now) = self.opened_on.map_or((self.opened_at, Some(now)), |on| (on, date));
-        self.cancelled_at.is_none() && now.is_none_or(|now| now < opened + LAPSE)
+        let (opened, now) = self.opened_on.zip(date).unwrap_or((self.opened_at, now));
+        self.cancelled_at.is_none() && now < opened + LAPSE
     }
 
     /// A link can name only a sale that was open to be named, and only its whole price pays it.
