@@ -141,6 +141,9 @@ So only a rule that keeps the account out of that state can help. There are two,
 | A payee counts a payment only once three witnesses say that they hold its certificate | A payment would no longer be final at five votes, nor could a payee check one alone, and the design requires both |
 | Prevotes for every order, so that no round can be split | It more than doubles the cost of every tour. A market jammed when two batches in three had them ([two-phases.md](../two-phases.md)). It cannot be kept for moved accounts, since the split can come before the move |
 
+A tester's story also stops a moved account for as long as one relay is dead. After a thief's split exactly two seats promise the last round, and a wipe then ends the split. Those two vote no more, and the reports give the others no cause to join them.
+It pays once the relay is back. No fix was tried. `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…` is expected to fail.
+
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).
 Looking for other messages that outgrow a parcel found [bug 70](70-a-batch-too-long.md). That reading came before bypasses.

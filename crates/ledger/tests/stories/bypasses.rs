@@ -1056,3 +1056,41 @@ fn one_of_three_to_two_is_settled_once_all_seven_answer() {
     exchange.wait_s(3 * HOUR_S);
     assert_eq!((exchange.outcome(request), balances(&exchange)), (Some(Completed), [-201, 0, 1, 200]));
 }
+
+/// Ann's own handset shows its cause to so many seats only, and is switched off. One of the smaller side is then wiped, which
+/// ends the split, and these seats die. Returns whether she can pay within three days.
+fn pays_after_last_promises(promisers: usize, dead: &[usize]) -> bool {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    move_key(&mut exchange, 1..=1);
+    split_four_to_three(&mut exchange);
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |from, to, it| {
+        from == handset(ANN) && matches!(it, Message::Reported { .. }) && !witnesses[..promisers].contains(&to)
+            || to == handset(ANN) && matches!(it, Message::Reported { reports } if reports.by_seat.values().any(|it| it.promised == LAST_ROUND))
+    });
+    exchange.restart_from(handset(ANN), Default::default());
+    exchange.wait_s(HOUR_S);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    exchange.restart_from(witnesses[6], Default::default());
+    exchange.wait_s(HOUR_S);
+    kill(&mut exchange, dead);
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(72 * HOUR_S);
+    exchange.outcome(request) == Some(Completed)
+}
+
+#[test]
+fn a_split_that_has_ended_stops_no_account_with_a_relay_dead() {
+    for (promisers, dead) in [(0, &[4][..]), (1, &[4]), (3, &[4]), (2, &[])] {
+        assert!(pays_after_last_promises(promisers, dead), "{promisers} {dead:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one dead relay has stopped the account")]
+fn a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two_promises_of_the_last_round() {
+    assert!(pays_after_last_promises(2, &[4]), "one dead relay has stopped the account");
+}
