@@ -57,6 +57,9 @@ A lying payee gets one follow-up for nothing, and each further one only by confi
 The tester's scripts were run again, once each. The payee had the certificate 63 minutes after coming back with one relay replaced, and 26 with three. The twelfth certificate came 13 minutes after the first.
 A third hole is in [bug 130](130-a-leaver-who-is-brought-back.md#review). Both stories fail without their fixes. Neither fix sends anything while tags are right and nothing is lacking.
 
+Reminders may slow a long jam. At hour 36, `market-day-storm` had 874 payments and 1,466 texts left at `f75d13a1`, and 229 and 464 on a slightly later build with reminders switched off.
+On one channel it was 129 texts against 114, and the day with three relays off was clean both ways. Those are single runs, which cannot tell that from luck.
+
 ## What is left
 Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.
 Further payments to that payee can make it four times as long, and busy relays add a day. After a long absence it can take as long as the absence did, up to a day.

@@ -1,5 +1,5 @@
 # 136. A relay or a handset whose only way out was an added relay never learnt of that relay
-**State:** fixed.
+**State:** fixed, but it lets a poser delay a village's payments.
 
 ## How it showed
 A tester of the core found it on real processes. The only relay to a far village died, and the steward added one beside it. That was shown as in force, and the village stayed cut off.
@@ -38,3 +38,5 @@ A member who poses as a real neighbour can draw an amendment with every question
 ## Review
 Another tester found that this fix had made that attack worse. Under a spare number the answers went at SF10, and none of eight payments completed in half an hour.
 A question for an amendment under a number that is not in service is now ignored. `a_spare_number_draws_no_amendment` failed first.
+A third tester showed that this cures only that question. A poser under a spare number who sends an edition once a minute still delays a village's payments by 19 minutes to over 30, where before this fix it did not.
+An edition that is ahead is how a true added relay makes itself known, so it must be heeded, and needs a limit. That was not built. The fix is kept, since without it a village can be cut off for good with no attacker.

@@ -18,4 +18,4 @@ One more step of the disk's format. A till that restarts out of reach with a wro
 
 ## Review
 The fix at first kept every sale open while the till had no date. Another tester found that each restart then put old sales back in the list for a while, even one whose cancellation had been answered.
-That rule is gone, and a cancellation is saved whether or not the sale has lapsed. The test's line that demanded the first rule now demands this one.
+That rule is gone, and a cancellation is saved whether or not the sale has lapsed. The test's line that demanded the first rule now demands this one, and the tester's case passes.

@@ -140,7 +140,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |
 | [134](134-closed-takings-counted-twice.md) | After a closing of an earlier midnight, a checked balance counted closed takings twice | fixed, but for two cases that an earlier version can leave behind |
 | [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | partly fixed |
-| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | fixed |
+| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | fixed, but it lets a poser delay a village's payments |
 | [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed |
 | [138](138-a-leaving-in-force-too-soon.md) | A leaving was shown as in force while another ward could still pay the member | fixed |
 | [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | partly fixed |
@@ -148,7 +148,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [141](141-a-twins-payment-to-itself.md) | With two handsets on one key, one showed a checked balance that the account had never had | partly fixed; the rest is bug 33 |
 | [142](142-a-forgotten-prevote.md) | A witness on an old disk forgot a prevote that a freeze or a move had overtaken, and three such gave two certificates | fixed |
 | [143](143-acks-that-spoil-each-other.md) | With under eight channels, the handsets that one frame was for spoilt each other's acks | open; a fix was built and undone |
+| [144](144-a-modem-that-restarts-unseen.md) | A modem that restarted and was retuned within a minute kept its default power and delays | fixed |
 | [145](145-a-housemate-takes-a-refunds-id.md) | A housemate's payment under a refund's id blocked the refund, and was shown as it | fixed |
 | [146](146-a-sale-lapses-by-the-wrong-clock.md) | A sale ten minutes old was shown as cancelled once the till's clock was put right | fixed |
 | [147](147-a-text-that-fails-with-no-id.md) | `harrow text` and `harrow sell` failed with no id, so that trying again did the thing twice | fixed |
-| [148](148-a-modem-that-restarts-unseen.md) | A modem that restarted and was retuned within a minute kept its default power and delays | fixed |

@@ -1,4 +1,4 @@
-# 148. A modem that restarted and was retuned within a minute kept its default power and delays
+# 144. A modem that restarted and was retuned within a minute kept its default power and delays
 **State:** fixed.
 
 ## How it showed
