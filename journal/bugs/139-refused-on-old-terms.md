@@ -18,11 +18,12 @@ Before the API keys in a payment or a refund that may be refused, the handset as
 In an exchange with a steward, each such refusal takes one question to a relay, and as long as its answer or 8 s. Its airtime on a market day was not measured, since the benchmark has no steward.
 
 ## What is left
-If no relay answers within 8 s, or the amendment takes over 20 s to come, or the relay lacks it too, the payment is refused by the old terms. So is one that waited in line and was refused there. No money moves, and the next try in reach asks again.
+If no relay answers within 8 s, or the amendment takes over 20 s to come, or the relay lacks it too, the payment is refused by the old terms. So is one that waited in line and was refused there. No money moves, and a later try asks again. With the nearest relay dead, the question takes some minutes to reach another.
 A handset that hears nothing cannot tell a raised limit from an unchanged one. To be never wrong it would have to refuse nothing while out of reach, so that a member who is truly over their limit would be told only to try again. That was not built.
 `and_refuses_none_by_an_old_limit_though_no_relay_answers` is expected to fail.
 
 ## Review
 A handset that was still fetching after 20 s at first answered 409, and keyed nothing in. Another tester got that answer, which said that nothing was paid, to the repeat of a completed refund.
 The check from outside then found promise A2 broken in five storms, since a repeat got another answer than the first try. So the 409 was taken out, and a repeat does not wait.
-By that tester's reading, a handset with an unchecked balance skipped the question, and one that had lately asked in vain did not ask again. It now asks whenever the payment needs more than the member is known to have, and at once. Neither has a test.
+By that tester's reading, a handset with an unchecked balance skipped the question. It now asks whenever the payment needs more than the member is known to have, which has no test.
+Asking afresh at every try was built and undone. A third tester showed that it kept the question at a dead keeper for as long as the member kept trying: `a_member_who_keeps_asking_for_amendments_gets_past_a_dead_keeper` in `crates/sim/tests/steward/reach.rs`.

@@ -216,7 +216,7 @@ impl Reader {
     /// A member wants today's directory. Unlike a doubt, that cannot be faked from afar, so it is always heeded.
     pub fn refresh(&mut self, turn: &mut Turn) {
         self.may_be_behind = true;
-        if !self.gossip.is_fetching() {
+        if !self.is_asking_now() {
             self.ask(turn, Duration::ZERO);
         }
     }

@@ -219,6 +219,24 @@ fn a_notice_that_waits_for_a_dead_keeper_goes_to_the_relay_that_is_added_in_its_
     assert_eq!(Vec::from_iter(desk.notices().map(|it| it.1)), [Passage::Sent]);
 }
 
+/// Each payment that may be refused asks afresh, as this does.
+#[test]
+fn a_member_who_keeps_asking_for_amendments_gets_past_a_dead_keeper() {
+    let node = || "h2".to_string();
+    let away =
+        [(1, Verb::Pause { node: node() }), off(3 * HOUR, "r7"), (6 * HOUR, Verb::Resume { node: node() })];
+    let scenario = scenario_in(valley(&beside_two_more(5.7), 1), away);
+    let mut mischief = mischief(&scenario, &[(10, limit(1))]);
+    let asking = (7 * HOUR..8 * HOUR).step_by(30);
+    mischief.pranks.extend(asking.map(|at| (Time::from_secs(at), scenario.handset_of(FAY), Prank::Refresh)));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    let editions = [7 * HOUR - 60, 8 * HOUR - 60].map(|until| {
+        play_on(&mut simulation, until);
+        handset(&scenario, &simulation, FAY).charter().edition()
+    });
+    assert_eq!(editions, [0, 1]);
+}
+
 /// The old relay runs on for three hours before its successor takes its place.
 #[test]
 fn the_steward_replaces_the_only_relay_that_the_desk_hears_while_it_is_alive() {
