@@ -158,8 +158,7 @@ fn a_member_cannot_draw_on_the_share_of_another() {
 }
 
 /// Ann's is the steward's handset, and has a key that the charter does not list.
-#[test]
-fn the_stewards_handset_reaches_relays_unproved_and_nobody_else() {
+fn with_unproved_desk() -> Valley {
     let mut charter = Charter::clone(atlas(BAND).charter());
     charter.appoint(Steward { key: secret(ANN).enrol().key, handset: HandsetId(0) }, 0);
     let mut valley = Valley::of(Arc::new(Atlas::new(Arc::new(charter))), 1);
@@ -169,6 +168,21 @@ fn the_stewards_handset_reaches_relays_unproved_and_nobody_else() {
         Role::Handset { id: HandsetId(0), secret: secret(EVE), forwards: true },
         Start::Founding,
     );
+    valley
+}
+
+#[test]
+#[should_panic(expected = "a retired key has written")]
+fn a_retired_key_writes_to_no_neighbour() {
+    let mut valley = with_unproved_desk();
+    valley.send(ANN, address(ALF), Text, b"a text");
+    valley.run(600);
+    assert!(!valley.has(ALF, b"a text"), "a retired key has written");
+}
+
+#[test]
+fn the_stewards_handset_reaches_relays_unproved_and_nobody_else() {
+    let mut valley = with_unproved_desk();
     valley.send(ANN, address(4), Text, b"an amendment");
     valley.send(ANN, address(EVE), Text, b"a text");
     valley.run(600);
