@@ -76,3 +76,7 @@ The ward takes some 40 minutes to wake, since the steward's amendments must spre
 Dropping a branch once one with more votes is heard of, and waiting longer for a follower while relays are queueing, were built. In seven variants the last payment came at 8,690 to 11,863 s, against 10,368 s, and the test allows 8,300.
 They made no difference that eight runs of the ordeal's storms could show, and would change every market's tours, so they were not kept. Nothing is lost meanwhile, and a steward need do nothing.
 `a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm` in `sim/tests/growth.rs` is expected to fail.
+
+Since the fixes of bugs 118 and up, `--steward` 223 fails. A payee who was three amendments behind did not take a certificate, and had fetched them ten seconds later. The payer then showed it no more for 36 minutes, and a witness's reminder brought it.
+By then the payee, who has no credit, had rightly been refused the swarm's last payment. Why the payer waited so long is not traced, and no fix was tried.
+`a_payee_who_lacked_amendments_has_the_certificate…` in `sim/tests/steward.rs` is expected to fail.

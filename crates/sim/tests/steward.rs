@@ -123,6 +123,13 @@ fn the_promises_hold_while_a_steward_admits_curbs_moves_and_replaces_in_a_storm(
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+/// A member with no credit is paid a coin, and is to pay it on twenty minutes later.
+#[test]
+#[should_panic(expected = "every account can pay again")]
+fn a_payee_who_lacked_amendments_has_the_certificate_soon_after_fetching_them() {
+    assert_eq!(Trial::draw_with(223, true).play(()).failures, [""; 0]);
+}
+
 #[test]
 fn a_notice_reaches_most_of_those_that_it_is_for_and_nobody_else() {
     let scenario = scenario([]);
