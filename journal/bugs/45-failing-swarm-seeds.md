@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late.
+**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late. `--steward` 223 has begun to fail.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
