@@ -13,7 +13,8 @@ use crate::Atlas;
 
 /// These stand in the seal where other frames have their date, which is never so large.
 const QUESTION: u64 = u64::MAX;
-const ANSWER: u64 = 1 << 62;
+/// Answers with other fields were sealed under `1 << 62`. Under that number, each release would read a false date in the other's.
+const ANSWER: u64 = 3 << 61;
 const QUESTION_BYTES: usize = 4;
 /// A time in milliseconds, with two bits to spare. A question to one relay is as long.
 const TIME_BYTES: usize = 6;

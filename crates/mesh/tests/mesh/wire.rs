@@ -41,6 +41,26 @@ fn the_format_does_not_change_by_accident() {
     assert_eq!(hex, "38005015d05ae1a592c495cd61400fb4c368a8493881fe33a6c0a641");
 }
 
+fn from_hex(hex: &str) -> Vec<u8> {
+    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
+}
+
+/// The first release told the time in fields of other widths. This is its answer of `NOON` to challenge 7.
+#[test]
+fn the_time_that_the_first_release_tells_is_not_taken_for_another_date() {
+    let told = wire::open_time_answer(&ATLAS, &from_hex("30005053dee229636b53ad0630"), 7);
+    assert_eq!(told.map(|answer| answer.date).filter(|&date| date != NOON), None);
+}
+
+/// Bug 128. This is the sample as the first release sealed it.
+#[test]
+#[should_panic(expected = "the two releases do not understand each other")]
+fn a_frame_of_the_first_release_opens() {
+    let bytes = from_hex("380050243fa0346c0e46d3a357d99b25a4deea2a02757583d79b2787");
+    let body = wire::open(&ATLAS, NOON, &bytes).ok().map(|opened| opened.body);
+    assert_eq!(body, Some(sample().1), "the two releases do not understand each other");
+}
+
 #[test]
 fn a_frame_with_any_bit_changed_or_from_long_ago_does_not_open() {
     let (speaker, body) = sample();
