@@ -126,6 +126,34 @@ The tests are `witnesses_that_restart_do_not_promise…` and `reports_of_a_split
 An old disk with fewer than three such peers in reach wakes without its promise of the last round, and counts as one of the two faults.
 The same tester found [bug 142](142-a-forgotten-prevote.md).
 
+## One dead relay stopped a new key
+A tester found this with a story. After a thief's split two seats promised the last round, a wipe ended the split, and a relay died. The two vote no more, so only four could.
+The reports no longer showed a split, so the four had no cause to join the two. The cause that the two had been shown was still good, but nobody had kept it.
+
+A witness now saves the latest cause that it is shown, until the number is closed. One that has promised the last round sends that cause to whoever opens an earlier round.
+A handset goes back to the bypass with it once six inquiries in a row have found fewer than five who can vote, if three witnesses will then have promised. While five can vote it settles the number, which holds nothing back.
+
+No rule of voting changed: anyone could always show an old cause again, and a witness that has voted since takes no notice of it.
+It costs a new table with a row for each split number, and one more message from each such witness for each inquiry there.
+
+| also tried, on paper | why it was not kept |
+|---|---|
+| A promise of the last round counts as a report against every order | It keeps sound payments safe. But two liars could then have an honest member's half-done payment held back for good, with no split at all |
+| Those who have promised pass the cause and the opening on to their peers | The opening is void after a further move. It would also bypass numbers that five could settle |
+
+The tests are `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…`, with a replaced relay, restarts and a further move, and `nor_does_it_with_only_five_in_reach`. Both failed first.
+`a_number_is_settled_and_not_bypassed…` and `two_promises_of_the_last_round_bypass_no_payment…` guard what the fix could have broken.
+
+### Why a split can take more than five witnesses
+Whatever honest devices have signed, any five honest witnesses settle it. After a split by altered firmware, the account must wait for a silent witness in two cases.
+
+- *Two of those in reach report the thief's other order.* Say that four report X, two report Y, and the seventh is silent. Y may have a certificate, by the two, the seventh and two liars. So may X, by the four and the seventh. So neither can be finished.
+  A bypass would have to hold Y's sum back on the word of two, who may be liars that made it up. Nor would a paper signed with the old key do, since the thief can go on signing those, for any sum.
+- *Two have promised the last round, and the other four have voted for X since the split.* The four cannot tell this from a sound payment, signed by them and the seventh, beside two liars. So they must not help to bypass it.
+  The two cannot tell it from a number that is bypassed already, by their own reports, the seventh's and two liars'. So they must not vote. Each side needs the other to make five.
+
+In both the account pays once the relay is back, and nothing is lost meanwhile.
+
 ## What is left
 If a witness that lies or has forgotten reports one order and votes for another, a payment whose certificate needs that vote can be bypassed. It stays covered, but if its payee loses the only copy before the ward has asked for it, they are never credited. The sum stays held back from the payer.
 The test is `a_payment_outlives_its_payees_handset_though_one_of_its_voters_reports_a_rival`, which is expected to fail.
@@ -140,9 +168,6 @@ So only a rule that keeps the account out of that state can help. There are two,
 |---|---|
 | A payee counts a payment only once three witnesses say that they hold its certificate | A payment would no longer be final at five votes, nor could a payee check one alone, and the design requires both |
 | Prevotes for every order, so that no round can be split | It more than doubles the cost of every tour. A market jammed when two batches in three had them ([two-phases.md](../two-phases.md)). It cannot be kept for moved accounts, since the split can come before the move |
-
-A tester's story also stops a moved account for as long as one relay is dead. After a thief's split exactly two seats promise the last round, and a wipe then ends the split. Those two vote no more, and the reports give the others no cause to join them.
-It pays once the relay is back. No fix was tried. `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…` is expected to fail.
 
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).
