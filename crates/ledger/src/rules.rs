@@ -193,17 +193,12 @@ impl<V: Eq> Proof<'_, V> {
     }
 }
 
-/// Whether different witnesses' reports show three votes in one round for a value, and three for a rival, not all
-/// of them in earlier rounds. No rival is ever cleared after three votes in one round. So unless a witness lies, both
-/// got their votes with no clearance: in round 0, or before there were prevotes.
+/// Whether different witnesses' reports show three votes for each of two values, so that neither can be ruled out but
+/// by the other's clearance. Votes from round 0, or from before there were prevotes, may have none.
 pub fn is_split<V: Eq>(reports: &[Report<V>]) -> bool {
-    let votes = || reports.iter().filter_map(|report| report.vote.as_ref());
-    let is_strong = |vote: &&(Round, V)| votes().filter(|it| it == vote).count() >= VOUCHERS;
-    let is_vouched = |value: &V| reports.iter().filter(|report| report.is_for(value)).count() >= VOUCHERS;
-    let has_rival = |(round, value): &(Round, V)| {
-        votes().any(|(voted_in, rival)| rival != value && voted_in >= round && is_vouched(rival))
-    };
-    votes().filter(is_strong).any(has_rival)
+    let is_vouched = |value: &&V| reports.iter().filter(|report| report.is_for(value)).count() >= VOUCHERS;
+    let mut vouched = reports.iter().filter_map(|report| Some(&report.vote.as_ref()?.1)).filter(is_vouched);
+    vouched.next().is_some_and(|first| vouched.any(|value| value != first))
 }
 
 /// Whether different witnesses' reports on the finishing round show that it is of no use, since each value is missing

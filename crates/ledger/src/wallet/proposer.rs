@@ -16,8 +16,8 @@ use crate::proposal::{self, Evidence, Grant, Proposal};
 use crate::rules::{self, FINISHING_ROUND, LAST_ROUND, Opener, Report, Round, Seq, VOUCHERS};
 
 /// Votes from before there were prevotes have no clearance, and nothing can prove that. So one is taken to be missing
-/// once a split has outlasted so many openings, each of which has a voter asked for its paper.
-const OPENINGS_FOR_A_CLEARANCE: u32 = 6;
+/// once a split has outlasted so many requests for its papers.
+const FETCHES_FOR_A_CLEARANCE: u32 = 6;
 
 /// A bypass can hold a sum back for good, so it waits for so many inquiries in a row in which too few witnesses can still vote.
 const SHORTFALLS_FOR_A_BYPASS: u32 = 6;
@@ -58,7 +58,7 @@ pub struct Proposer {
     papers: BTreeMap<(Round, Order), Shown>,
     /// Papers are asked for once for each opening that is sent.
     has_fetched: bool,
-    /// How many openings have been sent since reports first showed a split.
+    /// How often they have been asked for since reports first showed a split.
     split_for: Option<u32>,
     /// Nothing can be certified at the number, so it has to be bypassed.
     pub is_deadlocked: bool,
@@ -95,7 +95,6 @@ impl Proposer {
     /// The caller saves the opening's round, and passes it as `last` from then on.
     pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
-        self.split_for = self.split_for.map(|openings| openings + 1);
         let round = self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
         if self.cause.is_none() && is_keys_own(self.payer, FINISHING_ROUND, charter) {
             *round = FINISHING_ROUND.min(*round);
@@ -220,6 +219,7 @@ impl Proposer {
         } else {
             // A paper may yet show a clearance that ends the split.
             self.is_deadlocked |= is_split;
+            self.split_for = self.split_for.map(|fetches| fetches + 1);
             Step::Fetch(self.missing_papers().into_iter().map(|((round, _), seats)| (round, seats)).collect())
         }
     }
@@ -230,7 +230,7 @@ impl Proposer {
         let is_direct = |vote: &(Round, Order)| {
             vote.0 == 0 && (vote.1.mark.is_none() || self.papers.get(vote).is_some_and(|it| it.is_chained))
         };
-        let is_uncleared = self.split_for >= Some(OPENINGS_FOR_A_CLEARANCE)
+        let is_uncleared = self.split_for >= Some(FETCHES_FOR_A_CLEARANCE)
             && self.papers.values().all(|it| it.clearance.is_none());
         let votes = reports.latest_votes();
         votes.iter().filter(|(vote, seats)| seats.count() >= VOUCHERS && is_direct(vote)).count() > 1

@@ -183,13 +183,34 @@ fn after_a_thief(honest: usize) -> Vec<State> {
     all
 }
 
-/// So no rounds that a cheat leaves half done give cause for a bypass, though votes from before prevotes can.
+/// Never beside a certificate. And unless round 0 was split, a clearance ends it, so that a handset need not bypass it.
 #[test]
-fn seven_honest_witnesses_show_a_split_only_if_round_0_was_split() {
-    for state in after_a_thief(SEATS) {
+fn seven_honest_witnesses_show_a_split_just_when_their_reports_alone_settle_nothing() {
+    after_a_thief(SEATS).into_par_iter().for_each(|state| {
+        let (is_split, round) = (is_split(&state.reports()), state.survivors[0].promised);
+        assert_ne!(is_split, state.settles(round, None, Papers::Unseen), "{state:#?}");
+        assert!(!is_split || state.certified.is_none(), "{state:#?}");
         let first = state.survivors.iter().filter_map(|lock| lock.vote_in(0)).counts();
         let sides = first.values().filter(|&&votes| votes >= VOUCHERS).count();
-        assert_eq!(is_split(&state.reports()), sides > 1, "{state:#?}");
+        assert_eq!(
+            is_split && !state.settles(round, None, Papers::WithoutSignatures),
+            sides > 1,
+            "{state:#?}"
+        );
+    });
+}
+
+/// A version from before prevotes may have left any vote at any witness, and none of them has a clearance.
+#[test]
+fn seven_settle_or_bypass_whatever_votes_were_cast_before_there_were_prevotes() {
+    let votes = iproduct!(0..3, VALUES).map(|it| vec![it]).chain([vec![]]);
+    for votes in votes.combinations_with_replacement(SEATS) {
+        let survivors = votes.into_iter().map(|votes| Lock { promised: 3, votes, prevote: None }).collect();
+        let state = State { survivors, ..State::default() };
+        let is_heeded = |cause| state.survivors.iter().all(|lock| lock.heeds(cause));
+        let is_bypassed =
+            cause(&state.reports()).is_some_and(is_heeded) && undecided(&state.last_reports()).is_some();
+        assert_ne!(is_bypassed, state.settles(3, None, Papers::Unseen), "{state:#?}");
     }
 }
 

@@ -10,7 +10,7 @@ use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
 use harrow_ledger::make_room_for_prevotes;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{
-    Batch, Bypass, Certificate, Grounds, Mark, Opening, Order, Record, Reports, Stamp, Submission,
+    Batch, Bypass, Certificate, Clearance, Grounds, Mark, Opening, Order, Record, Reports, Stamp, Submission,
 };
 use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report, Round};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
@@ -19,8 +19,10 @@ use itertools::{Itertools, iproduct};
 
 use crate::cheats::{order, signed_by};
 use crate::clogging::{move_key, pay_after};
+use crate::closing_the_books::{WEEK_S, trade};
 use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submissions, submit_only_to};
 use crate::exchange::*;
+use crate::forged_papers::prevotes_of;
 use crate::stewards_word::exchange;
 
 const HOUR_S: u64 = 3600;
@@ -114,6 +116,17 @@ fn a_payment_that_two_liars_hid_outlives_the_bypass_and_weeks_of_closings() {
     // The difference is free again.
     exchange.restart_from(handset(ANN), Default::default());
     assert_ann_can_spend(&mut exchange, 100);
+}
+
+/// Her handset has gone past the number, and nothing tells it of the certificate.
+#[test]
+#[should_panic(expected = "it still counts the larger sum")]
+fn a_handset_frees_the_difference_when_the_smaller_payment_turns_up() {
+    let (mut exchange, hidden) = bypassed();
+    show(&mut exchange, &hidden, DAN);
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!(balances(&exchange)[0], -201);
+    assert_eq!(exchange.balance(ANN), -201, "it still counts the larger sum");
 }
 
 #[test]
@@ -333,7 +346,7 @@ fn nor_one_whose_lapse_is_far_behind_or_in_closed_books() {
 }
 
 /// Ann's handset has yet to record the lapse when a backup pays her request, after so many payments of a guest's.
-fn pay_an_undecided_request_from_a_backup(between: usize) {
+fn pay_an_undecided_request_from_a_backup(between: usize, then: impl Fn(&mut Exchange)) {
     let mut story = Undecided::marked();
     story.exchange.lose(|from, _, it| match it {
         Message::Submit { submission } => from == handset(ANN) && submission.batch.orders[0].seq > 1,
@@ -356,19 +369,30 @@ fn pay_an_undecided_request_from_a_backup(between: usize) {
     for disk in [story.backup, later] {
         story.exchange.restart_from(handset(ANN), disk);
         story.exchange.wait_s(3 * HOUR_S);
-        assert_eq!((balances(&story.exchange)[1], waiting(&mut story.exchange, story.request)), (300, None));
+        assert_eq!(balances(&story.exchange)[1], 300);
+        assert_eq!(waiting(&mut story.exchange, story.request), None, "it has no outcome");
+        then(&mut story.exchange);
     }
 }
 
 /// Until its lapse is on the ledger a backup could pay it, so the member must not take it to have ended.
 #[test]
 fn an_undecided_request_is_pending_until_its_lapse_is_certified_and_completes_if_a_backup_pays_it_first() {
-    pay_an_undecided_request_from_a_backup(0);
+    pay_an_undecided_request_from_a_backup(0, |_| {});
 }
 
 #[test]
 fn it_completes_too_if_the_backup_paid_it_further_on_than_the_handset_would_walk() {
-    pay_an_undecided_request_from_a_backup(20);
+    pay_an_undecided_request_from_a_backup(20, |_| {});
+}
+
+#[test]
+#[should_panic(expected = "it has no outcome")]
+fn and_if_the_books_have_been_closed_on_that_payment() {
+    pay_an_undecided_request_from_a_backup(0, |exchange| {
+        trade(exchange, ANN, CAT);
+        exchange.wait_s(WEEK_S);
+    });
 }
 
 /// One of the three who voted for Ann's chain lies. The ward is shown a bypass with its vote, and her handset one without.
@@ -1022,7 +1046,6 @@ fn a_split_from_before_there_were_prevotes_is_shown_and_a_new_key_bypasses_it() 
 }
 
 #[test]
-#[should_panic(expected = "no deadlock is shown")]
 fn so_is_one_in_which_neither_order_has_three_votes_in_one_round() {
     assert_is_shown_and_bypassed(&[
         (0, BEN, 300, &[0, 1]),
@@ -1030,6 +1053,36 @@ fn so_is_one_in_which_neither_order_has_three_votes_in_one_round() {
         (1, BEN, 300, &[4]),
         (2, DAN, 200, &[5]),
     ]);
+    assert_is_shown_and_bypassed(&[(0, BEN, 300, &[0, 1]), (1, BEN, 300, &[2]), (2, DAN, 200, &[3, 4, 5])]);
+}
+
+/// Rounds that were left half done give each of two orders three votes. For ten minutes no paper gets through.
+#[test]
+fn such_a_split_is_settled_and_not_bypassed_if_its_latest_vote_has_a_clearance() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    move_key(&mut exchange, 1..=1);
+    half_steal(&mut exchange, &[(DAN, 200)], &[0, 1]);
+    let (prevoters, mut bens_clearance) = ([2, 3, 4, 5, 6], None);
+    for (round, payee, sum, voters) in [(1, BEN, 300, &[2, 3][..]), (2, DAN, 200, &[4]), (3, BEN, 300, &[5])]
+    {
+        exchange.heal();
+        let reports = inquire(&mut exchange, 0, round).unwrap();
+        let grounds = Grounds { reports, clearance: bens_clearance.take_if(|_| payee == BEN) };
+        let ballot = ballot(&exchange, round, order(ANN, 0, payee, sum), grounds);
+        clear_only_for(&mut exchange, &ballot, prevoters, voters);
+        let prevotes = prevotes_of(&exchange, &ballot.batch, &prevoters);
+        bens_clearance.get_or_insert(Clearance { batch: ballot.batch, prevotes });
+    }
+    exchange.lose(|_, _, it| matches!(it, Message::Paper { .. }));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(600);
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::WantPaper { round: 3, .. })));
+    exchange.heal();
+    exchange.wait_s(3 * HOUR_S);
+    let [ann, ..] = balances(&exchange);
+    assert!([-200, -300].contains(&ann), "neither order was finished");
+    assert_ann_can_spend(&mut exchange, LIMIT - ann.unsigned_abs() as u64);
 }
 
 fn assert_is_shown_and_bypassed(votes: &[OldVote]) {
