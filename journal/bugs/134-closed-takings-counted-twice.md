@@ -15,6 +15,8 @@ Two more decisions rest on `until`: whether a recovered taking may have been ref
 - The totals name the latest midnight that the ward has closed, while that is later than their own. Five witnesses sign it with the rest, so it outlives restarts and wiped disks. Statements go by it.
 - Totals that were signed before this fix lack it. So a witness also goes by the latest midnight that it has itself signed, which it already kept on disk.
 - A till drops its statement when a newer one shows that the ward cannot have paid so much. A payment that was signed against the difference is then refused.
+- Nor does a till keep a new statement that adds more to its certificates than that same statement says it can lack. So one that holds the taking counts it once, even if nobody remembers the false midnight
+  (`closed_takings_count_once_though_the_false_midnight_is_forgotten`, which failed first). If it also lacks other takings from that ward, its balance stays unchecked, and it cannot spend those, until a sound statement comes.
 - A till that suspects forgotten refunds drops, at the upgrade, what earlier statements told it about them, and asks again (`wallet/upgrade.rs`). See *Review*.
 
 ## Tests
@@ -33,10 +35,13 @@ That does not touch a till that comes straight from c985e28, which kept no such 
 ## What is left
 Both cases take a ward that closed an earlier midnight under a version between c985e28, which never did, and this fix.
 
-- That ward gives the early stamp again once three of the false closing's signers have lost their disks, until the true date passes the false midnight. A checked balance can then count closed takings twice, and a till that is replaced can refund one twice.
-  No paper that is left names the false midnight. `closed_takings_count_once_though_the_false_midnight_is_forgotten` and `a_taking_is_refunded_once_though_the_false_midnight_is_forgotten` are expected to fail.
+- That ward gives the early stamp again once three of the false closing's signers have lost their disks, until the true date passes the false midnight. A till that is replaced, and is then shown such a taking's certificate, counts it twice until its next statement, and can refund it twice.
+  No paper that is left names the false midnight. `so_they_do_at_a_replaced_till_though…` and `a_taking_is_refunded_once_though…` are expected to fail.
+  To that till the certificate looks just like a new payment's, and the ward's totals look just like sound ones. Only a fresh statement after every taking could tell them apart, and every replaced till would have to wait for those. That was not built.
 - A sale that was opened under a wrong statement keeps the stamp that it was opened with, so a cheat can pay it with a closed taking that is stamped after the till's start. It takes a replaced till at a large market.
-  `nor_for_a_sale_that_was_opened_under_a_statement_with_too_early_a_stamp` in `stories/sale_links.rs` is expected to fail. No fix was tried.
+  `nor_for_a_sale_that_was_opened_under_a_statement_with_too_early_a_stamp` in `stories/sale_links.rs` is expected to fail.
+  Two mends were weighed, and neither was built. To go by the stamp of any later statement is the rule that caused the regression below, since the figures do not show which statement was wrong.
+  A step of the disk's format could put every such unpaid sale in doubt, but the wrong statement stays on the disk for the next sale, and a till that dropped it would forget that it lacks takings.
 
 ## Review
 A tester who tried to break the fix, on real processes, found that it had caused a regression. A replaced till refused to refund a new taking, and said that it might have been refunded already. No money moved wrongly.

@@ -1,5 +1,5 @@
 # 28. A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other
-**State:** fixed, but for a false closing that too few signed under c985e28.
+**State:** fixed, but for a ward that closed several false midnights under c985e28.
 ## How it showed
 It was known from the code, and both halves were then shown by tests. With three witnesses' clocks two days ahead, no payment completed. After one night a year ahead, the ward never closed its books again.
 ## Cause
@@ -27,10 +27,16 @@ A second reader found two holes, both of which open when the false date at last 
 The replaced test guards what is promised, that the request is paid once. It does not show bug 3's fix, since it passed before that too.
 
 A tester found, on real processes, that a ward which had closed its books under a false date on c985e28 still closed none after the upgrade. Balances stayed right, and the logs grew. That version saved no totals of what it signed.
-A witness with none now goes by its closed books, if the ward has closed that midnight or a later one. It also counts the last midnight that it signed among those that it never signs again.
+A witness with none now does the sums for that midnight again when it starts, and saves them. Its books have only grown, so they count all that it signed. It also counts the last midnight that it signed among those that it never signs again.
 `a_ward_closes_its_books_again_after_the_first_releases_false_closing…` failed first, and the tester's case was run again. It costs one more write of a row for each closing.
-## What is left
-If three or four witnesses signed a false closing under c985e28, and it was never completed, the ward closes no books until that date has passed. They cannot tell what the closing counted, nor that nobody completed it.
-`so_it_does_if_only_four_signed_the_false_closing` is expected to fail.
 
-c985e28 kept only the last midnight that it signed. If it closed several false ones, the others can be closed a second time when they come round. That matters only to a witness that has heard of no closing since the first. It was read, and not shown.
+The first mend went by the witness's closed books instead, which left out a false closing that only three or four had signed. Those signers could not tell what it counted, nor that nobody had completed it.
+`so_it_does_if_only_four_signed_the_false_closing` failed with that mend, and `the_next_closing_supersedes_that_false_one…` has a liar complete the closing afterwards.
+The sums also count what was paid between the false closing and the upgrade, so such a ward closes its books some six days after the first payments that follow the upgrade.
+## What is left
+c985e28 kept only the last midnight that it signed. If it closed several false ones, the others can be closed a second time when they come round. Witnesses take the same midnight for the same closing.
+So one that has been off since the first, and comes back just then, wakes without the payments in between. It counts as a witness that has forgotten until the ward's next closing.
+`nor_does_it_close_again_an_earlier_false_midnight_of_the_first_release` is expected to fail.
+
+No record of those midnights is left, and to skip every midnight before the last would bring this bug back. Witnesses could name a closing by its hash when they compare logs.
+That was not tried: it changes the messages of every start, for a case that takes two false closings on the first release and a relay that is off for weeks.

@@ -436,13 +436,21 @@ impl Till {
         };
         let figures = statement.figures;
         let (unseen, claimed) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
-        // The old one adds more than the ward can have paid, so it counted takings that are stamped after it.
-        let refutes = |old: &Statement| {
-            scope != Scope::Certificates && old.figures.least <= figures.least && claimed > unseen
+        // One that adds more than the ward can have paid counted takings that are stamped after it. That can be this very one.
+        let refutes = |it: &Statement| {
+            scope != Scope::Certificates
+                && it.figures.least <= figures.least
+                && drawer.forgotten(Some(it)) > unseen
         };
-        if drawer.forgotten(Some(statement)) >= claimed || drawer.statement.as_ref().is_some_and(refutes) {
-            STATEMENTS.put(turn.writes(), &(self.member, statement.ward), statement);
-            drawer.statement = Some(statement.clone());
+        let is_sound = !refutes(statement);
+        if is_sound && drawer.forgotten(Some(statement)) >= claimed
+            || drawer.statement.as_ref().is_some_and(refutes)
+        {
+            drawer.statement = is_sound.then(|| statement.clone());
+            match &drawer.statement {
+                Some(it) => STATEMENTS.put(turn.writes(), &(self.member, statement.ward), it),
+                None => STATEMENTS.remove(turn.writes(), &(self.member, statement.ward)),
+            }
             if core::mem::take(&mut drawer.is_statement_restored) {
                 RESTORED_STATEMENTS.remove(turn.writes(), &(self.member, statement.ward));
             }
@@ -452,7 +460,9 @@ impl Till {
         }
         let forgotten = drawer.forgotten(drawer.statement.as_ref());
         let is_tight = unseen <= forgotten
-            || figures.least == figures.most && disturbed.is_none_or(|stamp| stamp > figures.until);
+            || is_sound
+                && figures.least == figures.most
+                && disturbed.is_none_or(|stamp| stamp > figures.until);
         let is_exact = match scope {
             Scope::Votes | Scope::Detour => {
                 let ceiling = unseen.min(drawer.ceiling.unwrap_or(i128::MAX));

@@ -91,6 +91,18 @@ impl Witness {
         }
     }
 
+    /// The first release kept no totals of what it signed. Books only grow, so the same sums now count all that they did then.
+    pub(super) fn recover_signed_totals(&mut self, turn: &mut Turn) {
+        if let (Some((last, _)), None) = (self.closer.signed, &self.closer.signed_totals) {
+            self.keep_signed_totals(turn, self.books.totals_until(last, turn.charter));
+        }
+    }
+
+    fn keep_signed_totals(&mut self, turn: &mut Turn, totals: Totals) {
+        SIGNED_TOTALS.put(turn.writes(), &self.ward, &totals);
+        self.closer.signed_totals = Some(totals);
+    }
+
     /// What this witness would sign today, if anything.
     fn draft_closing(&self, turn: &Turn) -> Option<ClosedBooks> {
         let until = Closing::latest_at(turn.date());
@@ -110,11 +122,7 @@ impl Witness {
                     && counted.is_some_and(|it| totals.exceed(it))
         };
         let Closer { signed, signed_totals, midnights, .. } = &self.closer;
-        // The first release kept no totals of what it signed. A closing of that midnight or a later one counts them all.
-        let covering =
-            |last| self.books.closed().filter(|it| last <= it.latest_midnight()).map(|it| &it.totals);
-        let is_new =
-            |last| !midnights.contains(&until) && may_follow(last, signed_totals.as_ref().or(covering(last)));
+        let is_new = |last| !midnights.contains(&until) && may_follow(last, signed_totals.as_ref());
         let is_free = signed.is_none_or(|it| it == (until, closing.digest) || is_new(it.0))
             && self.books.closed().is_none_or(|it| may_follow(it.closing.until, Some(&it.totals)));
         is_free.then_some(ClosedBooks { closing, totals })
@@ -127,8 +135,7 @@ impl Witness {
         let terms = |closing: &Closing| (closing.until, closing.length, closing.digest);
         let own = self.draft_closing(turn).filter(|own| terms(&own.closing) == terms(&closing));
         if let Some(ClosedBooks { closing: own, totals }) = own {
-            SIGNED_TOTALS.put(turn.writes(), &self.ward, &totals);
-            self.closer.signed_totals = Some(totals);
+            self.keep_signed_totals(turn, totals);
             closing = if closing.endorsement.count() == 0 { own } else { closing };
             self.closer.midnights.insert(closing.until);
             for until in self.closer.signed.map(|it| it.0).into_iter().chain([closing.until]) {

@@ -128,6 +128,7 @@ impl Witness {
             is_lying: false,
         };
         witness.watch_all(turn);
+        witness.recover_signed_totals(turn);
         Ok(witness)
     }
 

@@ -152,18 +152,79 @@ fn a_ward_closes_its_books_again_after_the_first_releases_false_closing_but_not_
     assert!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until > midnight);
 }
 
-#[test]
-#[should_panic(expected = "the books were not closed")]
-fn so_it_does_if_only_four_signed_the_false_closing() {
-    let mut exchange = Exchange::new();
+fn stop_false_closings_at_four(exchange: &mut Exchange) {
     let deaf = exchange.witnesses(ANN)[4..].to_vec();
     let far = exchange.now + Duration::from_secs(WEEK_S);
     exchange.lose(move |from, to, it| {
         matches!(it, Message::Close { closing, .. } if closing.until.time() > far)
             && (deaf.contains(&to) || deaf.contains(&from))
     });
+}
+
+#[test]
+fn so_it_does_if_only_four_signed_the_false_closing() {
+    let mut exchange = Exchange::new();
+    stop_false_closings_at_four(&mut exchange);
     let midnight = upgrade_after_a_false_closing(&mut exchange);
     assert_is_closed_before(&exchange, midnight);
+}
+
+/// Four signed it, and a liar has kept the fifth signature to itself until the ward has closed an earlier midnight.
+#[test]
+fn the_next_closing_supersedes_that_false_one_should_it_be_completed() {
+    let mut exchange = Exchange::new();
+    stop_false_closings_at_four(&mut exchange);
+    let midnight = upgrade_after_a_false_closing(&mut exchange);
+    let seats = *exchange.charter.witnesses(ANN);
+    let later = closed(&exchange, Address::Relay(seats[0])).unwrap();
+    let drafts = exchange.said.iter().filter_map(|(.., it)| match it {
+        Message::Close { closing, .. } if closing.until == midnight => Some(closing),
+        _ => None,
+    });
+    let mut hidden = drafts.max_by_key(|it| it.endorsement.count()).unwrap().clone();
+    assert_eq!(hidden.endorsement.count(), 4);
+    hidden.sign(6, &relay_secret(seats[6]), &exchange.charter);
+    for witness in exchange.witnesses(ANN) {
+        let message = Message::Closed { ward: hidden.ward, closing: Some(hidden.clone()) };
+        exchange.say(Address::Relay(seats[6]), witness, message);
+    }
+    exchange.wait_s(DAY_S);
+    assert!(exchange.witnesses(ANN).iter().all(|&it| closed(&exchange, it).as_ref() == Some(&later)));
+    assert_can_spend(&mut exchange, BEN, LIMIT + 600);
+}
+
+/// The first release closes two false midnights, and remembers only the second. One witness is off from the first until
+/// that date comes round, and takes the ward's new closing of it for the one that it holds.
+#[test]
+#[should_panic(expected = "it woke without the payments in between")]
+fn nor_does_it_close_again_an_earlier_false_midnight_of_the_first_release() {
+    let mut exchange = Exchange::new();
+    let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
+    let set_clocks = |exchange: &mut Exchange, days| {
+        set_clocks(exchange, true_time + Duration::from_secs(days * DAY_S));
+        if days != 14 {
+            exchange.switch_off(witnesses[0]);
+        }
+    };
+    trade(&mut exchange, ANN, BEN);
+    set_clocks(&mut exchange, 14);
+    exchange.wait_s(DAY_S);
+    let first = closed(&exchange, witnesses[0]).unwrap().closing.until;
+    set_clocks(&mut exchange, 15);
+    trade(&mut exchange, ANN, BEN);
+    set_clocks(&mut exchange, 30);
+    exchange.wait_s(DAY_S);
+    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| !matches!(key[0], 0x17 | 0x18)));
+    set_clocks(&mut exchange, 8);
+    trade(&mut exchange, ANN, BEN);
+    while Closing::latest_at(exchange.now) < first {
+        exchange.wait_s(DAY_S);
+    }
+    exchange.wait_s(6 * 3600);
+    exchange.switch_on(witnesses[0]);
+    exchange.wait_s(3600);
+    let [own, wards] = [0, 1].map(|seat| closed(&exchange, witnesses[seat]).unwrap().totals);
+    assert!(own == wards || !exchange.is_awake(witnesses[0]), "it woke without the payments in between");
 }
 
 /// Ann pays Cat 700 while the date is two months ahead, and the books are closed on that. The date is put right, and the
@@ -228,11 +289,22 @@ fn with_the_false_midnight_forgotten() -> Exchange {
 }
 
 #[test]
-#[should_panic(expected = "closed takings were counted twice")]
 fn closed_takings_count_once_though_the_false_midnight_is_forgotten() {
     let mut exchange = with_the_false_midnight_forgotten();
     exchange.switch_on(handset(CAT));
+    assert_cat_has_700(&mut exchange);
+}
+
+/// To a till that lacks the taking, its certificate looks like a new one's.
+#[test]
+#[should_panic(expected = "closed takings were counted twice")]
+fn so_they_do_at_a_replaced_till_though_the_false_midnight_is_forgotten() {
+    let mut exchange = with_the_false_midnight_forgotten();
+    let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+    exchange.restart_from(handset(CAT), Disk::new());
     exchange.wait_s(DAY_S);
+    exchange.say(handset(ANN), handset(CAT), Message::Show { record: Record::Certificate(certificate) });
+    exchange.wait_s(600);
     let is_checked = exchange.is_balance_checked(handset(CAT), CAT);
     assert!(!is_checked || exchange.balance(CAT) == 700, "closed takings were counted twice");
 }
