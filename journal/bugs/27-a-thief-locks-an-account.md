@@ -88,7 +88,7 @@ The request stays pending until that void is certified. A backup must pass the v
 The tests are `nor_does_it_make_one_that_was_marked`, the two after it, and `an_undecided_request_is_pending_until…`. Each failed first.
 
 A tester found, with a story, that a handset which was far behind skipped the number at which a backup had paid such a request, and then showed it as lapsed. It did not ask the ward to look for that request's marks.
-It now does (`it_completes_too_if_the_backup_paid_it…`, which failed first). If the books have been closed on that payment, the request still shows as lapsed, which means that its outcome is not known.
+It now does (`it_completes_too_if_the_backup_paid_it…`, which failed first). If the books have been closed on that payment, the request still shows as lapsed, which means that its outcome is not known: see [below](#smaller-remains).
 
 ## A sound payment could be bypassed
 The key after fifteen moves owned the last round, and needed no cause. So it could bypass a payment that five sound witnesses had signed, and a payee who then lost the only certificate was never credited.
@@ -168,6 +168,14 @@ So only a rule that keeps the account out of that state can help. There are two,
 |---|---|
 | A payee counts a payment only once three witnesses say that they hold its certificate | A payment would no longer be final at five votes, nor could a payee check one alone, and the design requires both |
 | Prevotes for every order, so that no round can be split | It more than doubles the cost of every tour. A market jammed when two batches in three had them ([two-phases.md](../two-phases.md)). It cannot be kept for moved accounts, since the split can come before the move |
+
+### Smaller remains
+Neither moves money wrongly, each follows a split by altered firmware, and no fix was tried for either. Both tests are expected to fail.
+
+- A handset that has gone past a bypass goes on counting the larger sum when the smaller payment turns up, so it shows too low a balance until it is restored. It keeps only a sum of what it has spent, and nothing tells it of the certificate (`a_handset_frees_the_difference…`).
+- An undecided request shows as lapsed if a backup has paid it and the books have been closed on that. It is not paid again (`and_if_the_books_have_been_closed_on_that_payment`).
+
+An old disk that wakes without a promise or a vote, because too few peers are in reach, is not among these. It is one of the two faults that the protocol tolerates.
 
 ## Review
 A second reader found that the key after a sixteenth move began in the last round that there is. Such a key now begins in round 1 (`the_key_after_sixteen_moves_has_more_than_one_round`).

@@ -1,5 +1,5 @@
 # 29. A payment or a text to a member who then left stayed pending for ever
-**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending and the payer's books open. Nothing is lost, and nothing false is shown.
+**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending and the payer's books open. No fix is possible for the first, and an attempt at the second failed. Nothing is lost, and nothing false is shown.
 ## How it showed
 It was found by reading, and then shown in the simulator: the payee switches off, is paid and written to, and leaves. The payer's handset tried both for ever.
 None of its later orders could say that all before were receipted, so its witnesses could drop none of its certificates.
@@ -18,11 +18,22 @@ If it was lost, the payee never got one, and showed a checked balance without th
 ## Cost
 The API has one more state of a payment, and one more field of a text. The count of tries begins again at each start. A member who is brought back after that gets the certificate from the witnesses, since [bug 130](130-a-leaver-who-is-brought-back.md).
 ## What is left
-Nothing tells a payee who is gone for good from one who is away, and the certificate must be kept for the second. So *pending* is the true word, and the payment stays so.
-The payer's witnesses keep all that payer's later certificates too, and a replacement handset walks through them.
+*No rule can end the payment.* Take a payee who never comes back, and one who comes back a day after the rule has acted. Until then every other node hears the same from both, so the rule does the same for both.
+
+| it could | but |
+|---|---|
+| Show the payment as completed | The first requirement allows that only when the payee holds the certificate |
+| Release or refuse it | It has five votes, and a certified payment never reverts |
+| Stop delivering it, under any name | The second payee is then owed a certificate that nobody sends. That was the rule that was undone |
+
+So the payer must go on trying, and *pending* is the true word. Only the steward can know more, and says so by letting the member leave. The promise that every payment ends therefore needs its payee in reach, as well as its witnesses.
+
+*The books could close, but not by any small rule.* The payer's witnesses keep all that payer's later certificates too, and a replacement handset walks through them.
 They could keep just the one if an order could name it. That takes a new kind of order, a list of such numbers in the signed totals, and a way for a blank handset to fetch them. It was not built, since it changes the certificate's published layout, and what closings and statements sign, to save only space.
 Nothing less will do. Witnesses see the same orders whichever of the payments since the last *receipted* flag is the one that is owed, and cannot check a receipt, so they must keep them all unless they are told.
 Nor can they work it out from stamps, by keeping whatever was 40 days old when the flag was set again. A payer that was given a false date would then set it too soon, and the certificate would be dropped.
+The copies that three seats keep for [a member who has left](130-a-leaver-who-is-brought-back.md) could be kept for a silent payee too, and the payer then give up. That was weighed and not built.
+The payer cannot tell that those seats have the copy, and no peer restores one to a seat that was wiped or off. It would trade space on a relay for a payment that an honest member never gets.
 The steward should let such a member leave, which takes a balance of zero. A handset that missed that amendment goes on trying until it fetches the charter.
 `a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending` and `a_payee_who_is_long_gone_does_not_keep_the_payers_books_open` are expected to fail.
 ## Review

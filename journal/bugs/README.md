@@ -31,9 +31,9 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [24](24-recovery-with-a-retired-key.md) | A moved account that was recovered under an older charter was silent, with no word of why | fixed |
 | [25](25-locked-out-desk.md) | The desk could never sign again, and so could not replace a dead relay | fixed |
 | [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed |
-| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed |
-| [28](28-wrong-clocks-at-witnesses.md) | A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other | fixed, but for a false closing that too few signed under c985e28 |
-| [29](29-payee-who-leaves.md) | A payment or a text to a member who then left stayed pending for ever | partly fixed |
+| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed. No rule can free the sum held back, or credit a payee who loses the only certificate. No fix was tried for two smaller remains |
+| [28](28-wrong-clocks-at-witnesses.md) | A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other | fixed, but for several false closings under c985e28, for which no fix was tried |
+| [29](29-payee-who-leaves.md) | A payment or a text to a member who then left stayed pending for ever | partly fixed. For a payee who is gone and has not left, no rule can end the payment, and an attempt to close the payer's books failed |
 | [30](30-till-with-a-wrong-clock.md) | A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale | partly fixed; the rest is argued to be impossible |
 | [31](31-paid-sale-turns-cancelled.md) | A paid sale turned to "Cancelled, not paid" after 40 days | fixed |
 | [32](32-late-links.md) | A paid sale showed as unpaid for days, while its link waited for the relays to rest | fixed |
@@ -138,8 +138,8 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [131](131-a-guest-refunds-again.md) | A taking was refunded twice, once by a guest that had been given a backup | fixed |
 | [132](132-a-backup-drops-a-link.md) | Adding a backup threw away a sale link that the till had acknowledged | fixed |
 | [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |
-| [134](134-closed-takings-counted-twice.md) | After a closing of an earlier midnight, a checked balance counted closed takings twice | fixed, but for two cases that an earlier version can leave behind |
-| [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | partly fixed |
+| [134](134-closed-takings-counted-twice.md) | After a closing of an earlier midnight, a checked balance counted closed takings twice | fixed, but for two cases at a replaced till that an earlier version can leave behind. Mends were weighed, and not built |
+| [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | fixed |
 | [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | fixed, but it lets a poser delay a village's payments |
 | [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed |
 | [138](138-a-leaving-in-force-too-soon.md) | A leaving was shown as in force while another ward could still pay the member | fixed |
