@@ -126,11 +126,14 @@ enum Ending {
 
 type Boot<N> = Box<dyn Fn(&Disk, Start, Time) -> Result<N, Damaged>>;
 
+type Preparation = Box<dyn Fn(&Store, &Folder) -> Result<(), StoreError>>;
+
 pub struct Driver<N, R: Radio> {
     folder: Folder,
     exchange: [u8; 16],
     clock: Clock,
     timekeeper: Timekeeper,
+    prepare: Preparation,
     boot: Boot<N>,
     radio: R,
     inputs: mpsc::Receiver<(Instant, Input<N, R::Signal>)>,
@@ -169,6 +172,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             exchange,
             clock,
             timekeeper,
+            prepare: Box::new(|_, _| Ok(())),
             boot,
             radio,
             inputs,
@@ -180,6 +184,14 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             started_at: now,
         };
         Ok((driver, Handle { send, last_notice: watcher }))
+    }
+
+    /// Has `prepare` see the database each time it is opened, before the machine is built from it.
+    pub(crate) fn preparing(
+        self,
+        prepare: impl Fn(&Store, &Folder) -> Result<(), StoreError> + 'static,
+    ) -> Self {
+        Self { prepare: Box::new(prepare), ..self }
     }
 
     /// Returns only if another process has the folder, if its database is another exchange's or of a format that
@@ -228,6 +240,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             (self.start, self.started_at) = (Client::fresh_id(), now);
         }
         let (store, start) = (opened?, if is_salvaged { Start::Restart } else { start });
+        (self.prepare)(&store, &self.folder)?;
         Ok(((self.boot)(&store.disk()?, start, now).map_err(StoreError::Unusable)?, store))
     }
 

@@ -24,6 +24,8 @@ use crate::store::{Store, StoreError};
 
 const SETTINGS: &str = "settings.toml";
 const NEW_RELAY: &str = "new-relay";
+/// Names a member of the ward for which another relay's database has been copied here.
+const COPIED_FOR: &str = "copied-for";
 const KEYS: &str = "keys.toml";
 const DATABASE: &str = "node.redb";
 const STEWARD_KEY: &str = "steward.key";
@@ -312,6 +314,14 @@ impl Folder {
 
     pub(crate) fn forget_loss(&self) -> io::Result<()> {
         if self.loss().is_some() { fs::remove_file(self.0.join(LOSS)) } else { Ok(()) }
+    }
+
+    pub(crate) fn copied_for(&self) -> Option<String> {
+        fs::read_to_string(self.0.join(COPIED_FOR)).ok()
+    }
+
+    pub(crate) fn forget_copied_for(&self) -> io::Result<()> {
+        if self.copied_for().is_some() { fs::remove_file(self.0.join(COPIED_FOR)) } else { Ok(()) }
     }
 
     /// What a client must show to use the API. It is made when it is first asked for.

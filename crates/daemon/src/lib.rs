@@ -9,6 +9,7 @@ mod battery;
 mod client;
 mod clock;
 pub mod connections;
+mod copied;
 mod cure;
 pub mod driver;
 pub mod expected;

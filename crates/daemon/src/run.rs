@@ -69,7 +69,10 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
     let cure = format!("check that the packet forwarder is running, and that it sends to {}", own.listen);
     crate::radio_watch::start(handle.clone(), cure)?;
     Server::listen(folder, &settings)?.spawn(api::relay::routes(handle, own));
-    driver.run().with_context(|| place.to_string())
+    driver
+        .preparing(move |store, folder| crate::copied::adopt(store, folder, &charter, id))
+        .run()
+        .with_context(|| place.to_string())
 }
 
 pub fn run_handset(folder: &Folder) -> Result<()> {

@@ -52,6 +52,10 @@ pub enum StoreError {
         "node.redb is from another exchange than the charter: put the right charter back or, if the exchange has been founded again, move node.redb away"
     )]
     Foreign,
+    #[error(
+        "it was written by another relay, and is left as it is: remove it or, if it is to revive a ward that has lost its records, put the name of a member of that ward in a file `copied-for` beside it"
+    )]
+    Copied,
     #[error("another process has the database open: stop that one first")]
     InUse,
     #[error(

@@ -184,6 +184,37 @@ async fn a_new_relay_is_not_taken_for_a_wiped_one_after_a_first_start_that_faile
     assert!(!folder.path().join("new-relay").exists());
 }
 
+/// The survivor sits in a second ward, which has its records, and in which the copy must not count as one that remembers.
+#[tokio::test]
+async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for() {
+    const OWNER: Table<(), RelayId> = Table::new(0x6f);
+    const IS_WHOLE: Table<WardId, bool> = Table::new(0x15);
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (folder, mut writes) = (folder(&valley, "relay"), Writes::default());
+    OWNER.put(&mut writes, &(), &RelayId(99));
+    [0, 1].into_iter().for_each(|ward| IS_WHOLE.put(&mut writes, &WardId(ward), &true));
+    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    let (client, copied) = (Client(folder.clone()), rows_of(&folder));
+
+    let own = folder.clone();
+    thread::spawn(move || run_relay(&own));
+    loop {
+        match client.status().await {
+            Ok(_) => panic!("it has started on another relay's database"),
+            Err(error) if error.to_string().contains("copied-for") => break,
+            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    }
+    fs::write(folder.path().join("copied-for"), "Ada\n").unwrap();
+    while client.status().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let rows = rows_of(&folder);
+    assert_eq!([0, 1].map(|ward| harrow_node::remembers(&rows, WardId(ward), false)), [true, false]);
+    assert!(copied.keys().filter(|key| key[0] == LOG_TABLE).all(|key| rows.contains_key(key)));
+    assert!(!folder.path().join("copied-for").exists());
+}
+
 #[test]
 fn a_newer_database_is_refused_and_left_as_it_is() {
     let valley = archives().remove(0);

@@ -26,6 +26,6 @@ pub use turn::{Backoff, Carrier, Effects, Turn};
 pub use witness::Witness;
 pub use witness::allowance::Allowances;
 pub use witness::books::position;
-pub use witness::catch_up::{Sources, open_seats};
+pub use witness::catch_up::{Sources, keep_only_ward, open_seats};
 pub use witness::position::NetPosition;
 pub use witness::upgrade::make_room_for_prevotes;

@@ -31,7 +31,7 @@ pub use harrow_ledger::wallet::{
     LinkedOrder, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
     drop_old_horizons, open_account, pairing,
 };
-pub use harrow_ledger::{make_room_for_prevotes, open_seats};
+pub use harrow_ledger::{keep_only_ward, make_room_for_prevotes, open_seats};
 pub use harrow_mesh::{Atlas, Trouble};
 pub use harrow_post::{Folder as TextFolder, InboxEntry, OutboxEntry, Text};
 pub use relay::Relay;

@@ -23,7 +23,7 @@ use harrow_charter::{SEATS, WardId};
 use self::answers::Gist;
 use self::comparison::Comparison;
 pub(crate) use self::sources::memory_on;
-pub use self::sources::{Sources, open_seats};
+pub use self::sources::{Sources, keep_only_ward, open_seats};
 use super::paper::Paper;
 use crate::message::{Memory, Question};
 use crate::papers::{Reference, Seat};

@@ -5,6 +5,7 @@
 //! says what its giver's memory is worth.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, Time};
@@ -35,6 +36,12 @@ const TROUBLE_AFTER: Duration = Duration::from_secs(1800);
 /// Marks the disk of a relay that has forgotten nothing, as at its set-up. An empty disk without the mark was wiped.
 pub fn open_seats(writes: &mut Writes) {
     SET_UP.put(writes, &(), &());
+}
+
+/// Leaves a relay's disk wiped in every ward but one. Each of a witness's rows is filed under its ward.
+pub fn keep_only_ward(disk: &mut Disk, ward: WardId) {
+    let own = postcard::to_extend(&ward, Vec::new()).expect("it is a number");
+    disk.retain(|key, _| !matches!(&key[..], [0x10..=0x1f, rest @ ..] if !rest.starts_with(&own)));
 }
 
 /// What a witness that has restarted can say for its disk.
