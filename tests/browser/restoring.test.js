@@ -33,6 +33,15 @@ async function receive(valley, member, body) {
   await expect.poll(() => as(valley, member)("inbox")).toContain(body);
 }
 
+/** The farm's four vacancies are filled first, so that the newcomer's number is one that the founding charter lacks. */
+async function admitBeyondTheFoundingCharter(valley, newcomer) {
+  await steward(valley, "room", "farm", "1");
+  for (const name of ["Al", "Bea", "Cy", "Di", newcomer]) {
+    const { slip } = JSON.parse(await harrow(["keys", "apply", "--json"]));
+    await steward(valley, "admit", name, slip, "--home", "farm", "--limit", "0");
+  }
+}
+
 async function unlock(page) {
   await page.getByLabel("PIN", { exact: true }).fill("2468");
   await press(page, "Unlock");
@@ -40,12 +49,7 @@ async function unlock(page) {
 
 test("a backup brings back its texts and payments on a blank handset with the founding charter", async ({ valley }) => {
   const ada = as(valley, "Ada");
-  // The farm's four vacancies are filled first, so that Jo's number is one that the founding charter lacks.
-  await steward(valley, "room", "farm", "1");
-  for (const name of ["Al", "Bea", "Cy", "Di", "Jo"]) {
-    const { slip } = JSON.parse(await harrow(["keys", "apply", "--json"]));
-    await steward(valley, "admit", name, slip, "--home", "farm", "--limit", "0");
-  }
+  await admitBeyondTheFoundingCharter(valley, "Jo");
   await steward(valley, "charter", file("charter.bin"));
   await lose(valley, "Ada");
   await recover(valley, "Ada", "--charter", file("charter.bin"));
@@ -206,6 +210,20 @@ test("a damaged handset keeps what can be read, says so until it is dismissed, a
   expect(await ada("payments")).toContain("1.00 from Ada to Ines: completed");
   expect(await ada("account")).not.toContain("found damage");
   expect(await ada("pay", "Ines", "2", "--wait")).toContain("completed");
+});
+
+test("a handset that has lost a page of amendments fetches them again, and keeps what names those members", async ({ valley }) => {
+  const ada = as(valley, "Ada");
+  await admitBeyondTheFoundingCharter(valley, "Quentin");
+  await expect.poll(() => ada("refresh").then(() => ada("directory"))).toContain("Quentin");
+  await ada("text", "Quentin", "Welcome to the valley");
+  // They fill several pages, which part the first texts from the amendments.
+  for (let number = 0; number < 12; number++) await ada("text", "Ada", `text ${number}${" and so on".repeat(90)}`);
+  await expect.poll(() => ada("inbox")).toContain("text 11");
+
+  await whileOff(valley, "Ada", spoil("Quentin", (bytes, at) => bytes.fill(0, at, at + 7)));
+  expect(await setAside(valley, "Ada")).toHaveLength(1);
+  await expect.poll(() => ada("sent").catch(String)).toContain("Welcome to the valley");
 });
 
 test("a moved account that is recovered under an older charter is told so, and its old backup opens", async ({ valley }) => {

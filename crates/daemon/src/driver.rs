@@ -8,7 +8,7 @@ use std::time::Instant;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::radio::Heard;
 use harrow_base::{Duration, Start, Time};
-use harrow_node::{Node, Output};
+use harrow_node::{Fetcher, Node, Output};
 use harrow_radio::{Event, Radio};
 use tokio::sync::{oneshot, watch};
 
@@ -126,6 +126,7 @@ enum Ending {
 
 type Boot<N> = Box<dyn Fn(&Disk, Start, Time) -> Result<N, Damaged>>;
 
+type Fetching = Box<dyn Fn(&Disk, Time) -> Option<Fetcher>>;
 type Preparation = Box<dyn Fn(&Store, &Folder) -> Result<(), StoreError>>;
 
 pub struct Driver<N, R: Radio> {
@@ -135,6 +136,7 @@ pub struct Driver<N, R: Radio> {
     timekeeper: Timekeeper,
     prepare: Preparation,
     boot: Boot<N>,
+    fetcher: Fetching,
     radio: R,
     inputs: mpsc::Receiver<(Instant, Input<N, R::Signal>)>,
     last_notice: watch::Sender<u64>,
@@ -174,6 +176,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             timekeeper,
             prepare: Box::new(|_, _| Ok(())),
             boot,
+            fetcher: Box::new(|_, _| None),
             radio,
             inputs,
             last_notice,
@@ -192,6 +195,11 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         prepare: impl Fn(&Store, &Folder) -> Result<(), StoreError> + 'static,
     ) -> Self {
         Self { prepare: Box::new(prepare), ..self }
+    }
+
+    /// Has this run while the machine cannot be built from a sound disk.
+    pub(crate) fn fetching(self, fetcher: impl Fn(&Disk, Time) -> Option<Fetcher> + 'static) -> Self {
+        Self { fetcher: Box::new(fetcher), ..self }
     }
 
     /// Returns only if another process has the folder, if its database is another exchange's or of a format that
@@ -225,8 +233,31 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             }
             // Whoever is waiting for the feed learns of it too.
             self.last_notice.send_modify(|_| ());
+            if let StoreError::Unusable(_) = error {
+                // If the disk fails meanwhile, the next start says so.
+                let _ = self.fetch_amendments(&halted);
+            }
             self.sit_out(&halted, HALT_WAIT);
         }
+    }
+
+    /// Turns every client away until an amendment has come with which the machine can be built.
+    fn fetch_amendments(&mut self, halted: &Halted) -> Result<(), StoreError> {
+        let (mut store, now) = (Store::open(&self.folder.database())?, self.tick());
+        let Some(mut fetcher) = (self.fetcher)(&store.disk()?, now) else { return Ok(()) };
+        while !self.timekeeper.must_step() {
+            if self.carry_out(&mut fetcher, &mut store)?
+                && (self.boot)(&store.disk()?, Start::Restart, self.now).is_ok()
+            {
+                return Ok(());
+            }
+            let timeout = [fetcher.poll_timeout(), self.radio_timeout()].into_iter().flatten().min();
+            let input = self.next_input(timeout.unwrap_or(Time::NEVER));
+            self.turn_away(input, halted);
+            self.stir(&mut fetcher);
+        }
+        self.set_clock();
+        Ok(())
     }
 
     fn start(&mut self) -> Result<(N, Store), StoreError> {
@@ -288,7 +319,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
             // After one write has failed, the database says of any other only that one has failed.
             let mut saved = store.check();
             if is_stirred && saved.is_ok() {
-                saved = self.carry_out(&mut node, &mut store);
+                saved = self.carry_out(&mut node, &mut store).map(drop);
             }
             if let Some(asker) = asker {
                 let told = saved.as_ref().map_err(|error| Halted(error.to_string())).copied();
@@ -316,7 +347,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     }
 
     /// Hands the node what the radio has for it, and its timeout. Returns whether it may have outputs.
-    fn stir(&mut self, node: &mut N) -> bool {
+    fn stir(&mut self, node: &mut impl Node) -> bool {
         let mut is_stirred = false;
         while let Some(event) = self.radio.poll_event() {
             is_stirred |= match event {
@@ -337,8 +368,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
     }
 
     /// All the saves of one turn share a transaction. Saving early is safe, since to the rest of the
-    /// valley it looks like a frame that was lost.
-    fn carry_out(&mut self, node: &mut N, store: &mut Store) -> Result<(), StoreError> {
+    /// valley it looks like a frame that was lost. Returns whether it saved anything.
+    fn carry_out(&mut self, node: &mut impl Node, store: &mut Store) -> Result<bool, StoreError> {
         let (mut writes, mut notices, mut commands) = (Writes::default(), Vec::new(), Vec::new());
         while let Some(output) = node.poll_output(self.now) {
             match output {
@@ -347,7 +378,8 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                 Output::Radio(command) => commands.push(command),
             }
         }
-        if !writes.is_empty() || !notices.is_empty() {
+        let is_changed = !writes.is_empty() || !notices.is_empty();
+        if is_changed {
             store.save(&writes, self.now, &notices)?;
         }
         if !notices.is_empty() {
@@ -355,7 +387,7 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         }
         let now = self.tick();
         commands.into_iter().for_each(|command| self.radio.handle_command(now + self.set_back, command));
-        Ok(())
+        Ok(is_changed)
     }
 
     /// Turns every client away and lets the radio finish, so that the next machine finds it idle.
@@ -364,13 +396,21 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
         while self.now < until || self.radio.owes_answer() {
             let wake_at = self.radio_timeout().filter(|_| self.radio.owes_answer()).unwrap_or(until);
             let input = self.next_input(wake_at);
-            let now = self.tick();
-            match input {
-                Ok((_, Input::Signal(signal))) => self.radio.handle_signal(now + self.set_back, signal),
-                Ok((_, Input::Question(question))) => drop(question.saved.send(Err(halted.clone()))),
-                Err(_) => self.radio.handle_timeout(now + self.set_back),
-            }
+            self.turn_away(input, halted);
             while self.radio.poll_event().is_some() {}
+        }
+    }
+
+    fn turn_away(
+        &mut self,
+        input: Result<(Instant, Input<N, R::Signal>), RecvTimeoutError>,
+        halted: &Halted,
+    ) {
+        let now = self.tick();
+        match input {
+            Ok((_, Input::Signal(signal))) => self.radio.handle_signal(now + self.set_back, signal),
+            Ok((_, Input::Question(question))) => drop(question.saved.send(Err(halted.clone()))),
+            Err(_) => self.radio.handle_timeout(now + self.set_back),
         }
     }
 

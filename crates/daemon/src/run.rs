@@ -11,7 +11,7 @@ use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId, RelayId};
-use harrow_node::{Atlas, Boot, Handset, Owner, Relay};
+use harrow_node::{Atlas, Boot, Fetcher, Handset, Owner, Relay};
 use harrow_radio::Region;
 use harrow_radio::kiss::{Modem, Port};
 use harrow_radio::semtech::Concentrator;
@@ -94,17 +94,24 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     let household: Vec<_> = members_of(folder, &charter)?.into_iter().map(|(member, _)| member).collect();
 
     let (source, settings_then) = (folder.clone(), own.clone());
+    let holdings = move || {
+        Holdings::read(&source, &settings_then).unwrap_or_else(|error| {
+            say(&format!("{error:#}; the node goes on with the keys that it began with"));
+            first.clone()
+        })
+    };
+    let holdings_then = holdings.clone();
+    let fetcher = move |disk: &Disk, now| {
+        let Holdings { charter, owner, .. } = holdings_then();
+        Fetcher::new(boot(&Arc::new(Atlas::new(charter)), disk, Start::Restart, now), owner)
+    };
     let (driver, handle) = Driver::new(
         folder.clone(),
         charter.id,
         settings.clock,
         Timekeeper::new(from_epoch_if_lost(settings.clock, Reading::now)),
         move |disk, start, now| {
-            let Holdings { charter, owner, steward } = Holdings::read(&source, &settings_then)
-                .unwrap_or_else(|error| {
-                    say(&format!("{error:#}; the node goes on with the keys that it began with"));
-                    first.clone()
-                });
+            let Holdings { charter, owner, steward } = holdings();
             let mut handset = Handset::new(boot(&Arc::new(Atlas::new(charter)), disk, start, now), owner)?;
             handset.keep_amendments(now, disk)?;
             steward.into_iter().try_for_each(|secret| handset.open_desk(now, secret, disk, start))?;
@@ -132,7 +139,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     };
     let routes = api::handset::routes(household, server.pairing.clone());
     server.spawn(routes);
-    driver.run().with_context(|| place.to_string())
+    driver.fetching(fetcher).run().with_context(|| place.to_string())
 }
 
 /// What a handset's machine is built from. A member who joins the household, or a new steward, adds to it.

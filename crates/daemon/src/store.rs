@@ -43,7 +43,7 @@ pub enum StoreError {
     #[error("the database is damaged ({0})")]
     Damaged(String),
     #[error(
-        "the database is sound and is left as it is, but it names members whom the charter lacks or cannot be read ({0}): copy today's charter over charter.bin or, to start empty, move node.redb away; then restart the node"
+        "the database is sound and is left as it is, but it names members whom the charter lacks or cannot be read ({0}): a handset asks the relays for them, and goes on once they have answered; otherwise copy today's charter over charter.bin or, to start empty, move node.redb away; then restart the node"
     )]
     Unusable(Damaged),
     #[error("the database is left as it is, and the node will not start: {0}")]

@@ -9,7 +9,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_base::radio::{Answer, Heard};
 use harrow_base::{Dice, RequestId, Time};
 use harrow_charter::keys::{PublicKey, Secret};
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, Charter, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Wire};
 use harrow_ledger::wallet::pairing::{Sale, Till};
@@ -31,6 +31,20 @@ pub enum Owner {
     Guest(MemberId, Secret),
 }
 
+impl Owner {
+    pub(crate) fn into_role(self, charter: &Charter) -> (Role, Vec<(MemberId, Secret)>) {
+        match self {
+            Self::Household { members, forwards } => {
+                let (first, secret) = members.first().cloned().expect("a household has a member");
+                (Role::Handset { id: charter.member(first).handset, secret, forwards }, members)
+            }
+            Self::Guest(member, secret) => {
+                (Role::Guest { member, secret: secret.clone() }, [(member, secret)].into())
+            }
+        }
+    }
+}
+
 pub struct Handset {
     chassis: Chassis,
     wallet: Wallet,
@@ -49,15 +63,7 @@ impl Handset {
     pub fn new(boot: Boot, owner: Owner) -> Result<Self, Damaged> {
         let boot = boot.amended()?;
         let charter = boot.atlas.charter();
-        let (role, members) = match owner {
-            Owner::Household { members, forwards } => {
-                let (first, secret) = members.first().cloned().expect("a household has a member");
-                (Role::Handset { id: charter.member(first).handset, secret, forwards }, members)
-            }
-            Owner::Guest(member, secret) => {
-                (Role::Guest { member, secret: secret.clone() }, [(member, secret)].into())
-            }
-        };
+        let (role, members) = owner.into_role(charter);
         let is_guest = matches!(role, Role::Guest { .. });
         let mut chassis = Chassis::new(&boot, role);
         let wallet = chassis

@@ -9,6 +9,7 @@ extern crate alloc;
 mod amendments;
 mod chassis;
 mod client;
+mod fetcher;
 mod handset;
 mod relay;
 pub mod rows;
@@ -19,6 +20,7 @@ use alloc::vec::Vec;
 
 pub use amendments::{audit, latest_charter};
 pub use client::{Notice, Request, RequestError};
+pub use fetcher::Fetcher;
 pub use handset::{Handset, Owner};
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::radio::{self, Answer, Heard};

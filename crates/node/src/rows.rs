@@ -16,7 +16,7 @@ use harrow_post::rows as post;
 use crate::{latest_charter, mark_as_restored};
 
 /// The tables of `steward/src/gossip.rs`.
-const AMENDMENTS: u8 = 0x70;
+pub const AMENDMENTS: u8 = 0x70;
 const WITHHELD: u8 = 0x77;
 /// Those of `ledger/src/wallet/payments.rs`. Both go by request, and only a payment names its owner.
 const PAYMENTS: u8 = 0x20;

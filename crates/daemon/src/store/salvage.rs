@@ -4,6 +4,7 @@ use std::fs;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_node::Node;
+use harrow_node::rows::AMENDMENTS;
 
 use super::pages::Remains;
 use super::{FEED, Store, StoreError, begin};
@@ -21,7 +22,7 @@ const RELAY_EMPTIED: &str = "This relay found damage on its disk, so it has star
 
 impl Store {
     /// Opens a node's database. A damaged one is kept beside it, and a new one with what `N` can use takes its place.
-    /// `try_out` says whether a machine can start from some rows, which may rest on amendments that were lost.
+    /// `try_out` says whether a machine can start from some rows.
     /// `is_salvaged` is set once the new one is in place, even if an error follows.
     pub(crate) fn open_or_salvage<N: Node>(
         folder: &Folder,
@@ -52,7 +53,10 @@ impl Store {
         let rows =
             format::upgrade(rows, format.unwrap_or(FORMAT), format::STEPS).map_err(StoreError::Format)?;
         let mut kept = N::salvage(rows, &broken, is_latest);
-        while let Err(Damaged { table }) = try_out(&kept) {
+        // Rows that rest on a lost amendment are sound, and can be used again once it has been fetched.
+        while !broken.contains(&AMENDMENTS)
+            && let Err(Damaged { table }) = try_out(&kept)
+        {
             if kept.extract_if(.., |key, _| key.starts_with(&[table])).count() == 0 {
                 return Err(StoreError::Unusable(Damaged { table }));
             }
