@@ -4,6 +4,7 @@ mod stewardship;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
+use core::mem;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::radio::{Answer, Heard};
@@ -57,6 +58,8 @@ pub struct Handset {
     desk: Option<Desk>,
     /// Its disk no longer has all the amendments that it was built on.
     must_restart: bool,
+    /// Whether a relay had borne out its date, when it last looked.
+    has_time: bool,
 }
 
 impl Handset {
@@ -87,8 +90,16 @@ impl Handset {
             )
         };
         let keys = members.iter().map(key).collect();
-        let mut handset =
-            Self { chassis, wallet, keys, post: post.transpose()?, reader, desk: None, must_restart: false };
+        let mut handset = Self {
+            chassis,
+            wallet,
+            keys,
+            post: post.transpose()?,
+            reader,
+            desk: None,
+            must_restart: false,
+            has_time: false,
+        };
         handset.choose_key();
         handset.with_post(boot.now, |_| ());
         Ok(handset)
@@ -271,7 +282,17 @@ impl Handset {
         }
     }
 
+    fn heed_date(&mut self, now: Time) {
+        let had_time = mem::replace(&mut self.has_time, self.chassis.mesh.has_time());
+        if self.has_time && !had_time {
+            for message in self.chassis.with_turn(now, |turn| self.wallet.handle_date(turn)) {
+                self.chassis.mesh.withdraw(Port::Ledger, &message.to_bytes(self.chassis.atlas.charter()));
+            }
+        }
+    }
+
     fn drain_events(&mut self, now: Time) {
+        self.heed_date(now);
         loop {
             if let Some((port, parcel)) = self.chassis.looped.pop_front() {
                 self.receive(now, port, parcel.to, &parcel.bytes);

@@ -2,6 +2,7 @@
 
 use harrow_base::Time;
 use harrow_base::radio::Command;
+use harrow_ledger::papers::{Certificate, Wire};
 use harrow_node::Notice;
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
@@ -70,6 +71,27 @@ fn payees_clock_error_s(scenario: &Scenario) -> Option<(f64, f64)> {
         let true_s = scenario.clock_at_start.as_secs_f64() + at.as_secs_f64();
         Some((taking.received_at.as_secs_f64() - true_s, at.as_secs_f64()))
     })
+}
+
+/// A till that has just started tells an old payment from a new one by that date.
+#[test]
+fn a_payment_that_is_keyed_in_before_a_relay_has_given_the_date_bears_that_date() {
+    let (line, node) = (|before_s: f64, verb| Line { t: PAY_AT_S - before_s, verb }, || String::from("h0"));
+    for error_s in [-36_000.0, -7200.0, 1800.0] {
+        let events = vec![
+            line(200.0, Verb::Off { node: node() }),
+            line(100.0, Verb::Clock { node: node(), error_s }),
+            line(0.1, Verb::On { node: node() }),
+        ];
+        let scenario = Scenario::found(&one_payment(events)).unwrap();
+        let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
+        let age_s = run.record.history.iter().find_map(|(_, seen)| {
+            let Seen::Notice(Notice::Received(taking)) = seen else { return None };
+            let stamp = Certificate::from_bytes(&taking.certificate, &scenario.charter).unwrap().batch.stamp;
+            Some(taking.received_at.as_secs_f64() - stamp.time().as_secs_f64())
+        });
+        assert!((0.0..600.0).contains(&age_s.unwrap()), "{age_s:?} with a clock that is {error_s} s ahead");
+    }
 }
 
 #[test]

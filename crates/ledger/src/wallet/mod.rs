@@ -286,6 +286,11 @@ impl Wallet {
         self.handle_timeout(turn);
     }
 
+    /// A relay has given the date, where none had. Returns the messages to take back, since they bear a false one.
+    pub fn handle_date(&mut self, turn: &mut Turn) -> Vec<Message> {
+        self.clerks.iter_mut().flat_map(|clerk| clerk.stamp_afresh(turn)).collect()
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.purses.iter().filter_map(Purse::due).chain(self.clerks.iter().filter_map(Clerk::due)).min()
     }

@@ -2,6 +2,7 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::Duration;
 use harrow_charter::{Address, MemberId, Urgency};
 
 use super::sent::Sent;
@@ -12,6 +13,8 @@ use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
 
 const SENT_MAX: usize = 8;
+/// No frame opens for a relay whose date is further than this from its speaker's.
+const DATE_ERROR_MAX: Duration = Duration::from_secs(64);
 
 /// The clerk has gone home with a market's batch. One of its payees can call it out, where otherwise every payer there
 /// would fetch it from the ward.
@@ -41,7 +44,24 @@ impl Clerk {
         if self.sent.len() >= SENT_MAX {
             self.sent.remove(0);
         }
-        self.sent.push(Sent::new(turn.now, submission, orders, self.is_first_try));
+        self.sent.push(Sent::new(turn, submission, orders, self.is_first_try));
+    }
+
+    /// A relay has just given the date. A batch that was stamped by a wrong clock before that cannot have left, and a till
+    /// would take it for an old one. So it is stamped afresh. Returns the messages that must now not be sent.
+    pub fn stamp_afresh(&mut self, turn: &mut Turn) -> Vec<Message> {
+        let is_misdated = |sent: &mut Sent| {
+            let date = sent.undated_at.take().map(|at| turn.carrier.date(at));
+            date.is_some_and(|date| date.abs_diff(sent.submission.batch.stamp.time()) > DATE_ERROR_MAX)
+        };
+        let misdated = Vec::from_iter(self.sent.extract_if(.., is_misdated));
+        let replace = |sent: Sent| {
+            if sent.is_in_hand() && !sent.orders.is_empty() {
+                self.dispatch_orders(turn, sent.orders);
+            }
+            Message::Submit { submission: sent.submission }
+        };
+        misdated.into_iter().map(replace).collect()
     }
 
     pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &mut Bustle) {

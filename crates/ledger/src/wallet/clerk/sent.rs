@@ -45,6 +45,8 @@ pub struct Sent {
     /// Whether they have all been checked. Anyone can say that a batch is spoiled, and the check takes a minute.
     pub is_weeded: bool,
     pub sendings: u32,
+    /// When it was stamped, if that was before a relay had given the date.
+    pub undated_at: Option<Time>,
     is_first_try: bool,
     /// When it was last sent, and from when it is taken to be lost whatever else is heard.
     away: Option<(Time, Time)>,
@@ -62,7 +64,8 @@ pub struct Sent {
 }
 
 impl Sent {
-    pub fn new(now: Time, submission: Submission, orders: Vec<SignedOrder>, is_first_try: bool) -> Self {
+    pub fn new(turn: &Turn, submission: Submission, orders: Vec<SignedOrder>, is_first_try: bool) -> Self {
+        let now = turn.now;
         Self {
             reference: submission.batch.reference(),
             submission,
@@ -70,6 +73,7 @@ impl Sent {
             orders,
             is_weeded: false,
             sendings: 0,
+            undated_at: (!turn.carrier.has_time()).then_some(now),
             away: None,
             ahead: None,
             held_until: None,
