@@ -188,6 +188,54 @@ fn a_guest_does_not_vouch_for_a_balance_whose_takings_it_never_sees() {
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && !exchange.is_balance_checked(GUEST, ANN));
 }
 
+/// Ann has 1,000 left by a taking. While her guest's order is on its way, her own handset takes 5,000 and spends it.
+#[test]
+fn a_guest_does_not_hold_new_spending_against_old_takings() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, LIMIT);
+    exchange.pay(DAN, ANN, 1000);
+    exchange.settle();
+    exchange.switch_on(GUEST);
+    let is_own = |it: &Message| matches!(it, Message::Submit { .. });
+    exchange.lose(move |from, _, it| from == GUEST && is_own(it));
+    let request = exchange.pay_from(GUEST, ANN, BEN, 500);
+    exchange.wait_s(120);
+    let guest = exchange.pause(GUEST);
+    exchange.pay(DAN, ANN, 5000);
+    exchange.wait_s(60);
+    exchange.pay(ANN, CAT, 5000);
+    exchange.wait_s(120);
+    exchange.heal();
+    exchange.resume(guest);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The same sums, but Ann's own handset has missed the 5,000, which she has spent as a guest.
+#[test]
+fn nor_does_the_members_own_handset_what_a_guest_has_spent() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, LIMIT);
+    exchange.pay(DAN, ANN, 1000);
+    exchange.settle();
+    let own = exchange.pause(handset(ANN));
+    exchange.pay(DAN, ANN, 5000);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(DAN));
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 5000);
+    exchange.wait_s(300);
+    exchange.switch_off(GUEST);
+    exchange.resume(own);
+    let request = exchange.pay(ANN, BEN, 500);
+    for _ in 0..600 {
+        exchange.wait_s(1);
+        let is_checked = exchange.is_balance_checked(handset(ANN), ANN);
+        assert!(!is_checked || exchange.balance(ANN) >= -i128::from(LIMIT), "it never had that balance");
+    }
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
 /// So many witnesses vote for Ann's payment to Ben, and then her handset's battery is flat.
 fn half_done(exchange: &mut Exchange, voters: usize) {
     let deaf = exchange.witnesses(ANN)[voters..].to_vec();

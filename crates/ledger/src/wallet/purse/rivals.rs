@@ -102,6 +102,17 @@ impl Purse {
         self.payments.is_fresh(keyed) && turn.now.since(keyed.keyed_at) < TAKEOVER_MIN
     }
 
+    /// The account has spent more on another device, perhaps from takings that came after this one's upper bound. A guest
+    /// sees no takings, so it always asks again. The member's own handset does if it cannot account for the money.
+    pub(super) fn note_spending_elsewhere(&mut self, turn: &mut Turn, is_by_guest: bool) {
+        if self.is_guest {
+            self.till.forget_ceilings();
+        } else if is_by_guest && self.credit_left(turn) + self.till.at_least() < 0 {
+            self.till.forget_ceilings();
+            self.till.prove_all(turn);
+        }
+    }
+
     /// The open number has been settled by an order that this device does not know.
     pub(super) fn meet_foreign_order(&mut self, turn: &mut Turn, order: &Order, batch: &Batch) {
         // A guest works beside the member's own handset, and replaces nothing.

@@ -119,6 +119,9 @@ impl Purse {
         self.account =
             Account { next, spent, last_was_foreign, must_read_first, last, signed, ahead, round: 0 };
         self.attempt = None;
+        if last_was_foreign && order.payment().is_some() {
+            self.note_spending_elsewhere(turn, order.is_from_guest());
+        }
         self.count_step(turn);
         self.evidence.trust();
         self.save(turn);

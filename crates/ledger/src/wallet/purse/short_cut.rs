@@ -125,6 +125,7 @@ impl Purse {
     fn skip_to(&mut self, turn: &mut Turn, (next, spent): Resumption) {
         if spent > self.account.spent {
             self.note_forgotten_payment(turn, None);
+            self.note_spending_elsewhere(turn, false);
         }
         self.account =
             Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
