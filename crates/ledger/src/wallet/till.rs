@@ -259,6 +259,16 @@ impl Till {
             if known.is_none_or(|held| held.taking.certificate != bytes) && !heard.is_genuine(turn) {
                 return false;
             }
+            // Only a ward that has lost its records certifies a second order. This one is not stored, so it gets no receipt.
+            let is_another = |held: &Held| {
+                held.taking.certificate != bytes
+                    && Certificate::from_bytes(&held.taking.certificate, turn.charter).is_ok_and(|it| {
+                        it.order_of(order.payer, order.seq).is_some_and(|(_, first)| first != order)
+                    })
+            };
+            if known.is_some_and(is_another) {
+                continue;
+            }
             let is_new = known.is_none() && !drawer.archive.covers(order.payer, order.seq);
             if known.is_none() && !is_new {
                 // Only its payer's word says that it was counted.
