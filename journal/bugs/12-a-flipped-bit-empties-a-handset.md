@@ -11,7 +11,7 @@ redb opens a file whole or not at all. With commits of one phase, it cannot tell
 Commits have two phases, and a header that names the earlier of two sound commits is overruled.
 `daemon/src/store/pages.rs` reads a file that redb refuses, by following its checksums. It mends a page with one flipped bit by trying each, and knows which tables a ruined page held.
 `node/src/rows.rs` keeps only what a handset could once have had: the wallet and the till whole or else only their takings, the desk whole or not at all, each outbox as far as its first gap, and any text received, which is then not stored again. All is marked as restored, so the handset reads before it writes.
-A table that names members whose amendments were lost is dropped too, so that the handset can always start.
+A table that cannot be loaded is dropped too, unless amendments were lost, which are then fetched again ([149](149-a-lost-page-of-amendments.md)).
 A relay keeps nothing, and counts as wiped. The file `loss` holds a trouble until it is dismissed, and a handset in use takes a backup (bug 16).
 
 ## Tests

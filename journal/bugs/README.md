@@ -152,3 +152,8 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [145](145-a-housemate-takes-a-refunds-id.md) | A housemate's payment under a refund's id blocked the refund, and was shown as it | fixed |
 | [146](146-a-sale-lapses-by-the-wrong-clock.md) | A sale ten minutes old was shown as cancelled once the till's clock was put right | fixed |
 | [147](147-a-text-that-fails-with-no-id.md) | `harrow text` and `harrow sell` failed with no id, so that trying again did the thing twice | fixed |
+| [148](148-a-copy-in-two-wards.md) | Reviving one ward with a survivor's database let a neighbouring ward certify a number twice | fixed |
+| [149](149-a-lost-page-of-amendments.md) | A ruined page of amendments made a handset's repair drop its sound texts, takings and payments | fixed |
+| [156](156-stamped-before-the-date-came.md) | A payment keyed in just after a start with a wrong clock was left out of the payee's total for the day | fixed |
+| [157](157-new-spending-against-old-takings.md) | A payment that the account always covered was refused, after money was taken and spent between a handset and a guest | fixed |
+| [158](158-a-receipt-for-a-second-order.md) | A payee gave a receipt for a payment that it did not store, after a ward had lost its records | fixed |

@@ -1,0 +1,17 @@
+# 156. A payment keyed in just after a start with a wrong clock was left out of the payee's total for the day
+**State:** fixed.
+
+## How it showed
+A tester of the clients found it on real processes. Customers whose clocks were from 30 minutes to 10 hours wrong switched on and paid at once. A till that was not yet checked listed two of the four as *earlier payments*, and all four if the customer heard nothing for 45 s. A replaced till also refused to refund them.
+
+## Cause
+A batch was stamped by the handset's own clock if no relay had given the date yet. It waited in the mesh until one had, and then left with the false stamp, by which a till tells old payments from new.
+
+## Fix
+When a relay first gives the date, a clerk takes back each batch that it had stamped over a minute wrong, and stamps its orders afresh (`stamp_afresh` in `wallet/clerk/dispatch.rs`). No relay can have opened such a batch. Waiting for the date before stamping was not chosen, since it is the wish to send that makes a handset ask for it.
+
+## Tests
+`a_payment_that_is_keyed_in_before_a_relay_has_given_the_date_bears_that_date` in `sim/tests/beliefs.rs` fails without the fix. The first case was run again.
+
+## Cost
+None on the air.
