@@ -130,7 +130,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [123](123-words-that-wait-for-themselves.md) | A steward who moved their own account and then signed again could never enter their words | fixed |
 | [124](124-a-taking-dated-ahead.md) | A taking that came while the valley's date was ahead counted in the total of every day until that date | fixed |
 | [125](125-rot-in-a-running-node.md) | A bit that rotted while a node was running got a sound checksum, and changed a sum or a text | fixed |
-| [126](126-the-stewards-own-move.md) | A steward who entered their words soon after their own move was cut off for good | fixed, but a retired key can write to a neighbour who missed the move |
+| [126](126-the-stewards-own-move.md) | A steward who entered their words soon after their own move was cut off for good | fixed, but a retired key can write its first texts to a neighbour who missed the move |
 | [127](127-a-notice-that-never-left.md) | A notice that had not left the desk was dropped at a restart, and listed as sent | fixed |
 | [128](128-handsets-of-the-earlier-version.md) | After the relays were upgraded, handsets that were not could neither pay nor write, and the guide did not say so | partly fixed |
 | [129](129-a-payer-who-never-returns.md) | A payee never got the certificate if the payer's handset died for good, and showed a stale balance as checked | fixed, but for the wait until a reminder comes |

@@ -66,6 +66,9 @@ pub enum Event {
     Arrived { port: Port, from: Address, bytes: Vec<u8> },
     /// Relays only: a whole ledger parcel that was heard on its way to someone else, or called out to a crowd.
     Overheard { from: Address, to: Address, bytes: Vec<u8> },
+    /// Relays only: a handset was heard to send a piece of a text from a household in which a key has been retired.
+    /// Either key may have sealed it.
+    MovedWrites { to: HandsetId },
     /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
     /// given up in silence.
     Stranded { port: Port, parcel: Parcel },

@@ -315,7 +315,7 @@ impl Handset {
                         self.chassis.with_turn(now, |turn| reader.hear_unlisted(turn, relay));
                     }
                 }
-                Some(Event::Overheard { .. }) => {}
+                Some(Event::Overheard { .. } | Event::MovedWrites { .. }) => {}
                 None => break,
             }
         }

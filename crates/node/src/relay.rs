@@ -112,6 +112,11 @@ impl Relay {
                         self.chassis.with_turn(now, |turn| crier.doubt(turn, Some(Address::Relay(relay))));
                     }
                 }
+                Event::MovedWrites { to } => {
+                    if let Some(crier) = &mut self.crier {
+                        self.chassis.with_turn(now, |turn| crier.warn_of_move(turn, to));
+                    }
+                }
                 Event::Arrived { .. } | Event::Stranded { .. } => {}
             }
         }

@@ -8,7 +8,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Amendment, Change};
-use harrow_charter::{Address, Charter, Parcel, RelayId, SiteId, Urgency};
+use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId, SiteId, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Turn, Witness};
 use rand::Rng;
@@ -18,7 +18,7 @@ use crate::Notice;
 use crate::answers::{Answerer, Load};
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::Message;
-use crate::pace::is_idle;
+use crate::pace::{Bucket, is_idle};
 use crate::tree::{Tree, stand_ins};
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
@@ -36,6 +36,12 @@ const CRIED_MAX: usize = 3;
 const LAGGARDS_GAP: Duration = Duration::from_secs(2 * 3600);
 const LAGGARDS_GAP_MIN: Duration = Duration::from_secs(900);
 const LAGGARDS_SAVED_MAX: u32 = 6;
+/// Anyone can forge the texts that draw warnings of a move, so they have a token bucket.
+const WARNINGS: Bucket = Bucket { gap: Duration::from_secs(600), saved_max: 8 };
+/// A handset that has not answered a warning is warned again after this, if it is still written to.
+const WARNING_AGAIN: Duration = Duration::from_secs(120);
+/// One that says that it lacks nothing is left for this long, since that answer can be forged too.
+const WARNING_HEEDED: Duration = Duration::from_secs(24 * 3600);
 const NOTICES_MAX: usize = 64;
 
 /// The spots to which something is cried.
@@ -62,6 +68,10 @@ pub struct Crier {
     cries: Vec<(Time, Parcel, Audience)>,
     /// When it may next cry for laggards, and when it will have all such cries saved up again.
     laggards_pace: (Time, Time),
+    /// When each handset that a moved member's household has written to may be warned again, unless another key is retired first.
+    warned: BTreeMap<HandsetId, Time>,
+    /// When it will have all its warnings saved up again.
+    warnings_rested: Time,
 }
 
 impl Crier {
@@ -87,6 +97,8 @@ impl Crier {
             woken_by: None,
             cries: Vec::new(),
             laggards_pace: Default::default(),
+            warned: BTreeMap::new(),
+            warnings_rested: Time::ZERO,
         };
         if start == Start::Restart {
             for &peer in crier.tree.neighbours(id) {
@@ -116,6 +128,11 @@ impl Crier {
         match message {
             Message::Edition { edition, is_question } => {
                 self.cry_for_laggards(turn, from, edition);
+                if let Some(again_at) = from.handset().and_then(|it| self.warned.get_mut(&it))
+                    && edition >= turn.charter.edition()
+                {
+                    *again_at = turn.now + WARNING_HEEDED;
+                }
                 self.gossip.hear_edition(turn, from, edition, is_question)
             }
             Message::Want { number } => {
@@ -124,8 +141,10 @@ impl Crier {
             }
             Message::Amendment(amendment) => {
                 let charter = self.gossip.hear_amendment(turn, &amendment)?;
-                if let Change::AddRelay(_) = amendment.change {
-                    self.tree = Tree::new(&charter);
+                match amendment.change {
+                    Change::AddRelay(_) => self.tree = Tree::new(&charter),
+                    Change::Move(_) => self.warned.clear(),
+                    _ => {}
                 }
                 let others = self.tree.neighbours(self.id).iter().map(|&relay| Address::Relay(relay));
                 others
@@ -188,6 +207,18 @@ impl Crier {
             } else {
                 self.gossip.hear_edition(turn, from, edition, true);
             }
+        }
+    }
+
+    /// A text goes from handset to handset with no proof, and a reader who has missed the move takes the retired key for the
+    /// member's. So it is told this relay's edition, and fetches what it lacks.
+    pub fn warn_of_move(&mut self, turn: &mut Turn, reader: HandsetId) {
+        let now = turn.now;
+        let is_due = self.warned.get(&reader).is_none_or(|&again_at| now >= again_at);
+        if is_due && WARNINGS.draw(&mut self.warnings_rested, now) {
+            self.warned.insert(reader, now + WARNING_AGAIN);
+            let question = Message::Edition { edition: turn.charter.edition(), is_question: true };
+            question.send(turn, Address::Handset(reader), Urgency::Text);
         }
     }
 

@@ -39,3 +39,20 @@ pub fn is_idle(turn: &Turn) -> bool {
 pub fn if_idle(turn: &Turn) -> Urgency {
     if is_idle(turn) { Urgency::Text } else { Urgency::Errand }
 }
+
+/// A token bucket that earns one token in each `gap`.
+pub struct Bucket {
+    pub gap: Duration,
+    pub saved_max: u32,
+}
+
+impl Bucket {
+    /// Takes a token, if there is one. `rested` is when the bucket will be full again.
+    pub fn draw(&self, rested: &mut Time, now: Time) -> bool {
+        let has_token = rested.since(now) < self.gap * self.saved_max;
+        if has_token {
+            *rested = now.max(*rested) + self.gap;
+        }
+        has_token
+    }
+}

@@ -87,9 +87,8 @@ impl Fairness {
             let is_for = |is_it: &dyn Fn(RelayId) -> bool| {
                 pieces.iter().any(|(_, piece)| matches!(piece.to, End::Relay(to) if is_it(to)))
             };
-            return if has_new_key() && is_for(&|to| to == self.id) {
-                self.unproved.charge(now, pieces)
-            } else if is_desk && is_for(&|_| true) && self.unproved.charge(now, pieces) != Standing::Refused {
+            let has_excuse = has_new_key() && is_for(&|to| to == self.id) || is_desk && is_for(&|_| true);
+            return if has_excuse && self.unproved.charge(now, pieces) != Standing::Refused {
                 Standing::OnlyForRelays
             } else {
                 Standing::Refused

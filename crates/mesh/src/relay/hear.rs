@@ -11,7 +11,7 @@ use super::acks::Owed;
 use super::fairness::Standing;
 use crate::channels::COMMON;
 use crate::hop::{Flight, Held, patience};
-use crate::wire::{End, Hop, Opened, Piece, Receipt, Speaker, Who};
+use crate::wire::{End, Hop, Opened, Piece, Pocket, Receipt, Speaker, Who};
 use crate::{Event, Port};
 
 impl Relay {
@@ -168,6 +168,14 @@ impl Relay {
                 self.core.tell(Event::Overheard { from, to: Address::Nearby, bytes: piece.bytes.clone() });
             }
             return;
+        }
+        let charter = self.core.atlas.charter();
+        if let (Port::Post, false) = (piece.port, is_relayed)
+            && let (End::Pocket(Pocket::Handset(from), _), End::Pocket(Pocket::Handset(to), _)) =
+                (piece.from, piece.to)
+            && charter.handset(from).members.iter().any(|&member| charter.moves(member) > 0)
+        {
+            self.core.tell(Event::MovedWrites { to });
         }
         let is_on_its_way = is_relayed || hop.relays().next().is_some();
         let ends_here = self.place_in(hop).is_some() && self.is_end_of(piece.to);

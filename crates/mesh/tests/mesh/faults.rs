@@ -5,10 +5,12 @@ use std::sync::Arc;
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::stewardship::Steward;
+use harrow_charter::keys::Card;
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Steward};
 use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
-use harrow_mesh::wire::{self, Body, End, Hint, Speaker};
-use harrow_mesh::{Atlas, Event, Role};
+use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Speaker};
+use harrow_mesh::{Atlas, Event, Port, Role};
 
 use crate::valley::*;
 
@@ -172,12 +174,25 @@ fn with_unproved_desk() -> Valley {
 }
 
 #[test]
-#[should_panic(expected = "a retired key has written")]
-fn a_retired_key_writes_to_no_neighbour() {
-    let mut valley = with_unproved_desk();
-    valley.send(ANN, address(ALF), Text, b"a text");
+fn a_relay_with_a_new_key_takes_an_unproved_question_and_not_the_text_beside_it() {
+    let mut charter = Charter::clone(atlas(BAND).charter());
+    charter.appoint(Steward { key: secret(MAX).enrol().key, handset: HandsetId(4) }, 0);
+    let change = Change::Replace { relay: RelayId(0), card: Card::of(&secret(99)) };
+    let charter = charter.amended(&Amendment::sign(change, &secret(MAX), &charter), &Pairings).unwrap();
+    let mut valley = Valley::of(Arc::new(Atlas::new(Arc::new(charter))), 1);
+    valley.switch_off(0);
+    valley.start(0, Role::Relay { id: RelayId(0), secret: secret(99) }, Start::Founding);
+    let [from, eve] = [ANN, EVE].map(|it| End::of(&valley.atlas, address(it)).unwrap());
+    let hop = Hop::Relay { near: RelayId(0), far: None };
+    let piece = |port, to, bytes: &[u8]| (hop, Piece::new(port, Text, from, to, bytes.into()));
+    let pieces =
+        vec![piece(Port::Ledger, End::Relay(RelayId(0)), b"a question"), piece(Port::Post, eve, b"a text")];
+    let speaker = Speaker::Handset { id: HandsetId(0), spot: WEST, hint: Hint::NONE };
+    let body = Body { pieces, proofs: vec![0], ..Body::default() };
+    let (bytes, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
+    valley.hear(0, &bytes, SpreadingFactor::Sf7, 6.0);
     valley.run(600);
-    assert!(!valley.has(ALF, b"a text"), "a retired key has written");
+    assert_eq!([valley.has(0, b"a question"), valley.has(EVE, b"a text")], [true, false]);
 }
 
 #[test]

@@ -274,3 +274,31 @@ fn the_steward_replaces_the_only_relay_that_the_desk_hears_while_it_is_alive() {
         assert!(are_completed(&scenario, &simulation, [FAY]));
     }
 }
+
+/// Fay's handset is stolen, and both it and her neighbour's miss her move. The thief writes to him at these times, in
+/// minutes from the seventh hour. How many texts he takes.
+fn texts_taken_from_a_thief(minutes: &[u64]) -> usize {
+    let draft = valley(&[("far", 6.2, 0.0), ("r7", 5.6, -0.2)], 2);
+    let deaf =
+        |node: &str| [(1, Verb::Pause { node: node.into() }), (6 * HOUR, Verb::Resume { node: node.into() })];
+    let text = |minute: &u64| {
+        let (id, body) = (format!("t{minute}"), "It is me".into());
+        (7 * HOUR + 60 * minute, Verb::Text { id, sender: "m2".into(), recipient: "m3".into(), body })
+    };
+    let scenario =
+        scenario_in(draft, deaf("h2").into_iter().chain(deaf("h3")).chain(minutes.iter().map(text)));
+    let new_key = Move::sign(FAY, 1, &scenario.member_words(FAY), &scenario.charter);
+    let simulation = play(&scenario, &[(10, Task::Amend(Change::Move(new_key)))], 12 * HOUR);
+    handset(&scenario, &simulation, MemberId(3)).inbox().len()
+}
+
+#[test]
+fn a_relay_that_hears_a_moved_member_write_tells_the_reader_of_the_move() {
+    assert_eq!(texts_taken_from_a_thief(&[0, 2, 10, 60, 180]), 1);
+}
+
+#[test]
+#[should_panic(expected = "a retired key has written")]
+fn a_retired_key_writes_to_no_neighbour() {
+    assert_eq!(texts_taken_from_a_thief(&[0]), 0, "a retired key has written");
+}
