@@ -1,5 +1,5 @@
 # 136. A relay or a handset whose only way out was an added relay never learnt of that relay
-**State:** fixed, but it lets a poser delay a village's payments.
+**State:** fixed.
 
 ## How it showed
 A tester of the core found it on real processes. The only relay to a far village died, and the steward added one beside it. That was shown as in force, and the village stayed cut off.
@@ -32,11 +32,23 @@ Over 20 seeds, a cut-off relay had the amendment 13 to 64 minutes after the adde
 ## What is left
 The two must hear each other without an echo. The handset shows no trouble while it waits.
 
-A member who poses as a real neighbour can draw an amendment with every question, since a relay that is behind must be answered without limit. One question a minute delayed a village's payments by 21 to 29 minutes, as it did before this fix.
-`and_a_neighbours_number_draws_only_a_few` in `crates/sim/tests/steward/two_desks.rs` is expected to fail.
+A poser under a spare number can use up the airtime that is allowed for unlisted relays, and so slow a true one's introduction for as long as they go on.
+A poser's frames are still acked, within the posers' share. In the runs below the relay spent a quarter to a half of its airtime in all, and the village's texts took up to 15 minutes.
 
 ## Review
-Another tester found that this fix had made that attack worse. Under a spare number the answers went at SF10, and none of eight payments completed in half an hour.
-A question for an amendment under a number that is not in service is now ignored. `a_spare_number_draws_no_amendment` failed first.
-A third tester showed that this cures only that question. A poser under a spare number who sends an edition once a minute still delays a village's payments by 19 minutes to over 30, where before this fix it did not.
-An edition that is ahead is how a true added relay makes itself known, so it must be heeded, and needs a limit. That was not built. The fix is kept, since without it a village can be cut off for good with no attacker.
+Another tester found that a member who posed as a relay could draw an amendment with every question. One question a minute under a neighbour's number delayed a village's payments by 21 to 29 minutes, as it had before this fix.
+Under a spare number this fix had made it worse: the answers went at SF10, nobody acked them, and none of eight payments completed in half an hour.
+Ignoring requests for amendments under a spare number cured only those. A third tester drew the same delay with an edition once a minute. There are now three rules.
+
+- A relay signs each request for an amendment, with a nonce that is answered once (`crates/steward/src/gossip.rs`). Such requests have no limit, so a poser cannot keep a true relay behind.
+  All other requests under relays' numbers share a token bucket of two, which earns one in half an hour. A key that was replaced is good for the amendments up to its replacement.
+- A number that is not in service gets neither an amendment nor an answer about the edition, since a true relay under it is always ahead.
+- An edition that is ahead is how a true added relay makes itself known, so it is heeded. But all frames to unlisted relays draw on a bucket of four seconds of airtime, which earns 3.6 s an hour and which each amendment refills (`crates/mesh/src/route/unlisted.rs`).
+
+`and_a_neighbours_number_draws_only_a_few` was expected to fail. It, `a_relay_that_is_far_behind_catches_up…` beside it in `crates/sim/tests/steward/two_desks.rs`, and `a_poser_under_a_spare_number_draws_a_tenth…` in `crates/mesh/tests/mesh/unlisted.rs` fail without these rules.
+In the testers' script on real processes, payments now took 32 to 71 s under a neighbour's number and 32 to 63 s under a spare one that claims to be ahead (one run of four payments each).
+
+A bucket of twelve unsigned requests, with a signature only after two had gone unanswered, was tried first. Those twelve drained a relay that had lately started, and a payment still took 22 minutes or more.
+
+A relay's request is now the new message `SignedWant`, which is some 52 bytes longer and takes a signature to make and to check. A node of an earlier version ignores it, so all must be upgraded together.
+The nonces are not saved, so a recorded request can draw one more answer after each restart.

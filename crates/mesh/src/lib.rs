@@ -130,6 +130,7 @@ impl Mesh {
     /// Takes up an amended charter. Its survey and the lengths of its lists are the same, and keys may differ.
     pub fn adopt(&mut self, atlas: Arc<Atlas>) {
         self.core_mut().atlas = atlas;
+        self.core_mut().neighbours.unlisted.refill();
         match &mut self.0 {
             Kind::Relay(relay) => relay.forget_keys(),
             Kind::Handset(handset) => handset.forget_keys(),

@@ -88,9 +88,9 @@ impl Crier {
         }
         let mut crier = Self {
             id,
-            answerer: Answerer::new(secret, disk)?,
+            answerer: Answerer::new(secret.clone(), disk)?,
             tree: Tree::new(turn.charter),
-            gossip: Gossip::load(turn, disk)?,
+            gossip: Gossip::load(turn, disk)?.on_relay(id, secret),
             doubts: BTreeMap::new(),
             news: None,
             noted: BTreeSet::new(),
@@ -138,6 +138,9 @@ impl Crier {
             Message::Want { number } => {
                 self.cry_for_laggards(turn, from, number.saturating_sub(1));
                 self.gossip.hear_want(turn, from, number)
+            }
+            Message::SignedWant { number, nonce, signature } => {
+                self.gossip.hear_signed_want(turn, from, number, nonce, &signature)
             }
             Message::Amendment(amendment) => {
                 let charter = self.gossip.hear_amendment(turn, &amendment)?;

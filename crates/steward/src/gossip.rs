@@ -1,20 +1,21 @@
 //! How two nodes come to hold the same amendments. One calls the other with its edition, which takes four
 //! bytes. Whichever is behind then asks for the amendments, one at a time and of one peer at a time.
 
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::signature::Verifier;
+use harrow_base::{Duration, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
-use harrow_charter::{Address, Charter, HandsetId, Urgency};
+use harrow_charter::{Address, Charter, HandsetId, RelayId, Urgency};
 use harrow_ledger::message::is_device;
 use harrow_ledger::{Allowances, Backoff, Turn};
 use rand::Rng;
 
 use crate::message::Message;
-use crate::pace::after_patience;
+use crate::pace::{Bucket, after_patience};
 
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 const WITHHELD: Table<(), u32> = Table::new(0x77);
@@ -30,6 +31,9 @@ const WANTS_IN_A_ROW: u32 = 6;
 const SOURCES_MAX: usize = 4;
 /// An amendment takes two or three frames, so it counts as this many of a device's requests.
 const REQUESTS_PER_AMENDMENT: u32 = 2;
+/// Any member can ask under a relay's number, so a relay signs its requests. All that lack a good signature share one token bucket.
+const UNSIGNED: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 2 };
+const NONCES_MAX: usize = 4096;
 
 /// The charter with the amendments on the disk, or `None` if they add nothing to it.
 pub fn restore(charter: &Charter, disk: &Disk, verifier: &dyn Verifier) -> Result<Option<Charter>, Damaged> {
@@ -113,6 +117,17 @@ pub fn urgency_for_handsets(charter: &Charter, edition: u32, to: Address) -> Urg
     if later.any(holds_up_payments) { Urgency::Payment } else { Urgency::Text }
 }
 
+/// What a relay signs to ask another for an amendment, or with no `source` a handset.
+fn want_message(charter: &Charter, source: Option<RelayId>, number: u32, nonce: u32) -> Vec<u8> {
+    let heading = [&b"harrow want\0"[..], &charter.id].concat();
+    postcard::to_extend(&(source, number, nonce), heading).expect("a request is plain data")
+}
+
+/// A relay that this charter does not list yet is ahead of it, so whoever says otherwise under its number is a poser.
+fn is_unlisted(charter: &Charter, peer: Address) -> bool {
+    matches!(peer, Address::Relay(relay) if charter.relays_in_service().all(|it| it != relay))
+}
+
 struct Call {
     due: Time,
     tries: u32,
@@ -129,6 +144,12 @@ pub struct Gossip {
     /// Sources that have sent nothing since the last amendment came.
     misses: u32,
     allowances: Allowances,
+    /// On a relay: its number, and the key that signs its requests.
+    relay: Option<(RelayId, Secret)>,
+    /// When the bucket for unsigned requests will be full again.
+    unsigned_rested: Time,
+    /// Of the signed requests that have been answered.
+    nonces: BTreeSet<u32>,
     /// On a desk: the first amendment that it has signed and may not pass on yet, as its number is not reserved.
     withheld_from: Option<u32>,
     /// Another desk's amendment that has got out under that number.
@@ -150,6 +171,10 @@ impl Gossip {
             gossip.withhold_from(turn, None);
         }
         Ok(gossip)
+    }
+
+    pub fn on_relay(self, id: RelayId, secret: Secret) -> Self {
+        Self { relay: Some((id, secret)), ..self }
     }
 
     /// The amendments that others may have.
@@ -213,7 +238,7 @@ impl Gossip {
         }
         if edition > own && !self.is_overtaken() {
             self.add_source(turn, from, edition);
-        } else if is_question && self.may_answer(turn.now, from) {
+        } else if is_question && !is_unlisted(turn.charter, from) && self.may_answer(turn.now, from) {
             let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
             Message::Edition { edition: own, is_question: false }.send(turn, from, urgency);
         }
@@ -240,20 +265,64 @@ impl Gossip {
         }
         self.sources.retain(|(_, theirs)| *theirs > edition);
         self.wanted_by = self.sources.front().map(|&(source, _)| {
-            Message::Want { number: edition + 1 }.send(turn, source, Urgency::Payment);
+            let number = edition + 1;
+            let want = self.relay.as_ref().map_or(Message::Want { number }, |(_, secret)| {
+                let nonce = turn.dice.random();
+                let relay = if let Address::Relay(relay) = source { Some(relay) } else { None };
+                let signature = secret.sign(&want_message(turn.charter, relay, number, nonce));
+                Message::SignedWant { number, nonce, signature }
+            });
+            want.send(turn, source, Urgency::Payment);
             after_patience(turn, AGAIN.after(self.misses / WANTS_IN_A_ROW))
         });
     }
 
     pub fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
-        // A relay that this charter does not list yet is ahead of it, so whoever asks under its number is a poser.
-        if matches!(from, Address::Relay(relay) if turn.charter.relays_in_service().all(|it| it != relay)) {
+        self.answer_want(turn, from, number, |gossip, turn| {
+            if is_device(from) {
+                return (0..REQUESTS_PER_AMENDMENT).all(|_| gossip.may_answer(turn.now, from));
+            }
+            UNSIGNED.draw(&mut gossip.unsigned_rested, turn.now)
+        });
+    }
+
+    /// One that cannot be verified counts as unsigned: its sender may have replaced a relay by an amendment that is missing here.
+    pub fn hear_signed_want(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        number: u32,
+        nonce: u32,
+        signature: &Signature,
+    ) {
+        let Address::Relay(asker) = from else { return };
+        self.answer_want(turn, from, number, |gossip, turn| {
+            let own = gossip.relay.as_ref().map(|&(id, _)| id);
+            let message = want_message(turn.charter, own, number, nonce);
+            let is_proved = !gossip.nonces.contains(&nonce)
+                && turn
+                    .charter
+                    .relay_keys_since(asker, number)
+                    .any(|key| key.signing.has_signed(message.clone(), signature, turn.verifier));
+            if is_proved && gossip.nonces.insert(nonce) && gossip.nonces.len() > NONCES_MAX {
+                gossip.nonces.pop_first();
+            }
+            is_proved || UNSIGNED.draw(&mut gossip.unsigned_rested, turn.now)
+        });
+    }
+
+    fn answer_want(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        number: u32,
+        admits: impl FnOnce(&mut Self, &Turn) -> bool,
+    ) {
+        if is_unlisted(turn.charter, from) {
             return;
         }
         let wanted = self.released(turn.charter).get((number as usize).wrapping_sub(1));
-        if let Some(amendment) =
-            wanted.filter(|_| (0..REQUESTS_PER_AMENDMENT).all(|_| self.may_answer(turn.now, from)))
-        {
+        if let Some(amendment) = wanted.filter(|_| admits(self, turn)) {
             let urgency = if is_device(from) {
                 urgency_for_handsets(turn.charter, number - 1, from)
             } else {

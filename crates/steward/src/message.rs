@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::signature::Signature;
 use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use harrow_ledger::message::{Nonce, Position};
@@ -63,6 +64,12 @@ pub enum Message {
     StoodIn {
         issued_s: u32,
         keeper: RelayId,
+    },
+    /// A relay's `Want`, which nobody else can have made. Each nonce is answered once.
+    SignedWant {
+        number: u32,
+        nonce: u32,
+        signature: Signature,
     },
 }
 

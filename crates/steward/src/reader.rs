@@ -136,6 +136,10 @@ impl Reader {
                 self.gossip.hear_want(turn, from, number);
                 None
             }
+            Message::SignedWant { number, nonce, ref signature } => {
+                self.gossip.hear_signed_want(turn, from, number, nonce, signature);
+                None
+            }
             Message::Amendment(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
                 self.ask_at_leisure(turn);
                 None

@@ -33,12 +33,7 @@ impl SigningKey {
         min_sig::PublicKey::uncompress(bytes).ok().filter(|key| key.validate().is_ok()).map(Self)
     }
 
-    pub(crate) fn has_signed(
-        &self,
-        message: Vec<u8>,
-        signature: &Signature,
-        verifier: &dyn Verifier,
-    ) -> bool {
+    pub fn has_signed(&self, message: Vec<u8>, signature: &Signature, verifier: &dyn Verifier) -> bool {
         verifier.verify(&[Claim { signers: [self].into(), message }], signature)
     }
 }

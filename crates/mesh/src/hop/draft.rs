@@ -105,6 +105,9 @@ impl Draft {
         } else if purposes.is_empty() {
             purposes.push(Portion::overhead(Purpose::Routing, 1));
         }
+        if self.taken.iter().any(|(route, _)| route.hop.relays().any(|it| core.atlas.is_unlisted(it))) {
+            core.neighbours.unlisted.spend(now, airtime);
+        }
         let tuning = self.tuning;
         let scarcity = |who| {
             if let Who::Relay(relay) = who {

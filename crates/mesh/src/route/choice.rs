@@ -88,7 +88,8 @@ impl Sender<'_> {
         if let End::Relay(near) = piece.to
             && self.atlas.is_unlisted(near)
         {
-            let sf = self.neighbours.unlisted.sf_to(self.now, near)?;
+            let unlisted = &self.neighbours.unlisted;
+            let sf = unlisted.sf_to(self.now, near).filter(|_| unlisted.has_airtime(self.now))?;
             let route = Route::direct(Hop::Relay { near, far: None }, sf);
             return Some(Route { ack_sf: self.listening.unwrap_or(sf), ..route });
         }

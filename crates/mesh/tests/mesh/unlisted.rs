@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_base::radio::{Heard, Tuning};
-use harrow_base::{Dice, Start, Time};
+use harrow_base::radio::{Answer, Command, Heard, Purpose, Tuning};
+use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::Urgency::Payment;
-use harrow_charter::{Address, Charter, RelayId};
+use harrow_charter::{Address, Charter, Parcel, RelayId};
 use harrow_mesh::wire::{self, Body, End, Hop, Piece, Speaker};
 use harrow_mesh::{Atlas, Event, Mesh, Port, Role};
 use rand::SeedableRng;
@@ -63,4 +63,33 @@ fn an_unlisted_relays_other_traffic_does_not_crowd_out_its_word_to_a_neighbour()
         from: Address::Relay(added),
         bytes: vec![1; 100]
     }));
+}
+
+/// The poser is heard faintly and acks nothing, and the relay has a word for it every minute.
+#[test]
+fn a_poser_under_a_spare_number_draws_a_tenth_of_a_relays_airtime() {
+    let ((atlas, mut mesh), poser) = (lone_relay(), RelayId(8));
+    let mut spent = Duration::ZERO;
+    for second in 0..4 * 3600 {
+        let now = at(second);
+        if second % 60 == 0 {
+            let speaker = Speaker::Relay { id: poser, scarcity: Default::default() };
+            let (bytes, _) = wire::seal(&atlas, now, speaker, &Body::default());
+            mesh.handle_frame(
+                now,
+                Heard { bytes: &bytes, tuning: Tuning { channel: 0, sf: Sf7 }, snr_db: -7.0 },
+            );
+            let (to, bytes) = (Address::Relay(poser), second.to_le_bytes().into());
+            mesh.send(now, Port::Ledger, Parcel { to, urgency: Payment, purpose: Purpose::Orders, bytes });
+        }
+        mesh.handle_timeout(now);
+        if let Some(Command::Send(frame)) = mesh.poll_radio(now) {
+            if frame.purposes.iter().any(|it| it.purpose != Purpose::Routing) {
+                spent += frame.tuning.sf.time_on_air(frame.bytes.len());
+            }
+            mesh.handle_answer(now, Answer::Sent);
+        }
+    }
+    // A tenth of four hours' 144 s, and the four that were saved up.
+    assert!((10..20).contains(&spent.as_secs()), "{spent:?} were spent");
 }

@@ -283,7 +283,45 @@ fn a_spare_number_draws_no_amendment() {
 }
 
 #[test]
-#[should_panic(expected = "every question is answered")]
 fn and_a_neighbours_number_draws_only_a_few() {
-    assert!(amendments_drawn_by_a_poser(|_| RelayId(1)) < 60, "every question is answered");
+    assert!(amendments_drawn_by_a_poser(|_| RelayId(1)) <= 4, "every question is answered");
+}
+
+/// Relay 1 lacks 40 amendments, of which the last replaces it. A poser plays each of its requests to relay 0 again five times.
+#[test]
+fn a_relay_that_is_far_behind_catches_up_though_a_poser_repeats_its_requests() {
+    let scenario = scenario([]);
+    let Wires { charter: (mut behind, steward), mut dice, mut relays, .. } = Wires::new(&scenario);
+    let amend = |it: Charter, number: u64| {
+        let change = match number {
+            39 => Change::Replace { relay: RelayId(1), card: Card::of(&Secret::from_seed(&[9; 32])) },
+            _ => Change::Limit { member: BEN, limit: number.try_into().unwrap() },
+        };
+        it.amended(&Amendment::sign(change, &steward, &it), &Pairings).unwrap()
+    };
+    let ahead = (0..40).fold(behind.clone(), amend);
+    let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
+    let [source, asker] = [0, 1].map(|it| Address::Relay(RelayId(it)));
+    let (mut answers, mut drawn) = (vec![Message::Edition { edition: 40, is_question: false }], 0);
+    for now_s in 0..60 {
+        let (amended, said) = turn(&mut dice, now_s, &behind, |turn| {
+            let amended = answers.pop().and_then(|it| relays[1].handle_message(turn, source, it, &[], load));
+            if amended.is_none() {
+                relays[1].handle_timeout(turn, &[]);
+            }
+            amended
+        });
+        behind = amended.unwrap_or(behind);
+        for (_, request) in said.into_iter().filter(|(to, _)| *to == source) {
+            for _ in 0..6 {
+                let ask = |turn: &mut Turn| relays[0].handle_message(turn, asker, request.clone(), &[], load);
+                let said = turn(&mut dice, now_s, &ahead, ask).1.into_iter();
+                for (_, answer) in said.filter(|(_, it)| matches!(it, Message::Amendment(_))) {
+                    (answers, drawn) = (vec![answer], drawn + 1);
+                }
+            }
+        }
+    }
+    assert_eq!(behind.edition(), 40);
+    assert!(drawn <= 40 + 3, "{drawn} were drawn");
 }
