@@ -1,5 +1,5 @@
 # 45. Other seeds of the swarm failed
-**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late. `--steward` 223 has begun to fail.
+**State:** partly fixed. Every seed that was listed is traced and passes, but in `--growth` 20825 payments are still two and a half hours late.
 ## How it showed
 Seed 5830; `--growth` 119, 20023, 20133, 20351, 20825, 21020 and 22199; `--steward --days 12` 15, 20 and 28. In four of them a handset was still asking for a statement at the end.
 ## Cause
@@ -77,6 +77,13 @@ Dropping a branch once one with more votes is heard of, and waiting longer for a
 They made no difference that eight runs of the ordeal's storms could show, and would change every market's tours, so they were not kept. Nothing is lost meanwhile, and a steward need do nothing.
 `a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm` in `sim/tests/growth.rs` is expected to fail.
 
-Since the fixes of bugs 118 and up, `--steward` 223 fails. A payee who was three amendments behind did not take a certificate, and had fetched them ten seconds later. The payer then showed it no more for 36 minutes, and a witness's reminder brought it.
-By then the payee, who has no credit, had rightly been refused the swarm's last payment. Why the payer waited so long is not traced, and no fix was tried.
-`a_payee_who_lacked_amendments_has_the_certificate…` in `sim/tests/steward.rs` is expected to fail.
+## A payee who lacked a relay's replacement
+After the fixes of bugs 118 and up, the swarm failed `--steward` 223: a certificate reached its payee 36 minutes late, and the payee, who has no credit, was rightly refused the next payment meanwhile.
+
+**Cause.** The payee was three amendments behind and could not verify the certificate, which a replacement relay had signed. It fetched them within ten seconds, but had dropped the certificate.
+The valley has one channel, where a payer who has been in a market's crowd in the last two days tries only once an hour ([69](69-one-channel.md)). A witness's reminder came first.
+
+**Fix.** A handset keeps the last 16 certificates that would pay it and fail their check, and checks them again when it takes up a replacement (`ledger/src/wallet/strangers.rs`). The payer's pace is unchanged.
+`a_payee_who_lacked_amendments_has_the_certificate…` in `sim/tests/steward.rs` was expected to fail, and is otherwise unchanged.
+
+**Cost.** Forged certificates can make a handset do 16 more checks at each replacement, or push a true one out, which then comes with the payer's next try as before. No format changes.

@@ -125,7 +125,6 @@ fn the_promises_hold_while_a_steward_admits_curbs_moves_and_replaces_in_a_storm(
 
 /// A member with no credit is paid a coin, and is to pay it on twenty minutes later.
 #[test]
-#[should_panic(expected = "every account can pay again")]
 fn a_payee_who_lacked_amendments_has_the_certificate_soon_after_fetching_them() {
     assert_eq!(Trial::draw_with(223, true).play(()).failures, [""; 0]);
 }

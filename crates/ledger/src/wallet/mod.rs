@@ -228,6 +228,7 @@ impl Wallet {
         let hear =
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
         let mattered = self.purses.iter_mut().fold(false, hear);
+        self.purses.iter().for_each(|purse| self.strangers.note_failure(&heard, purse.member));
         // Its clerk has gone home with it, and its payers are waiting here.
         let is_sent_back =
             is_news && from.handset().is_some() && certificate.batch.orders.len() >= MARKET_ORDERS;

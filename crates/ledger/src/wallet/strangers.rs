@@ -1,10 +1,12 @@
-//! Payments from a newcomer whose admission this handset has missed.
+//! Payments that this handset cannot take until it has an amendment that it missed.
 //!
 //! A certificate verifies without its payer's key. But the till could neither name that payer nor make a receipt that they
 //! would accept, so the certificate waits here for the amendment. Nothing is saved: with no receipt, the payer shows it again.
+//! A certificate that fails its check waits too, since a relay that replaced another may have signed it.
 
 use alloc::collections::VecDeque;
 
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, MemberId};
 
 use super::{Heard, Wallet};
@@ -16,6 +18,8 @@ const WAITING_MAX: usize = 16;
 #[derive(Default)]
 pub struct Strangers {
     waiting: VecDeque<(Address, Certificate)>,
+    /// Anyone can forge these, so they take no room from the others and keep the handset from nothing.
+    unverified: VecDeque<(Address, Certificate)>,
     /// One has come, or a witness has refused this handset's tag, since [`Wallet::take_want_of_amendment`] was last called.
     pub(super) is_news: bool,
 }
@@ -31,12 +35,24 @@ impl Strangers {
             order.payment().is_some_and(|(to, _)| to == payee) && !turn.charter.is_member(order.payer)
         };
         if heard.certificate.certified().any(|(_, order)| is_strangers(order)) && heard.is_genuine(turn) {
-            self.waiting.retain(|(_, other)| other.batch != heard.certificate.batch);
-            self.waiting.truncate(WAITING_MAX - 1);
-            self.waiting.push_front((heard.from, heard.certificate.clone()));
+            keep(&mut self.waiting, heard);
             self.is_news = true;
         }
     }
+
+    /// Keeps the certificate if it has failed its check, and would pay `payee`.
+    pub(super) fn note_failure(&mut self, heard: &Heard, payee: MemberId) {
+        let mut payments = heard.certificate.certified().filter_map(|(_, order)| order.payment());
+        if heard.is_genuine.get() == Some(&false) && payments.any(|(to, _)| to == payee) {
+            keep(&mut self.unverified, heard);
+        }
+    }
+}
+
+fn keep(kept: &mut VecDeque<(Address, Certificate)>, heard: &Heard) {
+    kept.retain(|(_, other)| other.batch != heard.certificate.batch);
+    kept.truncate(WAITING_MAX - 1);
+    kept.push_front((heard.from, heard.certificate.clone()));
 }
 
 impl Wallet {
@@ -45,9 +61,14 @@ impl Wallet {
         core::mem::take(&mut self.strangers.is_news)
     }
 
-    /// The charter has changed. Those whose payers it still lacks go back to waiting.
+    /// The charter has changed. Those that still cannot be taken go back to waiting.
     pub(super) fn hear_strangers_again(&mut self, turn: &mut Turn) {
-        for (from, certificate) in core::mem::take(&mut self.strangers.waiting).into_iter().rev() {
+        let mut kept = core::mem::take(&mut self.strangers.waiting);
+        // Only a replacement changes the keys that sign certificates.
+        if turn.charter.amendments().last().is_some_and(|it| matches!(it.change, Change::Replace { .. })) {
+            kept.append(&mut self.strangers.unverified);
+        }
+        for (from, certificate) in kept.into_iter().rev() {
             self.hear_certificate(turn, from, &certificate);
         }
     }
