@@ -1,5 +1,4 @@
-//! A relay's part: it keeps and passes on amendments and notices, and says each once to the handsets in
-//! earshot.
+//! A relay's part: it keeps and passes on amendments and notices, and says each to the handsets in earshot.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -43,8 +42,11 @@ const WARNING_AGAIN: Duration = Duration::from_secs(120);
 /// One that says that it lacks nothing is left for this long, since that answer can be forged too.
 const WARNING_HEEDED: Duration = Duration::from_secs(24 * 3600);
 const NOTICES_MAX: usize = 64;
+/// Nobody acks a notice, so it is cried after each of these. By the second, handsets and relays have noticed a keeper's death or return.
+const NOTICE_DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1800), Duration::from_secs(5400)];
 
 /// The spots to which something is cried.
+#[derive(Clone)]
 pub enum Audience {
     /// Those that the relay keeps.
     Kept,
@@ -261,11 +263,7 @@ impl Crier {
         let is_in_reach = |&spot: &SiteId| stand_ins(turn.charter, spot).contains(&self.id);
         let spots = Vec::from_iter(notice.spots_of(keeper, turn.charter).filter(is_in_reach));
         if notice.village.is_some() && !spots.is_empty() && self.note(turn, from, &notice, Some(keeper)) {
-            self.cries.push((
-                turn.now + CRY_DELAY.mul_f32(turn.dice.random()),
-                Message::Cried(notice).to_parcel(Address::Nearby, Urgency::Text),
-                Audience::Also(spots),
-            ));
+            self.cry_notice(turn, notice, Audience::Also(spots));
         }
     }
 
@@ -285,11 +283,15 @@ impl Crier {
         }
         // For a village's notice it is the desk that finds a stand-in.
         let audience = if notice.village.is_none() { Audience::AlsoUnkept } else { Audience::Kept };
-        self.cries.push((
-            turn.now + CRY_DELAY.mul_f32(turn.dice.random()),
-            Message::Cried(notice).to_parcel(Address::Nearby, Urgency::Text),
-            audience,
-        ));
+        self.cry_notice(turn, notice, audience);
+    }
+
+    fn cry_notice(&mut self, turn: &mut Turn, notice: Notice, audience: Audience) {
+        let parcel = Message::Cried(notice).to_parcel(Address::Nearby, Urgency::Text);
+        for delay in NOTICE_DELAYS {
+            let at = turn.now + delay + CRY_DELAY.mul_f32(turn.dice.random());
+            self.cries.push((at, parcel.clone(), audience.clone()));
+        }
     }
 
     /// Returns what is now to be said to the handsets in earshot.

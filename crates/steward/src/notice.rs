@@ -13,7 +13,7 @@ use crate::tree::keeper;
 pub const NOTICE_BYTES_MAX: usize = 110;
 const LIFE_S: u64 = 6 * 3600;
 
-/// A few words from the steward. Each relay says them once, so a handset that is off misses them.
+/// A few words from the steward. Each relay says them three times, and a handset that is off meanwhile misses them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// By the steward's clock. No two notices share one.

@@ -24,8 +24,11 @@ fn valley(beyond: &[(&str, f64, f64)], villagers: usize) -> Draft {
         ("r6", 2.7, -0.2),
     ];
     let site = |&(name, x_km, y_km): &(&str, f64, f64)| {
-        let (kind, village) =
-            if name.starts_with('r') { (SiteKind::Relay, "hill") } else { (SiteKind::Spot, name) };
+        let (kind, village) = if name.starts_with('r') {
+            (SiteKind::Relay, "hill")
+        } else {
+            (SiteKind::Spot, name.trim_end_matches('2'))
+        };
         SiteRow { site: name.into(), kind, village: village.into(), x_km, y_km, market: None }
     };
     let mut sites = Vec::from_iter(near.iter().chain(beyond).map(site));
@@ -217,6 +220,46 @@ fn a_notice_that_waits_for_a_dead_keeper_goes_to_the_relay_that_is_added_in_its_
     play_on(&mut simulation, 5 * HOUR);
     let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
     assert_eq!(Vec::from_iter(desk.notices().map(|it| it.1)), [Passage::Sent]);
+}
+
+/// The dead keeper still keeps `far2`, which does not hear the added relay.
+#[test]
+fn and_to_one_that_takes_only_some_of_its_spots() {
+    let beyond = [("far", 6.7, -0.7), ("far2", 5.2, 2.0), ("r7", 5.7, 0.3), ("r8", 6.2, -0.9)];
+    let (scenario, mut mischief) = with_added_relay(&beyond, 1, [off(1, "r7")]);
+    let home = scenario.charter.handset(scenario.charter.member(FAY).handset).home;
+    mischief.tasks.push(Task::Announce { village: Some(home), body: "ford".into() });
+    mischief.pranks.insert(0, (Time::from_secs(10), scenario.handset_of(STEWARD), Prank::Task(1)));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    play_on(&mut simulation, 6 * HOUR);
+    assert_eq!(handset(&scenario, &simulation, FAY).notices().len(), 1);
+}
+
+/// How many of 40 villagers have a notice that is issued a minute after the third hour. They hear only `r7` at SF7.
+fn villagers_with_notice(events: impl IntoIterator<Item = (u64, Verb)>, is_for_all: bool) -> usize {
+    let scenario = scenario_in(valley(&beside_two_more(4.7), 40), events);
+    let village =
+        (!is_for_all).then_some(scenario.charter.handset(scenario.charter.member(FAY).handset).home);
+    let simulation =
+        play(&scenario, &[(3 * HOUR + 60, Task::Announce { village, body: "ford".into() })], DAY);
+    (2..42).filter(|&it| !handset(&scenario, &simulation, MemberId(it)).notices().is_empty()).count()
+}
+
+#[test]
+fn a_notice_outlasts_the_time_that_a_village_takes_to_miss_its_keeper() {
+    let counts = [false, true].map(|is_for_all| villagers_with_notice([off(3 * HOUR, "r7")], is_for_all));
+    assert!(counts.iter().all(|&count| count >= 30), "{counts:?} have it");
+}
+
+#[test]
+#[should_panic(expected = "the notice is lost")]
+fn a_handset_that_was_out_of_reach_for_two_hours_gets_the_notice() {
+    let node = || "h2".to_string();
+    let away = [(3 * HOUR, Verb::Pause { node: node() }), (5 * HOUR, Verb::Resume { node: node() })];
+    let scenario = scenario_in(valley(&beside_two_more(5.7), 1), away);
+    let simulation =
+        play(&scenario, &[(3 * HOUR + 60, Task::Announce { village: None, body: "ford".into() })], DAY);
+    assert_eq!(handset(&scenario, &simulation, FAY).notices().len(), 1, "the notice is lost");
 }
 
 /// Each payment that may be refused asks afresh, as this does.

@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
+use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, RelayId, SEATS, SiteId, Urgency};
 use harrow_ledger::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
@@ -133,14 +134,18 @@ impl Notices {
         self.stood_in.retain(|&(issued_s, _)| self.unnoted.keys().any(|key| key.0 == issued_s));
     }
 
-    /// A relay that has been added may keep the spots that a notice is waiting to reach.
+    /// A relay that has been added may keep some or all of the spots that a notice is waiting to reach.
     pub fn handle_amendment(&mut self, turn: &mut Turn) {
         let charter = turn.charter;
+        let Some(Change::AddRelay(added)) = charter.amendments().last().map(|it| &it.change) else { return };
         for (issued_s, relay) in Vec::from_iter(self.unnoted.keys().copied()) {
             let Some(notice) = self.issued.get(&issued_s).filter(|it| it.village.is_some()) else { continue };
-            if notice.spots_of(relay, charter).next().is_none() {
-                let keepers = Vec::from_iter(notice.spots(charter).map(|spot| keeper(charter, spot)));
-                self.await_relays(turn, issued_s, keepers);
+            let [is_left, is_taken] =
+                [relay, added.relay].map(|it| notice.spots_of(it, charter).next().is_some());
+            if is_taken {
+                self.await_relays(turn, issued_s, [added.relay].into());
+            }
+            if !is_left {
                 self.strike(turn, issued_s, Some(relay));
             }
         }
