@@ -31,6 +31,7 @@ A copy that waits out of earshot of the reader still crosses the valley. Such co
 
 While there is a true jam, a forged arrival is believed for up to 12 hours, and can cost that text its retries for so long. A relay cannot tell it from a true one, since acks carry no proof. The text is only delayed, and the cure is to find the radio.
 `and_so_in_a_jam` in `crates/mesh/tests/mesh/forgeries.rs` is expected to fail.
+A shorter memory would pass that test and not end the attack, by reading: one forged ack of a true hop loses the sending as well, and in a jam its sender waits up to 12 hours before the next. A cure needs a proof in every ack, which was not built.
 
 ## Review
 A second reader forged an arrival at each relay on a text's way, each for another of the eight serials. An hour later, four sendings in a row were all dropped on about half of the seeds, since the relays believed it for 12 hours.
