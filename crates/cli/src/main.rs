@@ -3,6 +3,7 @@
 mod help;
 mod member;
 mod node;
+mod output;
 mod saving;
 mod steward;
 #[cfg(all(test, feature = "trials"))]
@@ -67,7 +68,7 @@ fn main() -> ExitCode {
     match done {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("harrow: {error:#}");
+            output::warn(&format!("{error:#}"));
             #[cfg(feature = "trials")]
             if error.is::<trial::Unsettled>() {
                 return ExitCode::from(trial::Unsettled::STATUS);

@@ -8,6 +8,8 @@ use harrow_daemon::{Client, ClientError, Folder, Visit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::output;
+
 /// The status of a refusal for want of a PIN.
 const LOCKED: u16 = 423;
 
@@ -52,7 +54,7 @@ impl Request {
                 "{error}. It may be done all the same: try again with --id {}, which cannot do it twice",
                 self.id
             )),
-            made => self.handset.print(&made?, words),
+            made => self.handset.report(&made?, words),
         }
     }
 }
@@ -121,7 +123,7 @@ impl Handset {
         form: &impl Serialize,
         words: impl Fn(&T) -> String,
     ) -> Result<()> {
-        self.print(&self.visit(async |visit| visit.post(path, form).await).await?, words)
+        self.report(&self.visit(async |visit| visit.post(path, form).await).await?, words)
     }
 
     pub async fn list<T: Serialize + DeserializeOwned>(
@@ -133,9 +135,17 @@ impl Handset {
     }
 
     pub fn print<T: Serialize>(&self, answer: &T, words: impl Fn(&T) -> String) -> Result<()> {
+        output::print(&self.render(answer, words)?)
+    }
+
+    /// The same after a change, which stands whether or not the answer can be written.
+    pub fn report<T: Serialize>(&self, answer: &T, words: impl Fn(&T) -> String) -> Result<()> {
+        self.render(answer, words).map(|text| output::report(&text))
+    }
+
+    fn render<T: Serialize>(&self, answer: &T, words: impl Fn(&T) -> String) -> Result<String> {
         let words = if self.json { serde_json::to_string_pretty(answer)? } else { words(answer) };
-        println!("{}", words.split('\n').map(tame).collect::<Vec<_>>().join("\n"));
-        Ok(())
+        Ok(words.split('\n').map(|line| tame(line) + "\n").collect())
     }
 }
 

@@ -88,12 +88,12 @@ pub async fn run(command: Command) -> Result<()> {
             let form = NewPin { member, pin, words, new_pin: new_pin()? };
             let session = handset.door().post::<Session>("/v1/pin", &form).await;
             let session = session.map_err(|error| handset.explain(error.into()))?;
-            handset.print(&session, |session| format!("{} has a new PIN", session.member))
+            handset.report(&session, |session| format!("{} has a new PIN", session.member))
         }
         Command::Backup { file, handset } => {
             let sealed = handset.visit(async |visit| visit.download("/v1/backup").await).await?;
             save(&file, &sealed, "a backup", backup::is_backup)?;
-            handset.print(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
+            handset.report(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
         Command::Recover { backup, first, alone, charter, handset } => {
             let read = |file: PathBuf| std::fs::read(&file).reading(&file, "check its name");
@@ -107,15 +107,16 @@ pub async fn run(command: Command) -> Result<()> {
             if !door.blank {
                 let Lodged { member } = visit.post("/v1/household/words", &claim).await?;
                 let Some(backup) = backup else {
-                    return handset
-                        .print(&json!({ "member": member }), |_| format!("{member} is on this handset now"));
+                    return handset.report(&json!({ "member": member }), |_| {
+                        format!("{member} is on this handset now")
+                    });
                 };
                 let knock = Knock { member: Some(member), pin: claim.new_pin };
                 visit.session = Some(visit.post::<Session>("/v1/unlock", &knock).await?.session);
                 let restored = visit.upload::<Loss>("/v1/backup", backup).await;
                 let _ = visit.post::<()>("/v1/lock", &()).await;
                 return handset
-                    .print(&restored?, |it| it.loss.clone().unwrap_or("the backup is restored".into()));
+                    .report(&restored?, |it| it.loss.clone().unwrap_or("the backup is restored".into()));
             }
             door = visit.post("/v1/recovery/words", &claim).await?;
             if !door.members.is_empty() && (alone || door.members.iter().all(|own| own.has_pin)) {
@@ -129,7 +130,7 @@ pub async fn run(command: Command) -> Result<()> {
                     }
                 }
             }
-            handset.print(&door, progress)
+            handset.report(&door, progress)
         }
     }
 }

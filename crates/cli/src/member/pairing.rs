@@ -44,7 +44,7 @@ pub async fn run(command: Command) -> Result<()> {
             let Some(file) = card else { return handset.print(&invitation, on_screen) };
             let is_card = |old: &[u8]| str::from_utf8(old).is_ok_and(|old| old.contains(CARD_TITLE));
             save(&file, on_paper(&invitation).into_string().as_bytes(), "a pairing card", is_card)?;
-            handset.print(&invitation, |_| format!("print {}, and keep it with the handset", file.display()))
+            handset.report(&invitation, |_| format!("print {}, and keep it with the handset", file.display()))
         }
         Command::Phones(handset) => {
             handset.list("/v1/phones", |phone: &Phone| format!("{}  {}", phone.number, phone.name)).await

@@ -6,6 +6,7 @@ use harrow_daemon::{ClientError, Visit, money};
 use harrow_node::Waiting;
 
 use super::handset::{Handset, Request, lines, with_query};
+use crate::output;
 
 /// The status with which a handset says that it may have forgotten the payment.
 const CANNOT_TELL: u16 = 409;
@@ -65,7 +66,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Pay { payee, amount, note, sale, wait, start, request: Request { id, handset } } => {
             ensure!(amount > 0, "the amount is zero: enter what is to be paid");
             let form = NewPayment { id, payer: None, payee, amount, note, sale, start };
-            handset.print(&pay(&handset, form, wait).await?, payment)
+            handset.report(&pay(&handset, form, wait).await?, payment)
         }
         Command::Release { id, handset } => {
             handset.post(&format!("/v1/payments/{id}/release"), &(), payment).await
@@ -80,11 +81,8 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Statement { csv: true, since, handset } => {
             let path = with_query("/v1/statement.csv", [("since_s", since)]);
-            print!(
-                "{}",
-                String::from_utf8_lossy(&handset.visit(async |visit| visit.download(&path).await).await?)
-            );
-            Ok(())
+            let csv = handset.visit(async |visit| visit.download(&path).await).await?;
+            output::print(&String::from_utf8_lossy(&csv))
         }
     }
 }

@@ -77,11 +77,13 @@ impl Listing {
             TextFolder::Archived => "archived",
             TextFolder::Deleted => "deleted",
         };
-        self.handset.print(&self.handset.visit(work).await?, |Moved { moved, undelivered }| match undelivered
-        {
-            0 => format!("texts {done}: {moved}"),
-            _ => format!("texts {done}: {moved}; kept until they are delivered: {undelivered}"),
-        })
+        self.handset.report(
+            &self.handset.visit(work).await?,
+            |Moved { moved, undelivered }| match undelivered {
+                0 => format!("texts {done}: {moved}"),
+                _ => format!("texts {done}: {moved}; kept until they are delivered: {undelivered}"),
+            },
+        )
     }
 }
 

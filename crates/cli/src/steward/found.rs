@@ -1,9 +1,11 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use harrow_charter::keys::Words;
 use harrow_daemon::{Clock, entropy, words};
 use harrow_founding::{Founded, Proposal, found, pages};
+
+use crate::output;
 
 const DAY_S: u64 = 86_400;
 
@@ -61,12 +63,17 @@ fn at_once(folder: &Path, start_unix_s: u64) -> Result<()> {
     let (proposal, out) = (Proposal::read(folder)?, Founded::path_in(folder));
     let made = proposal.check_ready()?.application.is_empty().then(|| Words(entropy()));
     found(&proposal, made.as_ref(), start_unix_s, &out)?;
-    println!("Founded {}. Each node's folder is in {}.", proposal.terms.name, out.display());
+    output::report(&format!(
+        "Founded {}. Each node's folder is in {}.\n",
+        proposal.terms.name,
+        out.display()
+    ));
     if let Some(made) = made {
         let (steward, made) = (&proposal.terms.steward, words::of(&made));
-        println!(
-            "These are the recovery words of {steward}. Write them on paper. They are kept nowhere else:\n\n{made}"
-        );
+        output::print(&format!(
+            "These are the recovery words of {steward}. Write them on paper. They are kept nowhere else:\n\n{made}\n"
+        ))
+        .with_context(|| format!("the steward's recovery words are lost, so remove {} and found it again", out.display()))?;
     }
     Ok(())
 }

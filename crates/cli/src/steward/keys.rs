@@ -13,6 +13,7 @@ use harrow_daemon::{Folder, entropy, read_charter, words};
 use serde_json::json;
 
 use crate::member::handset::{Handset, secret};
+use crate::output;
 
 /// Make keys, and the slip to hand to the steward
 #[derive(clap::Args)]
@@ -78,7 +79,7 @@ async fn enter(handset: Handset) -> Result<()> {
         new_pin: secret("HARROW_NEW_PIN", "New PIN")?,
     };
     let lodged: Lodged = handset.door().post("/v1/household/words", &claim).await?;
-    handset.print(&lodged, |lodged| format!("{} is on this handset now", lodged.member))
+    handset.report(&lodged, |lodged| format!("{} is on this handset now", lodged.member))
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -120,14 +121,12 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
     if args.json {
-        println!("{:#}", json!({ "words": words, "slip": slip }));
-        return Ok(());
+        return output::print(&format!("{:#}\n", json!({ "words": words, "slip": slip })));
     }
     if let Some(words) = words {
-        println!(
-            "Write these words on paper, and show them to nobody. They are kept nowhere else:\n\n{words}\n"
-        );
+        output::print(&format!(
+            "Write these words on paper, and show them to nobody. They are kept nowhere else:\n\n{words}\n\n"
+        ))?;
     }
-    println!("Hand this to the steward. There is nothing secret in it:\n\n{slip}");
-    Ok(())
+    output::print(&format!("Hand this to the steward. There is nothing secret in it:\n\n{slip}\n"))
 }

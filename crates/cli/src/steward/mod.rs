@@ -21,6 +21,7 @@ use harrow_daemon::{ClientError, Visit, money};
 use serde_json::json;
 
 use crate::member::handset::{Handset, lines};
+use crate::output;
 use crate::saving::save;
 
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
@@ -172,7 +173,7 @@ async fn work(command: Command) -> Result<()> {
             let (todays, exchange) =
                 (desk.visit(charter).await?, |file: &[u8]| Charter::from_file(file).ok().map(|it| it.id));
             save(&file, &todays, "a charter of this exchange", |old| exchange(old) == exchange(&todays))?;
-            desk.print(&json!({ "file": file }), |_| format!("saved {}", file.display()))
+            desk.report(&json!({ "file": file }), |_| format!("saved {}", file.display()))
         }
     }
 }
@@ -182,7 +183,7 @@ async fn charter(visit: &Visit) -> Result<Vec<u8>, ClientError> {
     loop {
         match visit.download("/v1/charter").await {
             Err(ClientError::Refused { status: WITHHELD, .. }) if began.elapsed() < CHARTER_WAIT => {
-                eprintln!("waiting for four relays to note the last amendment")
+                output::warn("waiting for four relays to note the last amendment")
             }
             answer => return answer.map(Vec::from),
         }

@@ -207,6 +207,29 @@ fn a_payment_that_the_command_gives_up_on_is_not_made_twice_by_following_its_adv
 }
 
 #[test]
+fn a_command_that_has_changed_something_does_not_fail_for_want_of_room_for_its_answer() {
+    let mut valley = Valley::start();
+    valley.stop();
+    let _handset = valley.run_alone("unlimited");
+    valley.at_last(&["payments"]);
+    let full = || fs::File::options().write(true).open("/dev/full").unwrap();
+    let changes =
+        [&["pay", "m2", "5", "--id", "1"][..], &["release", "1"], &["text", "m2", "Hi"], &["sell", "5"]];
+    for arguments in changes {
+        let done = valley.on("h1", arguments).stdout(full()).output().unwrap();
+        let said = String::from_utf8(done.stderr).unwrap();
+        assert!(done.status.success() && said.contains("do not repeat it"), "{arguments:?}: {said}");
+    }
+    succeeds(valley.on("h1", &["pay", "m2", "6"]).stdout(full()).stderr(full()));
+    assert_eq!(valley.at_last(&["payments"]).lines().count(), 2);
+
+    for arguments in [&["payments"][..], &["statement", "--csv"], &["keys", "apply"]] {
+        let said = fails(valley.on("h1", arguments).stdout(full()));
+        assert!(said.starts_with("harrow: the answer cannot be written"), "{arguments:?}: {said}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "it was taken for a new payment")]
 fn an_id_with_no_start_is_not_paid_again_on_an_old_disk() {
     let mut valley = Valley::start();
