@@ -1,7 +1,7 @@
 import { execFileSync, spawnSync } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, press, problem, saved, tab, test } from "./valley.js";
+import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, press, problem, restartWithClockBack, saved, tab, test } from "./valley.js";
 
 async function openDesk(valley, context) {
   const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
@@ -44,6 +44,26 @@ test("a steward lowers a limit, freezes an account and thaws it, and each takes 
   await inspect(desk, "steward-log");
   await expect.poll(() => pays(valley, "Ada", "Bruno", "1")).toContain("completed");
   expect((await valley.api("Ada", "/v1/steward/freeze", { member: "Bruno", frozen: true })).status).toBe(403);
+});
+
+test("a notice is shown whatever the handset's clock says", async ({ valley }) => {
+  await restartWithClockBack(valley, "Ada", -3 * 86400);
+  await pays(valley, "Ada", "Bruno", "1");
+  // A handset can miss a notice, and the desk takes one at a time.
+  await expect.poll(async () => {
+    await valley.api("Sam", "/v1/steward/notice", { body: "No market on Friday" });
+    return valley.cli("Ada", ["notices"]);
+  }, { intervals: [3000] }).toContain("Friday");
+  await expect((await valley.open("Ada")).getByText("No market on Friday").first()).toBeVisible();
+  await expect.poll(async () => Math.abs((await valley.api("Ada", "/v1/notices")).body[0].age_s)).toBeLessThan(86400);
+});
+
+test("a notice goes after two days, and those that were dated ahead hide no later one", async ({ valley, context }) => {
+  const ages = { stale: 3 * 86400, later: 60, ahead: -86400, further: -86401 };
+  const json = Object.entries(ages).map(([body, age_s]) => ({ body, age_s, issued_s: 1e6 - age_s }));
+  await context.route("**/v1/notices*", (route) => route.fulfill({ json }));
+  const shown = (await valley.open("Ada")).getByRole("paragraph").filter({ hasText: "From the steward" });
+  await expect(shown).toHaveText([/later$/, /further$/, /ahead$/]);
 });
 
 test("a steward broadcasts a notice, and sees the relays on a map", async ({ valley, context }) => {

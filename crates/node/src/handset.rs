@@ -191,7 +191,12 @@ impl Handset {
         self.chassis.mesh.date(reading)
     }
 
-    /// The same, once a relay has borne it out.
+    /// Whether any relay bears that out, even one that has lost the date.
+    pub fn has_time(&self) -> bool {
+        self.chassis.mesh.has_time()
+    }
+
+    /// The date by radio, once a relay that has not lost it has borne it out.
     pub fn known_date(&self, reading: Time) -> Option<Time> {
         self.chassis.mesh.known_date(reading)
     }

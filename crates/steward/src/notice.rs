@@ -16,7 +16,7 @@ const LIFE_S: u64 = 6 * 3600;
 /// A few words from the steward. Each relay says them three times, and a handset that is off meanwhile misses them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
-    /// By the steward's clock. No two notices share one.
+    /// By the relays' date, as the steward's handset had it. No two notices share one.
     pub issued_s: u32,
     /// Any site of the village that it is for, or `None` for the whole valley.
     pub village: Option<SiteId>,

@@ -38,6 +38,14 @@ function standing({ balance, currency, checked, credit_limit, frozen, pending, r
 
 const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, `From the steward, ${time(issued_s)}`), h("br"), theirs(body));
 
+/** A notice with no age counts as new. Those that are dated ahead are counted apart, so that they hide no later one. */
+function newest(notices) {
+  const aged = (fits) => notices.filter(({ age_s = 0 }) => fits(age_s)).slice(-NOTICES_SHOWN).reverse();
+  const shown = [...aged((age_s) => age_s >= 0 && age_s < NOTICE_S), ...aged((age_s) => age_s < 0)];
+  // An age that changes at each look would have the notice drawn, and read aloud, again.
+  return shown.map(({ body, issued_s }) => ({ body, issued_s }));
+}
+
 export function home() {
   const notices = h("div.stack", { role: "status" });
   const top = h("div.stack");
@@ -51,8 +59,7 @@ export function home() {
     body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, notices, heading, lines)),
     async refresh() {
       show(top, { ...me.account, now_s: null }, standing);
-      const fresh = (await get("/v1/notices")).filter(({ issued_s }) => me.account.now_s - issued_s < NOTICE_S);
-      showEach(notices, fresh.slice(-NOTICES_SHOWN).reverse(), notice);
+      showEach(notices, newest(await get("/v1/notices")), notice);
       showEach(lines, (await get("/v1/statement", { limit: LATEST_LINES })).lines, line);
     },
   };

@@ -60,6 +60,9 @@ pub struct NewNotice {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Notice {
     pub issued_s: u32,
+    /// By the relays' date, once one has given it. It is below zero if the notice was dated ahead. Not in the desk's own list.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub age_s: Option<i64>,
     pub village: Option<String>,
     pub body: String,
     /// Only in the desk's own list.
@@ -70,7 +73,7 @@ pub struct Notice {
 impl Notice {
     pub fn new(charter: &Charter, notice: &harrow_steward::Notice) -> Self {
         let village = notice.village_name(charter).map(Into::into);
-        Self { issued_s: notice.issued_s, village, body: notice.body.clone(), state: None }
+        Self { issued_s: notice.issued_s, age_s: None, village, body: notice.body.clone(), state: None }
     }
 }
 

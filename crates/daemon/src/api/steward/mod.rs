@@ -58,8 +58,14 @@ pub fn routes() -> Router<Arc<Household>> {
 }
 
 async fn notices(caller: Caller) -> Reply<Vec<forms::Notice>> {
-    let notices = caller.handle.ask(|turn| turn.node.notices()).await?;
-    Ok(Json(notices.iter().map(|notice| forms::Notice::new(&caller.charter(), notice)).collect()))
+    let ask =
+        |turn: Turn<Handset>| (turn.node.notices(), turn.node.has_time().then(|| turn.node.date(turn.now)));
+    let (notices, date) = caller.handle.ask(ask).await?;
+    let aged = notices.iter().map(|notice| forms::Notice {
+        age_s: date.map(|date| date.as_secs() as i64 - i64::from(notice.issued_s)),
+        ..forms::Notice::new(&caller.charter(), notice)
+    });
+    Ok(Json(aged.collect()))
 }
 
 async fn charter(caller: Caller) -> Result<Vec<u8>, Problem> {
