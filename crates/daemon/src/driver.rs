@@ -311,8 +311,12 @@ impl<N: Node + 'static, R: Radio> Driver<N, R> {
                         return Ok(Ending::Restart(Some(saved)));
                     }
                     asker = Some(saved);
+                    // Clients may never let the queue empty. Whatever the radio said in time came before this question.
+                    if self.radio_timeout().is_some_and(|timeout| timeout <= due) {
+                        self.radio.handle_timeout(now + self.set_back);
+                    }
                 }
-                // Only when no input waits, since one of them may be the answer that seems overdue.
+                // Not while an earlier input waits, since that may be the answer that seems overdue.
                 None => self.radio.handle_timeout(now + self.set_back),
             }
             let is_stirred = self.stir(&mut node) || asker.is_some();

@@ -62,28 +62,35 @@ impl Node for Toy {
     }
 }
 
-/// Reports the disk as a power cut would leave it at the moment that a frame goes out.
-struct Spy(Folder, Sender<Snapshot>);
+/// Reports the disk as a power cut would leave it at the moment that a frame goes out. It is then silent until its timeout.
+struct Spy {
+    folder: Folder,
+    sent: Sender<Snapshot>,
+    timeout: Option<Time>,
+}
 
 impl Radio for Spy {
     type Signal = ();
 
     fn handle_signal(&mut self, _: Time, (): ()) {}
     fn handle_command(&mut self, _: Time, _: Command) {
-        self.1.send(Snapshot::take(&self.0.database()).unwrap()).unwrap();
+        self.sent.send(Snapshot::take(&self.folder.database()).unwrap()).unwrap();
+        self.timeout = Some(Time::ZERO);
     }
-    fn handle_timeout(&mut self, _: Time) {}
+    fn handle_timeout(&mut self, _: Time) {
+        self.timeout = None;
+    }
     fn poll_event(&mut self) -> Option<Event> {
         None
     }
     fn poll_timeout(&self) -> Option<Time> {
-        None
+        self.timeout
     }
     fn owes_answer(&self) -> bool {
         false
     }
     fn is_answering(&self) -> bool {
-        true
+        self.timeout.is_none()
     }
 }
 
@@ -117,7 +124,7 @@ impl Running {
             };
             let (driver, handle) =
                 Driver::new(folder.clone(), [0; 16], CLOCK, Timekeeper::new(read_clocks), boot, |_| {
-                    Ok(Spy(folder, spy))
+                    Ok(Spy { folder, sent: spy, timeout: None })
                 })
                 .unwrap();
             give.send(handle).unwrap();
@@ -158,6 +165,17 @@ async fn a_promise_and_its_notice_are_on_the_disk_before_the_frame_leaves() {
     let feed: Vec<_> =
         store.notices_after(0, 10).unwrap().into_iter().map(|dated| (dated.number, dated.notice)).collect();
     assert_eq!(feed, [(1, Notice::Signed { request: RequestId(0), seq: 7 })]);
+}
+
+#[tokio::test]
+async fn the_radios_timeout_is_run_though_a_client_is_always_waiting() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (node, (open, gate)) = (Running::start(&new_folder(scratch.path())), channel());
+    let send = move |turn: Turn<Toy>| gate.recv().map(|()| turn.node.promise(1));
+    let look = || node.handle.ask(|turn| turn.is_radio_answering);
+    let (_, first, second, _) =
+        tokio::join!(biased; node.handle.ask(send), look(), look(), async { open.send(()) });
+    assert_eq!([first, second], [Ok(false), Ok(true)]);
 }
 
 #[tokio::test]
