@@ -144,7 +144,7 @@ impl Handset {
     }
 
     fn render<T: Serialize>(&self, answer: &T, words: impl Fn(&T) -> String) -> Result<String> {
-        let words = if self.json { serde_json::to_string_pretty(answer)? } else { words(answer) };
+        let words = if self.json { json(answer)? } else { words(answer) };
         Ok(words.split('\n').map(|line| tame(line) + "\n").collect())
     }
 }
@@ -159,6 +159,15 @@ pub fn lines<T>(list: &[T], words: impl Fn(&T) -> String) -> String {
 /// Names and texts are other members' doing, and must not be able to steer the terminal.
 fn tame(words: &str) -> String {
     words.replace(char::is_control, " ")
+}
+
+/// JSON lets DEL and the C1 controls stand in a string. Escaped, they keep their meaning and cannot steer the terminal.
+pub fn json(answer: &impl Serialize) -> serde_json::Result<String> {
+    let escape = |letter: char| match letter {
+        '\u{7f}'..='\u{9f}' => format!("\\u{:04x}", u32::from(letter)),
+        _ => letter.into(),
+    };
+    Ok(serde_json::to_string_pretty(answer)?.chars().map(escape).collect())
 }
 
 /// Secrets are never arguments, which every user of the machine can see.

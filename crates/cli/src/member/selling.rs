@@ -2,7 +2,7 @@ use anyhow::Result;
 use harrow_daemon::api::forms::{Code, NewRefund, NewSale, Receipt, Sale, SaleState, Till};
 use harrow_daemon::money;
 
-use super::handset::{Handset, Request, lines, with_query};
+use super::handset::{Handset, Request, json, lines, with_query};
 use super::paying::payment;
 
 /// A reader needs this many light squares all round a code.
@@ -86,7 +86,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Receipt(Taking { payer, seq, handset }) => {
             let path = with_query("/v1/receipt", [("payer", Some(payer)), ("seq", Some(seq.to_string()))]);
-            let file = |receipt: &Receipt| serde_json::to_string_pretty(receipt).expect("it is plain data");
+            let file = |receipt: &Receipt| json(receipt).expect("it is plain data");
             handset.get(&path, file).await
         }
     }

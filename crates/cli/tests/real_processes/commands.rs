@@ -126,6 +126,15 @@ fn a_command_that_saves_a_file_replaces_only_one_of_its_own_kind() {
 }
 
 #[test]
+fn json_gives_a_text_as_it_was_written_and_cannot_steer_the_terminal() {
+    let (valley, body) = (Valley::start(), "\u{1b}[2J \\\u{7f} \u{85} \u{9b}2J é");
+    succeeds(&mut valley.on("h1", &["text", "m2", body]));
+    let said = valley.at_last(&["sent", "--json"]);
+    assert_eq!(serde_json::from_str::<Value>(&said).unwrap()[0]["body"], body);
+    assert!(!said.contains(|letter: char| letter.is_control() && letter != '\n'), "{said:?}");
+}
+
+#[test]
 fn a_refund_of_nothing_does_not_use_up_the_one_refund() {
     let valley = Valley::start();
     succeeds(&mut valley.on("h2", &["pay", "m1", "5", "--wait"]));
