@@ -1,10 +1,9 @@
-import { choosePin, copyWords, expect, follow, harrow, heading, inspect, press, problem, scanCode, tab, test } from "./valley.js";
+import { choosePin, copyWords, expect, follow, harrow, heading, inspect, pays, press, problem, scanCode, tab, test } from "./valley.js";
 import { copyFileSync, mkdirSync } from "node:fs";
 import { join } from "node:path";
 
 const DESK = "/site/steward/";
 const newest = (page) => page.getByRole("main").getByRole("listitem").first();
-const pays = (valley, payer, payee, amount) => valley.cli(payer, ["pay", payee, amount, "--wait"]);
 
 test("a newcomer joins a household by a code, and pays, is paid and writes from its handset", async ({ valley }) => {
   const phone = await valley.open("Hugo", "more");

@@ -1,7 +1,7 @@
 import { execFileSync, spawnSync } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, press, problem, restartWithClockBack, saved, tab, test } from "./valley.js";
+import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, pays, press, problem, restartWithClockBack, saved, tab, test } from "./valley.js";
 
 async function openDesk(valley, context) {
   const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
@@ -9,7 +9,6 @@ async function openDesk(valley, context) {
   return page;
 }
 
-const pays = (valley, payer, payee, amount) => valley.cli(payer, ["pay", payee, amount, "--wait"]);
 const newest = (page) => page.getByRole("main").getByRole("listitem").first();
 
 test("a steward lowers a limit, freezes an account and thaws it, and each takes effect", async ({ valley, context }) => {

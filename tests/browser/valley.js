@@ -24,6 +24,10 @@ export const HOSTILE = `</p><script>alert(1)</script><img src="http://evil.examp
 export const harrow = async (words, env = {}) =>
   (await promisify(execFile)(PROGRAM, words.map(String), { env: { ...process.env, ...env } })).stdout;
 
+/** Pays from the command line and waits, and gives what that printed. Status 3 is that of a refusal or a release. */
+export const pays = (valley, payer, payee, amount) =>
+  valley.cli(payer, ["pay", payee, amount, "--wait"]).catch((failure) => (failure.code === 3 && failure.stdout) || Promise.reject(failure));
+
 /** As when its clock had been ahead and is put right, or has a flat battery and counts from the founding again. Fewer than zero `seconds` set it ahead. */
 export async function restartWithClockBack(valley, member, seconds) {
   const { name, folder } = await valley.handset(member);

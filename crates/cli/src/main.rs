@@ -69,6 +69,9 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::warn(&format!("{error:#}"));
+            if error.is::<member::Unpaid>() {
+                return ExitCode::from(member::Unpaid::STATUS);
+            }
             #[cfg(feature = "trials")]
             if error.is::<trial::Unsettled>() {
                 return ExitCode::from(trial::Unsettled::STATUS);

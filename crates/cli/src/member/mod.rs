@@ -10,6 +10,8 @@ pub mod verify;
 
 use anyhow::Result;
 
+pub use self::paying::Unpaid;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     #[command(flatten)]

@@ -1,4 +1,4 @@
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_daemon::api::account::Account;
 use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Status, Taking};
 use harrow_daemon::statement::{Line, Statement};
@@ -10,6 +10,15 @@ use crate::output;
 
 /// The status with which a handset says that it may have forgotten the payment.
 const CANNOT_TELL: u16 = 409;
+
+/// A payment that was waited for has ended, and no money has moved.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing was paid")]
+pub struct Unpaid;
+
+impl Unpaid {
+    pub const STATUS: u8 = 3;
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,7 +34,7 @@ pub enum Command {
         /// The number of the sale that it pays, as the payee's till gives it
         #[arg(long, value_name = "NUMBER")]
         sale: Option<u16>,
-        /// Wait until it is completed, refused or released
+        /// Wait until it has ended. The exit status is 0 only if it was paid, and 3 if it was refused or released
         #[arg(long)]
         wait: bool,
         /// With --id, to repeat a try that failed. Its error gives both numbers
@@ -66,7 +75,15 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Pay { payee, amount, note, sale, wait, start, request: Request { id, handset } } => {
             ensure!(amount > 0, "the amount is zero: enter what is to be paid");
             let form = NewPayment { id, payer: None, payee, amount, note, sale, start };
-            handset.report(&pay(&handset, form, wait).await?, payment)
+            let made = pay(&handset, form, wait).await?;
+            handset.report(&made, payment)?;
+            match made.state {
+                State::Refused | State::Released if wait => Err(Unpaid.into()),
+                State::Lapsed if wait => {
+                    bail!("it may have been paid before it lapsed: ask the payee before you pay again")
+                }
+                _ => Ok(()),
+            }
         }
         Command::Release { id, handset } => {
             handset.post(&format!("/v1/payments/{id}/release"), &(), payment).await

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
-use crate::{Rehearsal, Running, eventually, fails, harrow, succeeds};
+use crate::{Rehearsal, Running, eventually, fails, harrow, pays_nothing, succeeds};
 
 struct Valley {
     cluster: Option<Running>,
@@ -66,7 +66,7 @@ fn a_member_pays_once_texts_is_refused_and_the_audit_agrees() {
         assert_eq!(paid, "payment 77: 3.20 from m1 to m2: completed\n");
     }
     assert!(succeeds(&mut own(&["release", "77"])).contains("completed"));
-    assert!(succeeds(&mut own(&["pay", "m2", "500", "--wait"])).contains("refused"));
+    assert!(pays_nothing(&mut own(&["pay", "m2", "500", "--wait"])).contains("refused"));
     succeeds(&mut own(&["text", "m3", "Très bon \u{1b}[2J"]));
     eventually("m3 has the text", || {
         succeeds(&mut valley.on("h3", &["inbox"])) == "m1 to m3: Très bon  [2J\n"

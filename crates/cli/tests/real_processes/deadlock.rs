@@ -14,7 +14,7 @@ use harrow_ledger::{Carrier, Effects, Turn, Witness};
 use rand::SeedableRng;
 use serde_json::{Value, json};
 
-use crate::{Running, eventually, harrow, succeeds};
+use crate::{Running, eventually, harrow, pays_nothing, succeeds};
 
 struct Idle;
 
@@ -73,14 +73,17 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
         ("handset-1", "handset-3", |said: &str| serde_json::from_str::<Value>(said).unwrap());
     let valley = json(&call(link, "GET /v1/valley", Value::Null));
     let adas = valley["nodes"].as_array().unwrap().iter().find(|it| it["name"] == ada).unwrap();
-    let on = |node: &str, arguments: &[&str]| {
+    let command = |node: &str, arguments: &[&str]| {
         let secrets = [
             ("HARROW_WORDS", adas["members"][0]["words"].as_str().unwrap()),
             ("HARROW_NEW_PIN", "2468"),
             ("HARROW_PIN", "2468"),
         ];
-        succeeds(harrow(arguments).current_dir(&nodes).env("HARROW_HANDSET", node).envs(secrets))
+        let mut command = harrow(arguments);
+        command.current_dir(&nodes).env("HARROW_HANDSET", node).envs(secrets);
+        command
     };
+    let on = |node: &str, arguments: &[&str]| succeeds(&mut command(node, arguments));
 
     let handset = Folder::at(nodes.join(ada));
     let (charter, keys) = (handset.charter().unwrap(), handset.keys().unwrap());
@@ -107,7 +110,7 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
     for what in ["kill", "start"] {
         witnesses.iter().chain([&ada]).for_each(|name| drop(mischief(what, name)));
     }
-    assert!(on(ada, &["pay", "Hugo", "196.01", "--wait"]).contains("refused"));
+    assert!(pays_nothing(&mut command(ada, &["pay", "Hugo", "196.01", "--wait"])).contains("refused"));
     assert!(on(ada, &["pay", "Hugo", "196", "--wait"]).contains("completed"));
     let by_disks = json(&on(sam, &[&["audit", "--json"], &witnesses[..]].concat()));
     assert_eq!([&by_disks["sum"], &by_disks["balances"]["Ada"]], [0, -19_700]);

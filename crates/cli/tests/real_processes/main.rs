@@ -36,6 +36,13 @@ fn fails(command: &mut Command) -> String {
     String::from_utf8(stderr).unwrap()
 }
 
+/// What `harrow pay --wait` says of a payment that moved no money.
+fn pays_nothing(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert_eq!(status.code(), Some(3), "{command:?}: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
