@@ -451,6 +451,31 @@ fn one_payment_does_not_pay_a_sale_at_a_handset_and_another_at_its_replacement()
     );
 }
 
+/// What the till says of a sale that Ann pays with this mark. The first release drew every bit of one at random.
+fn verdict_on_an_old_mark(random: u32) -> Option<bool> {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let sale = exchange.open_sale(VENDOR);
+    let order = Order { mark: Some(Mark { random, is_guest: false }), ..anns_order(0) };
+    tell(&mut exchange, order, sale.1.0);
+    let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
+    exchange.say(handset(ANN), handset(VENDOR), show);
+    exchange.wait_s(3600);
+    exchange.verdict_on(VENDOR, sale, 450)
+}
+
+#[test]
+fn a_sale_that_is_paid_with_a_mark_of_the_first_release_is_never_called_unpaid() {
+    assert_eq!(verdict_on_an_old_mark(0x1234_7654), Some(true));
+    assert_ne!(verdict_on_an_old_mark(0x1234_f654), Some(false));
+}
+
+#[test]
+#[should_panic(expected = "the till cannot tell")]
+fn and_is_shown_as_paid_though_that_mark_looks_like_a_challenge() {
+    assert_eq!(verdict_on_an_old_mark(0x1234_f654), Some(true), "the till cannot tell");
+}
+
 /// The vendor's handset is lost with Ann's payment, whose stamp was set so far ahead. Its replacement has been on for two
 /// hours, and may just have been restarted, when it opens a sale at a large market.
 fn replace_a_market_stall(ahead_s: u64, restarts: bool) -> (Exchange, Message, (SaleOpening, SaleNumber)) {
