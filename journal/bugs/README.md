@@ -156,6 +156,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [149](149-a-lost-page-of-amendments.md) | A ruined page of amendments made a handset's repair drop its sound texts, takings and payments | fixed |
 | [150](150-a-command-that-cannot-write-its-answer.md) | `harrow pay` failed when it could not write its answer, so that trying again paid twice | fixed |
 | [151](151-a-notice-by-the-wrong-clock.md) | A handset whose clock was over two days ahead never showed the steward's notices | fixed |
+| [152](152-clients-starve-the-radio.md) | Clients who never paused kept a node's radio from its timeouts, and payments stayed pending | fixed |
 | [153](153-a-refusal-with-status-zero.md) | `harrow pay --wait` exited with status 0 though the payment was refused | fixed |
 | [154](154-json-that-alters-a-text.md) | `--json` put spaces in place of some characters of a text | fixed |
 | [155](155-an-old-mark-looks-like-a-challenge.md) | A marked payment that is pending at the upgrade can leave its sale at "Cannot tell if it is paid" | open |
