@@ -130,22 +130,19 @@ The same tester found [bug 142](142-a-forgotten-prevote.md).
 A tester found this with a story. After a thief's split two seats promised the last round, a wipe ended the split, and a relay died. The two vote no more, so only four could.
 The reports no longer showed a split, so the four had no cause to join the two. The cause that the two had been shown was still good, but nobody had kept it.
 
-A witness now saves the latest cause that it is shown, until the number is closed. One that has promised the last round sends that cause to whoever opens an earlier round.
-A handset goes back to the bypass with it once six inquiries in a row have found fewer than five who can vote, if three witnesses will then have promised. While five can vote it settles the number, which holds nothing back.
+It pays once the relay is back. This is open, and `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…` is expected to fail.
 
-No rule of voting changed: anyone could always show an old cause again, and a witness that has voted since takes no notice of it.
-It costs a new table with a row for each split number, and one more message from each such witness for each inquiry there.
+**A fix was built and undone.** Witnesses saved the cause, and showed it to whoever opened an earlier round. A handset went back to the bypass with it once six inquiries in a row had found fewer than five who could vote. That ended the stall.
+But a tester showed with a story that one liar could then have an honest member's half-done payment held back for good: it made up a cause, and made each inquiry seem to find too few voters. A recovered handset also took an old cause for new reports, and bypassed a number that five could settle.
+A handset cannot tell a silent witness from one that a liar has left out of a tour, and money that is held back for good is worse than a wait for a dead relay.
 
 | also tried, on paper | why it was not kept |
 |---|---|
 | A promise of the last round counts as a report against every order | It keeps sound payments safe. But two liars could then have an honest member's half-done payment held back for good, with no split at all |
 | Those who have promised pass the cause and the opening on to their peers | The opening is void after a further move. It would also bypass numbers that five could settle |
 
-The tests are `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…`, with a replaced relay, restarts and a further move, and `nor_does_it_with_only_five_in_reach`. Both failed first.
-`a_number_is_settled_and_not_bypassed…` and `two_promises_of_the_last_round_bypass_no_payment…` guard what the fix could have broken.
-
 ### Why a split can take more than five witnesses
-Whatever honest devices have signed, any five honest witnesses settle it. After a split by altered firmware, the account must wait for a silent witness in two cases.
+Whatever honest devices have signed, any five honest witnesses settle it. After a split by altered firmware, no rule can spare the account a wait for a silent witness in two more cases.
 
 - *Two of those in reach report the thief's other order.* Say that four report X, two report Y, and the seventh is silent. Y may have a certificate, by the two, the seventh and two liars. So may X, by the four and the seventh. So neither can be finished.
   A bypass would have to hold Y's sum back on the word of two, who may be liars that made it up. Nor would a paper signed with the old key do, since the thief can go on signing those, for any sum.

@@ -6,21 +6,18 @@ use alloc::vec::Vec;
 
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, MemberId, QUORUM};
+use harrow_charter::{Charter, MemberId};
 
 use crate::papers::{
     Batch, Bypass, Clearance, Grounds, Opening, Order, Reports, Seats, Stamp, Submission, first_round,
     is_keys_own,
 };
 use crate::proposal::{self, Evidence, Grant, Proposal};
-use crate::rules::{self, FINISHING_ROUND, LAST_ROUND, Opener, Report, Round, Seq, VOUCHERS};
+use crate::rules::{self, FINISHING_ROUND, LAST_ROUND, Opener, Round, Seq, VOUCHERS};
 
 /// Votes from before there were prevotes have no clearance, and nothing can prove that. So one is taken to be missing
 /// once a split has outlasted so many requests for its papers.
 const FETCHES_FOR_A_CLEARANCE: u32 = 6;
-
-/// A bypass can hold a sum back for good, so it waits for so many inquiries in a row in which too few witnesses can still vote.
-const SHORTFALLS_FOR_A_BYPASS: u32 = 6;
 
 /// What to do next.
 pub enum Step {
@@ -64,10 +61,6 @@ pub struct Proposer {
     pub is_deadlocked: bool,
     /// Once the last round is opened, the reports that called for it. Witnesses promise it only on seeing them.
     pub cause: Option<Reports>,
-    /// The latest cause that it has heard, though the split may have ended since.
-    past_cause: Option<Reports>,
-    /// In how many inquiries in a row promises of the last round have left fewer than five who can vote.
-    shortfalls: u32,
 }
 
 impl Proposer {
@@ -86,8 +79,6 @@ impl Proposer {
             split_for: None,
             is_deadlocked: false,
             cause: None,
-            past_cause: None,
-            shortfalls: 0,
         }
     }
 
@@ -104,27 +95,13 @@ impl Proposer {
 
     /// Says whether the reports were wanted, and are genuine.
     pub fn hear_reports(&mut self, reports: &Reports, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        if (reports.payer, reports.seq) != (self.payer, self.seq) {
-            return false;
-        }
-        if reports.cause() > self.past_cause.as_ref().and_then(Reports::cause)
-            && charter.ever(charter.member(self.payer).ward, &[], |then| reports.are_genuine(then, verifier))
-        {
-            self.past_cause = Some(reports.clone());
-        }
-        // An old cause must not take the place of this round's reports.
-        let sworn = reports.by_seat.values().filter(|it| Some(it.promised) >= self.opened).count();
-        let is_old = sworn < VOUCHERS && self.opened != Some(LAST_ROUND);
-        if !self.is_asking || is_old || !reports.are_genuine(charter, verifier) {
+        let is_wanted = self.is_asking && (reports.payer, reports.seq) == (self.payer, self.seq);
+        if !is_wanted || !reports.are_genuine(charter, verifier) {
             return false;
         }
         let votes = reports.latest_votes();
         self.papers.retain(|vote, _| votes.contains_key(vote));
         self.split_for = self.split_for.or(rules::is_split(&reports.to_vec()).then_some(0));
-        let voters = reports.by_seat.values().filter(|it| it.promised < LAST_ROUND).count();
-        if reports.by_seat.len() >= QUORUM {
-            self.shortfalls = if voters < QUORUM { self.shortfalls + 1 } else { 0 };
-        }
         self.reports = Some(reports.clone());
         true
     }
@@ -188,10 +165,6 @@ impl Proposer {
         if is_split && reports.by_seat.values().any(|it| it.promised == LAST_ROUND) && may_bypass {
             return self.give_up_for(LAST_ROUND);
         }
-        if self.shortfalls >= SHORTFALLS_FOR_A_BYPASS && may_bypass && self.is_past_cause_heeded(reports) {
-            self.reports = self.past_cause.clone();
-            return self.give_up_for(LAST_ROUND);
-        }
         match proposal::grant(round, self.opener, self.signed.is_some(), &reports.to_vec()) {
             // All devices can sign only the same order in it, so they need no grant.
             _ if round == FINISHING_ROUND && reports.cause().is_none() => {}
@@ -235,14 +208,6 @@ impl Proposer {
         let votes = reports.latest_votes();
         votes.iter().filter(|(vote, seats)| seats.count() >= VOUCHERS && is_direct(vote)).count() > 1
             || is_uncleared && rules::is_split(&reports.to_vec())
-    }
-
-    /// Whether three of these witnesses will have promised the last round once they are shown it, which is cause for the rest.
-    fn is_past_cause_heeded(&self, reports: &Reports) -> bool {
-        let Some(cause) = self.past_cause.as_ref().and_then(Reports::cause) else { return false };
-        let heeds =
-            |it: &&Report<Order>| it.promised == LAST_ROUND || it.vote.is_none_or(|vote| vote.0 < cause);
-        reports.by_seat.values().filter(heeds).count() >= VOUCHERS
     }
 
     /// A witness has turned down a ballot of this round as locked. Reports do not show prevotes, so it may be for good.

@@ -13,7 +13,7 @@ use super::lobby::Aside;
 use super::paper::Paper;
 use crate::message::{Message, Trip};
 use crate::papers::{Opening, Reference, Reports, Seats};
-use crate::rules::{LAST_ROUND, Report};
+use crate::rules::Report;
 use crate::turn::Turn;
 
 /// How often an inquiry that is being tried again leaves two seats out. A split may need all seven.
@@ -29,16 +29,17 @@ fn is_unanimous(reports: &Reports, opening: &Opening) -> bool {
 
 impl Witness {
     /// The key holder shows these to each seat before it opens the last round.
-    pub(super) fn hear_of_deadlock(&mut self, turn: &mut Turn, reports: &Reports) {
+    pub(super) fn hear_of_deadlock(&mut self, turn: &Turn, reports: &Reports) {
         let Reports { payer, seq, .. } = *reports;
-        let is_news = seq == self.books.account(payer).next
-            && reports.cause() > self.locks.cause(payer, seq).and_then(Reports::cause);
+        let Some(cause) = reports.cause() else { return };
+        let is_news =
+            seq == self.books.account(payer).next && self.deadlocked.get(&payer) < Some(&(seq, cause));
         let is_genuine = |then: &Charter| reports.are_genuine(then, turn.verifier);
         if turn.charter.member(payer).ward == self.ward
             && is_news
             && turn.charter.ever(self.ward, &[], is_genuine)
         {
-            self.locks.keep_cause(reports, turn.writes());
+            self.deadlocked.insert(payer, (seq, cause));
         }
     }
 
@@ -75,7 +76,7 @@ impl Witness {
         let report = if self.is_lying() {
             Some(Report { promised: round, vote: None, opener: opening.opener })
         } else if self.is_awake() {
-            let cause = self.locks.cause(payer, seq).and_then(Reports::cause);
+            let cause = self.deadlocked.get(&payer).filter(|(at, _)| *at == seq).map(|(_, cause)| *cause);
             self.locks.promise(&opening, cause, &self.books, turn.charter, &mut turn.effects.writes)
         } else {
             None
@@ -85,13 +86,6 @@ impl Witness {
             self.catch_up.suspect_gap(turn);
         }
         self.watch(turn, payer);
-        // It can grant this round no more, so the asker may need to know why.
-        if round < LAST_ROUND
-            && report.as_ref().is_some_and(|it| it.promised == LAST_ROUND)
-            && let Some(reports) = self.locks.cause(payer, seq).cloned()
-        {
-            turn.send(asker, Urgency::Payment, &Message::Reported { reports });
-        }
 
         let is_sound = |reports: &Reports| {
             (reports.payer, reports.seq) == (payer, seq) && reports.are_genuine(turn.charter, turn.verifier)

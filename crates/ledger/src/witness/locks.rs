@@ -14,9 +14,7 @@ use super::books::Books;
 use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{
-    Bypass, Objections, Opening, Order, Pledge, Reference, Reports, Seat, Stamp, Submission,
-};
+use crate::papers::{Bypass, Objections, Opening, Order, Pledge, Reference, Seat, Stamp, Submission};
 use crate::rules::{LAST_ROUND, Lock, Objection, Proof, Report, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
@@ -24,10 +22,6 @@ const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
 /// For each payee, the latest stamp of a batch that was voted for, where an earlier one settled the order.
 /// It may have been certified too, unknown to this witness, so statements must go on covering it.
 const OUTRUN: Table<(WardId, MemberId), (Order, Stamp)> = Table::new(0x1f);
-
-/// The latest [cause](crate::rules::cause) that has been shown for each open number. If the split then ends, nothing else
-/// can bring the other witnesses to join those that have promised the last round.
-const CAUSES: Table<(WardId, MemberId), Reports> = Table::new(0x19);
 
 /// Up to so many votes on one paper are named to a waking peer one by one. It has mostly cast the same in other batches.
 const VOTES_NAMED_MAX: usize = 5;
@@ -114,7 +108,6 @@ pub struct Locks {
     ward: WardId,
     open: BTreeMap<MemberId, Open>,
     papers: BTreeMap<Reference, Paper>,
-    causes: BTreeMap<MemberId, Reports>,
     doubts: Doubts,
 }
 
@@ -130,7 +123,6 @@ impl Locks {
             ward,
             open: of_ward(ward, LOCKS.load(disk)?),
             papers: of_ward(ward, PAPERS.load(disk)?),
-            causes: of_ward(ward, CAUSES.load(disk)?),
             doubts: Doubts::load(ward, disk)?,
         };
         for open in locks.open.values() {
@@ -327,15 +319,6 @@ impl Locks {
         self.doubts.amend(opening.payer, opening.seq, open.lock.report(opener))
     }
 
-    pub fn cause(&self, payer: MemberId, seq: Seq) -> Option<&Reports> {
-        self.causes.get(&payer).filter(|it| it.seq == seq)
-    }
-
-    pub fn keep_cause(&mut self, reports: &Reports, writes: &mut Writes) {
-        CAUSES.put(writes, &(self.ward, reports.payer), reports);
-        self.causes.insert(reports.payer, reports.clone());
-    }
-
     /// The paper behind the vote in this round at an open number.
     pub fn paper_behind(&self, payer: MemberId, seq: Seq, round: Round) -> Option<&Submission> {
         let open = self.open.get(&payer).filter(|open| open.seq == seq)?;
@@ -348,9 +331,6 @@ impl Locks {
 
     /// Lets go of every number that has been settled.
     pub fn release(&mut self, books: &Books, writes: &mut Writes) {
-        for (payer, _) in self.causes.extract_if(.., |&payer, it| it.seq < books.account(payer).next) {
-            CAUSES.remove(writes, &(self.ward, payer));
-        }
         let is_settled = |payer: &MemberId, open: &Open| open.seq < books.account(*payer).next;
         let settled: Vec<_> = self.open.extract_if(.., |payer, open| is_settled(payer, open)).collect();
         for (payer, open) in settled {

@@ -27,6 +27,8 @@ mod tour;
 mod trips;
 pub(crate) mod upgrade;
 
+use alloc::collections::BTreeMap;
+
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
@@ -52,6 +54,7 @@ use self::telling::Told;
 use self::trips::Trips;
 use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
 use crate::papers::{ClosedBooks, Order, Record, RecordKey, Seat};
+use crate::rules::{Round, Seq};
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
@@ -64,6 +67,8 @@ pub struct Witness {
     secret: Secret,
     books: Books,
     locks: Locks,
+    /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
+    deadlocked: BTreeMap<MemberId, (Seq, Round)>,
     hearsay: Hearsay,
     supplies: Supplies,
     told: Told,
@@ -108,6 +113,7 @@ impl Witness {
             secret,
             books,
             locks,
+            deadlocked: BTreeMap::new(),
             hearsay: Hearsay::default(),
             supplies: Supplies::default(),
             told: Told::default(),
