@@ -1,5 +1,5 @@
 # 28. A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other
-**State:** fixed, but for a ward that closed several false midnights under c985e28.
+**State:** fixed, but for a ward that closed several false midnights under c985e28, and for a false closing that too few signed and that counted a member who is now idle.
 ## How it showed
 It was known from the code, and both halves were then shown by tests. With three witnesses' clocks two days ahead, no payment completed. After one night a year ahead, the ward never closed its books again.
 ## Cause
@@ -33,7 +33,11 @@ A witness with none now does the sums for that midnight again when it starts, an
 The first mend went by the witness's closed books instead, which left out a false closing that only three or four had signed. Those signers could not tell what it counted, nor that nobody had completed it.
 `so_it_does_if_only_four_signed_the_false_closing` failed with that mend, and `the_next_closing_supersedes_that_false_one…` has a liar complete the closing afterwards.
 The sums also count what was paid between the false closing and the upgrade, so such a ward closes its books some six days after the first payments that follow the upgrade.
+
 ## What is left
+A tester showed with a story that a false closing which only three or four signed still holds a ward's books open, if it counted the orders of a member who has signed nothing since. No true midnight's totals count those, and a witness signs none that count less than it has signed for.
+That lasts until the member signs again or the false date has passed. Balances stay right, and the logs grow. No fix was tried, and `and_though_a_member_has_paid_only_under_the_false_date` is expected to fail.
+
 c985e28 kept only the last midnight that it signed. If it closed several false ones, the others can be closed a second time when they come round. Witnesses take the same midnight for the same closing.
 So one that has been off since the first, and comes back just then, wakes without the payments in between. It counts as a witness that has forgotten until the ward's next closing.
 `nor_does_it_close_again_an_earlier_false_midnight_of_the_first_release` is expected to fail.

@@ -138,8 +138,14 @@ impl Witness {
     }
 
     /// Even what is called receipted is kept: a seat that has been off cannot tell whether the payer only gave up.
+    /// The books also hold other wards' orders, as proof of takings. A till would never find those under this ward.
     fn keep_for_leavers(&mut self, turn: &mut Turn) {
-        for order in self.books.settled_orders() {
+        let (charter, ward) = (turn.charter, self.ward);
+        let is_own = |payer: MemberId| charter.members.get(payer.index()).is_some_and(|it| it.ward == ward);
+        for (payment, _) in self.reminders.kept.extract_if(.., |&(payer, _), _| !is_own(payer)) {
+            KEPT.remove(turn.writes(), &(ward, payment));
+        }
+        for order in self.books.settled_orders().filter(|order| is_own(order.payer)) {
             let payment = (order.payer, order.seq);
             if let Some((payee, _)) = order.payment()
                 && turn.charter.has_left(payee)

@@ -169,6 +169,30 @@ fn so_it_does_if_only_four_signed_the_false_closing() {
     assert_is_closed_before(&exchange, midnight);
 }
 
+/// The sums of the false closing count Cat's orders, and no true midnight's do until Cat signs another.
+#[test]
+#[should_panic(expected = "the books were not closed")]
+fn and_though_a_member_has_paid_only_under_the_false_date() {
+    let mut exchange = Exchange::new();
+    stop_false_closings_at_four(&mut exchange);
+    trade(&mut exchange, ANN, BEN);
+    let true_time = exchange.now;
+    set_clocks(&mut exchange, true_time + Duration::from_secs(60 * DAY_S));
+    for _ in 0..2 {
+        exchange.pay(CAT, BEN, 1);
+        exchange.wait_s(600);
+    }
+    exchange.wait_s(WEEK_S);
+    exchange.heal();
+    set_clocks(&mut exchange, true_time);
+    exchange.switch_off(handset(CAT));
+    for _ in 0..3 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+    assert_is_closed_before(&exchange, Stamp::at(exchange.now));
+}
+
 /// Four signed it, and a liar has kept the fifth signature to itself until the ward has closed an earlier midnight.
 #[test]
 fn the_next_closing_supersedes_that_false_one_should_it_be_completed() {

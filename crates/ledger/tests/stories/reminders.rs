@@ -274,6 +274,36 @@ fn a_seat_that_was_off_until_the_books_had_closed_keeps_a_copy_too() {
     bring_back_with_one_seat_that_was_off(true);
 }
 
+/// Ben spends takings from the other ward, whose certificates he shows to his own. He then leaves, and is brought back.
+#[test]
+fn copies_of_another_wards_payments_do_not_crowd_out_a_reminder() {
+    let mut exchange = stewards_word::exchange();
+    exchange.pay(CAT, VENDOR, 400);
+    for _ in 0..4 {
+        exchange.wait_s(300);
+        exchange.pay(VENDOR, BEN, 100);
+    }
+    exchange.wait_s(300);
+    exchange.pay(BEN, CAT, LIMIT + 400);
+    exchange.settle();
+    for membership in [Membership::Leaving, Membership::Left, Membership::Staying] {
+        amend(&mut exchange, Change::Membership { member: BEN, membership }, &[]);
+        exchange.pay(DAN, CAT, 1);
+        exchange.wait_s(6 * HOUR_S);
+    }
+    exchange.lose(|_, to, _| to == handset(BEN));
+    exchange.pay(ANN, BEN, 1100);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(HOUR_S);
+    exchange.heal();
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!(exchange.takings(BEN).len(), 5);
+    exchange.said.clear();
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!(reminders(&exchange), 0, "he is asked for ever");
+}
+
 /// The payee hears nothing until then, exactly as if nobody had paid.
 #[test]
 #[should_panic(expected = "a stale balance is called checked")]
