@@ -106,6 +106,12 @@ impl Order {
         self.payment().is_some() && self.mark.is_none()
     }
 
+    /// Whether two requests can make this same order: one in a chain that has broken, and one afterwards. A mark tells
+    /// them apart, and a chained order never says that all before it are receipted.
+    pub(crate) fn may_have_twin(&self) -> bool {
+        self.mark.is_none() && !self.all_receipted
+    }
+
     pub fn is_from_guest(&self) -> bool {
         self.mark.is_some_and(|mark| mark.is_guest)
     }

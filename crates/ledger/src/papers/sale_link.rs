@@ -15,7 +15,8 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Wire};
+use super::{Order, SignedOrder, Wire};
+use crate::rules::Seq;
 
 pub const NOTE_BYTES_MAX: usize = 200;
 
@@ -67,7 +68,7 @@ pub struct Memo {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SaleLink {
     names_sale: bool,
-    /// A forger gets one guess in four thousand million for each frame that it can send.
+    /// A forger gets at most one guess in a thousand million for each frame that it can send.
     tag: u32,
     /// The sale's number, if any, and then the note.
     ciphertext: Vec<u8>,
@@ -76,27 +77,47 @@ pub struct SaleLink {
 impl SaleLink {
     /// `None` if the order pays nobody. The same order and memo always give the same link.
     pub fn make(order: &Order, memo: &Memo, payers_secret: &Secret, charter: &Charter) -> Option<Self> {
+        Self::make_chained(order, order.seq, memo, payers_secret, charter)
+    }
+
+    /// The same while the order is in a chain that begins at `head`. If that chain breaks, another request can make the
+    /// very same order, so the tag also covers the order's place in the chain.
+    pub fn make_chained(
+        order: &Order,
+        head: Seq,
+        memo: &Memo,
+        payers_secret: &Secret,
+        charter: &Charter,
+    ) -> Option<Self> {
         let (payee, _) = order.payment()?;
         let names_sale = memo.sale.is_some();
-        let cipher = Cipher::new(order, names_sale, payers_secret, payee, charter);
+        let head = if order.may_have_twin() { head } else { order.seq };
+        let cipher =
+            Cipher::new(order, head, names_sale, &shared_key(payers_secret, payee, charter), charter);
         let number = memo.sale.into_iter().flat_map(|sale| sale.0.to_be_bytes());
         let plaintext: Vec<_> = number.chain(memo.note.bytes()).collect();
         let tag = cipher.tag(&plaintext);
         Some(Self { names_sale, tag, ciphertext: cipher.apply_keystream(tag, &plaintext) })
     }
 
-    /// What it says, if the order's payer made it for this order and this payee.
-    pub fn check(&self, order: &Order, payees_secret: &Secret, charter: &Charter) -> Option<Memo> {
+    /// What it says and where its chain began, if the order's payer made it for this order and this payee.
+    pub fn check(&self, order: &Order, payees_secret: &Secret, charter: &Charter) -> Option<(Memo, Seq)> {
         order.payment()?;
-        let cipher = Cipher::new(order, self.names_sale, payees_secret, order.payer, charter);
-        let plaintext = cipher.apply_keystream(self.tag, &self.ciphertext);
-        if cipher.tag(&plaintext) != self.tag {
-            return None;
-        }
+        let shared = shared_key(payees_secret, order.payer, charter);
+        let place_max = if order.may_have_twin() { SignedOrder::AHEAD_MAX as Seq } else { 0 };
+        let (plaintext, head) = (order.seq.saturating_sub(place_max)..=order.seq).rev().find_map(|head| {
+            let cipher = Cipher::new(order, head, self.names_sale, &shared, charter);
+            let plaintext = cipher.apply_keystream(self.tag, &self.ciphertext);
+            (cipher.tag(&plaintext) == self.tag).then_some((plaintext, head))
+        })?;
         let (number, note) = plaintext.split_at(number_bytes(self.names_sale));
         let sale = number.try_into().ok().map(u16::from_be_bytes).map(SaleNumber);
-        Some(Memo { sale, note: str::from_utf8(note).ok()?.into() })
+        Some((Memo { sale, note: str::from_utf8(note).ok()?.into() }, head))
     }
+}
+
+fn shared_key(secret: &Secret, other: MemberId, charter: &Charter) -> [u8; 32] {
+    secret.shared_with(&charter.member(other).key, "harrow 2027 sale link")
 }
 
 fn number_bytes(names_sale: bool) -> usize {
@@ -121,18 +142,18 @@ impl Wire for SaleLink {
     }
 }
 
-/// SIV's two keyed functions, each of which has already absorbed the exchange and the whole order.
+/// SIV's two keyed functions, each of which has already absorbed the exchange, the whole order and its place in its chain.
 struct Cipher {
     mac: Hasher,
     stream: Hasher,
 }
 
 impl Cipher {
-    fn new(order: &Order, names_sale: bool, secret: &Secret, other: MemberId, charter: &Charter) -> Self {
-        let shared = secret.shared_with(&charter.member(other).key, "harrow 2027 sale link");
+    fn new(order: &Order, head: Seq, names_sale: bool, shared: &[u8; 32], charter: &Charter) -> Self {
+        let context = ((order.seq - head) as u8) << 1 | u8::from(names_sale);
         let [mac, stream] = [0, 1].map(|job| {
-            let mut hasher = Hasher::new_keyed(blake3::keyed_hash(&shared, &[job]).as_bytes());
-            hasher.update(&charter.id).update(&order.canonical()).update(&[names_sale.into()]);
+            let mut hasher = Hasher::new_keyed(blake3::keyed_hash(shared, &[job]).as_bytes());
+            hasher.update(&charter.id).update(&order.canonical()).update(&[context]);
             hasher
         });
         Self { mac, stream }

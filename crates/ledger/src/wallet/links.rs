@@ -2,6 +2,10 @@
 //!
 //! The link of a certified order is kept for as long as the taking, and nothing replaces it. Any other can safely be
 //! dropped, since the payer sends it again until a receipt covers it.
+//!
+//! A chain can break after its links were sent, and a later request can then make the same order as one of them. But whoever
+//! signs on after a break marks an order first. So the link of a chained order counts only if the certificate also has the
+//! chain from its head, unmarked.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -12,7 +16,7 @@ use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::sales::{SALES_KEPT, Tick};
-use crate::papers::{Memo, Order};
+use crate::papers::{Certificate, Memo, Order};
 use crate::rules::Seq;
 
 /// By payee, payer and number.
@@ -44,12 +48,21 @@ impl LinkedOrder {
 pub struct Links {
     payee: MemberId,
     all: BTreeMap<(MemberId, Seq), LinkedOrder>,
+    /// Where the chain began, for each link that has come since the start and is not certified.
+    heads: BTreeMap<(MemberId, Seq), Seq>,
+}
+
+/// Whether a link that was made in a chain from `head` is that of the request which this certificate pays.
+pub fn is_borne_out(certificate: &Certificate, order: &Order, head: Seq) -> bool {
+    (head..order.seq)
+        .all(|seq| certificate.order_of(order.payer, seq).is_some_and(|(_, it)| it.mark.is_none()))
 }
 
 impl Links {
     pub fn load(payee: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let own = LINKS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == payee);
-        Ok(Self { payee, all: own.map(|((_, payer, seq), linked)| ((payer, seq), linked)).collect() })
+        let all = own.map(|((_, payer, seq), linked)| ((payer, seq), linked)).collect();
+        Ok(Self { payee, all, heads: BTreeMap::new() })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &LinkedOrder> {
@@ -66,13 +79,27 @@ impl Links {
         latest.into_iter().map(|linked| (linked.order.payer, linked.order.seq)).collect()
     }
 
-    /// Keeps a link that has been checked. An order's first link stands, so that one payment cannot pay two sales in turn.
-    pub fn add(&mut self, writes: &mut Writes, linked: LinkedOrder) {
-        let Order { payer, seq, .. } = linked.order;
-        let stands = |first: &LinkedOrder| first.order == linked.order || first.certified.is_some();
-        if self.all.get(&(payer, seq)).is_some_and(stands) {
-            return;
+    /// Where the chain began in which the link to this order was made. A start forgets that.
+    fn head_of(&self, order: &Order) -> Option<Seq> {
+        if order.may_have_twin() {
+            self.heads.get(&(order.payer, order.seq)).copied()
+        } else {
+            Some(order.seq)
         }
+    }
+
+    /// Whether a link that was made in a chain from `head` comes too late. An order's first link stands, so that one
+    /// payment cannot pay two sales in turn. Until it is certified, though, it gives way to that of a later chain.
+    pub fn is_superseded(&self, order: &Order, head: Seq) -> bool {
+        self.all.get(&(order.payer, order.seq)).is_some_and(|first| {
+            first.certified.is_some() || first.order == *order && self.head_of(order) >= Some(head)
+        })
+    }
+
+    /// Keeps a link that has been checked, and is not superseded.
+    pub fn add(&mut self, writes: &mut Writes, linked: LinkedOrder, head: Seq) {
+        let Order { payer, seq, .. } = linked.order;
+        self.remove(writes, payer, seq);
         let others = self.all.range((payer, 0)..=(payer, Seq::MAX)).map(|(_, other)| other);
         let uncertified: Vec<_> = others.filter(|other| other.certified.is_none()).collect();
         if uncertified.len() >= UNCERTIFIED_MAX
@@ -81,13 +108,16 @@ impl Links {
             self.remove(writes, payer, oldest.order.seq);
         }
         LINKS.put(writes, &(self.payee, payer, seq), &linked);
+        self.heads.extend(linked.certified.is_none().then_some(((payer, seq), head)));
         self.all.insert((payer, seq), linked);
     }
 
-    /// The till has stored this order's certificate. A link to any rival at its number is dead.
-    pub fn certify(&mut self, writes: &mut Writes, order: &Order, at: Tick) {
+    /// The till has stored this order's certificate. A link to any rival at its number is dead, and so is one that may be a twin's.
+    pub fn certify(&mut self, writes: &mut Writes, order: &Order, certificate: &Certificate, at: Tick) {
+        let is_true = self.head_of(order).is_some_and(|head| is_borne_out(certificate, order, head));
+        self.heads.remove(&(order.payer, order.seq));
         match self.all.get_mut(&(order.payer, order.seq)) {
-            Some(linked) if linked.order == *order => {
+            Some(linked) if linked.order == *order && is_true => {
                 linked.certified = Some(at);
                 LINKS.put(writes, &(self.payee, order.payer, order.seq), linked);
             }
@@ -97,6 +127,7 @@ impl Links {
     }
 
     pub fn remove(&mut self, writes: &mut Writes, payer: MemberId, seq: Seq) {
+        self.heads.remove(&(payer, seq));
         if self.all.remove(&(payer, seq)).is_some() {
             LINKS.remove(writes, &(self.payee, payer, seq));
         }

@@ -18,7 +18,7 @@ use super::bustle::Bustle;
 use super::client::{Notice, Taking};
 use super::detours::Detours;
 use super::drawer::{Drawer, Held, Question, TAKINGS};
-use super::links::{LinkedOrder, Links};
+use super::links::{LinkedOrder, Links, is_borne_out};
 use super::narrow;
 use super::open_votes::OpenVotes;
 use super::purse::is_idle;
@@ -284,7 +284,7 @@ impl Till {
                     Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
                 let (ward, stamp, arrived) =
                     (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
-                self.links.certify(turn.writes(), order, arrived);
+                self.links.certify(turn.writes(), order, certificate, arrived);
                 let held = Held {
                     taking,
                     stamp,
@@ -303,14 +303,19 @@ impl Till {
 
     /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &Secret, order: &Order, link: &SaleLink) {
-        let Some(mut memo) = link.check(order, secret, turn.charter) else { return };
+        let Some((mut memo, head)) = link.check(order, secret, turn.charter) else { return };
         // It may pay the sale that it was signed for at another handset with this key.
         memo.sale.take_if(|sale| !sale.is_challenge() && SaleNumber::is_any_borne_by(order));
-        let certified = self.certified_order(turn, order.payer, order.seq);
-        if certified.is_none_or(|certified| certified == *order) && !self.links.holds(order) {
+        let is_true = |it: Certificate| {
+            it.order_of(order.payer, order.seq).is_some_and(|(_, it)| it == order)
+                && is_borne_out(&it, order, head)
+        };
+        if self.certificate(turn, order.payer, order.seq).is_none_or(is_true)
+            && !self.links.is_superseded(order, head)
+        {
             let (heard, certified) =
                 (self.ticker.tick(turn), self.held(order.payer, order.seq).map(|held| held.arrived));
-            self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard, certified });
+            self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard, certified }, head);
         }
     }
 

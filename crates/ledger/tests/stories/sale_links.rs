@@ -46,7 +46,7 @@ fn is_link(message: &Message) -> bool {
 fn a_link_opens_only_for_its_payee_beside_its_own_order_and_unaltered() {
     let (charter, order, said) = (charter(), anns_order(3), memo(7, "goat's cheese"));
     let link = SaleLink::make(&order, &said, &secret(ANN), &charter).unwrap();
-    assert_eq!(link.check(&order, &secret(VENDOR), &charter), Some(said.clone()));
+    assert_eq!(link.check(&order, &secret(VENDOR), &charter), Some((said.clone(), order.seq)));
     assert_eq!(link.check(&order, &secret(BEN), &charter), None);
     let forged = SaleLink::make(&order, &said, &secret(BEN), &charter).unwrap();
     assert_eq!(forged.check(&order, &secret(VENDOR), &charter), None);
@@ -381,9 +381,63 @@ fn nor_any_of_a_replacements_in_a_jam() {
 }
 
 #[test]
-#[should_panic(expected = "a payment with no sale has paid one")]
 fn nor_any_from_a_disk_that_was_put_back_by_hand_in_a_jam() {
     assert_eq!(in_a_jam_from(first_disk(ANN)), [false; 4], "a payment with no sale has paid one");
+}
+
+#[test]
+fn nor_any_after_the_till_has_restarted() {
+    let upset = |exchange: &mut Exchange| {
+        exchange.switch_on(handset(VENDOR));
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.is_jammed = true;
+    };
+    assert_eq!(after_a_dead_chain(upset, 2, 1), [true, true, false, false]);
+}
+
+/// A guest takes the head's number and is killed. Ann's own handset, which never stopped, signs each request one number on.
+#[test]
+fn nor_any_of_a_chain_that_a_guest_has_broken_in_a_jam() {
+    let mut exchange = Exchange::new();
+    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    exchange.is_jammed = true;
+    exchange.lose(|from, to, _| from == handset(ANN) && matches!(to, Address::Relay(_)));
+    let requests = sales.map(|sale| buy(&mut exchange, handset(ANN), sale.1.0));
+    exchange.wait_s(300);
+    assert_eq!(links(&mut exchange).len(), 4);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 1);
+    exchange.wait_s(120);
+    exchange.switch_off(GUEST);
+    exchange.release(ANN, requests[3]);
+    exchange.settle();
+    assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true, true, true, false]);
+}
+
+#[test]
+fn a_chain_that_is_certified_whole_needs_no_link_again() {
+    let mut exchange = Exchange::new();
+    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
+    exchange.wait_s(600);
+    exchange.lose(|_, _, message| is_link(message));
+    exchange.wait_s(3600);
+    assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
+}
+
+/// The till cannot tell any more whether they were made in a chain.
+#[test]
+fn links_that_were_in_hand_when_the_till_restarted_come_again() {
+    let mut exchange = Exchange::new();
+    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
+    exchange.wait_s(1800);
+    exchange.switch_on(handset(VENDOR));
+    assert_eq!(links(&mut exchange).len(), 4);
+    exchange.settle();
+    assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
 }
 
 #[test]

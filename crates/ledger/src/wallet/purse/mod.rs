@@ -121,9 +121,6 @@ pub struct Purse {
     is_unfenced: bool,
     /// The number before `next` was settled by an order that no other device or life can take for its own.
     is_sole_signer: bool,
-    /// Below this number a till may hold the link of a chained order that can no longer be certified, and that this device
-    /// may know nothing of. No new order may be the same as such a one, or it would pay that link's sale.
-    dead_chains_end: Seq,
     /// Until proof that the disk is current has been sent for.
     check: Option<Check>,
     /// When to put up a fence, if there is cause for one.
@@ -197,7 +194,6 @@ impl Purse {
             is_blank,
             is_unfenced: is_restart,
             is_sole_signer: !is_restart,
-            dead_chains_end: 0,
             check: (is_restart && !is_guest && !is_known_stale)
                 .then(|| Check::new(turn, member, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),

@@ -3,8 +3,7 @@
 use harrow_base::RequestId;
 
 use super::{Account, FENCE_DELAY, Purse};
-use crate::papers::{Certificate, Deed, Order, Reason, SignedOrder};
-use crate::rules::Seq;
+use crate::papers::{Certificate, Deed, Order, Reason};
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
@@ -75,9 +74,6 @@ impl Purse {
         let last_was_foreign = known.is_none() && !is_own_fence;
         // Another copy may have let it pass an older request. To a backup that holds only that one, it is foreign.
         let is_in_turn = known.is_none_or(|(it, _)| self.payments.oldest_in_line().unzip().0 == Some(it));
-        if !self.is_sole_signer {
-            self.dead_chains_end = order.seq + 1 + SignedOrder::AHEAD_MAX as Seq;
-        }
         self.is_sole_signer = is_fresh && is_in_turn && (order.mark.is_some() || self.is_sole_signer);
         if last_was_foreign && certificate.batch.round > 0 {
             self.lapse_look_alikes(turn, &order);

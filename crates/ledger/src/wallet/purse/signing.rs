@@ -3,7 +3,6 @@
 use harrow_base::{Duration, Time};
 
 use super::Purse;
-use super::checking::is_idle;
 use crate::papers::{Deed, Mark, Order, Reason, SaleLink, SignedOrder};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -28,10 +27,7 @@ impl Purse {
             if is_payment {
                 turn.effects.notices.push(Notice::Signed { request, seq });
             }
-            // A chained order never says that all before it are receipted.
-            let may_be_twin = self.may_meet_dead_chain(turn, seq) && !self.deliveries.are_receipted();
-            let is_marked =
-                !is_payment || self.payments.needs_mark(&keyed) || !self.is_sole_signer || may_be_twin;
+            let is_marked = !is_payment || self.payments.needs_mark(&keyed) || !self.is_sole_signer;
             (deed, is_marked.then_some(self.mark_for(&keyed).random))
         } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
             || self.keeps_appointment(turn)
@@ -53,12 +49,6 @@ impl Purse {
         if let Some(link) = keyed.and_then(|keyed| self.link_for(turn, &order, &keyed.purchase)) {
             self.telling.add(turn, order, link);
         }
-    }
-
-    /// Whether an order at this number needs a mark, so as to differ from any of a dead chain's. After a plain restart
-    /// there is one only if the disk was put back by hand, and marks for every such handset would jam a market.
-    fn may_meet_dead_chain(&self, turn: &Turn, seq: Seq) -> bool {
-        seq < self.dead_chains_end && (self.rivals.may_exist || is_idle(turn) && !turn.is_any_jam_on())
     }
 
     /// A payment may need takings that the witnesses can neither prove nor rule out (`open_votes.rs`), which can last for
@@ -89,7 +79,7 @@ impl Purse {
     }
 
     fn link_for(&self, turn: &Turn, order: &Order, purchase: &Purchase) -> Option<SaleLink> {
-        SaleLink::make(order, &purchase.memo()?, &self.secret, turn.charter)
+        SaleLink::make_chained(order, self.account.next, &purchase.memo()?, &self.secret, turn.charter)
     }
 
     /// Chains on the requests that are next in line, as far as it is plain what becomes of them.
@@ -131,10 +121,8 @@ impl Purse {
             };
             let is_payment = matches!(deed, Deed::Pay { .. });
             let seq = first.seq + place as Seq;
-            let may_be_twin = self.may_meet_dead_chain(turn, seq);
-            let mark =
-                (!is_payment || self.payments.needs_mark(keyed) || first.mark.is_some() || may_be_twin)
-                    .then_some(self.mark_for(keyed));
+            let mark = (!is_payment || self.payments.needs_mark(keyed) || first.mark.is_some())
+                .then_some(self.mark_for(keyed));
             let order = Order { seq, deed, mark, all_receipted: false, ..first };
             if let Some(link) = self.link_for(turn, &order, &keyed.purchase) {
                 self.telling.add(turn, order, link);
