@@ -1,5 +1,5 @@
 # 130. A member who was brought back never got a payment that had ended as unreceipted
-**State:** fixed, unless none of the three seats has a copy.
+**State:** fixed.
 
 ## How it showed
 A tester of the clients found it, on real processes. Cat was out of range when Ann paid off her debt. The steward let her leave, Ann's payment ended as *unreceipted*, and the steward then undid the leaving.
@@ -25,7 +25,10 @@ A tester of the fix found, on real processes, that a seat which was off during t
 A seat now copies whatever in its open books pays a member who has left, receipted or not. That costs disk, and one short question for each 40 copies if the member is brought back. While they are away it asks only about what no order calls receipted, so an ordinary leaving sends nothing more.
 `a_seat_that_was_off_during_the_leaving_keeps_a_copy_too` fails without this.
 
+The copies are not in the log, so a relay that was wiped or replaced has none, nor one that was off until the books had closed on the payment. With no copy on a living seat, the member showed the old balance as checked until their handset's next start.
+So a handset that learns that its member has been brought back now doubts its takings, and fetches every ward's statement (`review_return` in `wallet/terms.rs`). It may have missed that amendment, so the seats of its own ward
+name the return in their reminders until the handset says that it has it. They take that from the charter, and need nothing on their disks.
+`a_statement_makes_up_for_a_seat_that_was_off_until_the_books_had_closed` and `and_that_seat_tells_a_member_who_has_missed_their_own_return` failed first. Each return costs three reminders and a statement from each ward.
+
 ## What is left
-The copies are not in the log, so a relay that is wiped or replaced does not get them from its peers. Nor does one that was off until the books had closed on the payment.
-`a_seat_that_was_off_until_the_books_had_closed_keeps_a_copy_too` is expected to fail. If each of the three seats is dead or has no copy, or the payer gave up under an earlier version,
-the member gets the money only by a statement, after their handset's next start.
+Where no seat has a copy, the member has the money, by the statement, but no line for it among their takings. A handset that missed the return shows its old balance until the first reminder, as in [bug 129](129-a-payer-who-never-returns.md).

@@ -134,7 +134,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [127](127-a-notice-that-never-left.md) | A notice that had not left the desk was dropped at a restart, and listed as sent | fixed |
 | [128](128-handsets-of-the-earlier-version.md) | After the relays were upgraded, handsets that were not could neither pay nor write, and the guide did not say so | partly fixed |
 | [129](129-a-payer-who-never-returns.md) | A payee never got the certificate if the payer's handset died for good, and showed a stale balance as checked | fixed, but for the wait until a reminder comes |
-| [130](130-a-leaver-who-is-brought-back.md) | A member who was brought back never got a payment that had ended as unreceipted | fixed, unless none of the three seats has a copy |
+| [130](130-a-leaver-who-is-brought-back.md) | A member who was brought back never got a payment that had ended as unreceipted | fixed |
 | [131](131-a-guest-refunds-again.md) | A taking was refunded twice, once by a guest that had been given a backup | fixed |
 | [132](132-a-backup-drops-a-link.md) | Adding a backup threw away a sale link that the till had acknowledged | fixed |
 | [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |

@@ -19,6 +19,7 @@ pub use self::comparing::{Fingerprint, Holding, LOG_END, Lacks, Memory, Position
 pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::reminder::reminder_tag;
+pub(crate) use self::reminder::{news_of_return, return_in};
 pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
 pub use self::tracing::{Sought, Unmarked};

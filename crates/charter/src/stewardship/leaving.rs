@@ -2,10 +2,12 @@
 //! once the steward's desk has seen the balance at rest at zero. The number, the name and the key stay in the
 //! charter for good, so old certificates and journals keep their meaning.
 
+use alloc::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use super::amendment::AmendmentError::{self, *};
-use super::amendment::demand;
+use super::amendment::{Change, demand};
 use crate::{Charter, HandsetId, MemberId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,20 @@ impl Charter {
     pub fn leavers(&self) -> impl Iterator<Item = (MemberId, u32)> {
         let departures = self.turnover.departures.iter();
         departures.filter(|(_, it)| it.1 == Membership::Leaving).map(|(&member, it)| (member, it.0))
+    }
+
+    /// Those who had left and have been brought back, each with the number of the last amendment that did so.
+    pub fn returns(&self) -> BTreeMap<MemberId, u32> {
+        let (mut gone, mut returns) = (BTreeSet::new(), BTreeMap::new());
+        for amendment in self.amendments() {
+            let Change::Membership { member, membership } = amendment.change else { continue };
+            if membership == Membership::Left {
+                gone.insert(member);
+            } else if gone.remove(&member) {
+                returns.insert(member, amendment.number);
+            }
+        }
+        returns
     }
 
     /// The members of a household who have not left.

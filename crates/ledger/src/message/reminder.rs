@@ -19,3 +19,14 @@ pub fn reminder_tag(
     let said = (payments.to_vec(), lacking.to_vec()).to_bytes(charter);
     Nonce::tag(&secret.shared_with(other, "harrow 2027 reminder"), &[&charter.id[..], &said].concat())
 }
+
+/// What a reminder names, as if it were a payment, to tell a member that this amendment has brought them back.
+/// It counts down from the last number, which no account will come near.
+pub fn news_of_return(member: MemberId, amendment: u32) -> (MemberId, Seq) {
+    (member, Seq::MAX - amendment)
+}
+
+/// The amendment, if that is what the reminder names.
+pub fn return_in((_, seq): (MemberId, Seq)) -> Option<u32> {
+    (seq > Seq::MAX / 2).then(|| Seq::MAX - seq)
+}

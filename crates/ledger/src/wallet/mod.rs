@@ -55,7 +55,7 @@ pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
 pub use self::upgrade::drop_old_horizons;
-use crate::message::{Message, Ticket};
+use crate::message::{Message, Ticket, return_in};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
 use crate::turn::Turn;
 
@@ -203,8 +203,10 @@ impl Wallet {
                     mattered = true;
                 }
             }
-            Message::Remind { payee, payments, .. } if payments.is_empty() => {
-                self.strangers.is_news |= self.purses.iter().any(|purse| purse.member == *payee);
+            Message::Remind { payee, payments, .. } => {
+                let is_behind = payments.is_empty()
+                    || payments.iter().any(|&it| return_in(it) > Some(turn.charter.edition()));
+                self.strangers.is_news |= is_behind && self.purses.iter().any(|purse| purse.member == *payee);
             }
             Message::Departed { ticket, queue } => {
                 self.bustle.hear_departure(turn.now, *ticket);
@@ -282,6 +284,7 @@ impl Wallet {
         for purse in &mut self.purses {
             purse.deliveries.rekey(turn, &purse.secret);
             purse.review_key(turn);
+            purse.review_return(turn);
         }
         self.hear_strangers_again(turn);
         self.handle_timeout(turn);

@@ -18,6 +18,16 @@ pub fn load_heeded(member: MemberId, disk: &Disk) -> Result<Option<(u32, Amount)
 }
 
 impl Purse {
+    /// Payers give up on a member who has left, so one who is brought back may lack a certificate that nobody will show.
+    /// A start needs no such rule, since every balance is checked after one.
+    pub(super) fn review_return(&mut self, turn: &mut Turn) {
+        let returned_by = turn.charter.returns().remove(&self.member);
+        if core::mem::replace(&mut self.returned_by, returned_by) != returned_by && !self.is_guest {
+            self.till.forget_ceilings();
+            self.till.prove_all(turn);
+        }
+    }
+
     /// The deed that makes a lowered limit binding, once the balance is within it.
     pub(super) fn deed_to_heed(&mut self, turn: &mut Turn) -> Option<Deed> {
         let &(amendment, limit) = turn.charter.limits(self.member).last()?;

@@ -26,7 +26,7 @@ use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::{Memory, SaleOpening, Tick, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
-use crate::message::{Message, Nonce, reminder_tag};
+use crate::message::{Message, Nonce, reminder_tag, return_in};
 use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Wire};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
@@ -389,8 +389,9 @@ impl Till {
         let seats = turn.charter.ward(ward).seats;
         let Some(relay) = seats.into_iter().find(|&relay| from == Address::Relay(relay)) else { return };
         let drawer = &self.drawers[ward.index()];
-        let is_lacking = |&(payer, seq): &(MemberId, Seq)| {
-            !drawer.held.contains_key(&(payer, seq)) && !drawer.archive.covers(payer, seq)
+        let is_lacking = |&(payer, seq): &(MemberId, Seq)| match return_in((payer, seq)) {
+            Some(amendment) => amendment > turn.charter.edition(),
+            None => !drawer.held.contains_key(&(payer, seq)) && !drawer.archive.covers(payer, seq),
         };
         let lacking: Vec<_> = payments.iter().copied().filter(is_lacking).collect();
         let tag = reminder_tag(secret, &turn.charter.relay(relay).key, payments, &lacking, turn.charter);

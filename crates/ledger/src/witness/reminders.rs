@@ -5,6 +5,9 @@
 //! every payment that no later order has called receipted, and shows the certificates that they lack. Nearly every answer
 //! is that none is lacking, so the question is short, names all of one payee's payments, and waits for idle relays.
 //! It is upkeep, and does not keep a witness from being settled.
+//!
+//! A member who has left and is brought back may lack a payment of which no seat has a copy. Their handset fetches statements
+//! once it knows of the return, so the seats of its own ward remind it of that too.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -14,7 +17,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, QUORUM, SEATS, Urgency, WardId};
 
 use super::{RECORDS_PER_ANSWER, Witness};
-use crate::message::{Message, Nonce, reminder_tag};
+use crate::message::{Message, Nonce, news_of_return, reminder_tag};
 use crate::papers::{Batch, DAY, Record};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
@@ -52,6 +55,8 @@ pub struct Reminders {
     kept: BTreeMap<Payment, (MemberId, Record)>,
     payees: BTreeMap<MemberId, Reminder>,
     pub due: Option<Time>,
+    /// The charter's, when this was last tended.
+    edition: u32,
 }
 
 #[derive(Default)]
@@ -86,6 +91,7 @@ impl Reminders {
             kept: kept.into_iter().filter_map(|((of, it), row)| (of == ward).then_some((it, row))).collect(),
             payees: BTreeMap::new(),
             due: Some(now + PACE),
+            edition: 0,
         })
     }
 }
@@ -115,10 +121,15 @@ impl Witness {
     /// The payments that this seat has yet to have confirmed, by payee. It brings both tables up to date on the way.
     fn review_unconfirmed(&mut self, turn: &mut Turn) -> BTreeMap<MemberId, BTreeSet<Payment>> {
         let (mut unconfirmed, mut confirmed) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
-        for (order, _) in self.books.unreceipted() {
-            let payment = (order.payer, order.seq);
-            let is_ours = |&payee: &MemberId| self.wait_to_remind(turn, payee).is_some();
-            let Some(payee) = order.payment().map(|(payee, _)| payee).filter(is_ours) else { continue };
+        let payments =
+            self.books.unreceipted().filter_map(|(it, _)| Some((it.payment()?.0, (it.payer, it.seq))));
+        let returns = (turn.charter.returns().into_iter())
+            .filter(|&(member, _)| turn.charter.member(member).ward == self.ward)
+            .map(|(member, amendment)| (member, news_of_return(member, amendment)));
+        for (payee, payment) in payments.chain(returns) {
+            if self.wait_to_remind(turn, payee).is_none() {
+                continue;
+            }
             if self.reminders.confirmed.remove(&payment) {
                 confirmed.insert(payment);
                 continue;
@@ -163,6 +174,9 @@ impl Witness {
 
     pub(super) fn tend_reminders(&mut self, turn: &mut Turn) {
         let now = turn.now;
+        if core::mem::replace(&mut self.reminders.edition, turn.charter.edition()) != turn.charter.edition() {
+            self.reminders.due.get_or_insert(now);
+        }
         if self.reminders.due.is_none_or(|due| now < due) {
             return;
         }

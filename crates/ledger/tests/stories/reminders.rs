@@ -230,7 +230,7 @@ fn a_member_who_is_brought_back_gets_the_certificate_that_its_payer_gave_up_on()
 }
 
 /// Ben's first seat is off while he leaves and Ann gives up on him and trades on. The other two die before he is back.
-fn bring_back_with_one_seat_that_was_off(has_closed: bool) {
+fn bring_back_with_one_seat_that_was_off(has_closed: bool, is_unaware: bool) -> Exchange {
     let mut exchange = stewards_word::exchange();
     let set = |exchange: &mut Exchange, membership| {
         amend(exchange, Change::Membership { member: BEN, membership }, &[]);
@@ -256,22 +256,40 @@ fn bring_back_with_one_seat_that_was_off(has_closed: bool) {
     assert!(!exchange.said.iter().any(|it| it.0 == seats[0] && it.1 == handset(BEN)));
 
     seats[1..3].iter().for_each(|&it| exchange.switch_off(it));
-    set(&mut exchange, Membership::Staying);
+    let back = Change::Membership { member: BEN, membership: Membership::Staying };
+    amend(&mut exchange, back, &[handset(BEN)][..is_unaware.into()]);
     exchange.heal();
-    exchange.wait_s(HOUR_S);
+    for _ in 0..if is_unaware { 180 } else { 60 } {
+        exchange.wait_s(60);
+        if exchange.take_want_of_amendment(BEN) {
+            exchange.adopt(exchange.charter.clone(), &[]);
+        }
+    }
     assert_eq!(exchange.balance(BEN), 0, "no living seat kept the certificate");
+    exchange
 }
 
 #[test]
 fn a_seat_that_was_off_during_the_leaving_keeps_a_copy_too() {
-    bring_back_with_one_seat_that_was_off(false);
+    let exchange = bring_back_with_one_seat_that_was_off(false, false);
+    assert_eq!(exchange.takings(BEN).last().map(|it| it.amount), Some(amount(1100)));
 }
 
 /// It takes the ward's totals from its peers, and never sees the certificate.
 #[test]
-#[should_panic(expected = "no living seat kept the certificate")]
-fn a_seat_that_was_off_until_the_books_had_closed_keeps_a_copy_too() {
-    bring_back_with_one_seat_that_was_off(true);
+fn a_statement_makes_up_for_a_seat_that_was_off_until_the_books_had_closed() {
+    bring_back_with_one_seat_that_was_off(true, false);
+}
+
+#[test]
+fn and_that_seat_tells_a_member_who_has_missed_their_own_return() {
+    let mut exchange = bring_back_with_one_seat_that_was_off(true, true);
+    exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+    exchange.settle();
+    exchange.said.clear();
+    exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!(reminders(&exchange), 0, "he is told for ever");
 }
 
 /// Ben spends takings from the other ward, whose certificates he shows to his own. He then leaves, and is brought back.

@@ -99,6 +99,8 @@ pub struct Purse {
     pub(super) heeded: Option<(u32, Amount)>,
     /// The number at which a curb has overtaken the payment that was signed.
     pub(super) curbed_at: Option<Seq>,
+    /// The last amendment that brought the member back after they had left.
+    pub(super) returned_by: Option<u32>,
     pub(super) account: Account,
     /// The latest that this device has met.
     bypass: Option<Bypass>,
@@ -180,6 +182,7 @@ impl Purse {
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
             curbed_at: None,
+            returned_by: turn.charter.returns().remove(&member),
             account,
             bypass: bypassing::load_bypass(member, disk)?,
             payments,
