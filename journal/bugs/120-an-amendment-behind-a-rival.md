@@ -21,4 +21,7 @@ None measured. No format changes. A signature that named its predecessor would a
 ## Review
 Another tester brought it back on real processes, by a repair. A ruined page left a gap in the desk's log, with withheld amendments beyond it, and one of those later followed a new amendment.
 A node now drops at its start every amendment that its charter does not follow. `nor_does_one_that_a_repair_has_left_beyond_a_gap` failed first.
-By reading, a repair that loses the mark on withheld amendments, and keeps them, lets them leave with no reservation. That does harm only if a second desk has used their numbers.
+
+By reading, a repair that lost the mark on withheld amendments, and kept them, let them leave with no reservation, though a second desk might have used their numbers.
+After a repair in which the mark may have been lost, the steward's handset now withholds its whole log, and releases it as relays are seen to hold it or have reserved it. Meanwhile it gives out no charter, and neither pays nor writes to anyone whom an amendment admitted.
+So does any handset whose last amendment is a handover, since it may have been the desk. `a_desk_whose_repair_may_have_lost_the_mark…` failed first.

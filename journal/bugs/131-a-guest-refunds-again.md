@@ -24,5 +24,11 @@ The last three stories of `crates/ledger/tests/stories/refunds.rs`, and `a_guest
 ## Cost
 A guest that is given a backup cancels a refund that is still pending at the till, which can then be made again. No format has changed.
 
+## Review
+By reading, a backup that a guest of an earlier version had made lacked those notes, so a till that was restored from it could still repeat a refund.
+A disk that is being restored is now taken for a guest's if it ends with a guest's order that it knows, or with another order that it does not. If its account has also spent more than its own payments, the till refunds none of its takings,
+and later ones only once a statement shows them to be new (`may_hide_refunds` in `wallet/purse/restoring.rs`). `nor_if_an_earlier_version_was_that_guest` failed first.
+Old takings must then be refunded by name. That also falls on a till whose backup was made while it was catching up.
+
 ## What is left
-A backup that a guest made before this fix lacks those notes. Restore a till from its own backup.
+An earlier version's guest whose last order was another guest's cannot be told from a till that has met a guest's order, and is trusted. Restore a till from its own backup.

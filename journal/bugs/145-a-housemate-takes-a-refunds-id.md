@@ -11,7 +11,7 @@ A refund's id follows from its taking, a household's payments share one set of i
 It passes over an id that another member has used, as it does one whose refund failed. Before a refund is keyed in, the member's payments are also searched for one that names the taking, since the housemate's may be out of sight.
 
 ## Tests
-`a_refund_can_be_tried_again_only_once_the_last_try_has_failed` in `crates/daemon/tests/till.rs` has the case added, and failed first. The search has no test. The first case was run again, and passes.
+`a_refund_can_be_tried_again_only_once_the_last_try_has_failed` in `crates/daemon/tests/till.rs` has the case added, and failed first. `a_refund_is_not_made_again_while_the_housemate…` in `crates/daemon/tests/upgrade.rs` fails without the search. The first case was run again, and passes.
 
 ## Cost
 None.

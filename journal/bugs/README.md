@@ -128,10 +128,10 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [121](121-a-repair-gives-up-a-text.md) | After a repair that lost nothing, a waiting text was given up as overtaken | fixed |
 | [122](122-a-move-cuts-off-the-household.md) | Moving a shared handset's first member to a new key cut off every housemate | fixed |
 | [123](123-words-that-wait-for-themselves.md) | A steward who moved their own account and then signed again could never enter their words | fixed |
-| [124](124-a-taking-dated-ahead.md) | A taking that came while the valley's date was ahead counted in the total of every day until that date | fixed |
+| [124](124-a-taking-dated-ahead.md) | A taking that came while the valley's date was ahead counted in the total of every day until that date | fixed, but for one more day |
 | [125](125-rot-in-a-running-node.md) | A bit that rotted while a node was running got a sound checksum, and changed a sum or a text | fixed |
 | [126](126-the-stewards-own-move.md) | A steward who entered their words soon after their own move was cut off for good | fixed, but a retired key can write its first texts to a neighbour who missed the move |
-| [127](127-a-notice-that-never-left.md) | A notice that had not left the desk was dropped at a restart, and listed as sent | fixed |
+| [127](127-a-notice-that-never-left.md) | A notice that had not left the desk was dropped at a restart, and listed as sent | fixed, unless the desk's key is changed meanwhile |
 | [128](128-handsets-of-the-earlier-version.md) | After the relays were upgraded, handsets that were not could neither pay nor write, and the guide did not say so | partly fixed |
 | [129](129-a-payer-who-never-returns.md) | A payee never got the certificate if the payer's handset died for good, and showed a stale balance as checked | fixed, but for the wait until a reminder comes |
 | [130](130-a-leaver-who-is-brought-back.md) | A member who was brought back never got a payment that had ended as unreceipted | fixed |
@@ -150,7 +150,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [143](143-acks-that-spoil-each-other.md) | With under eight channels, the handsets that one frame was for spoilt each other's acks | open; a fix was built and undone |
 | [144](144-a-modem-that-restarts-unseen.md) | A modem that restarted and was retuned within a minute kept its default power and delays | fixed |
 | [145](145-a-housemate-takes-a-refunds-id.md) | A housemate's payment under a refund's id blocked the refund, and was shown as it | fixed |
-| [146](146-a-sale-lapses-by-the-wrong-clock.md) | A sale ten minutes old was shown as cancelled once the till's clock was put right | fixed |
+| [146](146-a-sale-lapses-by-the-wrong-clock.md) | A sale ten minutes old was shown as cancelled once the till's clock was put right | fixed, except while the till has no date |
 | [147](147-a-text-that-fails-with-no-id.md) | `harrow text` and `harrow sell` failed with no id, so that trying again did the thing twice | fixed |
 | [148](148-a-copy-in-two-wards.md) | Reviving one ward with a survivor's database let a neighbouring ward certify a number twice | fixed |
 | [149](149-a-lost-page-of-amendments.md) | A ruined page of amendments made a handset's repair drop its sound texts, takings and payments | fixed |

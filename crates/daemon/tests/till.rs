@@ -176,6 +176,14 @@ fn a_sale_lapses_by_the_relays_date_whatever_the_tills_clock_has_done() {
 }
 
 #[test]
+#[should_panic(expected = "a new sale is shown as cancelled")]
+fn nor_by_a_wrong_clock_while_the_till_has_no_date() {
+    let hour = |count: u64| Time::from_secs(count * 3600);
+    let dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
+    assert!(dated.is_open(hour(24), None), "a new sale is shown as cancelled");
+}
+
+#[test]
 fn no_two_sales_on_the_disk_have_one_number() {
     let mut draws = [20, 21, 5].into_iter().map(SaleNumber);
     assert_eq!(free_number([sale(20), sale(21)].iter(), || draws.next().unwrap()), SaleNumber(5));

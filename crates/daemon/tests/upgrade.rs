@@ -20,8 +20,8 @@ use harrow_daemon::{
     write_charter,
 };
 use harrow_ledger::audit::audit;
-use harrow_node::pairing::SALES;
-use harrow_node::{SALES_KEPT, Taking};
+use harrow_node::pairing::{SALES, refund_of};
+use harrow_node::{Handset, Node, SALES_KEPT, Taking};
 use redb::TableDefinition;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -105,24 +105,40 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
     }
 }
 
+/// The day's total and its count of lines, so many days after the till's only taking came under a date that was so many ahead.
+async fn today_with(days_ahead: u64, days_later: u64) -> [Value; 2] {
+    type Held = (Taking, u32, u64, Time, bool, bool);
+    const TAKINGS: Table<(MemberId, MemberId, u32), Held> = Table::new(0x23);
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let payee = folder(&valley, "payee");
+    let (rows, mut writes) = (rows_of(&payee), Writes::default());
+    for (key, mut row) in TAKINGS.load::<Vec<_>>(&rows).unwrap() {
+        row.3 += Duration::from_secs(days_ahead * 86_400);
+        TAKINGS.put(&mut writes, &key, &row);
+    }
+    Store::open(&payee.database()).unwrap().keep(&writes).unwrap();
+    let mut settings = payee.settings().unwrap();
+    settings.clock.start_unix_s -= days_later * 86_400;
+    fs::write(payee.path().join("settings.toml"), toml::to_string(&settings).unwrap()).unwrap();
+    let payee = start(payee, run_handset).await;
+    [
+        get(&payee, "/v1/till").await["total"].take(),
+        get(&payee, "/v1/statement?today=true").await["count"].take(),
+    ]
+}
+
 /// The relays' date was ahead when it came, and has been put right.
 #[tokio::test]
 async fn a_taking_that_is_dated_ahead_is_not_counted_on_every_day_until_then() {
-    type Held = (Taking, u32, u64, Time, bool, bool);
-    const TAKINGS: Table<(MemberId, MemberId, u32), Held> = Table::new(0x23);
-    for (days_ahead, total, lines) in [(0, 320, 1), (3, 0, 0)] {
-        let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
-        let payee = folder(&valley, "payee");
-        let (rows, mut writes) = (rows_of(&payee), Writes::default());
-        for (key, mut row) in TAKINGS.load::<Vec<_>>(&rows).unwrap() {
-            row.3 += Duration::from_secs(days_ahead * 86_400);
-            TAKINGS.put(&mut writes, &key, &row);
-        }
-        Store::open(&payee.database()).unwrap().keep(&writes).unwrap();
-        let payee = start(payee, run_handset).await;
-        assert_eq!(get(&payee, "/v1/till").await["total"], total);
-        assert_eq!(get(&payee, "/v1/statement?today=true").await["count"], lines);
+    for (days_ahead, today) in [(0, [320, 1]), (3, [0, 0])] {
+        assert_eq!(today_with(days_ahead, 0).await, today);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "an old taking is counted again")]
+async fn nor_again_when_that_date_truly_comes() {
+    assert_eq!(today_with(3, 3).await, [0, 0], "an old taking is counted again");
 }
 
 /// The archive has one witness as two earlier versions left it, the night after each had closed the books on 44 of
@@ -485,6 +501,23 @@ async fn nor_does_one_that_a_repair_has_left_beyond_a_gap() {
     assert!(!rows.keys().any(|key| [AMENDMENTS.prefix, WITHHELD.prefix].contains(&key[0])));
 }
 
+/// The amendment may never have left, and a second desk may have used its number. Bruno's handset has signed nothing.
+#[tokio::test]
+async fn a_desk_whose_repair_may_have_lost_the_mark_withholds_its_whole_log() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    for (name, marks) in [("payer", vec![((), 1)]), ("payee", vec![])] {
+        let (folder, mut writes, mut rows) = (folder(&valley, name), Writes::default(), Disk::new());
+        AMENDMENTS.put(&mut writes, &1, &freeze(&charter));
+        writes.apply_to(&mut rows);
+        let rows = Handset::salvage(rows, &[WITHHELD.prefix].into(), true);
+        let writes = Writes(rows.into_iter().map(|(key, row)| (key, Some(row))).collect());
+        Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+        let rows = rows_of(&start(folder, run_handset).await.0);
+        assert_eq!(WITHHELD.load::<Vec<_>>(&rows).unwrap(), marks);
+    }
+}
+
 /// Ann's admission is taken back, and her number goes to Joe. A request that is later than this is turned away too.
 async fn displace(client: &Client, charter: &Charter) {
     tokio::time::sleep(Duration::from_millis(550)).await;
@@ -766,6 +799,33 @@ async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_hand
     visit.session = unlocked["session"].as_str().map(String::from);
     assert!(visit.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 1 })).await.is_err());
     client.status().await.unwrap();
+}
+
+/// Ann has used the refund's first id, so it took the second. Without her key, the first looks free.
+#[tokio::test]
+async fn a_refund_is_not_made_again_while_the_housemate_who_took_its_id_is_away() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let charter = with_steward(&valley);
+    let household = charter.member(charter.named("Bruno").unwrap()).handset;
+    let charter = charter.amended(&join_household(&charter, "Ann", household), &Pairings).unwrap();
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    let bruno = start(folder(&valley, "payee"), run_handset).await;
+    let keys = bruno.0.keys().unwrap();
+    bruno.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
+    let takings = Table::<(MemberId, MemberId, u32), (Taking, u32, u64, Time, bool, bool)>::new(0x23);
+    let (_, (taking, ..)) = takings.load::<Vec<_>>(&rows_of(&bruno.0)).unwrap().remove(0);
+    let taken = refund_of(&taking, &[].into()).unwrap_err().0;
+    let payment = json!({ "id": taken, "payer": "Ann", "payee": "Ada", "amount": 0 });
+    unlock(&bruno, "Ann").await.post::<Value>("/v1/payments", &payment).await.unwrap();
+    let refund = json!({ "payer": "Ada", "seq": taking.seq });
+    let first: Value = bruno.post("/v1/refunds", &refund).await.unwrap();
+    assert_ne!(first["id"], taken);
+
+    // A later charter has the machine built afresh, from the keys in the file.
+    bruno.0.recover(&keys).unwrap();
+    let later = charter.amended(&handover(&charter), &Pairings).unwrap();
+    bruno.visit().upload::<Value>("/v1/household/charter", later.to_file()).await.unwrap();
+    assert_eq!(bruno.post::<Value>("/v1/refunds", &refund).await.unwrap()["id"], first["id"]);
 }
 
 /// Bruno has had 10,000 sales, and Ann none, so her count of ticks is far behind his.

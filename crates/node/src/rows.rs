@@ -59,6 +59,9 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
         disk.extend(blank);
     }
     disk.retain(|key, _| !(Unit::Desk.holds(key) && is_broken(Unit::Desk)));
+    if broken.contains(&WITHHELD) && disk.keys().any(|key| key.starts_with(&[AMENDMENTS])) {
+        harrow_steward::doubt_withheld(disk)?;
+    }
     // Texts that are as they were last written are no backup, and a recipient must not take them for overtaken.
     if is_latest && !is_broken(Unit::Texts) {
         return wallet::mark_as_restored(disk);

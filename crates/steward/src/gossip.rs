@@ -20,6 +20,9 @@ use crate::pace::{Bucket, after_patience};
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 const WITHHELD: Table<(), u32> = Table::new(0x77);
 
+/// In place of the first withheld number, on a disk that may have lost it. No amendment has this one.
+pub(crate) const MARK_LOST: u32 = 0;
+
 const AGAIN: Backoff = Backoff::secs(45, 1800);
 /// A device that has not answered in this many tries is left to ask for itself.
 const DEVICE_TRIES_MAX: u32 = 8;
@@ -71,6 +74,16 @@ pub fn drop_withheld(disk: &mut Disk) -> Result<(), Damaged> {
     let Some(((), first)) = WITHHELD.load::<Vec<_>>(disk)?.pop() else { return Ok(()) };
     disk.retain(|key, _| !key.starts_with(&[WITHHELD.prefix]));
     drop_from(disk, first)
+}
+
+/// For a damaged disk on which the mark on withheld amendments may have been.
+pub fn doubt_withheld(disk: &mut Disk) -> Result<(), Damaged> {
+    if WITHHELD.load::<Vec<_>>(disk)?.is_empty() {
+        let mut writes = Writes::default();
+        WITHHELD.put(&mut writes, &(), &MARK_LOST);
+        writes.apply_to(disk);
+    }
+    Ok(())
 }
 
 /// Takes out of a backup the first amendment that differs from the disk's, and all that rest on it.

@@ -12,7 +12,7 @@ use harrow_ledger::Turn;
 use rand::Rng;
 
 use crate::Notice;
-use crate::gossip::{Doubts, Gossip};
+use crate::gossip::{Doubts, Gossip, MARK_LOST};
 use crate::message::Message;
 use crate::pace::is_idle;
 use crate::tree::keeper;
@@ -93,6 +93,15 @@ impl Reader {
             acquainted: BTreeSet::new(),
             notices: NOTICES.load(disk)?,
         };
+        if reader.gossip.withheld_from() == Some(MARK_LOST) {
+            // A desk withholds its whole log, until relays are seen to hold it. One that has just handed over may have been the desk.
+            let own = turn.charter.member(member).handset;
+            let may_have_signed = turn.charter.amendments().last().is_some_and(|last| {
+                matches!(last.change, Change::HandOver(_))
+                    || turn.charter.steward().is_some_and(|it| it.handset == own)
+            });
+            reader.gossip.withhold_from(turn, may_have_signed.then_some(1));
+        }
         turn.charter.amendments().iter().for_each(|amendment| reader.note(amendment, turn.charter));
         if start == Start::Restart {
             reader.ask(turn, Duration::ZERO);

@@ -42,6 +42,10 @@ impl Suspicion {
         Ok(SUSPICIONS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
     }
 
+    pub fn of_anyone() -> Self {
+        Self { is_of_anyone: true, ..Self::default() }
+    }
+
     pub fn save(&self, member: MemberId, writes: &mut Writes) {
         SUSPICIONS.put(writes, &member, self);
     }

@@ -6,7 +6,7 @@ use harrow_charter::{Address, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
 use harrow_ledger::wallet::Outcome::{Completed, Released};
-use harrow_ledger::wallet::{PaidFor, PayError, drop_old_horizons};
+use harrow_ledger::wallet::{PaidFor, PayError, drop_old_horizons, mark_as_restored};
 
 use crate::exchange::*;
 
@@ -318,4 +318,29 @@ fn a_till_that_is_restored_from_a_guests_backup_does_not_repeat_a_refund() {
     exchange.switch_off(GUEST);
     exchange.restart_from(handset(ANN), exchange.disks[&GUEST].clone());
     assert_eq!(refund_ben(&mut exchange, handset(ANN)), Err(PayError::MayBeRefunded));
+}
+
+/// That version left the takings as they were, and kept no suspicion.
+#[test]
+fn nor_if_an_earlier_version_was_that_guest() {
+    let mut exchange = Exchange::new();
+    let backup = pay_ann(&mut exchange);
+    refund_ben(&mut exchange, handset(ANN)).unwrap();
+    exchange.wait_s(600);
+    exchange.restart_from(GUEST, backup.clone());
+    exchange.pay_from(GUEST, ANN, CAT, 1);
+    exchange.wait_s(3600);
+    exchange.switch_off(GUEST);
+    let (is_note, mut old) = (|key: &[u8]| matches!(key[0], 0x23 | 0x27), exchange.disks[&GUEST].clone());
+    old.retain(|key, _| !is_note(key));
+    old.extend(backup.into_iter().filter(|(key, _)| is_note(key)));
+    mark_as_restored(&mut old).unwrap();
+    exchange.restart_from(handset(ANN), old);
+    assert_eq!(refund_ben(&mut exchange, handset(ANN)), Err(PayError::MayBeRefunded));
+
+    exchange.settle();
+    exchange.pay(BEN, ANN, 450);
+    exchange.wait_s(60);
+    let new = exchange.key_in(handset(ANN), purchase(ANN, BEN, 450, PaidFor::Refund(1)));
+    assert!(new.is_ok(), "a new taking cannot be refunded");
 }

@@ -262,6 +262,29 @@ fn a_handset_that_was_out_of_reach_for_two_hours_gets_the_notice() {
     assert_eq!(handset(&scenario, &simulation, FAY).notices().len(), 1, "the notice is lost");
 }
 
+/// The village's only relay is off while the steward changes their key, and is back with the new one well within the notice's life.
+#[test]
+#[should_panic(expected = "the notice is lost with the old key")]
+fn a_notice_that_is_waiting_outlives_a_change_of_the_desks_key() {
+    let outage = [off(1, "r7"), (3 * HOUR, Verb::On { node: "r7".into() })];
+    let scenario = scenario_in(valley(&[("far", 9.0, 0.0), ("r7", 6.5, -0.2)], 1), outage);
+    let (charter, seed) = (&scenario.charter, [9; 32]);
+    let village = Some(charter.handset(charter.member(FAY).handset).home);
+    let heir = Successor::sign(HandsetId(0), &Secret::from_seed(&seed), charter);
+    let tasks =
+        [(10, Task::Announce { village, body: "ford".into() }), (600, Task::Amend(Change::HandOver(heir)))];
+    let mut mischief =
+        Mischief { heir: Some((scenario.handset_of(STEWARD), seed)), ..mischief(&scenario, &tasks) };
+    mischief.pranks.push((Time::from_secs(2 * HOUR), RelayId(7).into(), Prank::Refit));
+    let mut simulation = Simulation::new(&scenario, mischief, ());
+    let [before, after] = [2 * HOUR, 8 * HOUR].map(|until| {
+        play_on(&mut simulation, until);
+        handset(&scenario, &simulation, STEWARD).desk().unwrap().notices().next().unwrap().1
+    });
+    assert_eq!(before, Passage::Leaving);
+    assert_eq!(after, Passage::Sent, "the notice is lost with the old key");
+}
+
 /// Each payment that may be refused asks afresh, as this does.
 #[test]
 fn a_member_who_keeps_asking_for_amendments_gets_past_a_dead_keeper() {

@@ -9,10 +9,10 @@ use harrow_charter::MemberId;
 use super::rivals::Rivals;
 use super::{ACCOUNTS, Account};
 use crate::wallet::archive::ARCHIVES;
-use crate::wallet::drawer::TAKINGS;
+use crate::wallet::drawer::{Held, TAKINGS};
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
-use crate::wallet::payments::{MEANS, OVERTAKEN, PAYMENTS};
+use crate::wallet::payments::{MEANS, OVERTAKEN, PAYMENTS, Payments};
 use crate::wallet::sales::{TICKS, Tick};
 use crate::wallet::suspicion::Suspicion;
 use crate::wallet::till::{RESTORED_STATEMENTS, STATEMENTS};
@@ -22,6 +22,12 @@ use crate::wallet::till::{RESTORED_STATEMENTS, STATEMENTS};
 pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let mut writes = Writes::default();
     for (member, account) in ACCOUNTS.load::<Vec<_>>(disk)? {
+        if may_hide_refunds(member, &account, disk)? {
+            Suspicion::of_anyone().save(member, &mut writes);
+            for (key, held) in TAKINGS.load::<Vec<_>>(disk)?.into_iter().filter(|(key, _)| key.0 == member) {
+                TAKINGS.put(&mut writes, &key, &Held { may_be_refunded: true, ..held });
+            }
+        }
         ACCOUNTS.put(&mut writes, &member, &Account { must_read_first: true, ..account });
         Rivals::of_replacement(member, disk, &mut writes)?;
     }
@@ -30,6 +36,14 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     }
     writes.apply_to(disk);
     Ok(())
+}
+
+/// An earlier version's guest passed the member's own payments without noting them, so its disk does not say whom they
+/// may have refunded. A guest's disk ends with a guest's order that it knows, or with another that it does not.
+fn may_hide_refunds(member: MemberId, account: &Account, disk: &Disk) -> Result<bool, Damaged> {
+    let last = account.last.as_ref().and_then(|it| it.order_of(member, account.next.checked_sub(1)?));
+    let may_be_guests = last.is_some_and(|(_, order)| order.is_from_guest()) != account.last_was_foreign;
+    Ok(may_be_guests && account.spent > Payments::load(member, disk)?.paid())
 }
 
 /// Whether a backup's wallet cannot take the place of this disk's, since [`add_takings`] would not keep all that matters.
