@@ -9,7 +9,7 @@ use harrow_fuzz::{Cast, Stage, fuzz_cast, household, member_secret, relay_secret
 use harrow_ledger::Witness;
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{PaidFor, Purchase, Wallet};
+use harrow_ledger::wallet::{PaidFor, Purchase, Terms, Wallet};
 use rand::Rng;
 
 const PAYER: MemberId = MemberId(0);
@@ -58,7 +58,7 @@ impl Cast for Ledger {
                     note: "x".into(),
                     paid_for: PaidFor::Anything,
                 };
-                wallet.pay(turn, RequestId(self.requests), purchase).unwrap();
+                wallet.pay(turn, RequestId(self.requests), purchase, Terms::Current).unwrap();
             } else if turn.dice.random_ratio(1, 1500) {
                 wallet.release(turn, RequestId(turn.now.as_secs() % (1 + self.requests)));
             }

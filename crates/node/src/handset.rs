@@ -14,7 +14,7 @@ use harrow_charter::{Address, Charter, MemberId};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Wire};
 use harrow_ledger::wallet::pairing::{Sale, Till};
-use harrow_ledger::wallet::{LinkedOrder, Payment, Purchase, SaleOpening, Taking, Tick, Wallet};
+use harrow_ledger::wallet::{LinkedOrder, Payment, Purchase, SaleOpening, Taking, Terms, Tick, Wallet};
 use harrow_mesh::{Event, Mesh, Port, Role, Trouble};
 use harrow_post::{InboxEntry, Load, OutboxEntry, Post, Text, TextError};
 use harrow_steward::{Desk, Reader};
@@ -118,29 +118,33 @@ impl Handset {
     /// The request is safe once the `Save` that follows has been carried out.
     pub fn handle_request(&mut self, now: Time, request: Request) -> Result<(), RequestError> {
         match request {
-            Request::Text(_, Text { recipient: member, .. })
-            | Request::Pay(_, Purchase { payee: member, .. })
-                if self.withheld_admission(member).is_some() =>
-            {
+            Request::Text(_, Text { recipient, .. }) if self.withheld_admission(recipient).is_some() => {
                 return Err(RequestError::AdmissionWithheld);
             }
             Request::Text(request, text) => {
                 self.with_post(now, |post| post.write(now, request, text))
                     .unwrap_or(Err(TextError::NotOurMember))?;
             }
-            Request::Pay(request, purchase) => {
-                let (payer, payee) = (purchase.payer, purchase.payee);
-                // It will be refused. If that is for old news, the next try should not be.
-                if self.charter().bars(payer, payee) {
-                    self.refresh_charter(now);
-                }
-                self.chassis.with_turn(now, |turn| self.wallet.pay(turn, request, purchase))?
-            }
+            Request::Pay(request, purchase) => self.pay(now, request, purchase, Terms::MayBeOld)?,
             Request::Release(request) => {
                 self.chassis.with_turn(now, |turn| self.wallet.release(turn, request))
             }
         }
         Ok(())
+    }
+
+    /// The same as [`Request::Pay`], for a caller that may have had the terms [checked](Self::is_charter_behind) first.
+    pub fn pay(
+        &mut self,
+        now: Time,
+        request: RequestId,
+        purchase: Purchase,
+        terms: Terms,
+    ) -> Result<(), RequestError> {
+        if self.withheld_admission(purchase.payee).is_some() {
+            return Err(RequestError::AdmissionWithheld);
+        }
+        Ok(self.chassis.with_turn(now, |turn| self.wallet.pay(turn, request, purchase, terms))?)
     }
 
     /// Whether it holds certificates, and none is of this exchange.

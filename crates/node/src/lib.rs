@@ -30,8 +30,8 @@ pub use harrow_ledger::audit::Audit;
 pub use harrow_ledger::audit::remembers;
 pub use harrow_ledger::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
 pub use harrow_ledger::wallet::{
-    LinkedOrder, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Tick, Waiting,
-    drop_old_horizons, open_account, pairing,
+    LinkedOrder, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleOpening, Taking, Terms, Tick,
+    Waiting, drop_old_horizons, open_account, pairing,
 };
 pub use harrow_ledger::{keep_only_ward, make_room_for_prevotes, open_seats};
 pub use harrow_mesh::{Atlas, Trouble};

@@ -57,6 +57,8 @@ pub struct Reader {
     is_leisurely: bool,
     /// No relay has said since the start that it holds no more. Peers that knew this handset before will not tell it.
     may_be_behind: bool,
+    /// The edition that a relay has said that it holds, since a member last had one asked.
+    relays_edition: Option<u32>,
     /// When to wonder why the handset is still waiting.
     impatient_at: Option<Time>,
     /// Whether the household has a key that the founding charter lacks.
@@ -87,6 +89,7 @@ impl Reader {
             unlisted: None,
             is_leisurely: false,
             may_be_behind: start == Start::Restart,
+            relays_edition: None,
             impatient_at: None,
             is_newcomer: false,
             joined: BTreeSet::new(),
@@ -130,8 +133,13 @@ impl Reader {
         let charter = match *message {
             Message::Edition { edition, is_question } => {
                 self.gossip.hear_edition(turn, from, edition, is_question);
-                if let Address::Relay(_) = from {
-                    self.may_be_behind &= edition > turn.charter.edition();
+                if let Address::Relay(relay) = from {
+                    let is_ahead = edition > turn.charter.edition();
+                    self.may_be_behind &= is_ahead;
+                    // Any member can pose as an unlisted relay, and a true one is ahead.
+                    if is_ahead || turn.charter.relays_in_service().any(|it| it == relay) {
+                        self.relays_edition = Some(edition);
+                    }
                 }
                 if let Address::Handset(peer) = from
                     && edition >= turn.charter.edition()
@@ -228,15 +236,19 @@ impl Reader {
 
     /// A member wants today's directory. Unlike a doubt, that cannot be faked from afar, so it is always heeded.
     pub fn refresh(&mut self, turn: &mut Turn) {
-        self.may_be_behind = true;
+        (self.may_be_behind, self.relays_edition) = (true, None);
         if !self.is_asking_now() {
             self.ask(turn, Duration::ZERO);
         }
     }
 
-    /// Whether the charter is known to lack an amendment, or `None` until a relay has answered the last question.
-    pub fn is_behind(&self) -> Option<bool> {
-        if self.gossip.is_fetching() { Some(true) } else { (!self.is_asking_now()).then_some(false) }
+    /// Whether the charter is known to lack an amendment, or `None` until a relay has answered the last [refresh](Self::refresh).
+    pub fn is_behind(&self, charter: &Charter) -> Option<bool> {
+        if self.gossip.is_fetching() {
+            Some(true)
+        } else {
+            self.relays_edition.map(|it| it > charter.edition())
+        }
     }
 
     /// A relay was heard that has a spare number in this handset's charter.

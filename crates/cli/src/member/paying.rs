@@ -164,6 +164,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::InLine => " (behind an earlier payment)",
         Waiting::Market => " (the market is overloaded, and it will go by itself later)",
         Waiting::Funds => " (checking the balance with the witnesses)",
+        Waiting::Terms => " (a limit, freeze or leaving is in its way: a relay must confirm that)",
         Waiting::Witnesses => " (waiting for five witnesses)",
         Waiting::Lapsed | Waiting::LapsedUnpaid | Waiting::PayeeLeft => "",
         Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",

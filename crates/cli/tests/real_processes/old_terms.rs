@@ -50,7 +50,6 @@ fn a_handset_asks_for_amendments_before_it_refuses_a_payment() {
 }
 
 #[test]
-#[should_panic(expected = "refused by the old limit")]
 fn and_refuses_none_by_an_old_limit_though_no_relay_answers() {
     assert!(!pay_after_a_missed_raise(false).contains("refused"), "refused by the old limit");
 }

@@ -13,7 +13,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
-use harrow_node::{Handset, Notice, PaidFor, Payment, Purchase, Request, SaleNumber};
+use harrow_node::{Handset, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms};
 use serde::Deserialize;
 
 use super::phones::{self, Pairing};
@@ -92,13 +92,13 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let paid_for = form.sale.map_or(PaidFor::Anything, |sale| PaidFor::Sale(SaleNumber(sale)));
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
     steward::await_admission(&caller, payee).await?;
-    steward::await_terms(&caller, id, &purchase).await?;
+    let terms = steward::await_terms(&caller, id, &purchase).await?;
     let ask = move |turn: Turn<Handset>| {
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
         steward::check_still_named(turn.node, "payee", &form.payee, payee)?;
-        key_in_payment(turn, id, purchase)
+        key_in_payment(turn, id, purchase, terms)
     };
     let payment = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
@@ -112,9 +112,10 @@ pub(super) fn key_in_payment(
     turn: Turn<Handset>,
     id: RequestId,
     purchase: Purchase,
+    terms: Terms,
 ) -> Result<Payment, Problem> {
     if payment(turn.node, id).is_none() {
-        let made = turn.node.handle_request(turn.now, Request::Pay(id, purchase.clone()));
+        let made = turn.node.pay(turn.now, id, purchase.clone(), terms);
         made.map_err(|error| Problem::invalid(error.to_string()))?;
     }
     payment(turn.node, id).filter(|payment| payment.purchase == purchase).ok_or_else(|| taken(id))

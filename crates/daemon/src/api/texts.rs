@@ -99,9 +99,10 @@ pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Res
     }
     let charter = turn.node.charter();
     if charter.has_left(text.recipient) {
-        let name = &charter.member(text.recipient).name;
+        let name = charter.member(text.recipient).name.clone();
+        turn.node.refresh_charter(turn.now);
         return Err(Problem::invalid(format!(
-            "recipient: {name} has left the exchange: reach them some other way"
+            "recipient: {name} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes"
         )));
     }
     let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));

@@ -14,7 +14,7 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, MemberId};
 use harrow_node::pairing::{SALES, Sale, TABLE, Till, free_number, refund_of};
 use harrow_node::{
-    Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, Taking, Text, Tick,
+    Handset, NOTE_BYTES_MAX, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, Taking, Terms, Text, Tick,
 };
 use serde::Deserialize;
 
@@ -293,9 +293,10 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
     let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
     let purchase = Purchase { payer, payee, amount, note: "Refund".into(), paid_for };
     let payments = caller.handle.ask(|turn| payments_by_id(turn.node)).await?;
-    if let Err(id) = refund_of(&taking, &payments) {
-        super::steward::await_terms(&caller, id, &purchase).await?;
-    }
+    let terms = match refund_of(&taking, &payments) {
+        Ok(_) => Terms::MayBeOld,
+        Err(id) => super::steward::await_terms(&caller, id, &purchase).await?,
+    };
     let ask = move |turn: Turn<Handset>| {
         let payments = payments_by_id(turn.node);
         // One that went past an id of a housemate's is not found by its id while their key is away.
@@ -308,7 +309,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
             Err(_) if amount == Amount::ZERO && amount < taking.amount => Err(Problem::invalid(
                 "amount: a payment is refunded only once: give a sum above nothing, or leave it out to refund all",
             )),
-            Err(id) => key_in_payment(turn, id, purchase),
+            Err(id) => key_in_payment(turn, id, purchase, terms),
         }
     };
     let refund = caller.handle.ask(ask).await??;

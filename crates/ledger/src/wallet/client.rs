@@ -95,6 +95,16 @@ pub enum Waiting {
     /// Nothing. It has lapsed, and the payee says that it was not paid. Nothing bears that out, or nobody knows any more
     /// if it was refused or released.
     LapsedUnpaid,
+    /// A relay's word on amendments. The terms that the handset knows would refuse it, and they may be old.
+    Terms,
+}
+
+/// What is known of the charter as a payment is keyed in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Terms {
+    /// A relay was asked for this payment's sake, and has no amendment that the handset lacks.
+    Current,
+    MayBeOld,
 }
 
 /// A payment that was keyed in on this handset.

@@ -45,7 +45,7 @@ use harrow_charter::{Address, MemberId, WardId};
 
 use self::bustle::{Bustle, MARKET_ORDERS};
 use self::clerk::Clerk;
-pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Waiting};
+pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Terms, Waiting};
 use self::drawer::Held;
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
@@ -124,7 +124,13 @@ impl Wallet {
         self.purses.iter_mut().for_each(|purse| purse.till.today = Today::new(since));
     }
 
-    pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
+    pub fn pay(
+        &mut self,
+        turn: &mut Turn,
+        request: RequestId,
+        purchase: Purchase,
+        terms: Terms,
+    ) -> Result<(), PayError> {
         if let Some(earlier) = self.purses.iter().find_map(|purse| purse.payments.get(request)) {
             return if earlier.purchase == purchase { Ok(()) } else { Err(PayError::NumberReused) };
         }
@@ -138,7 +144,7 @@ impl Wallet {
         } else if purchase.note.len() > NOTE_BYTES_MAX {
             return Err(PayError::NoteTooLong);
         }
-        purse.pay(turn, request, purchase)?;
+        purse.pay(turn, request, purchase, terms)?;
         self.handle_timeout(turn);
         Ok(())
     }

@@ -9,6 +9,7 @@ use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Stamp, Submission, Tally};
 use harrow_ledger::wallet::Outcome::{Completed, Refused};
+use harrow_ledger::wallet::Waiting;
 
 use crate::exchange::*;
 
@@ -408,4 +409,36 @@ fn a_payment_that_needed_a_limit_that_was_taken_back_is_refused_and_the_next_goe
         Vec::from_iter(requests.iter().map(|&it| exchange.outcome(it))),
         [Some(Refused), Some(Completed)]
     );
+}
+
+/// Her handset has no answer about amendments until it is given the new charter.
+#[test]
+fn a_payment_that_old_terms_would_refuse_waits_for_the_news_and_holds_up_no_other() {
+    for (raised_to, outcome) in [(500, Completed), (300, Refused)] {
+        let mut exchange = exchange();
+        amend(&mut exchange, limit(200), &[]);
+        exchange.wait_s(600);
+        amend(&mut exchange, limit(raised_to), &[handset(ANN)]);
+        let requests = [150, 110, 110, 50].map(|it| exchange.pay(ANN, BEN, it));
+        exchange.wait_s(3600);
+        assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed), None, None, Some(Completed)]);
+        assert_eq!(exchange.payments(ANN)[1].waiting, Some(Waiting::Terms));
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(requests[1]), None);
+        exchange.adopt(exchange.charter.clone(), &[]);
+        exchange.settle();
+        assert_eq!([1, 2].map(|it| exchange.outcome(requests[it])), [Some(outcome); 2]);
+    }
+}
+
+/// Amendments come one at a time, so the handset has the freeze for a while without the thaw.
+#[test]
+fn a_signed_payment_is_not_refused_by_a_freeze_that_has_been_lifted_since() {
+    let mut exchange = exchange();
+    let request = half_done(&mut exchange, 0, 100);
+    amend(&mut exchange, freeze(true), &[handset(ANN)]);
+    amend(&mut exchange, freeze(false), &[handset(ANN)]);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

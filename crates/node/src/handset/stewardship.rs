@@ -44,18 +44,26 @@ impl Handset {
     /// Asks a relay for any amendments that were missed.
     pub fn refresh_charter(&mut self, now: Time) {
         if let Some(reader) = &mut self.reader {
+            // The answer will do for any refusal that has been waiting to ask.
+            self.wallet.take_question_of_terms();
             self.chassis.with_turn(now, |turn| reader.refresh(turn));
         }
     }
 
-    /// See [`Reader::is_behind`].
-    pub fn is_charter_behind(&self) -> Option<bool> {
-        self.reader.as_ref().map_or(Some(false), Reader::is_behind)
+    /// A market day has hundreds of refusals, and a question for each would jam it. They wait until it eases.
+    fn may_ask_for_terms(&mut self, now: Time) -> bool {
+        self.reader.is_some()
+            && self.chassis.with_turn(now, |turn| !turn.carrier.is_in_crowd() || turn.are_relays_idle())
     }
 
-    /// Whether a new request may be refused by a charter that the steward may have amended since.
+    /// See [`Reader::is_behind`].
+    pub fn is_charter_behind(&self) -> Option<bool> {
+        self.reader.as_ref().map_or(Some(false), |reader| reader.is_behind(self.charter()))
+    }
+
+    /// Whether a new request may be refused by a charter that the steward may have amended since, and a relay may be asked.
     pub fn may_refuse_on_old_terms(&mut self, now: Time, request: RequestId, purchase: &Purchase) -> bool {
-        self.reader.is_some()
+        self.may_ask_for_terms(now)
             && self.chassis.with_turn(now, |turn| self.wallet.may_refuse(turn, request, purchase))
     }
 
@@ -127,12 +135,22 @@ impl Handset {
 
     /// Tells the reader of whatever suggests that this handset, or another, lacks an amendment.
     pub(super) fn brief_reader(&mut self, now: Time) {
+        let may_ask = self.wallet.wants_terms() && self.may_ask_for_terms(now);
         let Some(reader) = &mut self.reader else { return };
+        if self.wallet.awaits_terms() && reader.is_behind(self.chassis.atlas.charter()) == Some(false) {
+            self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
+        }
+        if may_ask && self.wallet.take_question_of_terms() {
+            self.chassis.with_turn(now, |turn| reader.refresh(turn));
+        }
         let is_heir =
             self.desk.as_ref().is_some_and(|desk| desk.awaits_handover(self.chassis.atlas.charter()));
         reader.watch(now, is_heir || !self.wallet.is_settled());
         self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
-        if self.chassis.verifier.take_failure() | self.wallet.take_want_of_amendment() {
+        if self.chassis.verifier.take_failure()
+            | self.wallet.take_want_of_amendment()
+            | (may_ask && self.wallet.awaits_terms())
+        {
             self.chassis.with_turn(now, |turn| reader.doubt(turn));
         }
     }

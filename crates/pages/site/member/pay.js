@@ -12,6 +12,8 @@ const NOTE_LETTERS_MAX = 200;
 const REPEAT_S = 10 * 60;
 /** How many payments' first tries the browser remembers. */
 const TRIES_MAX = 100;
+/** An answer that takes longer than this is explained. */
+const PATIENCE_MS = 1000;
 
 const greet = (payee) => h("div.person", {}, avatar(payee), h("h2", {}, theirs(payee)));
 
@@ -61,8 +63,15 @@ export async function confirm(values) {
   const twin = earlier.find((made) => made.payee === payee && made.amount === amount &&
     (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
 
+  const wait = h("p.note.waiting", { hidden: true }, "Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.");
   const submit = async () => {
-    await post("/v1/payments", { ...order, start: await startOfFirstTry(id) });
+    const timer = setTimeout(() => (wait.hidden = false), PATIENCE_MS);
+    try {
+      await post("/v1/payments", { ...order, start: await startOfFirstTry(id) });
+    } finally {
+      clearTimeout(timer);
+      wait.hidden = true;
+    }
     go("payment", { id }, { replace: true });
   };
   const back = link("pay", { payee, amount: money(amount), note, sale, changing: 1 });
@@ -75,9 +84,10 @@ export async function confirm(values) {
       twin && h("p.note.waiting", {}, twin.state === "pending"
         ? "The same payment is already pending. If you go on, you pay twice."
         : `You paid them the same amount ${duration(now_s - twin.keyed_s)} ago. If you go on, you pay again.`),
-      frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will be refused. Ask them to thaw it, or to move your account to a new one."),
+      frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one."),
       checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
       form(submit, h("button.large", {}, `Pay ${money(amount)}`)),
+      wait,
       h("a.button.plain", { href: back }, "Change"),
       h("small", {}, "Once it is paid, only they can give it back."),
     ],

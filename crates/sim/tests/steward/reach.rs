@@ -303,6 +303,39 @@ fn a_member_who_keeps_asking_for_amendments_gets_past_a_dead_keeper() {
     assert_eq!(editions, [0, 1]);
 }
 
+/// Fay may spend nothing, and that `raise` is made while she is away. What becomes of a payment when she is back?
+fn pay_after_missing(raise: Task, faults: impl IntoIterator<Item = (u64, Verb)>) -> Option<Outcome> {
+    let node = || "h2".to_string();
+    let away = [(HOUR, Verb::Pause { node: node() }), (6 * HOUR, Verb::Resume { node: node() })];
+    let events = away.into_iter().chain(faults).chain([(7 * HOUR, pay("m2", "m1"))]);
+    let scenario = scenario_in(valley(&beside_two_more(5.7), 1), events);
+    let mut simulation = play(&scenario, &[(10, fays_limit(0)), (2 * HOUR, raise)], 7 * HOUR - 60);
+    assert_eq!(handset(&scenario, &simulation, FAY).charter().edition(), 1);
+    play_on(&mut simulation, 12 * HOUR);
+    handset(&scenario, &simulation, FAY).payments()[0].outcome
+}
+
+fn fays_limit(hundredths: u64) -> Task {
+    Task::Amend(Change::Limit { member: FAY, limit: hundredths.try_into().unwrap() })
+}
+
+#[test]
+fn a_payment_is_judged_by_the_latest_limit_though_the_keeper_is_dead_or_no_relay_is_in_reach() {
+    let out_of_reach = [(6 * HOUR, Verb::Cut { sites: vec!["far".into()] }), (9 * HOUR, Verb::Heal)];
+    for faults in [vec![], vec![off(3 * HOUR, "r7")], out_of_reach.into()] {
+        assert_eq!(pay_after_missing(fays_limit(100), faults.clone()), Some(Outcome::Completed));
+        assert_eq!(pay_after_missing(fays_limit(99), faults), Some(Outcome::Refused));
+    }
+}
+
+#[test]
+#[should_panic(expected = "refused on the word of a relay that is behind")]
+fn and_though_the_relays_in_reach_have_missed_it_too() {
+    let sites = ["far", "r7", "r8", "r9"].map(String::from).into();
+    let outcome = pay_after_missing(fays_limit(100), [(HOUR, Verb::Cut { sites }), (9 * HOUR, Verb::Heal)]);
+    assert_ne!(outcome, Some(Outcome::Refused), "refused on the word of a relay that is behind");
+}
+
 /// The old relay runs on for three hours before its successor takes its place.
 #[test]
 fn the_steward_replaces_the_only_relay_that_the_desk_hears_while_it_is_alive() {

@@ -18,7 +18,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{Application, Card};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
 use harrow_charter::{Amount, Charter, MemberId, SiteId};
-use harrow_node::{Handset, Purchase};
+use harrow_node::{Handset, Purchase, Terms};
 use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
 
@@ -108,26 +108,30 @@ pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result
     Ok(())
 }
 
-/// A refusal is final, and the handset may have missed a higher limit or a thaw. So it first asks a relay for any
-/// amendments. If they do not come soon, it goes by what it has. A repeat of a request that has this `id` does not wait.
-pub(super) async fn await_terms(caller: &Caller, id: RequestId, purchase: &Purchase) -> Result<(), Problem> {
+/// A payment is refused only by terms that a relay has borne out. If one does so soon, the refusal can be given at once and
+/// needs no certificate. If not, the payment is keyed in and waits. A repeat of a request that has this `id` does not wait.
+pub(super) async fn await_terms(
+    caller: &Caller,
+    id: RequestId,
+    purchase: &Purchase,
+) -> Result<Terms, Problem> {
     let (began, mut is_first) = (Instant::now(), true);
     loop {
         let purchase = purchase.clone();
         let look = move |turn: Turn<Handset>| {
-            if !turn.node.may_refuse_on_old_terms(turn.now, id, &purchase) {
-                return Some(false);
-            } else if is_first {
+            let may_refuse = turn.node.may_refuse_on_old_terms(turn.now, id, &purchase);
+            if may_refuse && is_first {
                 turn.node.refresh_charter(turn.now);
             }
-            turn.node.is_charter_behind()
+            may_refuse.then(|| turn.node.is_charter_behind())
         };
         match caller.handle.ask(look).await? {
-            Some(false) => return Ok(()),
-            None if began.elapsed() > ANSWER_WAIT => return Ok(()),
-            Some(true) if began.elapsed() > RELEASE_WAIT => return Ok(()),
-            _ => tokio::time::sleep(RELEASE_LOOK_GAP).await,
+            Some(Some(false)) => return Ok(Terms::Current),
+            Some(None) if began.elapsed() <= ANSWER_WAIT => {}
+            Some(Some(true)) if began.elapsed() <= RELEASE_WAIT => {}
+            _ => return Ok(Terms::MayBeOld),
         }
+        tokio::time::sleep(RELEASE_LOOK_GAP).await;
         is_first = false;
     }
 }

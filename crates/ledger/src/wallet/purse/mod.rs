@@ -44,11 +44,12 @@ use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::clerk::Handover;
-use super::client::{Outcome, PayError, Payment, Purchase, Waiting};
+use super::client::{Outcome, PayError, Payment, Purchase, Terms, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::payments::{Keyed, Means, Payments, Stage};
 use super::receipts::ReceiptTags;
+use super::terms::Inquiry;
 use super::till::Till;
 use crate::message::{Message, Nonce};
 use crate::papers::{Bypass, Certificate, Deed, Order, Reason, Record, Statement};
@@ -99,6 +100,7 @@ pub struct Purse {
     pub(super) heeded: Option<(u32, Amount)>,
     /// The number at which a curb has overtaken the payment that was signed.
     pub(super) curbed_at: Option<Seq>,
+    pub(super) inquiry: Inquiry,
     /// The last amendment that brought the member back after they had left.
     pub(super) returned_by: Option<u32>,
     pub(super) account: Account,
@@ -137,7 +139,7 @@ pub struct Purse {
     /// Another device's order, which this one has had to put forward.
     pub(super) finishing: Option<Order>,
     /// The account has been moved to a key that this device does not have.
-    is_retired: bool,
+    pub(super) is_retired: bool,
     nudged_at: Option<Time>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
@@ -182,6 +184,7 @@ impl Purse {
             is_guest,
             heeded: super::terms::load_heeded(member, disk)?,
             curbed_at: None,
+            inquiry: Inquiry::default(),
             returned_by: turn.charter.returns().remove(&member),
             account,
             bypass: bypassing::load_bypass(member, disk)?,
@@ -242,7 +245,13 @@ impl Purse {
             || self.till.at_most().is_some_and(|takings| amount > self.credit_left(turn) + takings)
     }
 
-    pub fn pay(&mut self, turn: &mut Turn, request: RequestId, purchase: Purchase) -> Result<(), PayError> {
+    pub fn pay(
+        &mut self,
+        turn: &mut Turn,
+        request: RequestId,
+        purchase: Purchase,
+        terms: Terms,
+    ) -> Result<(), PayError> {
         if self.payments.line().len() >= LINE_MAX {
             return Err(PayError::TooManyPending);
         } else if self.may_refund_twice(&purchase) {
@@ -251,7 +260,12 @@ impl Purse {
         if self.is_guest {
             self.till.forget_ceilings();
         }
-        let is_refused = self.is_surely_refused(turn, purchase.payee, purchase.amount.into());
+        let place = self.payments.count();
+        if terms == Terms::Current {
+            self.inquiry.vouch_for(place);
+        }
+        let is_refused = self.is_surely_refused(turn, purchase.payee, purchase.amount.into())
+            && self.seek_terms_for(turn, place);
         let mark = self.draw_mark(turn);
         let must_mark = self.is_guest || self.is_unfenced || self.fence_at.is_some();
         let funds = i128::from(turn.charter.member(self.member).credit_limit) + self.till.at_least();
@@ -460,6 +474,7 @@ impl Purse {
                     (None, Some(Waiting::Unlocking))
                 }
                 Stage::InLine if self.attempt.is_some() => (None, Some(Waiting::Witnesses)),
+                Stage::InLine if self.inquiry.holds_up(keyed.place) => (None, Some(Waiting::Terms)),
                 Stage::InLine => (None, Some(Waiting::Funds)),
             };
             let is_overtaken =

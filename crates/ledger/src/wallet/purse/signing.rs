@@ -52,17 +52,28 @@ impl Purse {
     }
 
     /// A payment may need takings that the witnesses can neither prove nor rule out (`open_votes.rs`), which can last for
-    /// good, or that the relays are too busy to be asked about. The next request that can be decided goes before it.
+    /// good, or that the relays are too busy to be asked about. Or its refusal may wait for a relay's word on the terms.
+    /// The next request that can be decided goes before it.
     fn give_way(&mut self, turn: &mut Turn) {
         let on_disk = || self.spares_summaries(turn).then(|| self.till.at_least());
-        let Some(spendable) = self.till.spendable_at_most().or_else(on_disk) else { return };
+        let spendable = self.till.spendable_at_most().or_else(on_disk);
         let is_stuck = |keyed: &Keyed| {
             let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
-            amount > self.credit_left(turn) + spendable
-                && !keyed.wants_release
-                && !self.is_surely_refused(turn, payee, amount)
+            if keyed.wants_release {
+                false
+            } else if self.is_surely_refused(turn, payee, amount) {
+                !self.knows_terms_for(turn, keyed.place)
+            } else {
+                spendable.is_some_and(|spendable| amount > self.credit_left(turn) + spendable)
+            }
         };
         let stuck = self.payments.line().take_while(|(_, keyed)| is_stuck(keyed)).count();
+        let is_refused =
+            |it: &&Keyed| self.is_surely_refused(turn, it.purchase.payee, it.purchase.amount.into());
+        let passed = self.payments.line().take(stuck).map(|(_, keyed)| keyed);
+        if let Some(place) = passed.filter(is_refused).map(|keyed| keyed.place).max() {
+            self.inquiry.want(place);
+        }
         if stuck > 0 {
             self.payments.move_to_front(turn, stuck);
         }
@@ -111,6 +122,10 @@ impl Purse {
             let deed = if keyed.wants_release {
                 Deed::Void(Reason::Released)
             } else if self.is_surely_refused(turn, payee, cost - self.signed_to_self()) {
+                if !self.knows_terms_for(turn, keyed.place) {
+                    self.inquiry.want(keyed.place);
+                    break;
+                }
                 Deed::Void(Reason::Refused)
             } else if from_takings <= self.till.at_least()
                 && self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
@@ -143,14 +158,15 @@ impl Purse {
         payments.filter(|(payee, _)| *payee == self.member).map(|(_, amount)| i128::from(amount)).sum()
     }
 
-    /// What to sign for a request, or `None` until the wards have said more about the member's takings.
+    /// What to sign for a request, or `None` until the wards have said more about the member's takings, or a relay
+    /// about the terms.
     fn decide(&mut self, turn: &mut Turn, keyed: &Keyed) -> Option<Deed> {
         let Purchase { payee, amount, .. } = keyed.purchase;
         let from_takings = i128::from(amount) - self.credit_left(turn);
         if keyed.wants_release {
             Some(Deed::Void(Reason::Released))
         } else if self.is_surely_refused(turn, payee, amount.into()) {
-            Some(Deed::Void(Reason::Refused))
+            self.seek_terms_for(turn, keyed.place).then_some(Deed::Void(Reason::Refused))
         } else if from_takings > self.till.at_least() {
             self.seek_takings(turn);
             None
