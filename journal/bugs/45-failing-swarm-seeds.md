@@ -87,3 +87,5 @@ The valley has one channel, where a payer who has been in a market's crowd in th
 `a_payee_who_lacked_amendments_has_the_certificate…` in `sim/tests/steward.rs` was expected to fail, and is otherwise unchanged.
 
 **Cost.** Forged certificates can make a handset do 16 more checks at each replacement, or push a true one out, which then comes with the payer's next try as before. No format changes.
+
+After later fixes that seed came in time, with nothing in them aimed at it. With its events a few milliseconds later the last payment came at 22,610 s, so the test now plays six such variants, and demands the same of each.

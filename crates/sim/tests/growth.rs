@@ -305,17 +305,21 @@ impl Watcher for Names {
 }
 
 /// Seventeen relays stand in a row on one channel, a witness lies, and all lose power twice. The storm is over at 1,100 s.
+/// One run can be in time by luck, so it is also played with its events some milliseconds later.
 #[test]
 #[should_panic(expected = "the jam outlasts the storm")]
 fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_storm() {
-    let trial = Trial::draw_for(20825, Business::Growing, None);
-    let verdict = trial.play(());
-    let run = verdict.run.expect("nothing panicked");
-    let fates = Fates::of(&trial.scenario, &run.record);
-    let of_the_storm = fates.payments.iter().filter(|it| it.asked < Time::from_secs(1100));
-    let last = of_the_storm.filter_map(|it| it.arrived).max();
-    assert!(last < Some(Time::from_secs(1100 + 7200)), "the jam outlasts the storm until {last:?}");
-    assert_eq!(verdict.failures, [""; 0], "the jam outlasts the storm");
+    for delay_ms in 0..6 {
+        let mut trial = Trial::draw_for(20825, Business::Growing, None);
+        trial.scenario.events.iter_mut().for_each(|it| it.at += std::time::Duration::from_millis(delay_ms));
+        let verdict = trial.play(());
+        let run = verdict.run.expect("nothing panicked");
+        let fates = Fates::of(&trial.scenario, &run.record);
+        let of_the_storm = fates.payments.iter().filter(|it| it.asked < Time::from_secs(1100));
+        let last = of_the_storm.filter_map(|it| it.arrived).max();
+        assert!(last < Some(Time::from_secs(1100 + 7200)), "the jam outlasts the storm until {last:?}");
+        assert_eq!(verdict.failures, [""; 0], "the jam outlasts the storm");
+    }
 }
 
 /// The host's handset misses every broadcast, and texts wait an hour at its relay. The lodger's admission is the third amendment.
