@@ -163,4 +163,5 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [156](156-stamped-before-the-date-came.md) | A payment keyed in just after a start with a wrong clock was left out of the payee's total for the day | fixed |
 | [157](157-new-spending-against-old-takings.md) | A payment that the account always covered was refused, after money was taken and spent between a handset and a guest | fixed |
 | [158](158-a-receipt-for-a-second-order.md) | A payee gave a receipt for a payment that it did not store, after a ward had lost its records | fixed |
+| [166](166-a-payment-that-is-not-listed-yet.md) | A payment that waited for the terms was not listed, so the page gave no warning of a second | partly fixed |
 | [167](167-copies-from-another-ward.md) | A member who had been brought back never got a later payment whose payer's handset had died | fixed |

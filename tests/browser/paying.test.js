@@ -1,5 +1,5 @@
 import { rmSync } from "node:fs";
-import { HOSTILE, MALLORY, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
+import { HOSTILE, MALLORY, call, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
 
 test("a member picks a name, mends a slip, and pays once however often they tap", async ({ valley }) => {
   const ada = await valley.open("Ada");
@@ -111,6 +111,28 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await ada.goto(first);
   await expect(heading(ada, "Paid")).toBeVisible();
   await expect(bruno.getByRole("region", { name: "Today" })).toContainText("1 payment4.50");
+});
+
+test("a payment that the handset has yet to answer counts as pending when the same is keyed in again", async ({ valley }) => {
+  const ada = await valley.open("Ada");
+  const isHeld = new Promise((hold) => ada.route("**/v1/payments", (route) => (route.request().method() === "POST" ? hold() : route.continue())));
+  await preparePayment(ada, "Bruno", "4.50");
+  await press(ada, "Pay 4.50");
+  await isHeld;
+  await preparePayment(ada, "Bruno", "4.50");
+  await expect(ada.getByText("The same payment is already pending")).toBeVisible();
+});
+
+test("and another phone finds it listed while the handset asks a relay about the terms", async ({ valley }) => {
+  const { nodes } = (await call(valley.link, "/v1/valley")).body;
+  for (const { name } of nodes.filter(({ members }) => !members.length)) await valley.mischief({ do: "kill", node: name });
+  const { link } = await valley.handset("Ada");
+  const answeredAt = call(link, "/v1/payments", { id: 1, payee: "Bruno", amount: 90_000 }).then(Date.now);
+  await expect.poll(async () => (await call(link, "/v1/payments")).body).toHaveLength(1);
+  const listedAt = Date.now();
+  // See journal/bugs/166-a-payment-that-is-not-listed-yet.md.
+  test.fail();
+  expect((await answeredAt) - listedAt).toBeGreaterThan(4000);
 });
 
 test("the page will not pay nothing, or oneself", async ({ valley }) => {

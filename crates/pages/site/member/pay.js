@@ -1,6 +1,6 @@
 // Paying, in three steps: who, how much, and are you sure. A stall's code leads straight to the last.
 
-import { freshId, get, post } from "../shared/api.js";
+import { freshId, get, post, unanswered } from "../shared/api.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { duration, money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
@@ -58,9 +58,11 @@ export async function confirm(values) {
   const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "", sale };
   const { id, payee, amount, note } = order;
   const { room, now_s, checked, frozen } = me.account;
+  // The handset lists a payment only once it has taken it, which can wait for a relay's answer.
+  const sent = unanswered("/v1/payments").filter((it) => it.id !== id).map((it) => ({ ...it, state: "pending" }));
   const earlier = (await get("/v1/payments")).reverse();
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
-  const twin = earlier.find((made) => made.payee === payee && made.amount === amount &&
+  const twin = [...sent, ...earlier].find((made) => made.payee === payee && made.amount === amount &&
     (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
 
   const wait = h("p.note.waiting", { hidden: true }, "Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.");

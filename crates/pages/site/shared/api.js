@@ -48,9 +48,18 @@ export function withQuery(path, values = {}) {
 
 export const get = async (path, query, signal) => (await call("GET", withQuery(path, query), null, signal)).json();
 
+const posts = new Set();
+
+/** What this page has posted there, and has had no answer to yet. */
+export const unanswered = (path) => [...posts].filter((it) => it.path === path).map((it) => it.body);
+
 /** A file is sent as it is, and anything else as JSON. */
-export const post = async (path, body = {}) =>
-  (await call("POST", path, body instanceof Blob ? body : JSON.stringify(body))).json();
+export async function post(path, body = {}) {
+  const request = { path, body };
+  posts.add(request);
+  const sent = call("POST", path, body instanceof Blob ? body : JSON.stringify(body));
+  return (await sent.finally(() => posts.delete(request))).json();
+}
 
 export const download = async (name, path, query) => save(name, await (await call("GET", withQuery(path, query))).blob());
 
