@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use harrow_daemon::api::backups::Loss;
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::{Door, Knock, NewPin, Session};
@@ -129,6 +129,11 @@ pub async fn run(command: Command) -> Result<()> {
                         Err(_) => tokio::time::sleep(START_POLL_GAP).await,
                     }
                 }
+            } else if backup.is_some() {
+                bail!(
+                    "the words are taken, but the backup is not restored yet: {}, and give --backup again with that",
+                    progress(&door)
+                );
             }
             handset.report(&door, progress)
         }

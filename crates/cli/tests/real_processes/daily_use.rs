@@ -113,3 +113,24 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
     succeeds(Command::new("kill").arg(demo.0.id().to_string()));
     eventually("the demo has ended", || demo.0.try_wait().unwrap().is_some());
 }
+
+#[test]
+fn a_backup_that_is_given_before_the_last_housemates_words_is_not_dropped_in_silence() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut demo = Running::start(harrow(&["demo", "--quiet"]).env("TMPDIR", scratch.path()));
+    let said = demo.says(" pay ");
+    let link = said.split_whitespace().find(|word| word.starts_with("http://")).unwrap();
+    let valley = crate::deadlock::call(link, "GET /v1/valley", serde_json::Value::Null);
+    let valley: serde_json::Value = serde_json::from_str(&valley).unwrap();
+    let farm = valley["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "handset-4").unwrap();
+    let secrets =
+        [("HARROW_WORDS", farm["members"][0]["words"].as_str().unwrap()), ("HARROW_NEW_PIN", "2468")];
+    let nodes = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path().join("nodes");
+
+    let mut recover = harrow(&["recover", "--handset", "spare", "--backup", "../charter.bin"]);
+    let said = fails(recover.current_dir(&nodes).envs(secrets));
+    assert!(said.contains("now the same for Dan") && said.contains("give --backup again"), "{said}");
+
+    succeeds(Command::new("kill").arg(demo.0.id().to_string()));
+    eventually("the demo has ended", || demo.0.try_wait().unwrap().is_some());
+}
