@@ -120,6 +120,7 @@ pub fn keep_vouched(
     if !speaks.contains(&holder) {
         harrow_steward::drop_withheld(backup)?;
     }
+    harrow_steward::drop_withheld_rekeying(backup, charter.member(holder).handset)?;
     harrow_steward::keep_genuine_notices(charter, backup, verifier)?;
     Ok(&writers | &others)
 }

@@ -76,6 +76,19 @@ pub fn drop_withheld(disk: &mut Disk) -> Result<(), Damaged> {
     drop_from(disk, first)
 }
 
+/// Takes out of a backup a withheld handover to this very handset. Its new key is in no backup, and may have been lost with
+/// the handset. If the handover has gone out since, it is fetched again.
+pub fn drop_withheld_rekeying(backup: &mut Disk, handset: HandsetId) -> Result<(), Damaged> {
+    let Some(((), first)) = WITHHELD.load::<Vec<_>>(backup)?.pop() else { return Ok(()) };
+    let is_rekeying = |it: &Amendment| matches!(&it.change, Change::HandOver(to) if to.handset == handset);
+    // Nothing is signed after a handover until that has gone out.
+    match AMENDMENTS.load::<BTreeMap<_, _>>(backup)?.pop_last().filter(|(_, it)| is_rekeying(it)) {
+        Some((number, _)) if number == first => drop_withheld(backup),
+        Some((number, _)) if number > first => drop_from(backup, number),
+        _ => Ok(()),
+    }
+}
+
 /// For a damaged disk on which the mark on withheld amendments may have been.
 pub fn doubt_withheld(disk: &mut Disk) -> Result<(), Damaged> {
     if WITHHELD.load::<Vec<_>>(disk)?.is_empty() {

@@ -25,7 +25,8 @@ pub use answers::Load;
 pub use crier::{Audience, Crier};
 pub use desk::Desk;
 pub use gossip::{
-    doubt_withheld, drop_rivals, drop_withheld, has_foreign_amendments, keep_amendments, restore,
+    doubt_withheld, drop_rivals, drop_withheld, drop_withheld_rekeying, has_foreign_amendments,
+    keep_amendments, restore,
 };
 pub use notice::{NOTICE_BYTES_MAX, Notice};
 pub use reader::{Reader, keep_genuine_notices};
