@@ -24,6 +24,7 @@ pub const STEPS: &[Step] = &[
     extend_totals,
     harrow_node::drop_old_horizons,
     extend_sales,
+    drop_means,
 ];
 
 /// From here on, a relay whose disk lacks this mark is taken to have been wiped.
@@ -63,6 +64,12 @@ fn extend_payments(rows: &mut Disk) -> Result<(), Damaged> {
 /// From here on, so does a sale.
 fn extend_sales(rows: &mut Disk) -> Result<(), Damaged> {
     rows.iter_mut().filter(|(key, _)| key.first() == Some(&0x60)).for_each(|(_, row)| row.push(0));
+    Ok(())
+}
+
+/// From here on, a request that has its means is known to be later than any closing that kept no marks of takeovers.
+fn drop_means(rows: &mut Disk) -> Result<(), Damaged> {
+    rows.retain(|key, _| key.first() != Some(&0x2a));
     Ok(())
 }
 

@@ -44,7 +44,7 @@ pub struct Totals {
     /// figure, it is a floor, and is never added to.
     pub proven: BTreeMap<(MemberId, WardId), i128>,
     /// The [kept marks](super::Mark::KEPT) that ended a request, so that a device can tell that its own is not among them.
-    /// `None` in totals from before these were kept.
+    /// `None` in totals from before these were kept, which can have ended no request of this version's.
     pub takeovers: Option<BTreeMap<MemberId, Marks>>,
     /// The latest midnight that the ward has closed, if that is later than this closing's, since the date has gone back.
     pub later_midnight: Option<Stamp>,
@@ -56,11 +56,7 @@ impl Totals {
     }
 
     pub fn takeovers_of(&self, member: MemberId) -> Marks {
-        match &self.takeovers {
-            Some(kept) => kept.get(&member).copied().unwrap_or_default(),
-            None if self.accounts.contains_key(&member) => Marks::ANY,
-            None => Marks::default(),
-        }
+        self.takeovers.as_ref().and_then(|kept| kept.get(&member)).copied().unwrap_or_default()
     }
 
     pub fn counts(&self, order: &Order) -> bool {

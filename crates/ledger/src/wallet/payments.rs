@@ -13,7 +13,7 @@ use crate::papers::{Deed, Mark, Order, Reason, SaleNumber};
 use crate::turn::Turn;
 
 pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
-/// Of the requests that may yet be traced.
+/// Of the requests that may yet be traced, unless an earlier version keyed them in.
 pub const MEANS: Table<RequestId, Means> = Table::new(0x2a);
 /// The request of each member's that last went out of turn, and how many they had keyed in by then.
 const OUT_OF_TURN: Table<MemberId, (RequestId, usize)> = Table::new(0x2d);

@@ -1368,9 +1368,9 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
     }
 }
 
-/// Five have signed its bytes as they were, and nobody knows which marks its orders bore.
+/// Five have signed its bytes as they were.
 #[test]
-fn a_closing_from_before_takeovers_were_kept_still_verifies_and_rules_no_request_out() {
+fn a_closing_from_before_takeovers_were_kept_still_verifies() {
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
@@ -1379,8 +1379,60 @@ fn a_closing_from_before_takeovers_were_kept_still_verifies_and_rules_no_request
     let old =
         ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
     assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
-    assert_eq!([ANN, BEN].map(|it| old.takeovers_of(it)), [Marks::ANY, Marks::default()]);
-    assert!(totals.takeovers_of(ANN).is_empty());
+}
+
+/// The witnesses' totals have this in place of the marks of takeovers. Only an audit would see that it is not signed.
+fn set_takeovers(exchange: &mut Exchange, takeovers: Option<Marks>) {
+    for witness in exchange.witnesses(ANN) {
+        let (mut books, mut writes) = (closed(exchange, witness).unwrap(), Writes::default());
+        books.totals.takeovers = takeovers.map(|marks| [(ANN, marks)].into());
+        Table::new(0x13).put(&mut writes, &books.closing.ward, &books);
+        writes.apply_to(exchange.disks.get_mut(&witness).unwrap());
+        exchange.switch_on(witness);
+    }
+    exchange.wait_s(3600);
+}
+
+fn a_blank_handset_pays_and_restarts(takeovers: Option<Marks>) {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    set_takeovers(&mut exchange, takeovers);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let (requests, disk) = pay_and_back_up(&mut exchange, 1);
+    exchange.restart_from(handset(ANN), disk);
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it is not paid");
+}
+
+#[test]
+fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_the_books() {
+    a_blank_handset_pays_and_restarts(None);
+}
+
+/// The versions in between filled the filter of such an account, so the marks that they closed are not known.
+#[test]
+#[should_panic(expected = "it is not paid")]
+fn and_though_a_later_version_has_filled_the_filter() {
+    a_blank_handset_pays_and_restarts(Some(Marks::ANY));
+}
+
+/// Its mark may have the top bit, and the handset's clock makes it young. The upgrade leaves such a request no means.
+#[test]
+fn an_earlier_versions_request_is_not_paid_again_though_the_closed_books_lack_its_mark() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), Disk::new());
+    let (_, mut backup) = pay_and_back_up(&mut exchange, 1);
+    let backed_up_at = exchange.now;
+    backup.retain(|key, _| key[0] != 0x2a);
+    exchange.settle();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    set_takeovers(&mut exchange, None);
+    exchange.clock_lags.insert(handset(ANN), exchange.now.since(backed_up_at));
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(4 * 3600);
+    assert_eq!([ANN, CAT].map(|member| exchange.balance(member)), [-800, 500]);
 }
 
 #[test]

@@ -82,7 +82,9 @@ impl Purse {
         line.sort_by_key(|(_, keyed)| keyed.place);
         for (place, (request, keyed)) in line.iter().enumerate() {
             let (mark, is_fresh) = (self.mark_for(keyed), self.payments.is_fresh(keyed));
-            let may_show = takeovers != Marks::ANY && keyed.must_mark && (mark.takes_over() || self.is_guest);
+            // A request with no means is an earlier version's, and may be in books that were closed without their marks.
+            let is_filtered = takeovers != Marks::ANY && self.payments.means.contains_key(request);
+            let may_show = is_filtered && keyed.must_mark && (mark.takes_over() || self.is_guest);
             let is_barred = may_show && keyed.marks().into_iter().any(|it| takeovers.covers(Marks::of(it)));
             // What a guest signs in the run in which it was keyed in leaves no mark in the closed books.
             let would_show = may_show && (!self.is_guest || is_fresh && !signed.contains(request));
