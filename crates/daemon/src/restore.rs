@@ -96,7 +96,7 @@ pub fn trial(
     Handset::new(boot, Owner::Household { members, forwards: false })
 }
 
-/// A machine starts from rows that name a vacancy, but nothing could be shown of them.
+/// A machine starts though an absent housemate's texts name a vacancy, but would not once that housemate is back.
 fn knows_everyone(handset: &Handset) -> bool {
     handset.counterparts().into_iter().all(|member| handset.charter().is_member(member))
 }

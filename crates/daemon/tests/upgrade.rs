@@ -5,11 +5,12 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use harrow_base::Time;
 use harrow_base::disk::{Disk, Table, Writes};
+use harrow_base::{Start, Time};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Slip, Steward, Successor};
@@ -20,8 +21,9 @@ use harrow_daemon::{
     write_charter,
 };
 use harrow_ledger::audit::audit;
-use harrow_node::pairing::{SALES, refund_of};
-use harrow_node::{Handset, Node, SALES_KEPT, Taking};
+use harrow_ledger::papers::{Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Totals};
+use harrow_node::pairing::{SALES, Sale, refund_of};
+use harrow_node::{Atlas, Boot, Handset, Node, Owner, SALES_KEPT, Taking};
 use redb::TableDefinition;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -167,6 +169,13 @@ async fn assert_the_payees_feed_is_kept(payee: &Client) {
     let has =
         |field: &str, value: Value| feed["notices"].as_array().unwrap().iter().any(|it| it[field] == value);
     assert!(has("body", "Any cheddar left?".into()) && has("amount", 320.into()), "{feed}");
+}
+
+/// A request that has them is taken for one whose takeover any closed books would show.
+#[test]
+fn an_upgrade_leaves_no_pending_request_its_means() {
+    let rows = upgrade([(vec![0x2a, 1], vec![0, 0])].into(), 11, STEPS).unwrap();
+    assert_eq!(rows, Disk::new());
 }
 
 /// Even one in whose ward nothing was ever paid.
@@ -698,6 +707,95 @@ async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment
 async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
     let payment = (vec![0x20, 0], Some(Vec::new()));
     assert_it_is_salvaged(Writes([payment].into())).await;
+}
+
+/// Whether a handset and its desk start from the payer's rows and these.
+fn starts_with(valley: &TempDir, charter: &Charter, added: impl FnOnce(&mut Writes)) -> bool {
+    let (folder, mut writes) = (folder(valley, "payer"), Writes::default());
+    let (mut disk, secret) = (rows_of(&folder), folder.keys().unwrap().secrets().next().unwrap().1);
+    added(&mut writes);
+    writes.apply_to(&mut disk);
+    let (atlas, start, now) = (Atlas::new(charter.clone().into()).into(), Start::Restart, Time::ZERO);
+    let boot = Boot { atlas, verifier: Arc::new(Pairings), disk: &disk, start, entropy: [0; 32], now };
+    let owner = Owner::Household { members: vec![(MemberId(0), secret)], forwards: false };
+    Handset::new(boot, owner).and_then(|mut it| it.open_desk(now, steward(), &disk, start)).is_ok()
+}
+
+/// It then waits for the amendments that it has lost. A certificate that it has only passed on may name a vacancy.
+#[test]
+fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lacks() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let (charter, own, payees) = (with_steward(&valley), MemberId(0), rows_of(&folder(&valley, "payee")));
+    let paid = harrow_ledger::audit::certificates(&rows_of(&folder(&valley, "relay"))).unwrap();
+    let paid = paid.into_iter().find(|it| it.batch.orders[0].payment().is_some()).unwrap();
+    let (order, ward) = (paid.batch.orders[0], paid.batch.ward);
+    let with = |order: Order| {
+        let mut certificate = paid.clone();
+        certificate.batch.orders.push(order);
+        certificate
+    };
+    let starts = |member: MemberId| {
+        let payment = Order { deed: Deed::Pay { payee: member, amount: Amount::ZERO }, ..order };
+        let (paying, paid) = (with(Order { payer: member, ..order }), with(payment));
+        let key = (ward, Record::Certificate(with(order)).key());
+        let closed = |totals: Totals| {
+            let bytes = totals.to_bytes();
+            ClosedBooks::read(&Closing::unsigned(ward, Stamp(0), &bytes), &bytes).unwrap()
+        };
+        let sale = SALES.load::<Vec<_>>(&payees).unwrap().remove(0).1;
+        let sale = Sale { seller: own, customer: Some(member), ..sale };
+        let taking = payees.iter().find(|(key, _)| key[0] == 0x23).unwrap().1;
+        let account = |last: &Certificate| (1, 0, 0, 0, Some(last.clone()), 0, 0, 0);
+        let delivery = |order: Order, certificate: &Certificate| (order, certificate.clone(), 0, 0);
+        let accounts = Totals { accounts: [(member, Default::default())].into(), ..Totals::default() };
+        let rows: [&dyn Fn(&mut Writes); 9] = [
+            &|it| SALES.put(it, &sale.id, &sale),
+            &|it| drop(it.0.insert(vec![0x23, 0, member.0 as u8, 0], Some(taking.clone()))),
+            &|it| Table::new(0x31).put(it, &(own, member), &0),
+            &|it| Table::new(0x74).put(it, &key, &paying),
+            &|it| Table::new(0x75).put(it, &ward, &closed(accounts.clone())),
+            &|it| Table::new(0x74).put(it, &key, &paid),
+            &|it| {
+                Table::new(0x75).put(
+                    it,
+                    &ward,
+                    &closed(Totals { paid: [(member, 0)].into(), ..Totals::default() }),
+                )
+            },
+            &|it| Table::new(0x21).put(it, &own, &account(&paying)),
+            &|it| Table::new(0x22).put(it, &(own, 0), &delivery(payment, &paid)),
+        ];
+        rows.map(|row| starts_with(&valley, &charter, row))
+    };
+    assert_eq!(starts(MemberId(1)), [true; 9]);
+    let vacancy = charter.vacancies().next().unwrap().0;
+    assert_eq!(starts(vacancy), [false, false, false, false, false, true, true, true, true]);
+    assert_eq!(starts(MemberId(120)), [false; 9]);
+}
+
+/// The new key was only on the handset that is lost. A handover to another handset loses no key.
+#[tokio::test]
+async fn a_backup_does_not_bring_back_a_withheld_change_of_the_stewards_own_key() {
+    for (handset, kept) in [(0, 1), (1, 2)] {
+        let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+        let (charter, desk, mut writes) =
+            (with_steward(&valley), folder(&valley, "payer"), Writes::default());
+        let frozen = charter.amended(&freeze(&charter), &Pairings).unwrap();
+        let heir = Successor::sign(HandsetId(handset), &Secret::from_seed(&[101; 32]), &frozen);
+        AMENDMENTS.put(&mut writes, &1, &freeze(&charter));
+        AMENDMENTS.put(&mut writes, &2, &Amendment::sign(Change::HandOver(heir), &steward(), &frozen));
+        WITHHELD.put(&mut writes, &(), &1);
+        let (mut rows, seed) = (Disk::new(), desk.keys().unwrap().seeds().next().unwrap());
+        writes.apply_to(&mut rows);
+        let file = backup::seal(&rows, charter.id, &[(MemberId(0), seed)].into()).unwrap();
+
+        desk.set_steward_key(&[100; 32]).unwrap();
+        let desk = start(desk, run_handset).await;
+        desk.visit().upload::<Value>("/v1/backup", file).await.unwrap();
+        let rows = rows_of(&desk.0);
+        assert_eq!(AMENDMENTS.load::<Vec<_>>(&rows).unwrap().len(), kept);
+        assert_eq!(WITHHELD.load::<Vec<_>>(&rows).unwrap(), [((), 1)]);
+    }
 }
 
 /// A recipient turns down a waiting text that came back with a backup, if it has one from another history of that disk.

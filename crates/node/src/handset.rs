@@ -233,7 +233,7 @@ impl Handset {
     /// The members whom its texts, payments and takings name.
     pub fn counterparts(&self) -> BTreeSet<MemberId> {
         let senders = self.inbox().into_iter().map(|entry| entry.text.sender);
-        let recipients = self.outbox().into_iter().map(|entry| entry.text.recipient);
+        let recipients = self.post.iter().flat_map(Post::peers);
         let payers = self.takings().into_iter().map(|taking| taking.payer);
         let payees = self.payments().into_iter().map(|payment| payment.purchase.payee);
         senders.chain(recipients).chain(payers).chain(payees).collect()

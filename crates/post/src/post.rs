@@ -262,6 +262,11 @@ impl Post {
         entries
     }
 
+    /// Those with whom texts have passed, though all have been deleted.
+    pub fn peers(&self) -> impl Iterator<Item = MemberId> {
+        self.conversations.iter().filter(|(_, it)| it.is_real).map(|(pair, _)| pair.peer)
+    }
+
     /// How this text stands, if it is what was written under `request`. It may have been deleted since.
     pub fn written(&self, request: RequestId, text: &Text) -> Option<OutboxEntry> {
         let pair = Pair { own: text.sender, peer: text.recipient };
@@ -318,7 +323,9 @@ impl Post {
         Some(self.conversations.entry(pair).or_insert_with(open))
     }
 
+    /// There is none with a vacancy.
     fn real_conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
+        self.charter.is_member(pair.peer).then_some(())?;
         let conversation = self.conversation(pair)?;
         conversation.is_real = true;
         Some(conversation)

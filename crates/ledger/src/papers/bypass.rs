@@ -34,6 +34,11 @@ impl Bypass {
             && charter.ever(charter.member(self.0.payer).ward, &[], |then| self.0.are_genuine(then, verifier))
     }
 
+    /// Every order that a report shows.
+    pub fn voted(&self) -> Vec<Order> {
+        self.0.latest_votes().into_keys().map(|(_, order)| order).collect()
+    }
+
     /// The orders that may have a certificate.
     pub fn undecided(&self) -> Vec<Order> {
         rules::undecided(&self.0.to_vec()).unwrap_or_default()

@@ -112,6 +112,12 @@ impl Order {
         self.mark.is_none() && !self.all_receipted
     }
 
+    /// Whether the charter has both its numbers, if only as vacancies. One that was read from the air always is.
+    pub fn is_listed(&self, charter: &Charter) -> bool {
+        let payee = self.payment().map_or(self.payer, |(payee, _)| payee);
+        self.payer.max(payee).index() < charter.members.len()
+    }
+
     pub fn is_from_guest(&self) -> bool {
         self.mark.is_some_and(|mark| mark.is_guest)
     }

@@ -283,6 +283,9 @@ impl Deliveries {
     pub fn load(turn: &Turn, payer: MemberId, secret: &Secret, disk: &Disk) -> Result<Self, Damaged> {
         let mut deliveries = Self { payer, open: BTreeMap::new(), attendance: Attendance::default() };
         for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
+            if !row.1.batch.orders.iter().all(|order| order.is_listed(turn.charter)) {
+                return Err(DELIVERIES.damaged());
+            }
             deliveries.open(turn, secret, row, turn.now);
         }
         Ok(deliveries)

@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::MemberId;
+use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::sales::{SALES_KEPT, Tick};
@@ -59,8 +59,12 @@ pub fn is_borne_out(certificate: &Certificate, order: &Order, head: Seq) -> bool
 }
 
 impl Links {
-    pub fn load(payee: MemberId, disk: &Disk) -> Result<Self, Damaged> {
-        let own = LINKS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == payee);
+    /// It leaves out those of payers whom the charter lacks. If one is certified, its taking stops the start.
+    pub fn load(payee: MemberId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+        let own = LINKS
+            .load::<Vec<_>>(disk)?
+            .into_iter()
+            .filter(|((to, payer, _), _)| *to == payee && charter.is_member(*payer));
         let all = own.map(|((_, payer, seq), linked)| ((payer, seq), linked)).collect();
         Ok(Self { payee, all, heads: BTreeMap::new() })
     }

@@ -21,6 +21,7 @@ use super::drawer::{Drawer, Held, Question, TAKINGS};
 use super::links::{LinkedOrder, Links, is_borne_out};
 use super::narrow;
 use super::open_votes::OpenVotes;
+use super::pairing::{SALES, Sale};
 use super::purse::is_idle;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::{Memory, SaleOpening, Tick, Ticker};
@@ -72,16 +73,22 @@ impl Till {
         let ceiling = (!is_restart).then_some(0);
         let mut drawers: Vec<_> =
             turn.charter.wards.iter().map(|_| Drawer { ceiling, ..Drawer::default() }).collect();
+        let ward_of = |payer| turn.charter.is_member(payer).then(|| turn.charter.member(payer).ward);
+        let is_strangers =
+            |sale: &Sale| sale.seller == member && sale.customer.is_some_and(|it| ward_of(it).is_none());
+        if SALES.load::<Vec<_>>(disk)?.iter().any(|(_, sale)| is_strangers(sale)) {
+            return Err(SALES.damaged());
+        }
         for ((_, payer, seq), held) in
             TAKINGS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == member)
         {
-            let ward = turn.charter.members.get(payer.index()).ok_or(TAKINGS.damaged())?.ward;
+            let ward = ward_of(payer).ok_or(TAKINGS.damaged())?;
             drawers[ward.index()].held.insert((payer, seq), held);
         }
         for ((_, payer), archived) in
             ARCHIVES.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
         {
-            let ward = turn.charter.members.get(payer.index()).ok_or(ARCHIVES.damaged())?.ward;
+            let ward = ward_of(payer).ok_or(ARCHIVES.damaged())?;
             drawers[ward.index()].archive.insert(payer, archived);
         }
         let restored = RESTORED_STATEMENTS.load::<Vec<_>>(disk)?;
@@ -92,7 +99,7 @@ impl Till {
             drawer.statement = Some(statement);
             drawer.is_statement_restored = restored.contains(&((member, ward), ()));
         }
-        let (links, started_at) = (Links::load(member, disk)?, turn.now);
+        let (links, started_at) = (Links::load(member, disk, turn.charter)?, turn.now);
         Ok(Self {
             member,
             is_guest,

@@ -14,7 +14,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
 use harrow_ledger::message::Position;
 use harrow_ledger::papers::{
-    Bypass, Certificate, ClosedBooks, Closing, Copying, Record, RecordKey, Seat, Stamp, Wire,
+    Bypass, Certificate, ClosedBooks, Closing, Copying, Order, Record, RecordKey, Seat, Stamp, Wire,
 };
 use harrow_ledger::{Backoff, Turn, position};
 
@@ -102,13 +102,27 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    pub fn load(disk: &Disk) -> Result<Self, Damaged> {
-        let certificates =
-            PILE.load::<Vec<_>>(disk)?.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
-        let bypasses = BYPASSES.load::<Vec<_>>(disk)?.into_iter().map(|(key, it)| (key, Record::Bypass(it)));
+    /// A payer whom the charter lacks shows that amendments are missing. A payee may be a vacancy for good.
+    pub fn load(disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+        let (certificates, bypasses) = (PILE.load::<Vec<_>>(disk)?, BYPASSES.load::<Vec<_>>(disk)?);
+        let closed: BTreeMap<_, ClosedBooks> = CLOSED.load(disk)?;
+        let is_known = |order: &Order| charter.is_member(order.payer) && order.is_listed(charter);
+        let are_known = |ClosedBooks { totals, .. }: &ClosedBooks| {
+            totals.accounts.keys().all(|&payer| charter.is_member(payer))
+                && totals.paid.keys().all(|payee| payee.index() < charter.members.len())
+        };
+        if !certificates.iter().flat_map(|(_, it)| it.certified()).all(|(_, order)| is_known(order)) {
+            return Err(PILE.damaged());
+        } else if !bypasses.iter().all(|(_, it)| charter.is_member(it.0.payer)) {
+            return Err(BYPASSES.damaged());
+        } else if !closed.values().all(are_known) {
+            return Err(CLOSED.damaged());
+        }
+        let certificates = certificates.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
+        let bypasses = bypasses.into_iter().map(|(key, it)| (key, Record::Bypass(it)));
         Ok(Self {
             pile: certificates.chain(bypasses).collect(),
-            closed: CLOSED.load(disk)?,
+            closed,
             moment: None,
             had_left: Vec::new(),
             visits: BTreeMap::new(),

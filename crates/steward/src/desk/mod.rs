@@ -153,7 +153,7 @@ impl Desk {
             reports: Reports::load(turn, disk, start)?,
             last_heard: None,
             vitals: VITALS.load(disk)?,
-            auditor: Auditor::load(disk)?,
+            auditor: Auditor::load(disk, turn.charter)?,
             notices: Notices::load(disk, start, turn.now)?,
         };
         desk.in_office = desk.appointed_key(turn.charter).map(|(key, _)| key.clone());
