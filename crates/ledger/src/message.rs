@@ -116,6 +116,9 @@ messages! {
     54 Remind Upkeep { ward: WardId, payee: MemberId, payments: Vec<(MemberId, Seq)> }
     /// The answer to `Remind`: all but these. The tag is [`reminder_tag`].
     55 Reminded Upkeep { ward: WardId, payee: MemberId, lacking: Vec<(MemberId, Seq)>, tag: Nonce }
+    /// A witness to a payer who keeps showing it a later certificate, and that payer to whoever may be the payee: the ward
+    /// lacks this number. The payee shows it to the ward.
+    56 Lacking Retries { payer: MemberId, seq: Seq }
 
     // Unlocking a number.
 

@@ -162,6 +162,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Offer { order, is_reluctant: true, can_wait_s: 60 },
         Message::Departed { ticket: Ticket::of(&certificate.batch), queue: Queue::of(3.0) },
         Message::Missed { payer, seq },
+        Message::Lacking { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
         Message::Trace {
             sought: Sought { order: order.order, unmarked: Unmarked::Anywhere },

@@ -64,6 +64,10 @@ impl Keyed {
         [self.mark, self.lapse_mark()]
     }
 
+    pub fn is_paid(&self) -> bool {
+        matches!(self.stage, Stage::Certified | Stage::PayeeLeft | Stage::Done(Outcome::Completed))
+    }
+
     pub fn is_lapsed_by(&self, order: &Order) -> bool {
         order.deed == Deed::Void(Reason::Released) && order.mark.is_some_and(|it| it.names(self.lapse_mark()))
     }
@@ -247,10 +251,7 @@ impl Payments {
 
     /// The sum of those that are known to have been paid.
     pub fn paid(&self) -> i128 {
-        let is_paid = |keyed: &&Keyed| {
-            matches!(keyed.stage, Stage::Certified | Stage::PayeeLeft | Stage::Done(Outcome::Completed))
-        };
-        self.all.values().filter(is_paid).map(|keyed| i128::from(keyed.purchase.amount)).sum()
+        self.all.values().filter(|keyed| keyed.is_paid()).map(|keyed| i128::from(keyed.purchase.amount)).sum()
     }
 
     pub fn count(&self) -> usize {

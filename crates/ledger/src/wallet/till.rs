@@ -367,10 +367,14 @@ impl Till {
         }
     }
 
+    pub fn show_to_ward(&self, turn: &mut Turn, payer: MemberId, seq: Seq) {
+        self.certificate(turn, payer, seq).into_iter().for_each(|it| show_ward(turn, it));
+    }
+
     /// Shows a payer nearby, or their ward, the certificate of a payment that they made to this member.
     pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
         if matches!(from, Address::Relay(_)) {
-            return self.certificate(turn, payer, seq).into_iter().for_each(|it| show_ward(turn, it));
+            return self.show_to_ward(turn, payer, seq);
         }
         // The clerk answers too, unless it is in a room.
         if bustle.is_rush(turn.now) && turn.dice.random()

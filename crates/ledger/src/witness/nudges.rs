@@ -5,12 +5,15 @@
 //! too, who may hold a certificate that no witness does.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, SEATS, Urgency};
+use rand::seq::IndexedRandom;
 
 use super::{Witness, ask_payee};
 use crate::message::Message;
+use crate::papers::{Certificate, Order, Record};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 
@@ -19,6 +22,8 @@ const SEAT_GAP: Duration = Duration::from_secs(300);
 const AGAIN: Backoff = Backoff::secs(300 * SEATS as u64, 6 * 3600);
 /// How often a nudge is put off because relays are queueing.
 const PUT_OFFS_MAX: u32 = 12;
+/// A gap is drawn from the first so many.
+const GAPS_MAX: usize = 8;
 
 struct Watch {
     seq: Seq,
@@ -62,6 +67,27 @@ impl Witness {
             // Some device of the member's is still at it.
             Some(watch) => watch.due = watch.due.max(due),
             None => _ = self.nudges.0.insert(payer, Watch { seq, due, sent: 0, put_offs: 0 }),
+        }
+    }
+
+    /// A payer shows its last certificate again, so the numbers before it may be lost to the whole ward, as when it has gone
+    /// on from one survivor's disk. Their payees hold them, and only the payer knows who those are.
+    pub(super) fn name_a_gap(&self, turn: &mut Turn, from: Address, shown: &Certificate) {
+        let is_senders = |order: &&Order| from.handset() == Some(turn.charter.member(order.payer).handset);
+        let is_held = shown.batch.ward == self.ward
+            && self.books.record(&Record::Certificate(shown.clone()).key()).is_some();
+        if !is_held || !self.is_awake() || turn.is_queueing() || turn.is_any_jam_on() {
+            return;
+        }
+        for Order { payer, seq: last, .. } in
+            Vec::from_iter(shown.batch.orders.iter().filter(is_senders).copied())
+        {
+            let gaps =
+                (self.books.account(payer).next..last).filter(|&it| self.books.settled(payer, it).is_none());
+            // By chance, since one that nobody holds must not hide the rest.
+            if let Some(&seq) = Vec::from_iter(gaps.take(GAPS_MAX)).choose(turn.dice) {
+                return turn.send(from, Urgency::Text, &Message::Lacking { payer, seq });
+            }
         }
     }
 

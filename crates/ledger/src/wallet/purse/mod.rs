@@ -17,6 +17,7 @@
 mod bypassing;
 mod checking;
 mod closed;
+mod gaps;
 mod lookout;
 mod refunds;
 pub(super) mod restoring;
@@ -106,6 +107,8 @@ pub struct Purse {
     pub(super) account: Account,
     /// The latest that this device has met.
     bypass: Option<Bypass>,
+    /// The latest that no payee can be asked for, oldest first.
+    spare_certificates: Vec<Certificate>,
     pub payments: Payments,
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
@@ -159,7 +162,14 @@ impl Purse {
         let ward = turn.charter.member(member).ward;
         let saved = ACCOUNTS.load::<Vec<_>>(disk)?.into_iter().find(|(of, _)| *of == member);
         let payments = Payments::load(member, disk)?;
-        if payments.oldest_first().iter().any(|(_, keyed)| !turn.charter.is_member(keyed.purchase.payee)) {
+        let bypass = bypassing::load_bypass(member, disk)?;
+        let spare_certificates = gaps::load_spares(member, disk)?;
+        let certificates = saved.iter().flat_map(|(_, it)| &it.last).chain(&spare_certificates);
+        let mut shown =
+            certificates.flat_map(|it| it.batch.orders.clone()).chain(bypass.iter().flat_map(Bypass::voted));
+        if payments.oldest_first().iter().any(|(_, keyed)| !turn.charter.is_member(keyed.purchase.payee))
+            || shown.any(|order| !order.is_listed(turn.charter))
+        {
             return Err(ACCOUNTS.damaged());
         }
         let is_restart = start == Start::Restart || is_guest;
@@ -187,7 +197,8 @@ impl Purse {
             inquiry: Inquiry::default(),
             returned_by: turn.charter.returns().remove(&member),
             account,
-            bypass: bypassing::load_bypass(member, disk)?,
+            bypass,
+            spare_certificates,
             payments,
             attempt: None,
             handover: None,
@@ -393,6 +404,10 @@ impl Purse {
             {
                 self.till.hear_reminder(turn, &self.secret, from, *ward, payments);
             }
+            Message::Lacking { payer, seq } if !matches!(from, Address::Relay(_)) => {
+                self.till.show_to_ward(turn, *payer, *seq)
+            }
+            Message::Lacking { payer, seq } if *payer == self.member => self.fill_gap(turn, *seq),
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
             Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
                 self.hear_statement(turn, statement);

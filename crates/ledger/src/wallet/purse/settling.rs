@@ -101,6 +101,9 @@ impl Purse {
         if let Some((payee, _)) = order.payment().filter(|_| request.is_none() && !order.is_from_guest()) {
             self.note_forgotten_payment(turn, Some(payee));
         }
+        if order.payment().is_none() || request.is_none() {
+            self.keep_spare(turn, certificate);
+        }
         if let Some(request) = request {
             self.payments.end_by(turn, request, &order);
             self.end_trace(turn, request);

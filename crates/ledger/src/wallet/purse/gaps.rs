@@ -1,0 +1,64 @@
+//! A ward that has gone on from one survivor's disk may lack numbers that this device has seen settled, and then votes
+//! for nothing of the account's. A witness names one of them, and the device sees to it that the ward is shown it.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::{Address, MemberId, Urgency};
+
+use super::{NUDGE_GAP, Purse};
+use crate::message::Message;
+use crate::papers::{Certificate, Record};
+use crate::rules::Seq;
+use crate::turn::Turn;
+use crate::wallet::attempt::Attempt;
+
+const SPARES: Table<MemberId, Vec<Certificate>> = Table::new(0x5a);
+
+const SPARES_MAX: usize = 16;
+const PAYEES_ASKED: usize = 4;
+
+pub(super) fn load_spares(member: MemberId, disk: &Disk) -> Result<Vec<Certificate>, Damaged> {
+    Ok(SPARES.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
+}
+
+impl Purse {
+    /// For an order that has no payee, or that is for no request of this device's.
+    pub(super) fn keep_spare(&mut self, turn: &mut Turn, certificate: &Certificate) {
+        let spares = &mut self.spare_certificates;
+        spares.push(certificate.clone());
+        spares.drain(..spares.len().saturating_sub(SPARES_MAX));
+        SPARES.put(turn.writes(), &self.member, spares);
+    }
+
+    /// The witness's word is not authenticated, so it is heeded only while an order is stuck, and as seldom as a nudge.
+    pub(super) fn fill_gap(&mut self, turn: &mut Turn, seq: Seq) {
+        let is_stuck = self.attempt.as_ref().is_some_and(Attempt::is_repeated);
+        if !is_stuck || self.nudged_at.is_some_and(|at| turn.now.since(at) < NUDGE_GAP) {
+            return;
+        }
+        self.nudged_at = Some(turn.now);
+        let payer = self.member;
+        let mut others = BTreeSet::new();
+        for spare in &self.spare_certificates {
+            for (_, order) in spare.certified().filter(|(_, it)| it.payer == payer && it.seq >= seq) {
+                if order.seq == seq {
+                    let record = Record::Certificate(spare.clone());
+                    return turn.send(Address::Ward(self.ward), Urgency::Text, &Message::Show { record });
+                } else if order.payment().is_none() || order.is_from_guest() {
+                    others.insert(order.seq);
+                }
+            }
+        }
+        // No request keeps its number, so the payee is found by counting back. That can go a little too far.
+        let back = (self.account.next.saturating_sub(seq) as usize).saturating_sub(others.len());
+        let all = self.payments.oldest_first();
+        let since = Vec::from_iter(all.iter().rev().filter(|(_, keyed)| keyed.is_paid()).take(back));
+        let mut asked = BTreeSet::new();
+        let handsets = since.iter().rev().map(|(_, keyed)| turn.charter.member(keyed.purchase.payee).handset);
+        for handset in Vec::from_iter(handsets.filter(|&it| asked.insert(it)).take(PAYEES_ASKED)) {
+            turn.send(Address::Handset(handset), Urgency::Text, &Message::Lacking { payer, seq });
+        }
+    }
+}
