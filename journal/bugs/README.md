@@ -163,5 +163,11 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [156](156-stamped-before-the-date-came.md) | A payment keyed in just after a start with a wrong clock was left out of the payee's total for the day | fixed |
 | [157](157-new-spending-against-old-takings.md) | A payment that the account always covered was refused, after money was taken and spent between a handset and a guest | fixed |
 | [158](158-a-receipt-for-a-second-order.md) | A payee gave a receipt for a payment that it did not store, after a ward had lost its records | fixed |
+| [159](159-a-ward-behind-its-payer.md) | After a ward had gone on from a survivor's disk, a payer whose payments it had missed could never pay again | partly fixed |
+| [160](160-rows-beyond-the-charter.md) | After a disk had lost amendments, an audit crashed the desk, and the till's page failed | fixed |
+| [161](161-a-full-filter-for-life.md) | If `c985e28` had ever closed the books, a new payment on a blank handset lapsed at a restart | partly fixed |
+| [163](163-a-backup-hands-over-to-a-lost-key.md) | A backup could hand the stewardship over to a key that was lost with the handset | fixed |
+| [164](164-a-backup-given-too-early.md) | `harrow recover --backup` dropped the backup in silence if a housemate had yet to enter their words | fixed |
+| [165](165-wiped-before-the-upgrade.md) | The upgrade takes a relay that was wiped under `c985e28`, and had not caught up, for one that remembers | open |
 | [166](166-a-payment-that-is-not-listed-yet.md) | A payment that waited for the terms was not listed, so the page gave no warning of a second | partly fixed |
 | [167](167-copies-from-another-ward.md) | A member who had been brought back never got a later payment whose payer's handset had died | fixed |
