@@ -181,11 +181,12 @@ impl Clock {
         }
         // A handset with good reason to believe its date waits until it finds that it is not heard.
         let fresh = || self.votes.iter().filter(|vote| now.since(vote.heard_at) < VOTE_STALE);
-        if fresh().any(|it| it.relay == relay) || fresh().filter(|it| self.agrees(it)).count() >= 2 {
+        let agreeing = fresh().filter(|it| self.agrees(it)).count();
+        if fresh().any(|it| it.relay == relay) || agreeing >= 2 {
             return;
         }
-        // It may have backed off while no relay was there.
-        if !self.is_confirmed() {
+        // It may have backed off while no relay was there. Its votes from before say nothing of the relays' date now.
+        if agreeing == 0 {
             self.asking.round_at = self.asking.round_at.min(now + ROUND_PAUSE);
         }
         if !core::mem::replace(&mut self.is_in_doubt, true) {

@@ -65,6 +65,26 @@ fn relays_that_lose_the_date_together_do_not_outvote_the_one_that_kept_it() {
     });
 }
 
+/// The handset's clock is right, and it has asked in vain while the relays were off.
+#[test]
+fn a_handset_that_ran_on_follows_relays_that_have_all_lost_the_date() {
+    always(|valley| {
+        valley.run(3 * HOUR_S);
+        (0..RELAYS).for_each(|relay| valley.switch_off(relay));
+        for _ in 0..36 {
+            valley.send(ANN, address(0), Payment, b"is anyone there?");
+            valley.run(600);
+        }
+        (0..RELAYS).for_each(|relay| valley.lose_date(relay));
+        for _ in 0..6 {
+            valley.run(600);
+            valley.send(ANN, address(0), Payment, b"what day is it?");
+        }
+        valley.run(120);
+        assert!(valley.has(0, b"what day is it?"));
+    });
+}
+
 #[test]
 fn one_liar_whom_all_hear_cannot_pull_a_relay_outside_the_honest_spread() {
     for (seed, lie_s) in [(0, 50), (1, -50), (2, 5000)] {
