@@ -130,11 +130,14 @@ impl Witness {
         let signatures = errand.redrafts.min(REDRAFTS_MAX) as usize * QUORUM + statement.endorsement.count();
         // Errands that were asked an hour apart can leave their queue together. They count as one lap.
         let spell = if turn.is_backlogged() { BACKLOG_SPELL } else { ERRAND_SPELL };
-        let spell = (turn.date().as_secs() / spell.as_secs() % u64::from(Trip::LAPS)) as u8;
-        let trip = if errand.is_urgent { errand.trip } else { Trip { lap: spell, ..errand.trip } };
+        let (spell, laps) = (turn.date().as_secs() / spell.as_secs(), u64::from(Trip::LAPS));
+        let trip =
+            if errand.is_urgent { errand.trip } else { Trip { lap: (spell % laps) as u8, ..errand.trip } };
+        // A question is repeated until it is answered. The laps that failed on earlier days must not hold up today's.
+        let [e, f, ..] = (spell / laps).to_le_bytes();
         let subject = match scope {
             Scope::Detour => self.name_detour(turn, &statement, &errand),
-            _ => Reference([a, b, c ^ d]),
+            _ => Reference([a ^ e, b ^ f, c ^ d]),
         };
         if self.trips.is_ahead(turn.now, subject, trip, signatures) {
             self.pass_statement(turn, statement, errand);

@@ -199,6 +199,21 @@ fn a_handset_that_is_told_of_its_backup_makes_no_split() {
     assert_never_split(&exchange, "");
 }
 
+/// Each try of the question leaves a lap that four have signed.
+#[test]
+fn a_question_that_was_repeated_for_days_without_a_quorum_is_answered_once_there_is_one() {
+    for days in [2, 3, 5, 8] {
+        let mut exchange = Exchange::new();
+        kill(&mut exchange, &[4, 5, 6]);
+        exchange.restart_from(handset(ANN), Disk::new());
+        let request = exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(days * 86_400);
+        exchange.switch_on(exchange.witnesses(ANN)[4]);
+        exchange.wait_s(2 * 3600);
+        assert_eq!(exchange.outcome(request), Some(Completed), "after {days} days");
+    }
+}
+
 #[test]
 fn a_guest_finishes_what_a_lost_handset_began_and_then_pays() {
     let mut exchange = Exchange::new();
