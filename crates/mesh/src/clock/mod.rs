@@ -233,7 +233,7 @@ impl Clock {
         self.asking.note_question(now, question, challenge, share);
         self.is_weighing = self.relay.is_some();
         // A node that can talk asks again only if it again has cause.
-        self.is_in_doubt = !(self.is_confirmed() && self.is_known);
+        self.is_in_doubt = !self.is_confirmed();
     }
 
     /// The challenge that an answer must bear, the spreading factor that it will have, and until when it may come.

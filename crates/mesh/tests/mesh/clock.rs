@@ -5,7 +5,11 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency::{Payment, Text};
 use harrow_mesh::wire;
 
-use crate::valley::{ANN, EVE, HAL, MAX, RELAYS, Valley, WEST, address, always, as_a_rule};
+use crate::valley::{
+    ANN, EVE, HAL, HOMES, MAX, RELAYS, Valley, WEST, address, always, always_in, as_a_rule, atlas_of,
+    survey_of_relays,
+};
+use harrow_base::radio::Band;
 
 const HOUR_S: u64 = 3600;
 const YEAR_S: i64 = 365 * 86_400;
@@ -81,6 +85,21 @@ fn a_handset_that_ran_on_follows_relays_that_have_all_lost_the_date() {
             valley.send(ANN, address(0), Payment, b"what day is it?");
         }
         valley.run(120);
+        assert!(valley.has(0, b"what day is it?"));
+    });
+}
+
+/// Where all hear each other, relays that kept asking for a truer date would use up each other's answers.
+#[test]
+fn and_is_not_kept_waiting_by_their_own_questions() {
+    let survey = survey_of_relays(|_, _| Some(-3.0));
+    always_in(&atlas_of(Band::EU868, survey.clone(), &HOMES), &survey, |valley| {
+        valley.run(3 * HOUR_S);
+        (0..RELAYS).for_each(|relay| valley.lose_date(relay));
+        for _ in 0..6 {
+            valley.send(ANN, address(0), Payment, b"what day is it?");
+            valley.run(600);
+        }
         assert!(valley.has(0, b"what day is it?"));
     });
 }
