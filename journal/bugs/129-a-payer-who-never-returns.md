@@ -57,13 +57,21 @@ A lying payee gets one follow-up for nothing, and each further one only by confi
 The tester's scripts were run again, once each. The payee had the certificate 63 minutes after coming back with one relay replaced, and 26 with three. The twelfth certificate came 13 minutes after the first.
 A third hole is in [bug 130](130-a-leaver-who-is-brought-back.md#review). Both stories fail without their fixes. Neither fix sends anything while tags are right and nothing is lacking.
 
-Reminders may slow a long jam. At hour 36, `market-day-storm` had 874 payments and 1,466 texts left at `f75d13a1`, and 229 and 464 on a slightly later build with reminders switched off.
-On one channel it was 129 texts against 114, and the day with three relays off was clean both ways. Those are single runs, which cannot tell that from luck.
+**Reminders were suspected of feeding the storm's jam,** since one run without them left 229 payments and 464 texts at hour 36, and one with them 874 and 1,466. That was luck.
+With every parcel logged, two draws of `market-day-storm` sent no reminder at all in 36 hours. They left 733 and 571, and 554 and 826. With the reminders' timer off from hour 14 they left 687 and 691, and 556 and 1,063.
+
+**A jam that outlasts their day of waiting did let them all in,** at up to 30 an hour from each of 35 witnesses. In a jam a witness now sends one an hour (`in_a_jam_that_outlasts_that_wait_they_only_trickle`).
+On the storm with ordinary days after it, every witness was at that limit from hour 45 to 60. Market day's last payment then ended at hour 60.9 in place of 65.2, and its last text at 71.7 in place of 72.3. That is one run each, so the gain may be luck.
+
+**The waits were not saved,** so a relay that restarted more often than it waited never asked. For what was on its disk at the start, a seat now also goes by the date by radio and the payment's stamp, and asks when four waits have passed, or a day more while relays are busy.
+A false date can only bring that one question forward, or leave the old rule in force. The story is `witnesses_that_keep_restarting_remind_all_the_same`. Both stories fail without their fixes.
 
 ## What is left
 Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.
 Further payments to that payee can make it four times as long, and busy relays add a day. After a long absence it can take as long as the absence did, up to a day.
 No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_is_not_called_checked_before_the_first_reminder` is expected to fail.
+
+While a jam lasts, true or falsely claimed, a witness with many payees to ask gets through 24 a day. One that restarts asks again from the start those who have not answered, so with short runs and many payees who are gone, it may not reach the last. The other two seats are not held up by that.
 
 A question names 40 payments, so a payee with more that are unconfirmed waits again for each 40. So does one who loses all three certificates of one answer.
 

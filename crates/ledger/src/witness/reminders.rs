@@ -43,6 +43,8 @@ const WAITS_MAX: u32 = 4;
 const PACE: Duration = Duration::from_secs(120);
 /// While relays are busy it sends only those that are overdue by this much, since some relays are never idle.
 const PUT_OFF_MAX: Duration = DAY;
+/// In a jam it sends one of those in this long. After a market there are thousands, and nearly all find nothing lacking.
+const JAM_PACE: Duration = Duration::from_secs(3600);
 /// A payee whose tag was wrong has this long to fetch amendments before it is asked again.
 const AMENDING: Duration = Duration::from_secs(600);
 /// So many fit a frame.
@@ -54,6 +56,8 @@ pub struct Reminders {
     confirmed: BTreeSet<Payment>,
     kept: BTreeMap<Payment, (MemberId, Record)>,
     payees: BTreeMap<MemberId, Reminder>,
+    has_reviewed: bool,
+    sent_at: Option<Time>,
     pub due: Option<Time>,
     /// The charter's, when this was last tended.
     edition: u32,
@@ -63,6 +67,9 @@ pub struct Reminders {
 struct Reminder {
     since: Time,
     due: Time,
+    /// A restart begins the wait again. So for payments that were on the disk at the start, the first question is also due at
+    /// this date by radio, when the longest wait from the oldest one's stamp has ended.
+    due_date: Option<Time>,
     tries: u32,
     /// It stays the same until it is answered, so that a slow answer still counts.
     question: Vec<Payment>,
@@ -90,6 +97,8 @@ impl Reminders {
                 .collect(),
             kept: kept.into_iter().filter_map(|((of, it), row)| (of == ward).then_some((it, row))).collect(),
             payees: BTreeMap::new(),
+            has_reviewed: false,
+            sent_at: None,
             due: Some(now + PACE),
             edition: 0,
         })
@@ -187,16 +196,25 @@ impl Witness {
         self.reminders.payees.retain(|payee, it| {
             unconfirmed.contains_key(payee) && it.has_left == turn.charter.has_left(*payee)
         });
-        for &payee in unconfirmed.keys().filter(|&&payee| turn.charter.is_member(payee)) {
-            let (due, has_left) =
-                (now + self.wait_to_remind(turn, payee).unwrap_or(WAIT), turn.charter.has_left(payee));
-            let first = Reminder { since: now, due, has_left, ..Reminder::default() };
+        let is_start = !core::mem::replace(&mut self.reminders.has_reviewed, true);
+        for (&payee, payments) in unconfirmed.iter().filter(|&(&payee, _)| turn.charter.is_member(payee)) {
+            let (wait, has_left) =
+                (self.wait_to_remind(turn, payee).unwrap_or(WAIT), turn.charter.has_left(payee));
+            let stamps = payments.iter().filter_map(|&it| Some(self.record_to_show(it)?.key().stamp.time()));
+            let due_date = is_start.then(|| stamps.min()).flatten().map(|oldest| oldest + wait * WAITS_MAX);
+            let first = Reminder { since: now, due: now + wait, due_date, has_left, ..Reminder::default() };
             self.reminders.payees.entry(payee).or_insert(first);
         }
 
+        if turn.is_any_jam_on() && self.reminders.sent_at.is_some_and(|at| now.since(at) < JAM_PACE) {
+            return;
+        }
         let put_off =
             if turn.are_relays_idle() && !turn.is_any_jam_on() { Duration::ZERO } else { PUT_OFF_MAX };
-        let is_due = |it: &Reminder| it.due + put_off <= now && !(it.has_left && it.tries >= PARTING_TRIES);
+        let is_due = |it: &Reminder| {
+            (it.due + put_off <= now || it.due_date.is_some_and(|date| date + put_off <= turn.date()))
+                && !(it.has_left && it.tries >= PARTING_TRIES)
+        };
         let next = self
             .reminders
             .payees
@@ -210,8 +228,14 @@ impl Witness {
             reminder.question = unconfirmed[&payee].iter().copied().take(PAYMENTS_MAX).collect();
         }
         (reminder.due, reminder.tries) = (now + again.after(reminder.tries), reminder.tries + 1);
+        (reminder.due_date, self.reminders.sent_at) = (None, Some(now));
         let message = Message::Remind { ward: self.ward, payee, payments: reminder.question.clone() };
         turn.send(Address::Handset(turn.charter.member(payee).handset), Urgency::Errand, &message);
+    }
+
+    fn record_to_show(&self, payment @ (payer, seq): Payment) -> Option<&Record> {
+        let kept = self.reminders.kept.get(&payment).map(|(_, record)| record);
+        kept.or_else(|| self.books.certificate(payer, seq))
     }
 
     /// What is lacking is asked about again at once, for as long as each answer lacks less than the last.
@@ -236,12 +260,10 @@ impl Witness {
         let Some(reminder) = self.reminders.payees.remove(&payee) else { return };
         let kept_before = self.reminders.kept.len();
         let (mut records, mut question) = (BTreeMap::new(), Vec::new());
-        for &payment @ (payer, seq) in &reminder.question {
+        for &payment in &reminder.question {
             if lacking.contains(&payment) {
                 question.push(payment);
-                let kept = self.reminders.kept.get(&payment).map(|(_, record)| record);
-                let record = kept.or_else(|| self.books.certificate(payer, seq));
-                records.extend(record.map(|it| (it.key(), it.clone())));
+                records.extend(self.record_to_show(payment).map(|it| (it.key(), it.clone())));
                 continue;
             }
             CONFIRMED.put(turn.writes(), &(self.ward, payment), &());

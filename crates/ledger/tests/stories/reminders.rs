@@ -118,6 +118,39 @@ fn reminders_wait_for_busy_relays_but_not_for_ever() {
     }
 }
 
+#[test]
+fn in_a_jam_that_outlasts_that_wait_they_only_trickle() {
+    let mut exchange = Exchange::with_neighbours(70);
+    exchange.is_jammed = true;
+    for payee in (5..75).map(MemberId) {
+        exchange.pay(ANN, payee, 100);
+        exchange.wait_s(30);
+    }
+    exchange.switch_off(handset(ANN));
+    assert_eq!(exchange.audit().payments, 70);
+    exchange.wait_s(28 * HOUR_S);
+    assert!((7..=28).contains(&reminders(&exchange)), "{} reminders", reminders(&exchange));
+    exchange.is_jammed = false;
+    exchange.wait_s(2 * HOUR_S);
+    assert!(reminders(&exchange) >= 3 * 70);
+}
+
+/// None of them is ever on for as long as it would wait.
+#[test]
+fn witnesses_that_keep_restarting_remind_all_the_same() {
+    for (scarcity, running_s, starts) in [(0.0, 1500, 6), (0.6, 12 * HOUR_S, 3)] {
+        let mut exchange = Exchange::new();
+        orphan_payment(&mut exchange, BEN);
+        exchange.heal();
+        exchange.scarcity_at_home = scarcity;
+        for _ in 0..starts {
+            exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+            exchange.wait_s(running_s);
+        }
+        assert_is_paid(&mut exchange, BEN);
+    }
+}
+
 fn shown(exchange: &Exchange) -> usize {
     count(exchange, |it| matches!(it, Message::Show { .. }))
 }
