@@ -61,6 +61,45 @@ fn a_restarted_handset_checks_its_disk_after_the_jam() {
 }
 
 #[test]
+fn in_a_jam_a_payment_that_waits_for_summaries_asks_for_them_ever_more_seldom() {
+    let mut exchange = Exchange::with_neighbours(150);
+    (exchange.is_jammed, exchange.scarcity_at_home) = (true, 0.6);
+    exchange.lose(|_, _, it| matches!(it, Message::AskSummary { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, LIMIT + 1);
+    exchange.wait_s(HOUR);
+    let questions = count_said(&exchange, 0, |it| matches!(it, Message::AskSummary { .. }));
+    assert_eq!(questions, 2 * 5);
+
+    exchange.heal();
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Refused));
+}
+
+#[test]
+fn in_a_jam_the_late_nudges_of_seven_seats_draw_one_certificate() {
+    let mut exchange = Exchange::new();
+    let shown_for_nudges = |exchange: &mut Exchange| {
+        let since = exchange.said.len();
+        for witness in exchange.witnesses(ANN) {
+            exchange.say(witness, handset(ANN), Message::Nudge { payer: ANN, seq: 0 });
+            exchange.wait_s(HOUR / 2);
+        }
+        count_said(exchange, since, |it| matches!(it, Message::Show { .. }))
+    };
+    exchange.is_jammed = true;
+    for _ in 0..2 {
+        exchange.pay(ANN, BEN, 20);
+        exchange.wait_s(60);
+        assert_eq!(shown_for_nudges(&mut exchange), 1);
+    }
+    exchange.wait_s(9 * HOUR);
+    assert_eq!(shown_for_nudges(&mut exchange), 1);
+    exchange.is_jammed = false;
+    assert_eq!(shown_for_nudges(&mut exchange), 7);
+}
+
+#[test]
 fn behind_queues_a_payer_shows_the_certificate_once_and_then_asks() {
     let mut exchange = Exchange::new();
     exchange.scarcity_at_home = 0.9;

@@ -27,6 +27,8 @@ const FUNDS_WAIT: Duration = Duration::from_secs(30);
 /// At a payment's urgency it asks so often, and after that for statements.
 const URGENT_ASKS: u32 = 5;
 const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(60, 600);
+/// In a jam an answer takes hours, and no queue merges the repeats, since each says anew how long the till has been unchanged.
+const ASK_AGAIN_IN_JAM: Backoff = Backoff::secs(1800, 4 * 3600);
 /// The least time that a witness is given to answer a question that no payment waits for.
 const ANSWER_WAIT: Duration = Duration::from_secs(1200);
 /// Some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
@@ -131,7 +133,9 @@ impl Purse {
                 check.urgent_asks >= URGENT_ASKS,
             )
         } else {
-            (turn.allow_for_queues(ASK_AGAIN_URGENTLY.longest), statements_at <= turn.now)
+            let asks = check.asked.as_ref().map_or(0, |it| it.unchanged_mins.len() as u32);
+            let least = if turn.is_any_jam_on() { ASK_AGAIN_IN_JAM.after(asks) } else { Duration::ZERO };
+            (turn.allow_for_queues(ASK_AGAIN_URGENTLY.longest).max(least), statements_at <= turn.now)
         };
         check.ask_at = turn.after_about(wait);
         if is_exhausted {

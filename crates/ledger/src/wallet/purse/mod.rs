@@ -67,6 +67,9 @@ const FENCE_DELAY: Duration = Duration::from_secs(90);
 const FIRST_LISTEN: Duration = Duration::from_secs(35);
 /// A nudge is not authenticated, so it is heeded only this often.
 const NUDGE_GAP: Duration = Duration::from_secs(240);
+/// In a jam the nudges of all seven seats come hours late, and a certificate that reaches one seat serves them all. So the
+/// same one is shown only this often.
+const JAM_SHOW_GAP: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
@@ -144,6 +147,8 @@ pub struct Purse {
     /// The account has been moved to a key that this device does not have.
     pub(super) is_retired: bool,
     nudged_at: Option<Time>,
+    /// When a nudge was last answered with a certificate, and the account's next number then.
+    shown_for_nudge: Option<(Time, Seq)>,
     /// It orders nothing before this.
     pub(super) listens_until: Time,
     /// The next payment waits for the market to have room for it.
@@ -223,6 +228,7 @@ impl Purse {
             finishing: None,
             is_retired: false,
             nudged_at: None,
+            shown_for_nudge: None,
             short_cut: short_cut::ShortCut::default(),
             telling: telling::Telling::default(),
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
@@ -447,9 +453,15 @@ impl Purse {
         } else if seq >= self.account.next {
             self.fence_at = Some(turn.now);
             self.account.must_read_first = true;
-        } else if matches!(witness, Address::Relay(_)) {
+        } else if matches!(witness, Address::Relay(_)) && !self.is_last_in_queue(turn) {
+            self.shown_for_nudge = Some((turn.now, self.account.next));
             self.show_last(turn, witness, Urgency::Errand);
         }
+    }
+
+    fn is_last_in_queue(&self, turn: &Turn) -> bool {
+        let is_recent = |(at, next)| next == self.account.next && turn.now.since(at) < JAM_SHOW_GAP;
+        turn.is_any_jam_on() && self.shown_for_nudge.is_some_and(is_recent)
     }
 
     pub(super) fn show_last(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
