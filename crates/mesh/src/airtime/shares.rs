@@ -1,11 +1,11 @@
 //! Payments come first and have a reserve. Texts have the rest, and a floor. Errands have what is spare.
 
 use harrow_base::duty::Duty;
-use harrow_base::radio::Band;
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::Urgency;
 
 use super::Scarcity;
+use crate::Atlas;
 use crate::hop::Held;
 
 /// The share of the burst that texts leave for payments, where there is no trade and where it is brisk.
@@ -16,6 +16,8 @@ const NARROW_RESERVE_SHARE: f32 = 0.25;
 /// What is kept back is lost from every hour. So behind a long backlog a relay keeps at most this share, and only as far
 /// as it is itself sending for payments.
 const BACKLOGGED_RESERVE_SHARE: f32 = 0.4;
+/// In a large valley, where such a backlog can last all night, the least that it keeps is then only two full frames.
+const LARGE_VALLEY_RESERVE_SHARE: f32 = 0.06;
 /// Trade is brisk once this many payment frames have been heard lately.
 const BRISK_FRAMES: f32 = 25.0;
 const TRADE_MEMORY: Duration = Duration::from_secs(900);
@@ -23,6 +25,9 @@ const TRADE_MEMORY: Duration = Duration::from_secs(900);
 const ERRAND_RESERVE_SHARE: f32 = 0.01;
 /// The backlogs, as shares of the burst, at which a relay says that it has one, a longer one and a long one.
 const BACKLOG_SHARES: [f32; 3] = [0.06, 0.25, 0.8];
+/// The same in a large valley while texts are jammed and no market is on. All the relays round a bottleneck then have a long
+/// one by the usual scale, and the one with ten hours waiting would draw pieces like those with half an hour.
+const JAM_BACKLOG_SHARES: [f32; 3] = [0.06, 1.2, 4.0];
 /// The share of the budget that texts get however many payments there are.
 const TEXT_FLOOR_SHARE: f32 = 0.15;
 /// The same while a market's full batches are heard. Once those queue for long, shoppers go home with
@@ -63,6 +68,9 @@ pub struct Shares {
     duty: Duty,
     /// The airtime that the payments and texts which are due will take, as of the last turn.
     pub backlog: Duration,
+    /// Whether there was then word of a jam of texts.
+    pub is_jammed: bool,
+    is_valley_large: bool,
     rush_share: f32,
     brisk_reserve_share: f32,
     text_credit: (Time, Duration),
@@ -104,10 +112,13 @@ impl Allowance {
 }
 
 impl Shares {
-    pub fn new(band: &Band, start: Start, now: Time) -> Self {
+    pub fn new(atlas: &Atlas, start: Start, now: Time) -> Self {
+        let band = &atlas.charter().band;
         Self {
             duty: Duty::new(band, start, now),
             backlog: Duration::ZERO,
+            is_jammed: false,
+            is_valley_large: atlas.has_travellers(),
             rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { RUSH_SHARE },
             brisk_reserve_share: if band.is_narrow() { NARROW_RESERVE_SHARE } else { RESERVE_SHARES.1 },
             text_credit: (now, TEXT_CREDIT_MAX),
@@ -168,8 +179,9 @@ impl Shares {
             .into_iter()
             .filter(|share| left < reserve.min(RESERVE_SHARES.1) * share)
             .count() as u8;
-        let backlogs =
-            BACKLOG_SHARES.into_iter().filter(|&share| backlog > burst.mul_f32(share)).count() as u8;
+        let is_deep = self.is_valley_large && self.is_jammed && !self.is_market_on(now);
+        let scale = if is_deep { JAM_BACKLOG_SHARES } else { BACKLOG_SHARES };
+        let backlogs = scale.into_iter().filter(|&share| backlog > burst.mul_f32(share)).count() as u8;
         let pace = self
             .duty
             .pace(now, 1.0)
@@ -231,11 +243,15 @@ impl Shares {
             return BYSTANDER_RESERVE_SHARE
                 + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
-        let (least, most) = (RESERVE_SHARES.0, self.brisk_reserve_share);
-        let (most, share) = if self.is_long(self.backlog) {
-            (most.min(BACKLOGGED_RESERVE_SHARE), self.paying(now) / PAYING_PACE_FULL)
+        let (least, most, share) = if self.is_long(self.backlog) {
+            let least = if self.is_valley_large { LARGE_VALLEY_RESERVE_SHARE } else { RESERVE_SHARES.0 };
+            (
+                least,
+                self.brisk_reserve_share.min(BACKLOGGED_RESERVE_SHARE),
+                self.paying(now) / PAYING_PACE_FULL,
+            )
         } else {
-            (most, self.trade(now) / BRISK_FRAMES)
+            (RESERVE_SHARES.0, self.brisk_reserve_share, self.trade(now) / BRISK_FRAMES)
         };
         least + (most - least) * share.min(1.0)
     }

@@ -57,7 +57,7 @@ pub struct Core {
 impl Core {
     pub fn new(atlas: Arc<Atlas>, relay: Option<RelayId>, start: Start, dice: Dice, now: Time) -> Self {
         Self {
-            shares: Shares::new(&atlas.charter().band, start, now),
+            shares: Shares::new(&atlas, start, now),
             atlas,
             dice,
             jams: Jams::default(),

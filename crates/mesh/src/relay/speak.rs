@@ -55,6 +55,7 @@ impl Relay {
             return None;
         }
         self.core.shares.backlog = self.backlog(now, is_pressing);
+        self.core.shares.is_jammed = self.core.jams.is_on(now, Port::Post);
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
         self.scarcity = self.core.shares.scarcity(now, self.core.shares.backlog);
