@@ -72,6 +72,7 @@ Further payments to that payee can make it four times as long, and busy relays a
 No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_is_not_called_checked_before_the_first_reminder` is expected to fail.
 
 While a jam lasts, true or falsely claimed, a witness with many payees to ask gets through 24 a day. One that restarts asks again from the start those who have not answered, so with short runs and many payees who are gone, it may not reach the last. The other two seats are not held up by that.
+The news of a member's return has no stamp, so its wait still begins again at each restart.
 
 A question names 40 payments, so a payee with more that are unconfirmed waits again for each 40. So does one who loses all three certificates of one answer.
 

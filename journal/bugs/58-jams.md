@@ -112,6 +112,58 @@ To show it unasked would spare two crossings, but 73% of the questions that were
 Of the 381 balances that are unchecked at hour 36, 378 are in the two wards of over 1,000 members. Checks wait for the jam, which ends at about hour 32, and are then spread over 15 s for each member of the ward, or four to five hours.
 For 172 of them no question had been asked since hour 32.
 
+## The two slowest days again
+With every parcel logged at `112b4948`, neither day showed an answer that is thrown away for being late. The reminders of [129](129-a-payer-who-never-returns.md#review) play no part: the outage sent one in 36 hours, and the storm none.
+
+**The rough day in valley 21 is not a regression.** With the scenario's seed, c985e28 had a payments' p99 of 73 minutes and left nothing. With `--seed 901` it had 15 hours and left 3,429 texts, where `112b4948` had 17 hours and left none.
+In the run that was followed, the square's line does not clear after the rush, so some hundreds of certificates go home undelivered and each makes three crossings of the jam.
+
+**The outage in valley 6 is short of airtime.** Four changes came of it.
+- Every relay round the bottleneck reported the same scarcity, though r61 had 4,000 pieces waiting and its neighbours a few hundred. While texts are jammed and no market is on, the upper steps of a backlog are now 17 and 58 s, for 3.6 and 11.5. The frame is the same.
+- A relay with a long backlog kept 2.4 s of each hour for payments that did not come. It now keeps 0.9 s, and so can send for over 95% of its budget, for 92%.
+- The nudges of all seven seats came hours late, and each drew a whole certificate: some 650 in one night. In a jam a handset now shows the same one once in 12 hours.
+- A payment that waited for summaries repeated its five questions every 20 minutes, while an answer took hours. In a jam the gap now doubles from half an hour to four.
+
+The first two hold only where the mean village has 60 handsets or more. In a small valley they made `a_text_at_a_small_market_is_not_parked…` fail on 11 seeds of 100, for none. That was not traced.
+The last two save messages, but no whole day has shown a gain from them alone.
+
+Each pair is the payments unpaid and the texts undelivered at hour 36, in one run. *After* has some other fixes of the same day too.
+
+| scenario | at `112b4948` | after |
+|---|---|---|
+| `market-day`, and the same with every handset restarted | not run | None. Payments' p99 was 460 and 341 s |
+| `market-day-outage` | not run | None |
+| The same in valley 6 | 0, 2,317 | **0, 363** |
+| The same with `--seed 901` | 0, 569 | **0, 77** |
+| The rough day in valley 21 | 1, 9, and 1,355 balances unchecked | None, and 274 unchecked |
+| `market-day-storm` | 733, 571 | **865, 488** |
+| The same with `--seed 901` | 554, 826 | **287, 382** |
+| `market-day-double` | not run; 775, 1,237 at `f75d13a1` | **197, 149** |
+| `market-day-one-channel` | not run; 0, 129 at `f75d13a1` | **0, 40** |
+
+So the outage in valley 6 is still not clean, and the storm is no better. These trials began from the same state at hour 14 of that outage, which left 2,317 texts as it was:
+
+| from hour 14 | texts left |
+|---|--:|
+| The smaller reserve alone | 1,855 |
+| Five small savings: payers and witnesses wait for a jam before they ask again, summaries are asked for seldom, the ledger's twins are dropped whatever their serial, and fewer acks ride on slow frames | 2,814 |
+| Those, the smaller reserve and the longer scale | 405 |
+
+Not kept: with those five savings, letting the ledger's short parcels pass its certificates left 686 and 287, and 496 and 869, in two storms that had left 733 and 571, and 554 and 826. A question could then overtake the certificate that it asks after.
+
+**Tests.** In `crates/mesh/tests/mesh/backlogs.rs`, `in_a_large_valley_it_keeps_only_enough…` and `in_a_jam_a_relay_with_hours_waiting…`. In `crates/ledger/tests/stories/jams.rs`, `in_a_jam_the_late_nudges…` and `in_a_jam_a_payment_that_waits_for_summaries…`.
+
+**Cost.** At a backlogged relay, a payment of more than two frames waits for airtime, at about half a minute a frame. While there is word of a jam, true or false, a lost answer to a nudge is repeated only after 12 hours,
+and a payment whose question for summaries was lost waits up to six hours for the next.
+
+**The storm and four ordinary days** kept every promise at `112b4948`, before these four changes, with seeds 1 and 2. The table has what was left of market day: payments whose payer had not been told, and texts not acknowledged.
+It leaves out those that never ended because a disk was wiped.
+
+| hour | 24 | 36 | 48 | 60 | 72 | last ended at |
+|---|---|---|---|---|---|---|
+| seed 1 | 3,007, 23,230 | 1,410, 5,619 | 722, 2,215 | 145, 170 | 0, 2 | 72.3 |
+| seed 2 | 2,478, 21,520 | 1,199, 4,619 | 514, 2,041 | 0, 107 | none | 65.0 |
+
 ## In small valleys
 At `ab0efe1`, `tests/ordeal` left 81 and 92 payments with seeds 2 and 3. Following each message's airtime in replays of its storms showed bugs [80](80-lone-refusals.md), [81](81-needless-inquiries.md), [84](84-parked-acks.md) and [85](85-routine-scrubs.md), and three smaller faults:
 - Behind queues, a payer showed the whole certificate again at each try. It now shows it once, and then asks.
@@ -144,7 +196,7 @@ Only the second row was played again after the five summaries. The runs that wer
 The README has the full-size days.
 
 When there is more to carry than the relays' budget allows, it takes as long as it takes. A stormy market clears in two to three days while ordinary days go on, and `market-day-outage` in the second valley
-can still have 1,800 texts at hour 36, behind the one relay that is left in a village. A tenth of what that relay sends has already arrived out of its earshot, often after a lost ack made a handset give it to a second relay.
+can still have some hundreds of texts at hour 36, behind the one relay that is left in a village. A tenth of what that relay sends has already arrived out of its earshot, often after a lost ack made a handset give it to a second relay.
 The doubled day is short of airtime outright: over a third of its busiest relays' night goes on first showings and hop repeats of certificates that were taken home.
 A day that ends with all delivered may not be settled. When the jam clears, some 2,000 sale links set out, and then the checks of balances that had waited. In the run that was examined that took six hours, and left one handset waiting to ask again after a dead witness.
 `market-hour` clears in 12 to 18 hours. Nothing is lost meanwhile. A steward should bring dead relays back, and ask members not to key a pending payment in again.
