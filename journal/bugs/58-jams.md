@@ -141,7 +141,7 @@ Each pair is the payments unpaid and the texts undelivered at hour 36, in one ru
 | `market-day-double` | not run; 775, 1,237 at `f75d13a1` | **197, 149** |
 | `market-day-one-channel` | not run; 0, 129 at `f75d13a1` | **0, 40** |
 
-So the outage in valley 6 is still not clean, and the storm is no better. These trials began from the same state at hour 14 of that outage, which left 2,317 texts as it was:
+So the outage in valley 6 is still not clean, and the storm was better in only one draw of two. These trials began from the same state at hour 14 of that outage, which left 2,317 texts as it was:
 
 | from hour 14 | texts left |
 |---|--:|
