@@ -1,5 +1,5 @@
 # 136. A relay or a handset whose only way out was an added relay never learnt of that relay
-**State:** fixed.
+**State:** partly fixed. The added relay is learnt of, but a poser who asks for amendments can still stop a village's payments.
 
 ## How it showed
 A tester of the core found it on real processes. The only relay to a far village died, and the steward added one beside it. That was shown as in force, and the village stayed cut off.
@@ -31,6 +31,13 @@ Over 20 seeds, a cut-off relay had the amendment 13 to 64 minutes after the adde
 
 ## What is left
 The two must hear each other without an echo. The handset shows no trouble while it waits.
+
+A tester of the rules under *Review* found two ways round them, on real processes. Both only delay, and both are older than those rules.
+
+- **Requests in the names of guests or of a handset.** A frame in a relay's name may carry a piece from anyone, each of 65,536 guest numbers has an allowance of its own, and the poser names the place and the spreading factor of the answer.
+  With one request a minute as a new guest, none of eight payments completed in half an hour, against 31 to 61 s with the poser silent. Under a handset's address two of four took 17 and 18 minutes, and two did not complete in half an hour.
+  It takes altered firmware and the charter, and no key. `and_so_do_the_numbers_of_guests` in `crates/sim/tests/steward/two_desks.rs` is expected to fail.
+- **The key of a replaced relay** is answered without limit. `and_so_does_the_key_of_a_replaced_relay` is expected to fail.
 
 A poser under a spare number can use up the airtime that is allowed for unlisted relays, and so slow a true one's introduction for as long as they go on.
 A poser's frames are still acked, within the posers' share. In the runs below the relay spent a quarter to a half of its airtime in all, and the village's texts took up to 15 minutes.

@@ -140,7 +140,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |
 | [134](134-closed-takings-counted-twice.md) | After a closing of an earlier midnight, a checked balance counted closed takings twice | fixed, but for two cases at a replaced till that an earlier version can leave behind. Mends were weighed, and not built |
 | [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | fixed |
-| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | fixed |
+| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | partly fixed; a poser can still stop a village's payments |
 | [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed, but a handset can miss every broadcast |
 | [138](138-a-leaving-in-force-too-soon.md) | A leaving was shown as in force while another ward could still pay the member | fixed |
 | [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | fixed, unless the relay that answers has missed the amendment too |

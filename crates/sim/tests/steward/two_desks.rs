@@ -264,27 +264,81 @@ fn a_blank_desk_signs_though_the_last_one_was_lost_just_after_it_reserved_a_numb
     assert!(blank.desk.is_ready(&blank.charter), "the desk cannot sign");
 }
 
-/// How many amendments a relay sends to a member who asks for one every minute for an hour, under this relay's number.
-fn amendments_drawn_by_a_poser(number: impl Fn(&Charter) -> RelayId) -> usize {
+/// How many amendments a relay sends to a member who asks for one every minute for an hour, each time under this address.
+fn amendments_drawn_by_a_poser(address: impl Fn(&Charter, u16) -> Address) -> usize {
     let scenario = scenario([]);
     let Wires { charter: (mut charter, steward), mut dice, mut relays, .. } = Wires::new(&scenario);
     charter.reserve_relays(1);
     let freeze = Amendment::sign(Change::Freeze { member: BEN, is_frozen: true }, &steward, &charter);
-    let (from, charter) = (Address::Relay(number(&charter)), charter.amended(&freeze, &Pairings).unwrap());
+    let charter = charter.amended(&freeze, &Pairings).unwrap();
     let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
-    let mut ask =
-        |turn: &mut Turn| relays[0].handle_message(turn, from, Message::Want { number: 1 }, &[], load);
-    (0..60).map(|minute| turn(&mut dice, minute * 60, &charter, &mut ask).1.len()).sum()
+    let drawn_in = |minute: u16| {
+        let (from, want) = (address(&charter, minute), Message::Want { number: 1 });
+        let ask = |turn: &mut Turn| relays[0].handle_message(turn, from, want, &[], load);
+        turn(&mut dice, u64::from(minute) * 60, &charter, ask).1.len()
+    };
+    (0..60).map(drawn_in).sum()
 }
 
 #[test]
 fn a_spare_number_draws_no_amendment() {
-    assert_eq!(amendments_drawn_by_a_poser(|charter| charter.spare_relay().unwrap()), 0);
+    assert_eq!(amendments_drawn_by_a_poser(|charter, _| Address::Relay(charter.spare_relay().unwrap())), 0);
 }
 
 #[test]
 fn and_a_neighbours_number_draws_only_a_few() {
-    assert!(amendments_drawn_by_a_poser(|_| RelayId(1)) <= 4, "every question is answered");
+    assert!(
+        amendments_drawn_by_a_poser(|_, _| Address::Relay(RelayId(1))) <= 4,
+        "every question is answered"
+    );
+}
+
+#[test]
+#[should_panic(expected = "every question is answered")]
+fn and_so_do_the_numbers_of_guests() {
+    let guest =
+        |charter: &Charter, number| Address::Guest { near: charter.handset(HandsetId(0)).home, number };
+    assert!(amendments_drawn_by_a_poser(guest) < 60, "every question is answered");
+}
+
+/// Sixty requests to relay 0 for amendment 1, each signed afresh with relay 1's founding key.
+fn signed_wants(scenario: &Scenario) -> Vec<Message> {
+    let Wires { mut dice, .. } = Wires::new(scenario);
+    let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
+    let ask = |turn: &mut Turn| {
+        let secret = Secret::from_seed(&scenario.relay_seed(RelayId(1)));
+        let mut relay = Crier::new(turn, RelayId(1), secret, &Disk::new(), Start::Founding).unwrap().unwrap();
+        let claim = Message::Edition { edition: 1, is_question: false };
+        relay.handle_message(turn, Address::Relay(RelayId(0)), claim, &[], load)
+    };
+    (0..60).map(|_| turn(&mut dice, 0, &scenario.charter, ask).1.remove(0).1).collect()
+}
+
+/// How many amendments a relay sends when it hears one of these requests each minute under relay 1's number.
+fn amendments_drawn_by(wants: &[Message], wires: &mut Wires) -> usize {
+    let Wires { charter: (charter, _), dice, relays, now_s, .. } = wires;
+    let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
+    let drawn_by = |want: &Message| {
+        *now_s += 60;
+        let from = Address::Relay(RelayId(1));
+        let ask = |turn: &mut Turn| relays[0].handle_message(turn, from, want.clone(), &[], load);
+        turn(dice, *now_s, charter, ask).1.len()
+    };
+    wants.iter().map(drawn_by).sum()
+}
+
+fn amend(wires: &mut Wires, change: Change) {
+    let (charter, steward) = &mut wires.charter;
+    *charter = charter.amended(&Amendment::sign(change, steward, charter), &Pairings).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "every question is answered")]
+fn and_so_does_the_key_of_a_replaced_relay() {
+    let scenario = scenario([]);
+    let wires = &mut Wires::new(&scenario);
+    amend(wires, Change::Replace { relay: RelayId(1), card: Card::of(&Secret::from_seed(&[9; 32])) });
+    assert!(amendments_drawn_by(&signed_wants(&scenario), wires) <= 5, "every question is answered");
 }
 
 /// Relay 1 lacks 40 amendments, of which the last replaces it. A poser plays each of its requests to relay 0 again five times.
