@@ -84,7 +84,10 @@ After the fixes of bugs 118 and up, the swarm failed `--steward` 223: a certific
 The valley has one channel, where a payer who has been in a market's crowd in the last two days tries only once an hour ([69](69-one-channel.md)). A witness's reminder came first.
 
 **Fix.** A handset keeps the last 16 certificates that would pay it and fail their check, and checks them again when it takes up a replacement (`ledger/src/wallet/strangers.rs`). The payer's pace is unchanged.
-`a_payee_who_lacked_amendments_has_the_certificate…` in `sim/tests/steward.rs` was expected to fail, and is otherwise unchanged.
+
+**Tests.** `a_payee_who_missed_a_replacement_takes_the_payment…` in `ledger/tests/stories/stewards_word.rs` fails without the fix.
+Seed 223 is no evidence for it: a tester found that the seed had already stopped failing before the fix, and passes with the fix taken out. Some earlier change presumably shifted its timing, and which one is not known.
+It stays in `sim/tests/steward.rs` as `a_payee_who_lacked_amendments_has_the_certificate…`.
 
 **Cost.** Forged certificates can make a handset do 16 more checks at each replacement, or push a true one out, which then comes with the payer's next try as before. No format changes.
 

@@ -378,6 +378,26 @@ fn a_newcomers_payment_waits_for_the_admission_and_the_balance_is_not_checked_me
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
+/// The vendor's handset cannot verify what Ann's ward has signed since. Hers is off by the time that it can.
+#[test]
+fn a_payee_who_missed_a_replacement_takes_the_payment_with_no_second_showing() {
+    let mut exchange = exchange();
+    let node @ Address::Relay(relay) = exchange.witnesses(ANN)[6] else { unreachable!() };
+    amend(&mut exchange, Change::Replace { relay, card: Card::of(&successor_secret()) }, &[handset(VENDOR)]);
+    exchange.restart_from(node, Disk::new());
+    let request = exchange.pay(ANN, VENDOR, 300);
+    exchange.wait_s(300);
+    assert_eq!((exchange.audit().payments, exchange.outcome(request)), (1, None));
+    assert!(exchange.takings(VENDOR).is_empty());
+
+    exchange.switch_off(handset(ANN));
+    exchange.adopt(exchange.charter.clone(), &[]);
+    assert_eq!(exchange.takings(VENDOR).len(), 1, "the certificate was dropped");
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.takings(VENDOR).len()), (Some(Completed), 1));
+}
+
 /// Ann's handset is the desk. It signs the limit and withholds it, and then gives way to another desk's amendment.
 fn take_back(exchange: &mut Exchange, hundredths: u64, meanwhile: impl FnOnce(&mut Exchange)) {
     let (before, others) = (exchange.charter.clone(), Vec::from_iter(exchange.disks.keys().copied()));
