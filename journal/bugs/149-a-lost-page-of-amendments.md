@@ -15,3 +15,6 @@ If amendments may have been lost, the repair drops no sound table. A handset tha
 
 ## Cost
 Such a handset can do nothing until a relay has answered, where it used to start at once without its records. Out of reach it needs today's charter from the steward.
+
+## Review
+The first mend spared sound tables only if that same repair had lost amendments. A tester showed on real processes that any second damage, before they were back, still dropped them. They are now also spared while the notice of an earlier loss stands, which nobody can dismiss on a handset that waits. `a_second_repair_keeps_the_rows_that_still_wait…`, in `daemon/tests/upgrade.rs`, failed first.

@@ -703,6 +703,26 @@ async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment
     assert_it_is_salvaged(Writes(acked.collect())).await;
 }
 
+/// An earlier repair has lost the amendment, and the handset is still waiting to fetch it.
+#[tokio::test]
+async fn a_second_repair_keeps_the_rows_that_still_wait_for_that_amendment() {
+    let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
+    let folder = folder(&valley, "payee");
+    fs::write(folder.path().join("loss"), "Some texts may be lost.").unwrap();
+    let acked = Writes((0..9).map(|own| (vec![0x31, own, 0x84, 0x07], Some(vec![0]))).collect());
+    Store::open(&folder.database()).unwrap().keep(&acked).unwrap();
+    let mut file = fs::read(folder.database()).unwrap();
+    file[0] ^= 1;
+    fs::write(folder.database(), file).unwrap();
+    let (client, own) = (Client(folder.clone()), folder.clone());
+    thread::spawn(move || run_handset(&own));
+    while let Err(ClientError::Unreachable(_)) = client.status().await {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let rows = rows_of(&folder);
+    assert!(acked.0.keys().all(|key| rows.contains_key(key)), "sound rows were dropped");
+}
+
 #[tokio::test]
 async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
     let payment = (vec![0x20, 0], Some(Vec::new()));

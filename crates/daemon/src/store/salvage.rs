@@ -54,9 +54,9 @@ impl Store {
             format::upgrade(rows, format.unwrap_or(FORMAT), format::STEPS).map_err(StoreError::Format)?;
         let mut kept = N::salvage(rows, &broken, is_latest);
         // Rows that rest on a lost amendment are sound, and can be used again once it has been fetched.
-        while !broken.contains(&AMENDMENTS)
-            && let Err(Damaged { table }) = try_out(&kept)
-        {
+        // A handset that still waits for that has not had its notice of the earlier loss dismissed.
+        let may_lack_amendments = broken.contains(&AMENDMENTS) || folder.loss().is_some();
+        while !may_lack_amendments && let Err(Damaged { table }) = try_out(&kept) {
             if kept.extract_if(.., |key, _| key.starts_with(&[table])).count() == 0 {
                 return Err(StoreError::Unusable(Damaged { table }));
             }
