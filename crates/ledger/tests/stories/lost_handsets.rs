@@ -214,6 +214,15 @@ fn a_guest_does_not_hold_new_spending_against_old_takings() {
 /// The same sums, but Ann's own handset has missed the 5,000, which she has spent as a guest.
 #[test]
 fn nor_does_the_members_own_handset_what_a_guest_has_spent() {
+    pay_after_a_guest_has_spent(5000);
+}
+
+#[test]
+fn nor_if_the_guest_has_spent_no_more_than_that_handset_knew_of() {
+    pay_after_a_guest_has_spent(800);
+}
+
+fn pay_after_a_guest_has_spent(hundredths: u64) {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, BEN, LIMIT);
     exchange.pay(DAN, ANN, 1000);
@@ -223,7 +232,7 @@ fn nor_does_the_members_own_handset_what_a_guest_has_spent() {
     exchange.wait_s(60);
     exchange.switch_off(handset(DAN));
     exchange.switch_on(GUEST);
-    exchange.pay_from(GUEST, ANN, CAT, 5000);
+    exchange.pay_from(GUEST, ANN, CAT, hundredths);
     exchange.wait_s(300);
     exchange.switch_off(GUEST);
     exchange.resume(own);

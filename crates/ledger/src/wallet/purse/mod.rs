@@ -131,6 +131,8 @@ pub struct Purse {
     is_unfenced: bool,
     /// The number before `next` was settled by an order that no other device or life can take for its own.
     is_sole_signer: bool,
+    /// A guest has paid since the till's upper bounds were last forgotten.
+    has_guest_paid: bool,
     /// Until proof that the disk is current has been sent for.
     check: Option<Check>,
     /// When to put up a fence, if there is cause for one.
@@ -216,6 +218,7 @@ impl Purse {
             is_blank,
             is_unfenced: is_restart,
             is_sole_signer: !is_restart,
+            has_guest_paid: false,
             check: (is_restart && !is_guest && !is_known_stale)
                 .then(|| Check::new(turn, member, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
@@ -277,6 +280,7 @@ impl Purse {
         if self.is_guest {
             self.till.forget_ceilings();
         }
+        self.doubt_takings_if_short(turn, purchase.amount.into());
         let place = self.payments.count();
         if terms == Terms::Current {
             self.inquiry.vouch_for(place);

@@ -102,12 +102,22 @@ impl Purse {
         self.payments.is_fresh(keyed) && turn.now.since(keyed.keyed_at) < TAKEOVER_MIN
     }
 
-    /// The account has spent more on another device, perhaps from takings that came after this one's upper bound. A guest
-    /// sees no takings, so it always asks again. The member's own handset does if it cannot account for the money.
+    /// The account has spent more on another device, perhaps from takings that came after this one's upper bound.
+    /// A guest sees no takings, so it always asks again.
     pub(super) fn note_spending_elsewhere(&mut self, turn: &mut Turn, is_by_guest: bool) {
         if self.is_guest {
             self.till.forget_ceilings();
-        } else if is_by_guest && self.credit_left(turn) + self.till.at_least() < 0 {
+        } else {
+            self.has_guest_paid |= is_by_guest;
+            self.doubt_takings_if_short(turn, 0);
+        }
+    }
+
+    /// The member's own handset asks again only once its known funds do not cover what is pending, and so much more.
+    pub(super) fn doubt_takings_if_short(&mut self, turn: &mut Turn, more: i128) {
+        let pending = || self.payments.line().map(|(_, it)| i128::from(it.purchase.amount)).sum::<i128>();
+        if self.has_guest_paid && pending() + more > self.credit_left(turn) + self.till.at_least() {
+            self.has_guest_paid = false;
             self.till.forget_ceilings();
             self.till.prove_all(turn);
         }
