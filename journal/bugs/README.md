@@ -143,7 +143,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | partly fixed; a poser can still stop a village's payments |
 | [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed, but a handset can miss every broadcast |
 | [138](138-a-leaving-in-force-too-soon.md) | A leaving was shown as in force while another ward could still pay the member | fixed |
-| [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | fixed, unless the relay that answers has missed the amendment too |
+| [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | partly fixed |
 | [140](140-the-link-of-a-dead-order.md) | A payment from a replacement handset turned the wrong sale green, by the link of a lost handset's order | fixed |
 | [141](141-a-twins-payment-to-itself.md) | With two handsets on one key, one showed a checked balance that the account had never had | partly fixed; the rest is bug 33 |
 | [142](142-a-forgotten-prevote.md) | A witness on an old disk forgot a prevote that a freeze or a move had overtaken, and three such gave two certificates | fixed |

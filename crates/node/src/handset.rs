@@ -144,6 +144,8 @@ impl Handset {
         if self.withheld_admission(purchase.payee).is_some() {
             return Err(RequestError::AdmissionWithheld);
         }
+        let terms =
+            if self.reader.is_some() && !self.may_ask_for_terms(now) { Terms::Current } else { terms };
         Ok(self.chassis.with_turn(now, |turn| self.wallet.pay(turn, request, purchase, terms))?)
     }
 

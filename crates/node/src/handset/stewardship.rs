@@ -50,8 +50,9 @@ impl Handset {
         }
     }
 
-    /// A market day has hundreds of refusals, and a question for each would jam it. They wait until it eases.
-    fn may_ask_for_terms(&mut self, now: Time) -> bool {
+    /// A market day has hundreds of refusals, and a question for each would jam it. Nor can they wait until it eases, since they
+    /// would hold up their members' later payments. So there the handset goes by the terms that it has.
+    pub(super) fn may_ask_for_terms(&mut self, now: Time) -> bool {
         self.reader.is_some()
             && self.chassis.with_turn(now, |turn| !turn.carrier.is_in_crowd() || turn.are_relays_idle())
     }
@@ -137,7 +138,11 @@ impl Handset {
     pub(super) fn brief_reader(&mut self, now: Time) {
         let may_ask = self.wallet.wants_terms() && self.may_ask_for_terms(now);
         let Some(reader) = &mut self.reader else { return };
-        if self.wallet.awaits_terms() && reader.is_behind(self.chassis.atlas.charter()) == Some(false) {
+        if self.wallet.wants_terms() && !may_ask {
+            self.wallet.take_question_of_terms();
+            self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
+        } else if self.wallet.awaits_terms() && reader.is_behind(self.chassis.atlas.charter()) == Some(false)
+        {
             self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
         }
         if may_ask && self.wallet.take_question_of_terms() {

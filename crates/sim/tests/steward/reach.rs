@@ -401,3 +401,36 @@ fn a_relay_that_hears_a_moved_member_write_tells_the_reader_of_the_move() {
 fn a_retired_key_writes_to_no_neighbour() {
     assert_eq!(texts_taken_from_a_thief(&[0]), 0, "a retired key has written");
 }
+
+/// All go to market, and trade briskly. In the thick of it Fay, who may spend nothing, pays. Her outcome two minutes later.
+fn pay_at_a_busy_market(raise: Option<Task>) -> Option<Outcome> {
+    let mut draft = Recipe { handsets: 120, members: 120, payments: 0, texts: 0, ..Recipe::HAMLET }.draw(1);
+    draft.members[FAY.index()].credit_limit = 0;
+    let node = || "h2".to_string();
+    let away = [(10, Verb::Pause { node: node() }), (6 * HOUR, Verb::Resume { node: node() })];
+    let go = |n| (6 * HOUR + 60, Verb::Move { handset: format!("h{n}"), spot: "market".into() });
+    let buy = |n: u64| {
+        let (id, payer, payee) = (format!("p{n}"), format!("m{}", 10 + n % 110), format!("m{}", 3 + n % 7));
+        (7 * HOUR + 2 * n, Verb::Pay { id, payer, payee, amount: 1, handset: None })
+    };
+    let (trade, at) = ((0..120).map(go).chain((0..600).map(buy)), 7 * HOUR + 900);
+    let scenario = scenario_in(draft, away.into_iter().chain(trade).chain([(at, pay("m2", "m1"))]));
+    let simulation = play(&scenario, &Vec::from_iter(raise.map(|task| (HOUR, task))), at + 120);
+    handset(&scenario, &simulation, FAY).payments()[0].outcome
+}
+
+/// If it waited for the market to ease, it would hold up the member's later payments for hours.
+#[test]
+fn at_a_busy_market_a_payment_over_the_limit_is_refused_at_once() {
+    assert_eq!(pay_at_a_busy_market(None), Some(Outcome::Refused));
+}
+
+#[test]
+#[should_panic(expected = "refused by the old terms")]
+fn but_not_one_that_a_missed_raise_covers() {
+    assert_ne!(
+        pay_at_a_busy_market(Some(fays_limit(100))),
+        Some(Outcome::Refused),
+        "refused by the old terms"
+    );
+}
