@@ -160,7 +160,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [153](153-a-refusal-with-status-zero.md) | `harrow pay --wait` exited with status 0 though the payment was refused | fixed |
 | [154](154-json-that-alters-a-text.md) | `--json` put spaces in place of some characters of a text | fixed |
 | [155](155-an-old-mark-looks-like-a-challenge.md) | A marked payment that is pending at the upgrade can leave its sale at "Cannot tell if it is paid" | open |
-| [156](156-stamped-before-the-date-came.md) | A payment keyed in just after a start with a wrong clock was left out of the payee's total for the day | fixed |
+| [156](156-stamped-before-the-date-came.md) | A payment keyed in just after a start with a wrong clock was left out of the payee's total for the day | partly fixed |
 | [157](157-new-spending-against-old-takings.md) | A payment that the account always covered was refused, after money was taken and spent between a handset and a guest | fixed |
 | [158](158-a-receipt-for-a-second-order.md) | A payee gave a receipt for a payment that it did not store, after a ward had lost its records | fixed |
 | [159](159-a-ward-behind-its-payer.md) | After a ward had gone on from a survivor's disk, a payer whose payments it had missed could never pay again | partly fixed |

@@ -73,24 +73,42 @@ fn payees_clock_error_s(scenario: &Scenario) -> Option<(f64, f64)> {
     })
 }
 
-/// A till that has just started tells an old payment from a new one by that date.
+/// These nodes start with clocks that are so far ahead, just before the payment is keyed in. A till that has just started
+/// tells an old payment from a new one by its stamp.
+fn assert_it_bears_the_valleys_date(errors_s: &[(&str, f64)]) {
+    let restart = |&(node, error_s): &(&str, f64)| {
+        let (off, on) = (Verb::Off { node: node.into() }, Verb::On { node: node.into() });
+        [(200.0, off), (100.0, Verb::Clock { node: node.into(), error_s }), (0.1, on)]
+    };
+    let lines =
+        errors_s.iter().flat_map(restart).map(|(before_s, verb)| Line { t: PAY_AT_S - before_s, verb });
+    let mut draft = one_payment(lines.collect());
+    draft.sort_events();
+    let scenario = Scenario::found(&draft).unwrap();
+    let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
+    let age_s = run.record.history.iter().find_map(|(_, seen)| {
+        let Seen::Notice(Notice::Received(taking)) = seen else { return None };
+        let stamp = Certificate::from_bytes(&taking.certificate, &scenario.charter).unwrap().batch.stamp;
+        Some(taking.received_at.as_secs_f64() - stamp.time().as_secs_f64())
+    });
+    assert!((0.0..600.0).contains(&age_s.unwrap()), "it bears a false date, {age_s:?} s old: {errors_s:?}");
+}
+
 #[test]
 fn a_payment_that_is_keyed_in_before_a_relay_has_given_the_date_bears_that_date() {
-    let (line, node) = (|before_s: f64, verb| Line { t: PAY_AT_S - before_s, verb }, || String::from("h0"));
     for error_s in [-36_000.0, -7200.0, 1800.0] {
-        let events = vec![
-            line(200.0, Verb::Off { node: node() }),
-            line(100.0, Verb::Clock { node: node(), error_s }),
-            line(0.1, Verb::On { node: node() }),
-        ];
-        let scenario = Scenario::found(&one_payment(events)).unwrap();
-        let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
-        let age_s = run.record.history.iter().find_map(|(_, seen)| {
-            let Seen::Notice(Notice::Received(taking)) = seen else { return None };
-            let stamp = Certificate::from_bytes(&taking.certificate, &scenario.charter).unwrap().batch.stamp;
-            Some(taking.received_at.as_secs_f64() - stamp.time().as_secs_f64())
-        });
-        assert!((0.0..600.0).contains(&age_s.unwrap()), "{age_s:?} with a clock that is {error_s} s ahead");
+        assert_it_bears_the_valleys_date(&[("h0", error_s)]);
+    }
+}
+
+/// Bug 156.
+#[test]
+#[should_panic(expected = "it bears a false date")]
+fn and_the_true_one_though_a_relay_has_started_with_a_wrong_clock_too() {
+    for relay in 0..QUIET.relays {
+        for error_s in [-36_000.0, -7200.0] {
+            assert_it_bears_the_valleys_date(&[("h0", error_s), (&format!("r{relay}"), -7200.0)]);
+        }
     }
 }
 

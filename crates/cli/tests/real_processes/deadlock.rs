@@ -118,7 +118,7 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
     eventually("the desk's audit is complete", || {
         let output =
             harrow(&["steward", "audit", "--json", "--handset"]).arg(nodes.join(sam)).output().unwrap();
-        by_desk = serde_json::from_slice(&output.stdout).unwrap();
+        by_desk = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
         by_desk["complete"] == true && by_desk["payments"] == 2
     });
     assert_eq!([&by_desk["findings"], &by_desk["balances"]["Ada"]], [&json!([]), &json!(-19_700)]);
