@@ -32,12 +32,14 @@ Over 20 seeds, a cut-off relay had the amendment 13 to 64 minutes after the adde
 ## What is left
 The two must hear each other without an echo. The handset shows no trouble while it waits.
 
-A tester of the rules under *Review* found two ways round them, on real processes. Both only delay, and both are older than those rules.
+**A poser who asks in the names of guests or of a handset still stops a village's payments.** A tester of the rules under *Review* showed it on real processes, and it is older than those rules.
+A frame in a relay's name may carry a piece from anyone, each of 65,536 guest numbers has an allowance of its own, and the poser names the place and the spreading factor of the answer.
+With one request a minute as a new guest, none of eight payments completed in half an hour, against 31 to 61 s with the poser silent. Under a handset's address two of four took 17 and 18 minutes, and two did not complete in half an hour.
+It only delays, and takes altered firmware and the charter, but no key. `and_so_do_the_numbers_of_guests` in `crates/sim/tests/steward/two_desks.rs` is expected to fail.
 
-- **Requests in the names of guests or of a handset.** A frame in a relay's name may carry a piece from anyone, each of 65,536 guest numbers has an allowance of its own, and the poser names the place and the spreading factor of the answer.
-  With one request a minute as a new guest, none of eight payments completed in half an hour, against 31 to 61 s with the poser silent. Under a handset's address two of four took 17 and 18 minutes, and two did not complete in half an hour.
-  It takes altered firmware and the charter, and no key. `and_so_do_the_numbers_of_guests` in `crates/sim/tests/steward/two_desks.rs` is expected to fail.
-- **The key of a replaced relay** is answered without limit. `and_so_does_the_key_of_a_replaced_relay` is expected to fail.
+Three rules were weighed, and none was built. A bucket that all devices share would slow a village that is fetching a new amendment, and a poser could keep it empty.
+A bucket for guests alone would leave the handsets' addresses, and one of those is enough. A smaller allowance for each handset would slow a blank one that is fetching a long log.
+A relay cannot tell these requests from true ones. Handsets would have to sign theirs as relays do, which changes the protocol and does nothing for guests.
 
 A poser under a spare number can use up the airtime that is allowed for unlisted relays, and so slow a true one's introduction for as long as they go on.
 A poser's frames are still acked, within the posers' share. In the runs below the relay spent a quarter to a half of its airtime in all, and the village's texts took up to 15 minutes.
@@ -48,7 +50,7 @@ Under a spare number this fix had made it worse: the answers went at SF10, nobod
 Ignoring requests for amendments under a spare number cured only those. A third tester drew the same delay with an edition once a minute. There are now three rules.
 
 - A relay signs each request for an amendment, with a nonce that is answered once (`crates/steward/src/gossip.rs`). Such requests have no limit, so a poser cannot keep a true relay behind.
-  All other requests under relays' numbers share a token bucket of two, which earns one in half an hour. A key that was replaced is good for the amendments up to its replacement.
+  All other requests under relays' numbers share a token bucket of two, which earns one in half an hour. A key that was replaced is good once for each amendment up to its replacement (see below).
 - A number that is not in service gets neither an amendment nor an answer about the edition, since a true relay under it is always ahead.
 - An edition that is ahead is how a true added relay makes itself known, so it is heeded. But all frames to unlisted relays draw on a bucket of four seconds of airtime, which earns 3.6 s an hour and which each amendment refills (`crates/mesh/src/route/unlisted.rs`).
 
@@ -59,3 +61,18 @@ A bucket of twelve unsigned requests, with a signature only after two had gone u
 
 A relay's request is now the new message `SignedWant`, which is some 52 bytes longer and takes a signature to make and to check. A node of an earlier version ignores it, so all must be upgraded together.
 The nonces are not saved, so a recorded request can draw one more answer after each restart.
+
+## A retired key, and requests that came too early
+The same tester found that the key of a replaced relay was answered without limit. With one request a minute, five of eight payments did not complete in half an hour, and the others took 15 to 23 minutes.
+They also pointed out that a request for an amendment that did not exist yet left its nonce unrecorded. A poser could collect such requests with a false edition, and replay them later.
+
+**Fix.** A node remembers the last amendment that each relay's retired keys have asked for, and any request that is not for a later one counts as unsigned. A nonce is recorded whether or not the amendment exists (`crates/steward/src/gossip.rs`).
+Requests from handsets, and fresh ones from relays in service, are answered as before.
+
+**Tests.** `the_key_of_a_replaced_relay_draws_only_a_few_amendments` and `requests_for_an_amendment_that_did_not_exist…` in `two_desks.rs` fail without it. `a_relay_in_service_is_answered_however_often…` guards the honest case.
+In the tester's script on real processes, payments now took 31 to 61 s and texts up to nine minutes (one run of four each).
+
+**Cost.** No format changes. A replaced relay that is still running, and whose answers are lost, may repeat a request only twice an hour at each source, so it can learn of its replacement later. A request for an amendment that does not exist now costs a signature check.
+
+**What is left.** A retired key can draw the log up to its replacement once from each node, and again after that node restarts. In a long log that is many answers.
+A node holds 4,096 nonces, so a poser who has recorded more requests to it than that can replay some without limit. Neither was tried on real processes, and neither has a test.

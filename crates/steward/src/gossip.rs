@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, Time};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
 use harrow_charter::{Address, Charter, HandsetId, RelayId, Urgency};
@@ -174,8 +174,10 @@ pub struct Gossip {
     relay: Option<(RelayId, Secret)>,
     /// When the bucket for unsigned requests will be full again.
     unsigned_rested: Time,
-    /// Of the signed requests that have been answered.
+    /// Of the requests that relays in service have signed.
     nonces: BTreeSet<u32>,
+    /// The last amendment that each relay's retired keys have asked for. Such a key may be stolen, so it gets each only once.
+    sent_to_retired: BTreeMap<RelayId, u32>,
     /// On a desk: the first amendment that it has signed and may not pass on yet, as its number is not reserved.
     withheld_from: Option<u32>,
     /// Another desk's amendment that has got out under that number.
@@ -322,17 +324,29 @@ impl Gossip {
         signature: &Signature,
     ) {
         let Address::Relay(asker) = from else { return };
-        self.answer_want(turn, from, number, |gossip, turn| {
-            let own = gossip.relay.as_ref().map(|&(id, _)| id);
-            let message = want_message(turn.charter, own, number, nonce);
-            let is_proved = !gossip.nonces.contains(&nonce)
-                && turn
-                    .charter
-                    .relay_keys_since(asker, number)
-                    .any(|key| key.signing.has_signed(message.clone(), signature, turn.verifier));
-            if is_proved && gossip.nonces.insert(nonce) && gossip.nonces.len() > NONCES_MAX {
-                gossip.nonces.pop_first();
+        if is_unlisted(turn.charter, from) {
+            return;
+        }
+        let message = want_message(turn.charter, self.relay.as_ref().map(|&(id, _)| id), number, nonce);
+        let has_signed = |key: &PublicKey| key.signing.has_signed(message.clone(), signature, turn.verifier);
+        // The nonce is spent even if there is no such amendment yet, or the request could be replayed once there is.
+        let is_proved = if self.nonces.contains(&nonce) {
+            false
+        } else if has_signed(&turn.charter.relay(asker).key) {
+            self.nonces.insert(nonce);
+            if self.nonces.len() > NONCES_MAX {
+                self.nonces.pop_first();
             }
+            true
+        } else if self.sent_to_retired.get(&asker) < Some(&number)
+            && turn.charter.relay_keys_retired_since(asker, number).any(has_signed)
+        {
+            self.sent_to_retired.insert(asker, number);
+            true
+        } else {
+            false
+        };
+        self.answer_want(turn, from, number, |gossip, turn| {
             is_proved || UNSIGNED.draw(&mut gossip.unsigned_rested, turn.now)
         });
     }

@@ -176,11 +176,14 @@ impl Charter {
         self.stewardship.retired.iter().any(|retired| retired.holder == Holder::Relay(relay))
     }
 
-    /// The keys that a relay which lacks this amendment may take for its own: today's, and those retired by it or later.
-    pub fn relay_keys_since(&self, relay: RelayId, amendment: u32) -> impl Iterator<Item = &PublicKey> {
+    /// The keys retired by this amendment or later, which a relay that lacks it may still take for its own.
+    pub fn relay_keys_retired_since(
+        &self,
+        relay: RelayId,
+        amendment: u32,
+    ) -> impl Iterator<Item = &PublicKey> {
         let is_since = move |it: &&Retired| it.holder == Holder::Relay(relay) && it.amendment >= amendment;
-        let retired = self.stewardship.retired.iter().filter(is_since).map(|it| &it.key);
-        [&self.relay(relay).key].into_iter().chain(retired)
+        self.stewardship.retired.iter().filter(is_since).map(|it| &it.key)
     }
 
     /// The keys in the ward's seats at each bench, from the founding one to today's.

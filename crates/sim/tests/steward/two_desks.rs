@@ -333,12 +333,29 @@ fn amend(wires: &mut Wires, change: Change) {
 }
 
 #[test]
-#[should_panic(expected = "every question is answered")]
-fn and_so_does_the_key_of_a_replaced_relay() {
+fn the_key_of_a_replaced_relay_draws_only_a_few_amendments() {
     let scenario = scenario([]);
     let wires = &mut Wires::new(&scenario);
     amend(wires, Change::Replace { relay: RelayId(1), card: Card::of(&Secret::from_seed(&[9; 32])) });
     assert!(amendments_drawn_by(&signed_wants(&scenario), wires) <= 5, "every question is answered");
+}
+
+#[test]
+fn a_relay_in_service_is_answered_however_often_its_answer_is_lost() {
+    let scenario = scenario([]);
+    let wires = &mut Wires::new(&scenario);
+    amend(wires, Change::Freeze { member: BEN, is_frozen: true });
+    assert_eq!(amendments_drawn_by(&signed_wants(&scenario), wires), 60);
+}
+
+/// A poser's false edition made relay 1 ask.
+#[test]
+fn requests_for_an_amendment_that_did_not_exist_cannot_be_replayed_once_it_does() {
+    let scenario = scenario([]);
+    let (wires, wants) = (&mut Wires::new(&scenario), signed_wants(&scenario));
+    assert_eq!(amendments_drawn_by(&wants, wires), 0);
+    amend(wires, Change::Freeze { member: BEN, is_frozen: true });
+    assert!(amendments_drawn_by(&wants, wires) <= 4, "every question is answered");
 }
 
 /// Relay 1 lacks 40 amendments, of which the last replaces it. A poser plays each of its requests to relay 0 again five times.
