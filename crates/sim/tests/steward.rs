@@ -190,24 +190,41 @@ fn no_notice_is_dated_or_given_up_by_a_clock_that_no_relay_has_borne_out() {
 /// Relays and handsets take a notice under a number that they know for the same one.
 #[test]
 fn a_notice_is_not_numbered_after_one_that_was_dated_ahead() {
-    let charter = scenario([]).charter;
-    let relays = || charter.relays_in_service().map(|relay| charter.relay_name(relay).to_string());
-    let set_clocks = |at: u64, error_s: f64| {
-        relays().chain(["h0".to_string()]).flat_map(move |node| {
-            let node = || node.clone();
-            [
-                (at, Verb::Off { node: node() }),
-                (at + 1, Verb::Clock { node: node(), error_s }),
-                (at + 60, Verb::On { node: node() }),
-            ]
-        })
-    };
     let scenario = scenario(set_clocks(1, DAY as f64).chain(set_clocks(2 * HOUR, 0.0)));
     let announce = |body: &str| Task::Announce { village: None, body: body.into() };
     let simulation = play(&scenario, &[(HOUR, announce("ahead")), (4 * HOUR, announce("after"))], 5 * HOUR);
     let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
     let issued = Vec::from_iter(desk.notices().map(|(it, _)| (it.body.as_str(), u64::from(it.issued_s))));
     assert!(matches!(issued[..], [("after", on), ("ahead", later)] if on + DAY / 2 < later), "{issued:?}");
+}
+
+/// The relays and the desk restart with clocks that are so far ahead.
+fn set_clocks(at: u64, error_s: f64) -> impl Iterator<Item = (u64, Verb)> {
+    let charter = scenario([]).charter;
+    let relays =
+        Vec::from_iter(charter.relays_in_service().map(|relay| charter.relay_name(relay).to_string()));
+    relays.into_iter().chain(["h0".to_string()]).flat_map(move |node| {
+        let node = || node.clone();
+        [
+            (at, Verb::Off { node: node() }),
+            (at + 1, Verb::Clock { node: node(), error_s }),
+            (at + 60, Verb::On { node: node() }),
+        ]
+    })
+}
+
+/// A handset keeps 20 notices, and the desk 50.
+#[test]
+fn a_notice_is_kept_though_the_date_has_gone_back_behind_all_that_are() {
+    let scenario = scenario(set_clocks(1, 5.0 * DAY as f64).chain(set_clocks(30 * HOUR, 0.0)));
+    let announce = |body: &str| Task::Announce { village: None, body: body.into() };
+    let ahead = (4..56).map(|n| (n * HOUR / 2, announce("ahead")));
+    let simulation =
+        play(&scenario, &Vec::from_iter(ahead.chain([(36 * HOUR, announce("after"))])), 39 * HOUR);
+    let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
+    let heard = handset(&scenario, &simulation, BEN).notices();
+    assert_eq!((heard.len(), desk.notices().count()), (20, 50));
+    assert!(heard[0].body == "after" && desk.notices().any(|(it, _)| it.body == "after"));
 }
 
 #[test]

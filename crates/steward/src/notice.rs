@@ -1,3 +1,4 @@
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -28,6 +29,12 @@ impl Notice {
     /// Whether it is too old for a relay to pass on, at this date.
     pub(crate) fn is_stale(&self, date: Time) -> bool {
         u64::from(self.issued_s) + LIFE_S < date.as_secs()
+    }
+
+    /// Which of these makes room for a new one. After the date has gone back, the oldest by its date is the new one.
+    pub(crate) fn first_to_go(kept: &BTreeMap<u32, Self>, date: Time) -> Option<u32> {
+        let ahead = kept.keys().find(|&&issued_s| u64::from(issued_s) > date.as_secs() + LIFE_S);
+        ahead.or(kept.keys().next()).copied()
     }
 
     pub(crate) fn sign(

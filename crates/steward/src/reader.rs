@@ -180,17 +180,15 @@ impl Reader {
 
     pub(crate) fn keep(&mut self, turn: &mut Turn, notice: &Notice) {
         let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
-        let is_too_old =
-            self.notices.len() >= NOTICES_MAX && self.notices.keys().next() > Some(&notice.issued_s);
-        let is_news =
-            !is_too_old && !self.notices.contains_key(&notice.issued_s) && notice.is_for(home, turn.charter);
+        let is_news = !self.notices.contains_key(&notice.issued_s) && notice.is_for(home, turn.charter);
         if is_news && notice.is_genuine(turn.charter, turn.verifier) {
             NOTICES.put(turn.writes(), &notice.issued_s, notice);
             self.notices.insert(notice.issued_s, notice.clone());
         }
         if self.notices.len() > NOTICES_MAX
-            && let Some((oldest, _)) = self.notices.pop_first()
+            && let Some(oldest) = Notice::first_to_go(&self.notices, turn.date())
         {
+            self.notices.remove(&oldest);
             NOTICES.remove(turn.writes(), &oldest);
         }
     }

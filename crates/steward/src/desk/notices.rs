@@ -98,8 +98,9 @@ impl Notices {
         ISSUED.put(turn.writes(), &issued_s, &notice);
         self.issued.insert(issued_s, notice.clone());
         if self.issued.len() > ISSUED_MAX
-            && let Some((oldest, _)) = self.issued.pop_first()
+            && let Some(oldest) = Notice::first_to_go(&self.issued, date)
         {
+            self.issued.remove(&oldest);
             ISSUED.remove(turn.writes(), &oldest);
             self.strike(turn, oldest, None);
         }
