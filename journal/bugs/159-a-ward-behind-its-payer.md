@@ -8,7 +8,7 @@ A tester of the operator's tools found it on real processes. Two relays missed t
 A witness votes only at an account's next number, and a payer's handset kept only its last certificate. The witnesses did not know whom to ask for the earlier ones.
 
 ## Fix
-A stuck payer already shows its last certificate again and again. A witness that holds it, and lacks an earlier number, now answers with that number (`Lacking`, from `witness/nudges.rs`). The payer counts back through its payments and passes the question to up to four payees, and the one who holds the certificate shows it to the ward (`wallet/purse/gaps.rs`).
+A stuck payer already shows its last certificate again and again. A witness that holds it, and lacks an earlier number, now answers with that number (`Lacking`, from `witness/nudges.rs`). The payer counts back through its payments and passes the question to the four likeliest payees and one more by chance, and the one who holds the certificate shows it to the ward (`wallet/purse/gaps.rs`).
 A void has no payee, and another device's payment is not in the payer's list, so the handset keeps the last 16 such certificates and shows those itself.
 
 ## Tests
@@ -20,3 +20,6 @@ One new message, and one new row for each member of a handset. Nothing more is s
 ## What is left
 A certificate that no handset holds cannot come back: its payee has lost it too, or it is a void from before the upgrade or beyond the last 16. The payer cannot tell that from a payee who is away, whose completed payment a second order at that number would undo. So it waits, and shows no trouble. `and_goes_on_past_a_payment_that_nobody_holds` is expected to fail.
 A blank handset then pays at that number, and the later payments stand (`a_blank_handset_goes_on_past_it`). Recovered too soon, it takes the numbers of payments that could have come back, which is the loss that the guide warns of.
+
+## Review
+A tester showed on real processes that the count fell short when a payment had let a later one go first, so that its payee was never asked. The one who is asked by chance mends that, and `and_those_that_were_paid_out_of_turn` failed first.

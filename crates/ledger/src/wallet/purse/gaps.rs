@@ -6,8 +6,10 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Address, MemberId, Urgency};
+use rand::Rng;
+use rand::seq::IteratorRandom;
 
-use super::{NUDGE_GAP, Purse};
+use super::{LINE_MAX, NUDGE_GAP, Purse};
 use crate::message::Message;
 use crate::papers::{Certificate, Record};
 use crate::rules::Seq;
@@ -18,6 +20,8 @@ const SPARES: Table<MemberId, Vec<Certificate>> = Table::new(0x5a);
 
 const SPARES_MAX: usize = 16;
 const PAYEES_ASKED: usize = 4;
+/// One more is drawn from up to a whole line of payments further back, and most often from the nearest.
+const FURTHER_DOUBLINGS: u32 = LINE_MAX.ilog2();
 
 pub(super) fn load_spares(member: MemberId, disk: &Disk) -> Result<Vec<Certificate>, Damaged> {
     Ok(SPARES.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
@@ -54,10 +58,16 @@ impl Purse {
         // No request keeps its number, so the payee is found by counting back. That can go a little too far.
         let back = (self.account.next.saturating_sub(seq) as usize).saturating_sub(others.len());
         let all = self.payments.oldest_first();
-        let since = Vec::from_iter(all.iter().rev().filter(|(_, keyed)| keyed.is_paid()).take(back));
+        let paid = all.iter().rev().filter(|(_, keyed)| keyed.is_paid());
+        let payees = Vec::from_iter(paid.map(|(_, keyed)| turn.charter.member(keyed.purchase.payee).handset));
         let mut asked = BTreeSet::new();
-        let handsets = since.iter().rev().map(|(_, keyed)| turn.charter.member(keyed.purchase.payee).handset);
-        for handset in Vec::from_iter(handsets.filter(|&it| asked.insert(it)).take(PAYEES_ASKED)) {
+        let likely = payees.iter().take(back).rev().filter(|&it| asked.insert(it));
+        let likely = Vec::from_iter(likely.take(PAYEES_ASKED));
+        // A payment that let others go first has a later number than its place suggests. So one more is asked by chance.
+        let further = 1 << turn.dice.random_range(0..=FURTHER_DOUBLINGS);
+        let others =
+            BTreeSet::from_iter(payees.iter().take(back + further).filter(|it| !likely.contains(it)));
+        for &handset in likely.into_iter().chain(others.into_iter().choose(turn.dice)) {
             turn.send(Address::Handset(handset), Urgency::Text, &Message::Lacking { payer, seq });
         }
     }
