@@ -180,7 +180,8 @@ messages! {
 }
 
 impl Message {
-    /// If this shows that a clerk has its seal, the bytes that any other copy of the seal begins with.
+    /// If this shows that a clerk has its seal, the bytes that the seal begins with. Any other seal of the batch has
+    /// the same first 30 bits.
     pub fn ends_seal(self, charter: &Charter, verifier: &dyn Verifier) -> Option<[u8; 4]> {
         let Self::Cry { certificate, spare: Some(spare) } = self else { return None };
         // Else anyone who had overheard a batch could have its seal dropped.

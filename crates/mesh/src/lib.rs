@@ -120,7 +120,7 @@ impl Mesh {
         if let Kind::Relay(relay) = &self.0 { relay.unkept_spots(now) } else { Vec::new() }
     }
 
-    /// Relays only: the ledger's answers to handsets that begin with these bytes are not worth carrying any more.
+    /// Relays only: the ledger's answers to handsets that begin with the first 30 bits of these are not worth carrying any more.
     pub fn drop_answers(&mut self, now: Time, opening: [u8; 4]) {
         if let Kind::Relay(relay) = &mut self.0 {
             relay.drop_answers(now, opening);

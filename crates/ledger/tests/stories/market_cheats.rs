@@ -103,6 +103,20 @@ fn false_word_that_a_batch_is_spoiled_makes_its_clerk_check_it_only_once() {
 }
 
 #[test]
+fn every_seal_of_a_batch_begins_with_the_same_30_bits_whoever_voted() {
+    let exchange = Exchange::new();
+    let Certificate { batch, tally } = signed_by(&exchange, order(ANN, 0, BEN, 100), 7);
+    let opening = |absent| {
+        let mut tally = tally.clone();
+        tally.votes.remove(&absent);
+        let seal = Message::Seal { ward: batch.ward, batch: batch.reference(), tally, spare: Spare::PLENTY };
+        u32::from_be_bytes(*seal.to_bytes(&exchange.charter).first_chunk().unwrap())
+    };
+    assert!((1..7).any(|absent| opening(absent) != opening(0)));
+    assert!((1..7).all(|absent| opening(absent) >> 2 == opening(0) >> 2));
+}
+
+#[test]
 fn only_a_true_certificate_makes_relays_drop_its_seal() {
     let exchange = Exchange::new();
     let (charter, spare) = (&exchange.charter, Spare::PLENTY);

@@ -1,6 +1,7 @@
 //! The pieces that a node answers for: those that wait, and those that were sent but not yet acked.
 
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::radio::{Band, PacketName, Portion, Purpose};
 use harrow_base::{Duration, Time};
@@ -47,6 +48,8 @@ pub struct Held {
     pub is_for_earshot: bool,
     /// It serves one payment, and gives way to what serves many or is half done.
     pub is_aside: bool,
+    /// It is a ward's answer to a market, and passes those of its kind that came before it.
+    pub is_newest_first: bool,
     pub parked: Option<Parked>,
     /// It queues as if it had come this much later.
     pub handicap: Duration,
@@ -91,6 +94,7 @@ impl Held {
             audience: None,
             is_for_earshot: false,
             is_aside: false,
+            is_newest_first: false,
             parked: None,
             handicap: Duration::ZERO,
             urgency: piece.urgency,
@@ -113,7 +117,7 @@ impl Held {
     /// catches up, since the rest may be in vain until it has. A relay knows its own, and others' by their being brief.
     /// The ledger's pieces pass the post's,
     /// except in [the post's turn](Custody::is_posts_turn): they are asked for again, so hours in a queue would multiply them.
-    fn rank(&self) -> (Urgency, bool, bool, bool, bool, Time) {
+    fn rank(&self) -> (Urgency, bool, bool, bool, bool, Option<Reverse<Time>>, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
             || self.is_for_earshot && self.piece.is_handed_out
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
@@ -126,6 +130,7 @@ impl Held {
             !is_catching_up,
             !goes_ahead,
             self.piece.port == Port::Post,
+            self.is_newest_first.then_some(Reverse(self.since)),
             self.since + self.handicap,
         )
     }

@@ -11,6 +11,8 @@ use crate::wire::{End, Piece};
 /// A market's batches queue on their clerks' handsets, which send them again. One that came out of a relay's queue any
 /// later than this would be a twin, and so would its seal.
 const QUEUE_LIFE: Duration = Duration::from_secs(60);
+/// The same of a ward's answer. Even where the relays are dry, its clerk has by then taken the batch for lost.
+const ANSWER_LIFE: Duration = Duration::from_secs(120);
 
 /// A relay that a market hears less surely than this passes on an answer that was missed. Two in five of those lost on
 /// the last hop were tried four times by such a relay.
@@ -25,9 +27,17 @@ impl Relay {
         let Piece { from, to, ref bytes, .. } = held.piece;
         let (is_market_on, is_long) =
             (self.core.shares.is_market_on(now), bytes.len() > patience::BATCH_BYTES);
+        // Further off, a late answer is still cheaper than a new one. And on a narrow band a clerk waits longer.
+        let is_last_hop =
+            self.core.atlas.is_in_square(self.id.into()) && !self.core.atlas.charter().band.is_narrow();
         match (from, to) {
             (_, End::Ward(_) | End::Relay(_)) if is_market_on && self.is_at_market(from) => {
                 held.stale = now + QUEUE_LIFE
+            }
+            // Served oldest first by a relay that has run dry, every answer would come after its clerk had sent the batch
+            // again or stopped listening. The relay would stay dry, and deliver nothing that was still wanted.
+            _ if is_last_hop && self.is_market_answer(now, &held.piece) => {
+                (held.is_newest_first, held.stale) = (true, now + ANSWER_LIFE)
             }
             // A batch's certificate is called out there, for all its payers and payees.
             (_, End::Pocket(..)) if is_long && self.is_at_market(to) => {}

@@ -15,6 +15,9 @@ const SPENT_MAX: usize = 128;
 
 /// What such an answer begins with.
 pub type Opening = [u8; 4];
+/// Only so many bits of it count. They name the ward and the batch. Those that follow can say who voted, which differs
+/// between the branches of a tour that has forked.
+const OPENING_BITS: u32 = 30;
 
 #[derive(Default)]
 pub struct Spent(VecDeque<(Time, Opening)>);
@@ -26,8 +29,9 @@ impl Spent {
 }
 
 fn opens_with(piece: &Piece, opening: &Opening) -> bool {
+    let name = |opening: &Opening| u32::from_be_bytes(*opening) >> (u32::BITS - OPENING_BITS);
     matches!((piece.port, piece.from, piece.to), (Port::Ledger, End::Relay(_), End::Pocket(..)))
-        && piece.bytes.starts_with(opening)
+        && piece.bytes.first_chunk().map(name) == Some(name(opening))
 }
 
 impl Relay {

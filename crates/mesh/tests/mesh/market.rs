@@ -89,6 +89,57 @@ fn the_relays_stop_offering_a_seal_that_its_clerk_has_had_and_still_carry_others
     });
 }
 
+/// The last two bits of a seal's fourth byte can say which seats voted.
+#[test]
+fn they_also_stop_offering_a_seal_of_the_same_batch_from_other_voters() {
+    let mut valley = Valley::new(1);
+    (2..6).for_each(|relay| _ = valley.with(relay, |mesh, now| mesh.drop_answers(now, [1, 2, 3, 0b111])));
+    let (other_voters, other_batch) = ([1, 2, 3, 0b100], [1, 2, 3, 0b011]);
+    valley.send(3, address(MAX), Payment, &other_voters);
+    valley.send(3, address(MAX), Payment, &other_batch);
+    valley.run(120);
+    assert!(valley.has(MAX, &other_batch) && !valley.has(MAX, &other_voters));
+}
+
+/// For an hour of a market, each of these relays has twice as many seals for it as it has airtime for, and every tenth time
+/// the relay at the west end has one too. Gives how long each of the second half hour's took, by the relay that sent it.
+fn run_dry(valley: &mut Valley, relays: &[usize]) -> Vec<(usize, Option<Duration>)> {
+    let mut sent = Vec::new();
+    for number in 0..600u16 {
+        if number % 50 == 0 {
+            valley.send(MEG, Address::Ward(WardId(0)), Payment, &number.to_le_bytes().repeat(80));
+        }
+        valley.run(6);
+        for &relay in relays.iter().chain((number % 10 == 0).then_some(&0)) {
+            let seal = (number * 8 + relay as u16).to_le_bytes().repeat(28);
+            valley.send(relay, address(MAX), Payment, &seal);
+            sent.extend((number >= 300).then_some((relay, valley.now, seal)));
+        }
+    }
+    valley.run(600);
+    let wait = |at: Time, seal: &[u8]| Some(valley.arrivals(MAX, seal).first()?.0.since(at));
+    sent.iter().map(|(relay, at, seal)| (*relay, wait(*at, seal))).collect()
+}
+
+#[test]
+fn a_dry_relay_gives_a_market_the_answers_that_are_still_awaited_and_then_recovers() {
+    let mut valley = Valley::new(1);
+    let waits = run_dry(&mut valley, &[3]);
+    let prompt = waits.iter().filter(|(relay, wait)| *relay == 3 && wait.is_some_and(|it| it.as_secs() < 60));
+    let prompt = prompt.count();
+    assert!(prompt > 40, "{prompt} of 300 came within a minute");
+    assert_eq!(valley.with(3, |mesh, now| mesh.load(now).1), Some(0), "nothing stale is left to send");
+}
+
+/// Bug 170. Each ack costs a third of what a seal does, and the sender then lets go of that seal.
+#[test]
+#[should_panic(expected = "were taken and dropped")]
+fn dry_relays_beside_a_market_take_no_answer_that_they_will_drop() {
+    let waits = run_dry(&mut Valley::new(1), &[3, 4]);
+    let lost = waits.iter().filter(|(relay, wait)| *relay == 0 && wait.is_none()).count();
+    assert!(lost < 3, "{lost} of 30 were taken and dropped");
+}
+
 #[test]
 fn a_handset_in_the_square_leaves_the_common_channel_for_a_seal_and_not_for_upkeep() {
     let channel_after = |purpose| {
