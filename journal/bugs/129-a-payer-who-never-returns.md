@@ -66,13 +66,15 @@ On the storm with ordinary days after it, every witness was at that limit from h
 **The waits were not saved,** so a relay that restarted more often than it waited never asked. For what was on its disk at the start, a seat now also goes by the date by radio and the payment's stamp, and asks when four waits have passed, or a day more while relays are busy.
 A false date can only bring that one question forward, or leave the old rule in force. The story is `witnesses_that_keep_restarting_remind_all_the_same`. Both stories fail without their fixes.
 
+**The news of a member's return has no stamp,** so its wait still began again at each restart. It now counts as old, and a seat that starts with such news unconfirmed sends it without a wait.
+That costs one question at each start until the member has answered. `witnesses_that_keep_restarting_tell_such_a_member_too` fails without the fix.
+
 ## What is left
 Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.
 Further payments to that payee can make it four times as long, and busy relays add a day. After a long absence it can take as long as the absence did, up to a day.
 No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_is_not_called_checked_before_the_first_reminder` is expected to fail.
 
 While a jam lasts, true or falsely claimed, a witness with many payees to ask gets through 24 a day. One that restarts asks again from the start those who have not answered, so with short runs and many payees who are gone, it may not reach the last. The other two seats are not held up by that.
-The news of a member's return has no stamp, so its wait still begins again at each restart.
 
 A question names 40 payments, so a payee with more that are unconfirmed waits again for each 40. So does one who loses all three certificates of one answer.
 

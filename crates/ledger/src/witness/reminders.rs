@@ -68,7 +68,7 @@ struct Reminder {
     since: Time,
     due: Time,
     /// A restart begins the wait again. So for payments that were on the disk at the start, the first question is also due at
-    /// this date by radio, when the longest wait from the oldest one's stamp has ended.
+    /// this date by radio, when the longest wait from the oldest one's stamp has ended. News of a return has no stamp, and counts as old.
     due_date: Option<Time>,
     tries: u32,
     /// It stays the same until it is answered, so that a slow answer still counts.
@@ -200,7 +200,8 @@ impl Witness {
         for (&payee, payments) in unconfirmed.iter().filter(|&(&payee, _)| turn.charter.is_member(payee)) {
             let (wait, has_left) =
                 (self.wait_to_remind(turn, payee).unwrap_or(WAIT), turn.charter.has_left(payee));
-            let stamps = payments.iter().filter_map(|&it| Some(self.record_to_show(it)?.key().stamp.time()));
+            let stamp = |&it| self.record_to_show(it).map_or(Time::ZERO, |it| it.key().stamp.time());
+            let stamps = payments.iter().map(stamp);
             let due_date = is_start.then(|| stamps.min()).flatten().map(|oldest| oldest + wait * WAITS_MAX);
             let first = Reminder { since: now, due: now + wait, due_date, has_left, ..Reminder::default() };
             self.reminders.payees.entry(payee).or_insert(first);

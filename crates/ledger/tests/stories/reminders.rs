@@ -325,6 +325,29 @@ fn and_that_seat_tells_a_member_who_has_missed_their_own_return() {
     assert_eq!(reminders(&exchange), 0, "he is told for ever");
 }
 
+#[test]
+fn witnesses_that_keep_restarting_tell_such_a_member_too() {
+    let mut exchange = stewards_word::exchange();
+    let change = |membership| Change::Membership { member: BEN, membership };
+    amend(&mut exchange, change(Membership::Leaving), &[]);
+    amend(&mut exchange, change(Membership::Left), &[]);
+    exchange.wait_s(4 * HOUR_S);
+    amend(&mut exchange, change(Membership::Staying), &[handset(BEN)]);
+    exchange.take_want_of_amendment(BEN);
+    let restart = |exchange: &mut Exchange| {
+        exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+        exchange.wait_s(1500);
+    };
+    restart(&mut exchange);
+    assert!(exchange.take_want_of_amendment(BEN), "he is never told");
+
+    exchange.adopt(exchange.charter.clone(), &[]);
+    restart(&mut exchange);
+    exchange.said.clear();
+    restart(&mut exchange);
+    assert_eq!(reminders(&exchange), 0, "he is told at every start");
+}
+
 /// Ben spends takings from the other ward, whose certificates he shows to his own. He then leaves, and is brought back.
 #[test]
 fn copies_of_another_wards_payments_do_not_crowd_out_a_reminder() {
