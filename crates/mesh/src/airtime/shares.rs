@@ -9,15 +9,14 @@ use crate::Atlas;
 use crate::hop::Held;
 
 /// The share of the burst that texts leave for payments, where there is no trade and where it is brisk.
-/// A reserve is airtime that is never used, so keeping the larger one always cost texts a fifth.
+/// A reserve is airtime that is never used, so keeping the larger one always cost texts a fifth. The smaller one is what a
+/// payment needs on a slow link. With less, a backlog of texts takes the airtime before there is enough for that payment.
 const RESERVE_SHARES: (f32, f32) = (0.17, 0.55);
 /// On a narrow band, payments that were taken home from a market keep trade brisk all night.
 const NARROW_RESERVE_SHARE: f32 = 0.25;
 /// What is kept back is lost from every hour. So behind a long backlog a relay keeps at most this share, and only as far
 /// as it is itself sending for payments.
 const BACKLOGGED_RESERVE_SHARE: f32 = 0.4;
-/// In a large valley, where such a backlog can last all night, the least that it keeps is then only two full frames.
-const LARGE_VALLEY_RESERVE_SHARE: f32 = 0.06;
 /// Trade is brisk once this many payment frames have been heard lately.
 const BRISK_FRAMES: f32 = 25.0;
 const TRADE_MEMORY: Duration = Duration::from_secs(900);
@@ -243,15 +242,11 @@ impl Shares {
             return BYSTANDER_RESERVE_SHARE
                 + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
-        let (least, most, share) = if self.is_long(self.backlog) {
-            let least = if self.is_valley_large { LARGE_VALLEY_RESERVE_SHARE } else { RESERVE_SHARES.0 };
-            (
-                least,
-                self.brisk_reserve_share.min(BACKLOGGED_RESERVE_SHARE),
-                self.paying(now) / PAYING_PACE_FULL,
-            )
+        let (least, most) = (RESERVE_SHARES.0, self.brisk_reserve_share);
+        let (most, share) = if self.is_long(self.backlog) {
+            (most.min(BACKLOGGED_RESERVE_SHARE), self.paying(now) / PAYING_PACE_FULL)
         } else {
-            (RESERVE_SHARES.0, self.brisk_reserve_share, self.trade(now) / BRISK_FRAMES)
+            (most, self.trade(now) / BRISK_FRAMES)
         };
         least + (most - least) * share.min(1.0)
     }
