@@ -60,6 +60,30 @@ fn a_restarted_handset_checks_its_disk_after_the_jam() {
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
+/// Ann's handset is put back to a disk that lacks her payment, and she pays nothing more. Returns her balance so much later.
+fn old_disk_among_busy_relays(hours: u64) -> (i128, bool) {
+    let mut exchange = Exchange::with_neighbours(75);
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(HOUR);
+    exchange.scarcity_at_home = 0.6;
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(hours * HOUR);
+    (exchange.balance(ANN), exchange.is_balance_checked(handset(ANN), ANN))
+}
+
+#[test]
+fn an_old_disk_catches_up_though_the_relays_are_never_idle() {
+    assert!(!old_disk_among_busy_relays(2).1);
+    assert_eq!(old_disk_among_busy_relays(12), (-800, true));
+}
+
+/// As at the end of `hamlet-rush`, which allows that long.
+#[test]
+#[should_panic(expected = "the unchecked balance is still the old one")]
+fn and_does_so_within_two_hours() {
+    assert_eq!(old_disk_among_busy_relays(2).0, -800, "the unchecked balance is still the old one");
+}
+
 #[test]
 fn in_a_jam_a_payment_that_waits_for_summaries_asks_for_them_ever_more_seldom() {
     let mut exchange = Exchange::with_neighbours(150);
