@@ -120,7 +120,7 @@ In the run that was followed, the square's line does not clear after the rush, s
 
 **The outage in valley 6 is short of airtime.** Four changes came of it.
 - Every relay round the bottleneck reported the same scarcity, though r61 had 4,000 pieces waiting and its neighbours a few hundred. While texts are jammed and no market is on, the upper steps of a backlog are now 17 and 58 s, for 3.6 and 11.5. The frame is the same.
-- A relay with a long backlog kept 2.4 s of each hour for payments that did not come. It now keeps 0.9 s, and so can send for over 95% of its budget, for 92%.
+- A relay with a long backlog kept 2.4 s of each hour for payments that did not come. It was made to keep 0.9 s, which starved payments on slow links, and that was undone: [171](171-a-reserve-too-small.md). The figures below are with the smaller reserve.
 - The nudges of all seven seats came hours late, and each drew a whole certificate: some 650 in one night. In a jam a handset now shows the same one once in 12 hours.
 - A payment that waited for summaries repeated its five questions every 20 minutes, while an answer took hours. In a jam the gap now doubles from half an hour to four.
 
@@ -151,9 +151,9 @@ So the outage in valley 6 is still not clean, and the storm was better in only o
 
 Not kept: with those five savings, letting the ledger's short parcels pass its certificates left 686 and 287, and 496 and 869, in two storms that had left 733 and 571, and 554 and 826. A question could then overtake the certificate that it asks after.
 
-**Tests.** In `crates/mesh/tests/mesh/backlogs.rs`, `in_a_large_valley_it_keeps_only_enough…` and `in_a_jam_a_relay_with_hours_waiting…`. In `crates/ledger/tests/stories/jams.rs`, `in_a_jam_the_late_nudges…` and `in_a_jam_a_payment_that_waits_for_summaries…`.
+**Tests.** In `crates/mesh/tests/mesh/backlogs.rs`, `in_a_jam_a_relay_with_hours_waiting…`. In `crates/ledger/tests/stories/jams.rs`, `in_a_jam_the_late_nudges…` and `in_a_jam_a_payment_that_waits_for_summaries…`.
 
-**Cost.** At a backlogged relay, a payment of more than two frames waits for airtime, at about half a minute a frame. While there is word of a jam, true or false, a lost answer to a nudge is repeated only after 12 hours,
+**Cost.** While there is word of a jam, true or false, a lost answer to a nudge is repeated only after 12 hours,
 and a payment whose question for summaries was lost waits up to six hours for the next.
 
 **The storm and four ordinary days** kept every promise at `112b4948`, before these four changes, with seeds 1 and 2. The table has what was left of market day: payments whose payer had not been told, and texts not acknowledged.
@@ -206,7 +206,7 @@ As 1,000 processes, at `e0b73fa`, `market-hour` was settled after 25.6 hours wit
 [The list of promises](../../tests/outside/PROMISES.md#a-thousand-processes) has that run.
 
 In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest, and balances are checked only then. So a heavy `hamlet-rush` can end with
-balances unchecked. [107](107-slow-queues-in-small-valleys.md) has the latest runs of it and of `tests/ordeal`. After a power cut of a whole ward it can take most of an hour to vote again,
+balances unchecked ([172](172-an-old-disk-among-busy-relays.md)). [107](107-slow-queues-in-small-valleys.md) has the latest runs of it and of `tests/ordeal`. After a power cut of a whole ward it can take most of an hour to vote again,
 since each witness fetches the paper behind every half-done tour. `harrow swarm --growth --seeds 20825` has two such power cuts, on one channel: see [45](45-failing-swarm-seeds.md#what-is-left).
 
 Anyone can claim a jam falsely, and a handset whose own relays are idle hears just the same when there is a real one further off. Only sending would tell the two apart, and that is what the waits are there to prevent.

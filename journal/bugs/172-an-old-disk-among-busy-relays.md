@@ -1,0 +1,28 @@
+# 172. A disk that is put back by hand shows its old balance, as unchecked, for hours while relays are busy
+**State:** open.
+
+## How it showed
+The simulator found it. At `a69042d9`, the reference `hamlet-rush` with seed 8 broke "an unchecked balance catches up in the end" for two members.
+Each had paid, had the handset put back to a copy from before that payment, and paid nothing more. Their balances were too high by that payment when the run ended, and were shown as unchecked.
+
+## Cause
+A handset cannot tell an old disk from a restart, and its check waits until the relays in earshot have spent under half of their airtime and there is no word of a jam ([58](58-jams.md)).
+In a ward of 80 it looks again within 22 minutes, and gives up waiting after thirty looks, which is about six hours.
+In that run the relays near those handsets were above half until about 25 minutes before the end. When the same run was played for longer, the two caught up 5 and 8 minutes after that end, and every promise was kept.
+
+It is not a regression. The run is the same as at `112b4948`, frame for frame, until second 2,447, when a guest asks one more question before it pays. All later luck differs.
+
+| `hamlet-rush` | seeds | runs with a broken promise | runs with balances unchecked at the end |
+|---|---|--:|--:|
+| `112b4948` | 21 to 60 | 0 | 2 |
+| `2db30efe` | 21 to 60 | 0 | 1 |
+| `2db30efe` | 1 to 20 | 0 | 2 |
+
+So seed 8 passes at `2db30efe`, but by luck: ten balances are unchecked there, and none of those happens to be stale.
+
+## Tests
+In `crates/ledger/tests/stories/jams.rs`, `an_old_disk_catches_up_though_the_relays_are_never_idle` holds the bound, and `and_does_so_within_two_hours` is expected to fail.
+
+## What is left
+All of it. No shorter wait was tried. It would send five questions from every restarted handset into relays that payments need, which is the load that the wait was made to prevent.
+The handset says that the balance is unchecked, and it catches up as soon as the member pays. A restore with `harrow recover` is the supported way.
