@@ -81,3 +81,13 @@ A dry relay still takes and acks every seal that it is named for, since a sender
 also the same however long its queue of payments is. `dry_relays_beside_a_market_take_no_answer_that_they_will_drop` is expected to fail.
 So such a valley has little to spare, and a plain day in one may still fall behind. The tester's `market-day-outage` with seed 12101 left 9,901 payments before the fix, and was not played again.
 Another relay in earshot of the market should help, which was not tried.
+
+## How common it was
+These are runs to noon, with the same scenario on both versions, before this fix. A run counts as jammed if over 200 affordable payments were unpaid then. Every other run had under 80.
+
+| | `c985e28` | `d667ffef` |
+|---|--:|--:|
+| The day drawn with seed 12101, on 48 seeds of the simulator | 30 jammed | 35 jammed |
+| 48 other days, drawn with seeds 13001 to 13048 | 3 jammed | 2 jammed |
+
+Both differences are within luck, so nothing shows that an earlier fix brought this bug.
