@@ -17,10 +17,17 @@ It is not a regression. The run is the same as at `112b4948`, frame for frame, u
 | `112b4948` | 21 to 60 | 0 | 2 |
 | `2db30efe` | 21 to 60 | 0 | 1 |
 | `2db30efe` | 1 to 20 | 0 | 2 |
+| `fb185a94` | 1 to 20 | 1 | 3 |
 
 So seed 8 passes at `2db30efe`, but by luck: ten balances are unchecked there, and none of those happens to be stale.
 
+## A late ack
+At `fb185a94`, seed 18 breaks "a stored text is acknowledged" for three texts of one conversation. Its relays too were above half until about 20 minutes before the end.
+The recipient's handset had been replaced, and stored the texts 19 minutes before the end. No ack reached the sender, whose timeout grows with the relays' load, so it probed 16 minutes later.
+When the run was played for longer, the ack came 27 s after that end, and every promise was kept. Where the first ack went was not traced.
+
 ## Tests
+`a_lost_ack_is_made_good_within_twenty_minutes…`, in `crates/post/tests/stories.rs`, is expected to fail. It first checks that the ack does come.
 In `crates/ledger/tests/stories/jams.rs`, `an_old_disk_catches_up_though_the_relays_are_never_idle` holds the bound, and `and_does_so_within_two_hours` is expected to fail.
 
 ## What is left

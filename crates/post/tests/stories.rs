@@ -65,6 +65,23 @@ fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() 
     assert_eq!(valley.inbox(BOB), ["Lost on the way"]);
 }
 
+/// A text that is stored that long before the end of `hamlet-rush` must be acknowledged by then.
+#[test]
+#[should_panic(expected = "the stored text is still shown as waiting")]
+fn a_lost_ack_is_made_good_within_twenty_minutes_though_relays_are_busy() {
+    let mut valley = Valley::new(0);
+    valley.post(ANN).handle_load(Load { scarcity: 0.5, is_jammed: false });
+    valley.write(ANN, BOB, "Hello");
+    valley.take_air().iter().for_each(|sent| valley.deliver(sent));
+    valley.wait(5 * MINUTE);
+    assert_eq!(purposes(&valley.take_air()), [Purpose::Acks]);
+    valley.run(15 * MINUTE);
+    let is_prompt = valley.post(ANN).is_settled();
+    valley.run(8 * HOUR);
+    assert!(valley.post(ANN).outbox()[0].delivered);
+    assert!(is_prompt, "the stored text is still shown as waiting");
+}
+
 #[test]
 fn in_a_jam_only_a_text_within_a_village_is_soon_asked_after_and_the_rest_once_it_clears() {
     let mut valley = Valley::new(0);
