@@ -24,6 +24,8 @@ use crate::wire::TimeAnswer;
 
 /// A handset's. A relay keeps the vote of every relay that it hears.
 const VOTES_MAX: usize = 7;
+/// The rounds of so many relays in earshot take more answers than each has to give.
+const MANY_ANSWERERS: usize = 3;
 /// Two beacons have been missed.
 const VOTE_STALE: Duration = Duration::from_secs(1000);
 /// A vote is dropped once another is this much newer.
@@ -230,10 +232,15 @@ impl Clock {
 
     /// `share` is a draw from 0 to 1.
     pub fn note_question(&mut self, now: Time, question: Question, challenge: u32, share: f32) {
+        // A truer date may be a faint link away, so one that has none goes on asking. But every question draws an answer
+        // from each relay around, so among many it asks seldom, or handsets would get no answers.
+        if !self.is_known && self.votes.iter().filter(|vote| self.agrees(vote)).count() >= MANY_ANSWERERS {
+            self.asking.slow_down();
+        }
         self.asking.note_question(now, question, challenge, share);
         self.is_weighing = self.relay.is_some();
         // A node that can talk asks again only if it again has cause.
-        self.is_in_doubt = !self.is_confirmed();
+        self.is_in_doubt = !(self.is_confirmed() && self.is_known);
     }
 
     /// The challenge that an answer must bear, the spreading factor that it will have, and until when it may come.

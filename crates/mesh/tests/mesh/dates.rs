@@ -126,6 +126,20 @@ fn relays_that_all_lose_the_date_and_wake_as_the_sun_reaches_them_come_to_one_da
 }
 
 /// It hears only relay 1, and is the only one that the west hears.
+/// They answer each other at once, and only a loud question reaches the rest.
+#[test]
+fn three_relays_that_lose_the_date_beyond_a_faint_link_get_it_back() {
+    let across = |low, high| ((low, high) == (4, 5)).then_some(-14.0);
+    let survey =
+        survey_of_relays(|low, high| if (low < 5) == (high < 5) { Some(6.0) } else { across(low, high) });
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        valley.run(3600);
+        (5..RELAYS).for_each(|relay| valley.lose_date(relay));
+        valley.run(6 * 3600);
+        assert!(one_date_s(valley).abs() < 20);
+    });
+}
+
 #[test]
 fn a_relay_at_the_end_of_the_road_takes_the_date_of_the_only_one_that_it_hears() {
     let survey = with_link(with_link(survey(), 0, 2, None), 1, WEST.0, None);
