@@ -1,5 +1,5 @@
 # 159. After a ward had gone on from a survivor's disk, a payer whose payments it had missed could never pay again
-**State:** fixed wherever a handset still holds each missing certificate.
+**State:** partly fixed. A certificate comes back if the payer's handset holds it, or knows a payee who does.
 
 ## How it showed
 A tester of the operator's tools found it on real processes. Two relays missed three payments, the other five lost their disks, and the keepers revived the ward as the guide says. The payer's next payment stayed pending for hours, and so did its release, though the payee held all three certificates and was in reach.
@@ -19,6 +19,7 @@ One new message, and one new row for each member of a handset. Nothing more is s
 
 ## What is left
 A certificate that no handset holds cannot come back: its payee has lost it too, or it is a void from before the upgrade or beyond the last 16. The payer cannot tell that from a payee who is away, whose completed payment a second order at that number would undo. So it waits, and shows no trouble. `and_goes_on_past_a_payment_that_nobody_holds` is expected to fail.
+Nor does a guest's payment come back if the member's own handset has skipped it, or has dropped it from its last 16, since that handset knows no payee to ask. A tester showed that on real processes with 24 payments. No fix was tried, and `and_two_dozen_that_a_guest_made` is expected to fail.
 A blank handset then pays at that number, and the later payments stand (`a_blank_handset_goes_on_past_it`). Recovered too soon, it takes the numbers of payments that could have come back, which is the loss that the guide warns of.
 
 ## Review

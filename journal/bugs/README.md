@@ -177,3 +177,4 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [171](171-a-reserve-too-small.md) | A relay with a backlog of texts starved a payment on a slow link | fixed |
 | [172](172-an-old-disk-among-busy-relays.md) | A disk that is put back by hand shows its old balance, as unchecked, for hours while relays are busy | open |
 | [173](173-notices-after-the-date-went-back.md) | After the relays' date had gone back, a handset that held 20 notices dropped every new one | fixed |
+| [174](174-a-certificate-during-a-revival.md) | A ward stayed halted after its keepers had revived it, if a missed certificate turned up meanwhile | open; doing the steps again cures it |

@@ -1379,6 +1379,7 @@ fn a_closing_from_before_takeovers_were_kept_still_verifies() {
     let old =
         ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
     assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
+    assert!(totals.takeovers_of(ANN).is_empty() && old.takeovers_of(BEN).is_empty());
 }
 
 /// The witnesses' totals have this in place of the marks of takeovers. Only an audit would see that it is not signed.
