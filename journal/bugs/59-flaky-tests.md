@@ -1,6 +1,6 @@
 # 59. Tests failed now and then on a busy machine
 
-**State:** partly fixed. Four races are mended. One failure, seen once in 49 runs, has not been traced.
+**State:** partly fixed. Four races are mended. Two failures, each seen once, have not been traced.
 
 ## How it showed
 `phones.test.js` failed in 2 runs of 7, `founding.test.js` in 1 of 7, and `lost.test.js` in 1 of 49. Later, `a_machine_that_dies…` failed once on a machine at twice its capacity.
@@ -24,3 +24,5 @@ None.
 ## What is left
 The first story of `lost.test.js` has not failed again, so there is no failing case to keep as a test. At `7b2ac43` it passed 79 times out of 79, on an overloaded machine.
 Nothing was kept of the one failure, so its cause is unknown, and may or may not be among the bugs that have been mended since.
+
+`a_deadlocked_account_says_so…` failed once on an overloaded machine, in a tree with unfinished changes: `harrow steward audit --json` printed nothing, and the test did not keep its error. It does now. It then passed twelve times out of twelve, eight of them side by side.
