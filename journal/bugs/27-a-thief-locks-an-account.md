@@ -130,7 +130,7 @@ The same tester found [bug 142](142-a-forgotten-prevote.md).
 A tester found this with a story. After a thief's split two seats promised the last round, a wipe ended the split, and a relay died. The two vote no more, so only four could.
 The reports no longer showed a split, so the four had no cause to join the two. The cause that the two had been shown was still good, but nobody had kept it.
 
-It pays once the relay is back. This is open, and `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…` is expected to fail.
+It pays once the relay is back. This is open, and `a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two…` is expected to fail. So is `nor_does_it_with_only_five_in_reach`, in which one such promise and two dead relays do the same.
 
 **A fix was built and undone.** Witnesses saved the cause, and showed it to whoever opened an earlier round. A handset went back to the bypass with it once six inquiries in a row had found fewer than five who could vote. That ended the stall.
 But a tester showed with a story that one liar could then have an honest member's half-done payment held back for good: it made up a cause, and made each inquiry seem to find too few voters. A recovered handset also took an old cause for new reports, and bypassed a number that five could settle.

@@ -77,6 +77,7 @@ A `balance` row has one more field. A run that keeps every promise now gives sta
 These are gaps in the checks, and no known wrong answer, so no failing test shows them.
 
 - The swarm has no PIN, since a PIN guards the API and no simulated node has one. Every request in the storms of `tests/outside` goes through one.
+- `spoil` in `tests/outside/radio.py` changes only a frame's last byte, which in a clerk's own copies is outside the seal. So now and then a frame gets through from a handset that a story has cut off at a market.
 - `--tills --days 9` is not in CI, and its seed 19 fails, as told above.
 - At `6b73815`, 2 of seeds 151 to 230 of `--growth --cold` fail because the desk turns a task away. In 178 it is lost just after a reservation, which takes `proceed` ([bug 13](13-forked-charter.md)).
   Bug 13 has an expected failure for that. In 190, on one channel, it was not ready 36 minutes after the whole valley's start, which was [bug 108](108-replays-and-the-time.md). The same seeds of `--steward --cold` pass, as do 151 to 300 of `--deaths --rivals`. Seeds 1 to 150 of all three passed on an earlier build.

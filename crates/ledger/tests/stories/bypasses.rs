@@ -1110,40 +1110,107 @@ fn one_of_three_to_two_is_settled_once_all_seven_answer() {
     assert_eq!((exchange.outcome(request), balances(&exchange)), (Some(Completed), [-201, 0, 1, 200]));
 }
 
-/// Ann's own handset shows its cause to so many seats only, and is switched off. One of the smaller side is then wiped, which
-/// ends the split, and these seats die. Returns whether she can pay within three days.
-fn pays_after_last_promises(promisers: usize, dead: &[usize]) -> bool {
+/// Ann's own handset shows its cause to these seats only, and is switched off.
+fn with_last_promises(promisers: &[usize]) -> Exchange {
     let mut exchange = exchange();
     exchange.switch_off(handset(ANN));
     move_key(&mut exchange, 1..=1);
     split_four_to_three(&mut exchange);
-    let witnesses = exchange.witnesses(ANN);
+    let promisers = Vec::from_iter(promisers.iter().map(|&seat| exchange.witnesses(ANN)[seat]));
     exchange.lose(move |from, to, it| {
-        from == handset(ANN) && matches!(it, Message::Reported { .. }) && !witnesses[..promisers].contains(&to)
-            || to == handset(ANN) && matches!(it, Message::Reported { reports } if reports.by_seat.values().any(|it| it.promised == LAST_ROUND))
+        let Message::Reported { reports } = it else { return false };
+        from == handset(ANN) && !promisers.contains(&to)
+            || to == handset(ANN) && reports.by_seat.values().any(|it| it.promised == LAST_ROUND)
     });
     exchange.restart_from(handset(ANN), Default::default());
     exchange.wait_s(HOUR_S);
     exchange.switch_off(handset(ANN));
     exchange.heal();
-    exchange.restart_from(witnesses[6], Default::default());
+    exchange
+}
+
+/// One of the smaller side is wiped, which ends the split.
+fn wipe_seat_6(exchange: &mut Exchange) {
+    exchange.restart_from(exchange.witnesses(ANN)[6], Default::default());
     exchange.wait_s(HOUR_S);
-    kill(&mut exchange, dead);
+}
+
+fn pays_without(exchange: &mut Exchange, dead: &[usize]) -> bool {
+    kill(exchange, dead);
     exchange.switch_on(handset(ANN));
     let request = exchange.pay(ANN, CAT, 1);
-    exchange.wait_s(72 * HOUR_S);
+    exchange.wait_s(3 * HOUR_S);
     exchange.outcome(request) == Some(Completed)
 }
 
 #[test]
 fn a_split_that_has_ended_stops_no_account_with_a_relay_dead() {
-    for (promisers, dead) in [(0, &[4][..]), (1, &[4]), (3, &[4]), (2, &[])] {
-        assert!(pays_after_last_promises(promisers, dead), "{promisers} {dead:?}");
+    for (promisers, dead) in [(&[][..], &[4][..]), (&[0], &[4]), (&[0, 1, 2], &[4]), (&[0, 1], &[])] {
+        let mut exchange = with_last_promises(promisers);
+        wipe_seat_6(&mut exchange);
+        assert!(pays_without(&mut exchange, dead), "{promisers:?} {dead:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "one dead relay has stopped the account")]
+#[should_panic(expected = "has stopped the account")]
 fn a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two_promises_of_the_last_round() {
-    assert!(pays_after_last_promises(2, &[4]), "one dead relay has stopped the account");
+    let sequels: [fn(&mut Exchange); 4] = [
+        wipe_seat_6,
+        |exchange| {
+            replace(exchange, 6);
+            exchange.wait_s(HOUR_S);
+        },
+        |exchange| {
+            wipe_seat_6(exchange);
+            exchange.witnesses(ANN).into_iter().for_each(|witness| exchange.switch_on(witness));
+            exchange.wait_s(HOUR_S);
+        },
+        |exchange| {
+            wipe_seat_6(exchange);
+            move_key(exchange, 2..=2);
+            exchange.restart_from(handset(ANN), Default::default());
+        },
+    ];
+    for ((case, sequel), promisers) in iproduct!(sequels.into_iter().enumerate(), [[0, 1], [0, 5]]) {
+        let mut exchange = with_last_promises(&promisers);
+        sequel(&mut exchange);
+        assert!(pays_without(&mut exchange, &[4]), "case {case} with {promisers:?} has stopped the account");
+        assert_ann_can_spend(&mut exchange, LIMIT - 201);
+    }
+}
+
+#[test]
+#[should_panic(expected = "has stopped the account")]
+fn nor_does_it_with_only_five_in_reach() {
+    for promisers in [&[0][..], &[0, 1]] {
+        let mut exchange = with_last_promises(promisers);
+        wipe_seat_6(&mut exchange);
+        assert!(pays_without(&mut exchange, &[4, 5]), "{promisers:?} has stopped the account");
+    }
+}
+
+#[test]
+fn a_number_is_settled_and_not_bypassed_while_five_can_still_vote() {
+    let mut exchange = with_last_promises(&[0, 1]);
+    wipe_seat_6(&mut exchange);
+    assert!(pays_without(&mut exchange, &[]));
+    assert_eq!(balances(&exchange), [-201, 0, 1, 200]);
+}
+
+/// The other five have voted for Dan's 200 since, so for all that the living can tell it is a sound payment.
+#[test]
+fn two_promises_of_the_last_round_bypass_no_payment_that_five_others_have_signed() {
+    let mut exchange = with_last_promises(&[4, 5]);
+    wipe_seat_6(&mut exchange);
+    let reports =
+        (0..10).find_map(|_| inquire(&mut exchange, 0, 4100).filter(|it| it.by_seat.len() == SEATS));
+    let grounds = Grounds { reports: reports.unwrap(), clearance: None };
+    let ballot = ballot(&exchange, 4100, order(ANN, 0, DAN, 200), grounds);
+    clear_only_for(&mut exchange, &ballot, [0, 1, 2, 3, 6], &[0, 1, 2, 3, 6]);
+    exchange.heal();
+    assert!(!pays_without(&mut exchange, &[0]));
+    exchange.switch_on(exchange.witnesses(ANN)[0]);
+    exchange.wait_s(6 * HOUR_S);
+    assert_eq!(balances(&exchange), [-201, 0, 1, 200]);
 }
