@@ -41,6 +41,8 @@ Asking the market's own relay was also tried. At 11:00 it had left 10,685 paymen
 At a busy market a handset that has missed a higher limit refuses by the old one, until its member refreshes the directory or pays elsewhere. `but_not_one_that_a_missed_raise_covers` is expected to fail.
 Asking there jams the market, as the table shows. Waiting until it eases was built and undone: a tester showed with stories that one payment over the limit then held up all its member's later ones for hours. `at_a_busy_market_a_payment_over_the_limit_is_refused_at_once` failed with that rule.
 
+A tester also showed, on real processes, that a handset there which has missed a payee's leaving signs the payment. No witness votes for it, and it holds up the later ones until the relays ease or the member refreshes the directory. No fix was tried, and `and_one_to_a_member_whose_leaving_was_missed…` is expected to fail.
+
 One relay's word is taken. If that relay has missed the amendment too, as when a village is cut off together with its relays, the payment is refused by the old terms. No money moves, and a later try asks again.
 `and_though_the_relays_in_reach_have_missed_it_too` is expected to fail. A higher limit is in force once five witnesses hold it, so the cure is to hear from three of the ward's seats. It was not built.
 It takes five questions across the ward for each refusal, where one question already shows in the table above.

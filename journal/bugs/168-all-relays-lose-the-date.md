@@ -1,5 +1,5 @@
 # 168. After every relay had lost the date, handsets that ran on were cut off for hours
-**State:** fixed.
+**State:** partly fixed. With many relays in earshot, a handset can still wait for hours.
 
 ## How it showed
 A tester of the core found it on real processes. Eleven relays restarted with their clocks at zero, and the handsets ran on with right clocks. In six runs of seven some could neither pay nor be paid two hours later, and showed no trouble. It ended after 2.9 to 4.6 hours.
@@ -18,3 +18,7 @@ Five relays that lose the date beyond one faint link now get the true one in a m
 
 ## Review
 The first mend stopped such a relay from asking at all once it could talk. A tester showed on real processes that three relays beyond a faint link then kept their false date for up to five hours, and in a story for days, since their round ended before it was loud enough. `three_relays_that_lose_the_date_beyond_a_faint_link_get_it_back`, in `mesh/tests/mesh/dates.rs`, failed with that mend.
+
+## What is left
+While no relay has the true date, every node still asks for one every hour or two. A tester showed on real processes that with 20 relays in earshot those rounds use up all the answers, so that a handset which is switched on later waits for up to two hours. The first mend had cured that, at the price told above.
+`whatever_its_luck_with_the_answers_that_are_left` is expected to fail. It ends as soon as one relay's clock is set. One rule was not tried: a relay with a lost date need not answer another whose date it already shares.

@@ -91,3 +91,17 @@ These are runs to noon, with the same scenario on both versions, before this fix
 | 48 other days, drawn with seeds 13001 to 13048 | 3 jammed | 2 jammed |
 
 Both differences are within luck, so nothing shows that an earlier fix brought this bug.
+
+## The fix on more seeds
+These are the affordable payments unpaid at noon, as a mean over seeds of the simulator, just before the fix and just after it. Only the first row's difference is clearly more than luck.
+
+| day | seeds | before | after |
+|---|--:|--:|--:|
+| The day drawn with seed 12101 | 8 | 4,866 | 234 |
+| A rough day | 3 | 316 | 62 |
+| Three relays off | 6 | 156 | 314 |
+| The same in the second valley | 6 | 894 | 1,004 |
+| The storm | 5 | 2,790 | 2,886 |
+| One channel | 4 | 2,004 | 1,741 |
+
+On the first of those days, two of the eight runs were still behind at noon, by 354 and 1,112 payments.

@@ -171,7 +171,7 @@ its fix, its tests, what the fix cost and what is left. [The README](../../READM
 | [165](165-wiped-before-the-upgrade.md) | The upgrade takes a relay that was wiped under `c985e28`, and had not caught up, for one that remembers | open |
 | [166](166-a-payment-that-is-not-listed-yet.md) | A payment that waited for the terms was not listed, so the page gave no warning of a second | partly fixed |
 | [167](167-copies-from-another-ward.md) | A member who had been brought back never got a later payment whose payer's handset had died | fixed |
-| [168](168-all-relays-lose-the-date.md) | After every relay had lost the date, handsets that ran on were cut off for hours | fixed |
+| [168](168-all-relays-lose-the-date.md) | After every relay had lost the date, handsets that ran on were cut off for hours | partly fixed |
 | [169](169-laps-of-earlier-days.md) | After days without a quorum, a handset's question for a statement went unanswered for hours more | fixed |
 | [170](170-seals-that-come-too-late.md) | A plain market day collapsed in a valley whose market hears only three relays well | partly fixed |
 | [171](171-a-reserve-too-small.md) | A relay with a backlog of texts starved a payment on a slow link | fixed |

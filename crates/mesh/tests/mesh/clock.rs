@@ -89,19 +89,36 @@ fn a_handset_that_ran_on_follows_relays_that_have_all_lost_the_date() {
     });
 }
 
+fn assert_is_heard_within_an_hour_of_the_loss(valley: &mut Valley) {
+    valley.run(3 * HOUR_S);
+    (0..RELAYS).for_each(|relay| valley.lose_date(relay));
+    for _ in 0..6 {
+        valley.send(ANN, address(0), Payment, b"what day is it?");
+        valley.run(600);
+    }
+    assert!(valley.has(0, b"what day is it?"), "it has had no answer");
+}
+
 /// Where all hear each other, relays that kept asking for a truer date would use up each other's answers.
 #[test]
 fn and_is_not_kept_waiting_by_their_own_questions() {
     let survey = survey_of_relays(|_, _| Some(-3.0));
-    always_in(&atlas_of(Band::EU868, survey.clone(), &HOMES), &survey, |valley| {
-        valley.run(3 * HOUR_S);
-        (0..RELAYS).for_each(|relay| valley.lose_date(relay));
-        for _ in 0..6 {
-            valley.send(ANN, address(0), Payment, b"what day is it?");
-            valley.run(600);
-        }
-        assert!(valley.has(0, b"what day is it?"));
-    });
+    always_in(
+        &atlas_of(Band::EU868, survey.clone(), &HOMES),
+        &survey,
+        assert_is_heard_within_an_hour_of_the_loss,
+    );
+}
+
+/// Bug 168. They still ask, and with more of them in earshot this is the rule.
+#[test]
+#[should_panic(expected = "it has had no answer")]
+fn whatever_its_luck_with_the_answers_that_are_left() {
+    let survey = survey_of_relays(|_, _| Some(-3.0));
+    let atlas = atlas_of(Band::EU868, survey.clone(), &HOMES);
+    for seed in 0..1000 {
+        assert_is_heard_within_an_hour_of_the_loss(&mut Valley::with_links(atlas.clone(), &survey, seed));
+    }
 }
 
 #[test]

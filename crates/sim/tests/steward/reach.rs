@@ -402,10 +402,10 @@ fn a_retired_key_writes_to_no_neighbour() {
     assert_eq!(texts_taken_from_a_thief(&[0]), 0, "a retired key has written");
 }
 
-/// All go to market, and trade briskly. In the thick of it Fay, who may spend nothing, pays. Her outcome two minutes later.
-fn pay_at_a_busy_market(raise: Option<Task>) -> Option<Outcome> {
+/// All go to market, and trade briskly. In the thick of it Fay pays Ben, having missed that amendment. Her outcome so much later.
+fn pay_at_a_busy_market(limit: u64, missed: Option<Task>, wait_s: u64) -> Option<Outcome> {
     let mut draft = Recipe { handsets: 120, members: 120, payments: 0, texts: 0, ..Recipe::HAMLET }.draw(1);
-    draft.members[FAY.index()].credit_limit = 0;
+    draft.members[FAY.index()].credit_limit = limit;
     let node = || "h2".to_string();
     let away = [(10, Verb::Pause { node: node() }), (6 * HOUR, Verb::Resume { node: node() })];
     let go = |n| (6 * HOUR + 60, Verb::Move { handset: format!("h{n}"), spot: "market".into() });
@@ -415,22 +415,33 @@ fn pay_at_a_busy_market(raise: Option<Task>) -> Option<Outcome> {
     };
     let (trade, at) = ((0..120).map(go).chain((0..600).map(buy)), 7 * HOUR + 900);
     let scenario = scenario_in(draft, away.into_iter().chain(trade).chain([(at, pay("m2", "m1"))]));
-    let simulation = play(&scenario, &Vec::from_iter(raise.map(|task| (HOUR, task))), at + 120);
+    let simulation = play(&scenario, &Vec::from_iter(missed.map(|task| (HOUR, task))), at + wait_s);
     handset(&scenario, &simulation, FAY).payments()[0].outcome
 }
 
 /// If it waited for the market to ease, it would hold up the member's later payments for hours.
 #[test]
 fn at_a_busy_market_a_payment_over_the_limit_is_refused_at_once() {
-    assert_eq!(pay_at_a_busy_market(None), Some(Outcome::Refused));
+    assert_eq!(pay_at_a_busy_market(0, None, 120), Some(Outcome::Refused));
 }
 
 #[test]
 #[should_panic(expected = "refused by the old terms")]
 fn but_not_one_that_a_missed_raise_covers() {
     assert_ne!(
-        pay_at_a_busy_market(Some(fays_limit(100))),
+        pay_at_a_busy_market(0, Some(fays_limit(100)), 120),
         Some(Outcome::Refused),
         "refused by the old terms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it still holds the open number")]
+fn and_one_to_a_member_whose_leaving_was_missed_is_refused_within_fifteen_minutes() {
+    let leaving = Task::Amend(Change::Membership { member: BEN, membership: Membership::Leaving });
+    assert_eq!(
+        pay_at_a_busy_market(100, Some(leaving), 900),
+        Some(Outcome::Refused),
+        "it still holds the open number"
     );
 }
