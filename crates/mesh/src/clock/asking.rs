@@ -11,7 +11,6 @@ const ROUND: [SpreadingFactor; 6] = [Sf7, Sf7, Sf7, Sf8, Sf9, Sf10];
 pub(super) const QUESTION_GAP: Duration = Duration::from_secs(12);
 pub(super) const ROUND_PAUSE: Duration = Duration::from_secs(60);
 const DOUBLINGS_MAX: usize = 7;
-const SLOW_DOUBLINGS: usize = 5;
 /// Anyone can send a frame that will not open. So questions by name go this often at most, at SF7, and less often in step
 /// with the airtime.
 const BY_NAME_GAP: Duration = Duration::from_secs(90);
@@ -90,11 +89,6 @@ impl Asking {
 
     pub fn begin_afresh(&mut self) {
         self.asked = 0;
-    }
-
-    /// The round goes on, and the pause after it is a long one.
-    pub fn slow_down(&mut self) {
-        self.asked = self.asked.max(SLOW_DOUBLINGS * ROUND.len() + self.asked % ROUND.len());
     }
 
     pub fn end_round(&mut self) {

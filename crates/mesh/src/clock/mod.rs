@@ -232,15 +232,14 @@ impl Clock {
 
     /// `share` is a draw from 0 to 1.
     pub fn note_question(&mut self, now: Time, question: Question, challenge: u32, share: f32) {
-        // A truer date may be a faint link away, so one that has none goes on asking. But every question draws an answer
-        // from each relay around, so among many it asks seldom, or handsets would get no answers.
-        if !self.is_known && self.votes.iter().filter(|vote| self.agrees(vote)).count() >= MANY_ANSWERERS {
-            self.asking.slow_down();
-        }
         self.asking.note_question(now, question, challenge, share);
         self.is_weighing = self.relay.is_some();
         // A node that can talk asks again only if it again has cause.
-        self.is_in_doubt = !(self.is_confirmed() && self.is_known);
+        // But a true date may be a faint link away, so a relay that has none goes on. Not among many, though: every
+        // question draws an answer from each of them, and handsets would get none.
+        let agreeing = self.votes.iter().filter(|vote| self.agrees(vote)).count();
+        self.is_in_doubt =
+            agreeing == 0 || !self.is_known && self.relay.is_some() && agreeing < MANY_ANSWERERS;
     }
 
     /// The challenge that an answer must bear, the spreading factor that it will have, and until when it may come.

@@ -110,9 +110,7 @@ fn and_is_not_kept_waiting_by_their_own_questions() {
     );
 }
 
-/// Bug 168. They still ask, and with more of them in earshot this is the rule.
 #[test]
-#[should_panic(expected = "it has had no answer")]
 fn whatever_its_luck_with_the_answers_that_are_left() {
     let survey = survey_of_relays(|_, _| Some(-3.0));
     let atlas = atlas_of(Band::EU868, survey.clone(), &HOMES);

@@ -126,15 +126,26 @@ fn relays_that_all_lose_the_date_and_wake_as_the_sun_reaches_them_come_to_one_da
 }
 
 /// It hears only relay 1, and is the only one that the west hears.
-/// They answer each other at once, and only a loud question reaches the rest.
 #[test]
 fn three_relays_that_lose_the_date_beyond_a_faint_link_get_it_back() {
+    lose_the_date_beyond_a_faint_link(5..RELAYS);
+}
+
+/// Bug 168.
+#[test]
+#[should_panic(expected = "the story fails on these seeds")]
+fn and_so_do_five() {
+    lose_the_date_beyond_a_faint_link(0..5);
+}
+
+/// They answer each other at once, and only a loud question reaches the rest.
+fn lose_the_date_beyond_a_faint_link(relays: std::ops::Range<usize>) {
     let across = |low, high| ((low, high) == (4, 5)).then_some(-14.0);
     let survey =
         survey_of_relays(|low, high| if (low < 5) == (high < 5) { Some(6.0) } else { across(low, high) });
     always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
         valley.run(3600);
-        (5..RELAYS).for_each(|relay| valley.lose_date(relay));
+        relays.clone().for_each(|relay| valley.lose_date(relay));
         valley.run(6 * 3600);
         assert!(one_date_s(valley).abs() < 20);
     });
