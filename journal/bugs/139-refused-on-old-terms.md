@@ -53,3 +53,5 @@ A handset that was still fetching after 20 s at first answered 409, and keyed no
 The check from outside then found promise A2 broken in five storms, since a repeat got another answer than the first try. So the 409 was taken out, and a repeat does not wait.
 By that tester's reading, a handset with an unchecked balance skipped the question. It now asks whenever the payment needs more than the member is known to have.
 Asking afresh at every try was built and undone. A third tester showed that it kept the question at a dead keeper for as long as the member kept trying: `a_member_who_keeps_asking_for_amendments_gets_past_a_dead_keeper` in `crates/sim/tests/steward/reach.rs`.
+
+The rule for a busy market first went by the radio's load alone, which relays that restart beside a quiet market can reach. `a_handset_asks_for_amendments_before_it_refuses_a_payment` then failed in 11 runs of 16. The handset must now have heard full batches too, and the test passed 16 times of 16.

@@ -48,6 +48,11 @@ impl Inquiry {
 }
 
 impl Wallet {
+    /// A few frames can sound like a crowd, as when the relays of a quiet market restart. Full batches do not.
+    pub fn is_at_busy_market(&self, turn: &Turn) -> bool {
+        self.bustle.is_thronged(turn) && turn.carrier.is_in_crowd() && !turn.are_relays_idle()
+    }
+
     /// Whether a refusal waits for a relay's word, asked for or not.
     pub fn wants_terms(&self) -> bool {
         self.purses.iter().any(|purse| purse.inquiry.answered < purse.inquiry.wanted)

@@ -53,8 +53,7 @@ impl Handset {
     /// A market day has hundreds of refusals, and a question for each would jam it. Nor can they wait until it eases, since they
     /// would hold up their members' later payments. So there the handset goes by the terms that it has.
     pub(super) fn may_ask_for_terms(&mut self, now: Time) -> bool {
-        self.reader.is_some()
-            && self.chassis.with_turn(now, |turn| !turn.carrier.is_in_crowd() || turn.are_relays_idle())
+        self.reader.is_some() && self.chassis.with_turn(now, |turn| !self.wallet.is_at_busy_market(turn))
     }
 
     /// See [`Reader::is_behind`].
