@@ -93,4 +93,4 @@ It stays in `sim/tests/steward.rs` as `a_payee_who_lacked_amendments_has_the_cer
 
 After later fixes that seed came in time, with nothing in them aimed at it. With its events a few milliseconds later the last payment came at 22,610 s, so the test now plays six such variants, and demands the same of each.
 
-At `29139077` the swarm passed all 3,040 seeds that were played, in 14 modes: 1,000 plain, 400 each with `--deaths`, `--steward` and `--growth`, 100 in each of eight more, and 20 each with `--crowd` and `--days 12`.
+At `29139077`, and again at `f18d140f`, the swarm passed all 3,040 seeds that were played, in 14 modes: 1,000 plain, 400 each with `--deaths`, `--steward` and `--growth`, 100 in each of eight more, and 20 each with `--crowd` and `--days 12`.

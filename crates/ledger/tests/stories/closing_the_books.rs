@@ -1379,7 +1379,9 @@ fn a_closing_from_before_takeovers_were_kept_still_verifies() {
     let old =
         ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
     assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
-    assert!(totals.takeovers_of(ANN).is_empty() && old.takeovers_of(BEN).is_empty());
+    assert!(
+        totals.takeovers_of(ANN).is_empty() && [ANN, BEN].iter().all(|&it| old.takeovers_of(it).is_empty())
+    );
 }
 
 /// The witnesses' totals have this in place of the marks of takeovers. Only an audit would see that it is not signed.
