@@ -105,3 +105,4 @@ These are the affordable payments unpaid at noon, as a mean over seeds of the si
 | One channel | 4 | 2,004 | 1,741 |
 
 On the first of those days, two of the eight runs were still behind at noon, by 354 and 1,112 payments.
+At `e034d8dd` the reference day with three relays off was played to its end once. It left 6 payments and 1,375 texts, where earlier runs had been clean. The fix is kept, since it spares a day with no fault a far worse jam.
