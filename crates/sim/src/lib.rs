@@ -3,6 +3,7 @@
 
 mod alarms;
 mod attribution;
+mod backlog;
 mod legs;
 pub mod mischief;
 mod run;
@@ -13,6 +14,7 @@ mod trace;
 mod verifier;
 mod watcher;
 
+pub use backlog::Backlog;
 pub use legs::{Legs, Milestones};
 pub use run::{Run, Workload};
 pub use simulation::Simulation;
