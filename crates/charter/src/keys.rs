@@ -3,10 +3,13 @@
 
 use alloc::vec::Vec;
 
+#[cfg(not(feature = "stand-in"))]
 use blst::min_sig;
 use serde::{Deserialize, Serialize};
 
 use crate::signature::{self, Signature};
+#[cfg(feature = "stand-in")]
+use crate::stand_in::{min_sig, x25519_dalek};
 pub use crate::stewardship::cards::{Application, Card, Fingerprint, Words};
 
 #[derive(Clone)]

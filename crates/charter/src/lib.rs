@@ -15,6 +15,8 @@ mod numbers;
 pub mod parcel;
 mod path_loss;
 pub mod signature;
+#[cfg(feature = "stand-in")]
+mod stand_in;
 pub mod stewardship;
 mod survey;
 pub mod wards;
@@ -28,3 +30,6 @@ pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use path_loss::estimate_snr_db;
 pub use survey::{Link, Site, Survey, heard_above};
+
+/// If not, this build is for simulations only, and anyone can forge its signatures.
+pub const HAS_REAL_CURVES: bool = cfg!(not(feature = "stand-in"));

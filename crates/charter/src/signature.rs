@@ -3,10 +3,13 @@
 
 use alloc::vec::Vec;
 
+#[cfg(not(feature = "stand-in"))]
 use blst::min_sig;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::SigningKey;
+#[cfg(feature = "stand-in")]
+use crate::stand_in::min_sig;
 
 pub(crate) const DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 pub(crate) const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";

@@ -47,3 +47,6 @@ pub use store::{Dated, Remains, Snapshot, Store, StoreError};
 pub fn hold<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+const _: () =
+    assert!(harrow_charter::HAS_REAL_CURVES, "no real node may be built with the feature `stand-in`");

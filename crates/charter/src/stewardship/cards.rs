@@ -2,11 +2,14 @@
 
 use alloc::vec::Vec;
 
+#[cfg(not(feature = "stand-in"))]
 use blst::min_sig;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Enrolment, PublicKey, Secret, SigningKey};
 use crate::signature::{Claim, Signature, Verifier};
+#[cfg(feature = "stand-in")]
+use crate::stand_in::min_sig;
 
 /// An enrolment in its shortest form: the signing key (96 bytes), the agreeing key (32) and the proof (48).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

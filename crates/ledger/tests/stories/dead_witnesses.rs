@@ -254,6 +254,7 @@ fn a_release_that_was_itself_left_half_done_is_finished() {
 
 /// The file has the rows that the same story left in two seats before there were prevotes: seat, key and value.
 #[test]
+#[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
 fn a_half_done_release_outlasts_the_upgrade_to_prevotes() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);

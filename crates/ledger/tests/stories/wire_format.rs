@@ -30,6 +30,7 @@ fn example() -> Certificate {
 }
 
 #[test]
+#[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
 fn the_documented_certificate_is_the_one_that_witnesses_make() {
     let (charter, certificate) = (charter(), example());
     let bytes = certificate.to_bytes(&charter);
@@ -44,6 +45,7 @@ fn the_documented_certificate_is_the_one_that_witnesses_make() {
 }
 
 #[test]
+#[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
 fn the_documented_directory_is_the_one_that_is_exported() {
     let exported = serde_json::to_string_pretty(&Directory::of(&charter())).unwrap();
     assert!(DIRECTORY.trim() == exported, "it should be:\n{exported}\n");
