@@ -13,6 +13,10 @@ use harrow_scenario::{Figures, Scenario};
 use harrow_sim::mischief::Mischief;
 use harrow_sim::{Backlog, Simulation};
 
+/// Only here, since it nearly doubles the memory of a real handset's process.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     scenario: PathBuf,
