@@ -29,6 +29,7 @@ use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 pub use health::Trouble;
+pub use wire::Preopened;
 
 use crate::handset::Handset;
 use crate::hop::Core;
@@ -169,9 +170,19 @@ impl Mesh {
     /// Whether frames were heard at all matters to a driver: `false` means that there is nothing new
     /// to poll for.
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+        self.handle_preopened(now, heard, None)
+    }
+
+    /// Opens a frame for all of its hearers, and changes nothing here.
+    pub fn preopen(&self, now: Time, bytes: &[u8]) -> Option<Preopened> {
+        Preopened::new(&self.core().atlas, self.date(now), bytes)
+    }
+
+    /// The same as [`Self::handle_frame`], and quicker. `preopened` must come from the same bytes.
+    pub fn handle_preopened(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
         match &mut self.0 {
-            Kind::Relay(relay) => relay.handle_frame(now, heard),
-            Kind::Handset(handset) => handset.handle_frame(now, heard),
+            Kind::Relay(relay) => relay.handle_frame(now, heard, preopened),
+            Kind::Handset(handset) => handset.handle_frame(now, heard, preopened),
         }
     }
 

@@ -9,7 +9,7 @@ use harrow_base::radio::Heard;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, RelayId};
-use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Relay, Request, latest_charter};
+use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Preopened, Relay, Request, latest_charter};
 use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
 use rand::Rng;
 
@@ -141,10 +141,15 @@ impl Station {
         }
     }
 
-    /// Hands it a frame, and says whether that leaves the simulation anything to do.
-    pub fn hear(&mut self, now: Time, heard: Heard) -> bool {
+    pub fn preopen(&mut self, now: Time, bytes: &[u8]) -> Option<Preopened> {
         let clock = self.clock(now);
-        if !self.running().is_some_and(|machine| machine.node().handle_frame(clock, heard)) {
+        self.running()?.node().preopen(clock, bytes)
+    }
+
+    /// Hands it a frame, and says whether that leaves the simulation anything to do.
+    pub fn hear(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
+        let clock = self.clock(now);
+        if !self.running().is_some_and(|machine| machine.node().handle_preopened(clock, heard, preopened)) {
             return false;
         }
         self.poll(now);

@@ -12,7 +12,7 @@ use crate::Port;
 use crate::channels::COMMON;
 use crate::hop::{Custody, Held, patience};
 use crate::route::Neighbours;
-use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Pocket, Speaker, Who};
+use crate::wire::{self, Body, Echo, End, Header, Hint, Hop, Opened, Pocket, Preopened, Speaker, Who};
 
 /// A handset's ack is this much stronger than it needs to be, since a lost one costs a relay dear.
 const ACK_MARGIN_DB: f32 = 6.0;
@@ -27,7 +27,7 @@ const RELAYED_AGE: Duration = Duration::from_secs(60);
 const BROUGHT_AGE: Duration = Duration::from_secs(600);
 
 impl Handset {
-    pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
+    pub fn handle_frame(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
         if self.access.heard(now, heard) {
             self.core.wake_at(now);
         }
@@ -58,7 +58,7 @@ impl Handset {
                 return false;
             }
         }
-        let Some(frame) = self.core.open(now, self.locator.place().spot, heard) else {
+        let Some(frame) = self.core.open(now, self.locator.place().spot, heard, preopened) else {
             return matches!(header.speaker, Speaker::Relay { .. });
         };
         if frame.speaker.who() == Who::Pocket(self.pocket()) || frame.copies_left.is_some() {

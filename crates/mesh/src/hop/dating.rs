@@ -11,7 +11,7 @@ use super::{Core, patience};
 use crate::Event;
 use crate::channels::COMMON;
 use crate::clock::Question;
-use crate::wire::{self, Header, Opened, STAMP_CYCLE, Speaker, TICK};
+use crate::wire::{self, Header, Opened, Preopened, STAMP_CYCLE, Speaker, TICK};
 
 /// A handset tries a relay's frame at dates up to so many cycles of the stamp from its own, which is over an hour. That
 /// spares a village the question when its clocks are wrong, or when its relay changes its date.
@@ -26,8 +26,14 @@ const DRY_QUESTION_WAIT: Duration = Duration::from_secs(120);
 impl Core {
     /// Opens a frame or a copy of one, unless it has been heard before: the strength of a replay, and all else about it,
     /// is up to whoever plays it. `site` is this node's.
-    pub fn open(&mut self, now: Time, site: SiteId, heard: Heard) -> Option<Opened> {
-        let frame = self.open_by_date(now, site, heard)?;
+    pub fn open(
+        &mut self,
+        now: Time,
+        site: SiteId,
+        heard: Heard,
+        preopened: Option<&Preopened>,
+    ) -> Option<Opened> {
+        let frame = self.open_by_date(now, site, heard, preopened)?;
         // A handset learns nothing from the strength of its neighbours in a market, and hears too many to remember.
         let is_chatter = site == frame.speaker.site() && self.atlas.markets.contains(&site);
         (is_chatter || self.frames_heard.insert(now, name_of(&frame), patience::REPLAY_MEMORY))
@@ -45,13 +51,20 @@ impl Core {
     }
 
     /// Also learns what it can of the time.
-    fn open_by_date(&mut self, now: Time, site: SiteId, heard: Heard) -> Option<Opened> {
+    fn open_by_date(
+        &mut self,
+        now: Time,
+        site: SiteId,
+        heard: Heard,
+        preopened: Option<&Preopened>,
+    ) -> Option<Opened> {
         let (atlas, date) = (&*self.atlas, self.clock.date(now));
         let relay = atlas.relay_at(Header::parse(atlas, heard.bytes).ok()?.0.speaker.site());
         let open_at = |date| {
             wire::open(atlas, date, heard.bytes).or_else(|_| wire::open_copy(atlas, date, heard.bytes)).ok()
         };
-        let opened = open_at(date).or_else(|| self.clock.other_dates(now).into_iter().find_map(open_at));
+        let opened = preopened.and_then(|it| it.for_hearer(atlas, date)).or_else(|| open_at(date));
+        let opened = opened.or_else(|| self.clock.other_dates(now).into_iter().find_map(open_at));
         let Some(relay) = relay.filter(|&relay| site != relay.into()) else { return opened };
         let began = now - atlas.charter().band.time_on_air(heard.tuning.sf, heard.bytes.len());
         if opened.is_none() && wire::is_about_time(atlas, heard.bytes) {

@@ -11,12 +11,12 @@ use super::acks::Owed;
 use super::fairness::Standing;
 use crate::channels::COMMON;
 use crate::hop::{Flight, Held, patience};
-use crate::wire::{End, Hop, Opened, Piece, Pocket, Receipt, Speaker, Who};
+use crate::wire::{End, Hop, Opened, Piece, Pocket, Preopened, Receipt, Speaker, Who};
 use crate::{Event, Port};
 
 impl Relay {
-    pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
-        let opened = self.core.open(now, self.id.into(), heard);
+    pub fn handle_frame(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
+        let opened = self.core.open(now, self.id.into(), heard, preopened);
         self.review_date(now);
         let Some(mut frame) = opened else {
             self.hear_time_question(now, heard);

@@ -26,7 +26,7 @@ pub use manifest::{Manifest, Mark};
 pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece};
 pub(crate) use seal::NetworkKey;
-pub use seal::{Opened, TAG_BYTES, open, open_copy, seal};
+pub use seal::{Opened, Preopened, TAG_BYTES, open, open_copy, seal};
 pub use time::{
     TimeAnswer, is_about_time, open_time_answer, open_time_question, seal_time_answer, seal_time_question,
 };

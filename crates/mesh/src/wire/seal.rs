@@ -3,6 +3,7 @@
 //!
 //! The tag also covers the speaker's whole date, which the hearer rebuilds from the stamp. That is what a replay fails.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use blake3::Hasher;
@@ -50,6 +51,7 @@ impl NetworkKey {
 }
 
 /// A frame whose seal was sound.
+#[derive(Clone)]
 pub struct Opened {
     pub speaker: Speaker,
     pub ticks: u64,
@@ -63,6 +65,27 @@ impl Opened {
     /// The same for a frame, its copies and its replays.
     pub(crate) fn name(&self) -> u64 {
         self.ticks << 32 | u64::from(self.speaker.site().0) << 16 | u64::from(self.receipt.0)
+    }
+}
+
+/// A frame as one hearer opened it, so that others in the same process need not.
+pub struct Preopened {
+    atlas: Arc<Atlas>,
+    header: Header,
+    frame: Opened,
+}
+
+impl Preopened {
+    pub(crate) fn new(atlas: &Arc<Atlas>, date: Time, bytes: &[u8]) -> Option<Self> {
+        let frame = open(atlas, date, bytes).or_else(|_| open_copy(atlas, date, bytes)).ok()?;
+        Some(Self { atlas: atlas.clone(), header: Header::parse(atlas, bytes).ok()?.0, frame })
+    }
+
+    /// `None` for a hearer with another charter or a distant date, who might read the same bytes otherwise.
+    pub(crate) fn for_hearer(&self, atlas: &Atlas, date: Time) -> Option<Opened> {
+        let reads_alike = core::ptr::eq(atlas.surveyed(), self.atlas.surveyed())
+            && self.header.ticks(date) == self.frame.ticks;
+        reads_alike.then(|| self.frame.clone())
     }
 }
 

@@ -5,6 +5,7 @@
 use harrow_air::Reception;
 use harrow_base::Time;
 use harrow_base::radio::{Frame, Heard};
+use harrow_node::Preopened;
 use harrow_scenario::NodeId;
 
 use crate::station::{Machine, Station};
@@ -17,7 +18,9 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// The nodes that have something to follow up. `receptions` are in the order of their radios, one for each.
 pub fn hear(stations: &mut [Station], now: Time, frame: &Frame, receptions: &[Reception]) -> Vec<NodeId> {
-    let hearing = Hearing { now, frame };
+    let preopened =
+        receptions.first().and_then(|first| stations[first.radio.index()].preopen(now, &frame.bytes));
+    let hearing = Hearing { now, frame, preopened: preopened.as_ref() };
     if rayon::current_thread_index().is_some() && rayon::current_num_threads() > 1 {
         hearing.share_out(stations, 0, receptions)
     } else {
@@ -28,6 +31,7 @@ pub fn hear(stations: &mut [Station], now: Time, frame: &Frame, receptions: &[Re
 struct Hearing<'a> {
     now: Time,
     frame: &'a Frame,
+    preopened: Option<&'a Preopened>,
 }
 
 /// In both methods `first` is the number of the first of `stations`.
@@ -56,7 +60,7 @@ impl Hearing<'_> {
                 prefetch(handset.mesh());
             }
             let heard = Heard { bytes, tuning: *tuning, snr_db: reception.snr_db };
-            if stations[place(reception)].hear(self.now, heard) {
+            if stations[place(reception)].hear(self.now, heard, self.preopened) {
                 stirred.push(NodeId(reception.radio.0));
             }
         }
