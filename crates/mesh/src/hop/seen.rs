@@ -1,15 +1,17 @@
 //! What has been heard before.
 
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::VecDeque;
 
 use harrow_base::{Duration, Time};
+use hashbrown::HashMap;
 
 /// More than a relay can hear in the time that it must remember a piece.
 const NAMES_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Seen {
-    until: BTreeMap<u64, Time>,
+    /// Never iterated, since its order differs from run to run.
+    until: HashMap<u64, Time>,
     /// Oldest first, each with its first `until`, before which it need not be looked up.
     order: VecDeque<(u64, Time)>,
 }

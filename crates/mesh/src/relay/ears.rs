@@ -1,11 +1,10 @@
 //! Where each handset in a market is listening. One waits for its ward's answer on a trunk, but goes back to the
 //! common channel once it has one, and may be called into a room.
 
-use alloc::collections::VecDeque;
-
 use harrow_base::radio::Heard;
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
+use hashbrown::HashMap;
 
 use crate::channels::COMMON;
 use crate::hop::patience;
@@ -17,16 +16,20 @@ const COMMON_MEMORY: Duration = Duration::from_secs(600);
 const ROOM_MEMORY: Duration = Duration::from_secs(4);
 
 struct Ear {
-    pocket: Pocket,
+    /// The one with the lowest is forgotten first.
+    serial: u64,
     channel: u8,
     span: core::ops::Range<Time>,
     /// Until then it is sending copies of its frame.
     deaf_until: Time,
 }
 
-/// When each is not waiting for an answer, the latest first.
+/// When each is not waiting for an answer.
 #[derive(Default)]
-pub struct Ears(VecDeque<Ear>);
+pub struct Ears {
+    ears: HashMap<Pocket, Ear>,
+    serials: u64,
+}
 
 impl Ears {
     /// `last_end` is when the frame's last copy will have ended.
@@ -40,16 +43,19 @@ impl Ears {
             _ if frame.body.acks.is_empty() => return,
             _ => (COMMON, now + patience::ANSWER_LINGER..now + COMMON_MEMORY),
         };
-        self.0.retain(|ear| ear.pocket != pocket);
-        self.0.truncate(EARS_MAX - 1);
-        self.0.push_front(Ear { pocket, channel, span, deaf_until: last_end });
+        self.serials += 1;
+        self.ears.insert(pocket, Ear { serial: self.serials, channel, span, deaf_until: last_end });
+        if self.ears.len() > EARS_MAX {
+            let oldest = self.ears.iter().map(|(&pocket, ear)| (ear.serial, pocket)).min();
+            oldest.map(|(_, oldest)| self.ears.remove(&oldest));
+        }
     }
 
     pub fn deaf_until(&self, pocket: Pocket) -> Option<Time> {
-        self.0.iter().find(|ear| ear.pocket == pocket).map(|ear| ear.deaf_until)
+        self.ears.get(&pocket).map(|ear| ear.deaf_until)
     }
 
     pub fn channel_of(&self, now: Time, pocket: Pocket) -> Option<u8> {
-        self.0.iter().find(|ear| ear.pocket == pocket && ear.span.contains(&now)).map(|ear| ear.channel)
+        self.ears.get(&pocket).filter(|ear| ear.span.contains(&now)).map(|ear| ear.channel)
     }
 }

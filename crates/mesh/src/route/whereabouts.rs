@@ -1,9 +1,8 @@
 //! Where handsets were last known to be.
 
-use alloc::collections::BTreeMap;
-
 use harrow_base::{Duration, Time};
 use harrow_charter::SiteId;
+use hashbrown::HashMap;
 
 use crate::Atlas;
 use crate::wire::{End, Place, Pocket};
@@ -24,13 +23,13 @@ struct Known {
 }
 
 pub struct Whereabouts {
-    known: BTreeMap<Pocket, Known>,
+    known: HashMap<Pocket, Known>,
     capacity: usize,
 }
 
 impl Whereabouts {
     pub fn new(capacity: usize) -> Self {
-        Self { known: BTreeMap::new(), capacity }
+        Self { known: HashMap::new(), capacity }
     }
 
     /// Whether that was news, and not older than what was known.
@@ -46,8 +45,9 @@ impl Whereabouts {
         let is_told = before.is_some_and(|known| known.is_told && known.place.spot == place.spot);
         self.known.insert(pocket, Known { place, as_of, left, is_told });
         if self.known.len() > self.capacity {
-            let oldest = self.known.iter().min_by_key(|(_, known)| known.as_of).map(|(&pocket, _)| pocket);
-            oldest.map(|oldest| self.known.remove(&oldest));
+            // A tie must not go by the table's order, which differs from run to run.
+            let oldest = self.known.iter().map(|(&pocket, known)| (known.as_of, pocket)).min();
+            oldest.map(|(_, oldest)| self.known.remove(&oldest));
         }
         true
     }

@@ -8,7 +8,7 @@ use crate::Atlas;
 use crate::channels::COMMON;
 
 /// A radio that is carried about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Pocket {
     Handset(HandsetId),
     Guest(u16),
