@@ -12,7 +12,6 @@ mod directory;
 mod file;
 pub mod keys;
 mod numbers;
-pub mod parcel;
 mod path_loss;
 pub mod signature;
 #[cfg(feature = "stand-in")]
