@@ -10,7 +10,7 @@ use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Address, Charter, HandsetId, MemberId, RelayId, SiteId};
-use harrow_ledger::{Carrier, Effects, Turn};
+use harrow_payments::{Carrier, Effects, Turn};
 use harrow_scenario::Scenario;
 use harrow_scenario::draw::Recipe;
 use rand::SeedableRng;

@@ -6,10 +6,10 @@ use harrow_base::disk::Disk;
 use harrow_base::{RequestId, Start};
 use harrow_charter::{Address, HandsetId, MemberId, SEATS};
 use harrow_fuzz::{Cast, Stage, fuzz_cast, household, member_secret, relay_secret};
-use harrow_ledger::Witness;
-use harrow_ledger::message::Message;
 use harrow_ledger::papers::Wire;
-use harrow_ledger::wallet::{PaidFor, Purchase, Terms, Wallet};
+use harrow_payments::Witness;
+use harrow_payments::message::Message;
+use harrow_payments::wallet::{PaidFor, Purchase, Terms, Wallet};
 use rand::Rng;
 
 const PAYER: MemberId = MemberId(0);

@@ -6,7 +6,7 @@ use harrow_base::disk::Disk;
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, HandsetId, MemberId, RelayId};
 use harrow_fuzz::{Cast, Stage, VALLEY, fuzz_cast, relay_secret};
-use harrow_ledger::Witness;
+use harrow_payments::Witness;
 use harrow_steward::desk::Task;
 use harrow_steward::message::Message;
 use harrow_steward::{Crier, Desk, Load, Reader};

@@ -20,10 +20,10 @@ use harrow_daemon::{
     Client, ClientError, Clock, Folder, Snapshot, Store, Visit, backup, run_handset, run_relay, words,
     write_charter,
 };
-use harrow_ledger::audit::audit;
 use harrow_ledger::papers::{Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Totals};
 use harrow_node::pairing::{SALES, Sale, refund_of};
 use harrow_node::{Atlas, Boot, Handset, Node, Owner, SALES_KEPT, Taking};
+use harrow_payments::audit::audit;
 use redb::TableDefinition;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -746,7 +746,7 @@ fn starts_with(valley: &TempDir, charter: &Charter, added: impl FnOnce(&mut Writ
 fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lacks() {
     let valley = unpack(&Path::new(FORMATS).join("1.tar.gz"));
     let (charter, own, payees) = (with_steward(&valley), MemberId(0), rows_of(&folder(&valley, "payee")));
-    let paid = harrow_ledger::audit::certificates(&rows_of(&folder(&valley, "relay"))).unwrap();
+    let paid = harrow_payments::audit::certificates(&rows_of(&folder(&valley, "relay"))).unwrap();
     let paid = paid.into_iter().find(|it| it.batch.orders[0].payment().is_some()).unwrap();
     let (order, ward) = (paid.batch.orders[0], paid.batch.ward);
     let with = |order: Order| {

@@ -9,8 +9,8 @@ use core::mem;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId};
-use harrow_ledger::{Carrier, Effects, Turn};
 use harrow_mesh::{Atlas, Mesh, Port, Role};
+use harrow_payments::{Carrier, Effects, Turn};
 use rand::SeedableRng;
 
 use crate::amendments::Watchful;

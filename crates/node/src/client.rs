@@ -1,7 +1,7 @@
 //! What a handset is asked, and what it shows.
 
 use harrow_base::RequestId;
-use harrow_ledger::wallet::{self, Outcome, PayError, Purchase, Taking};
+use harrow_payments::wallet::{self, Outcome, PayError, Purchase, Taking};
 use harrow_post::{Text, TextError};
 use serde::{Deserialize, Serialize};
 

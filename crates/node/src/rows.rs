@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
-pub use harrow_ledger::wallet::has_own_past;
-use harrow_ledger::wallet::{self, add_takings};
+pub use harrow_payments::wallet::has_own_past;
+use harrow_payments::wallet::{self, add_takings};
 use harrow_post::rows as post;
 
 use crate::{latest_charter, mark_as_restored};
@@ -18,7 +18,7 @@ use crate::{latest_charter, mark_as_restored};
 /// The tables of `steward/src/gossip.rs`.
 pub const AMENDMENTS: u8 = 0x70;
 const WITHHELD: u8 = 0x77;
-/// Those of `ledger/src/wallet/payments.rs`. Both go by request, and only a payment names its owner.
+/// Those of `payments/src/wallet/payments.rs`. Both go by request, and only a payment names its owner.
 const PAYMENTS: u8 = 0x20;
 const OVERTAKEN: u8 = 0x2b;
 

@@ -13,10 +13,6 @@ use harrow_charter::{
     Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Parcel, Relay,
     RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
 };
-use harrow_ledger::message::{
-    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Sought, Spare, Step,
-    Summary, Ticket, Trip, Unmarked, Want,
-};
 use harrow_ledger::papers::{
     Batch, Certificate, Clearance, Closing, Deed, Figures, Grounds, Mark, Memo, NOTE_BYTES_MAX, Opening,
     Order, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
@@ -25,6 +21,10 @@ use harrow_ledger::rules::{Objection, Report};
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
+use harrow_payments::message::{
+    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Sought, Spare, Step,
+    Summary, Ticket, Trip, Unmarked, Want,
+};
 
 /// Beyond sixteen bits, and each with a handset of their own.
 const MEMBERS: usize = 66_000;

@@ -7,9 +7,9 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, Urgency};
-use harrow_ledger::message::{LOG_END, Position};
 use harrow_ledger::papers::Wire;
-use harrow_ledger::{Turn, Witness, position};
+use harrow_payments::message::{LOG_END, Position};
+use harrow_payments::{Turn, Witness, position};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{

@@ -8,8 +8,8 @@ use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId, SiteId, Urgency};
-use harrow_ledger::message::is_device;
-use harrow_ledger::{Turn, Witness};
+use harrow_payments::message::is_device;
+use harrow_payments::{Turn, Witness};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

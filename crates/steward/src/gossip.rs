@@ -10,8 +10,8 @@ use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change};
 use harrow_charter::{Address, Charter, HandsetId, RelayId, Urgency};
-use harrow_ledger::message::is_device;
-use harrow_ledger::{Allowances, Backoff, Turn};
+use harrow_payments::message::is_device;
+use harrow_payments::{Allowances, Backoff, Turn};
 use rand::Rng;
 
 use crate::message::Message;

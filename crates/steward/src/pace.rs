@@ -2,7 +2,7 @@
 
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
-use harrow_ledger::Turn;
+use harrow_payments::Turn;
 
 /// The least wait before asking again once the relays nearby are spent. An answer then queues for minutes,
 /// and asking every minute or so kept small valleys in the swarm at full load for hours.

@@ -8,7 +8,7 @@ use harrow_base::{Duration, Start, Time};
 use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, Change, Move};
 use harrow_charter::{Address, Charter, HandsetId, MemberId, RelayId, SEATS, Urgency};
-use harrow_ledger::Turn;
+use harrow_payments::Turn;
 use rand::Rng;
 
 use crate::Notice;

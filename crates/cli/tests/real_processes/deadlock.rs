@@ -8,9 +8,9 @@ use harrow_base::{Dice, Duration, Start};
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Address, Charter, RelayId};
 use harrow_daemon::{Folder, Store, relay_of};
-use harrow_ledger::message::Message;
 use harrow_ledger::papers::{Deed, Order, SignedOrder, Stamp, Submission};
-use harrow_ledger::{Carrier, Effects, Turn, Witness};
+use harrow_payments::message::Message;
+use harrow_payments::{Carrier, Effects, Turn, Witness};
 use rand::SeedableRng;
 use serde_json::{Value, json};
 

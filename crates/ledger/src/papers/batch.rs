@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::columns::Columns;
 use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire};
-use crate::rules::{Round, Seq};
+use crate::rules::{Round, Seq, VOUCHERS};
 
 /// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -191,6 +191,13 @@ pub struct Submission {
 }
 
 impl Submission {
+    /// Whether more witnesses than can be lying report a vote for its one order. Only such an order can
+    /// be impossible to void.
+    pub fn is_under_way(&self) -> bool {
+        let (Some(grounds), [order]) = (&self.grounds, self.batch.orders.as_slice()) else { return false };
+        grounds.reports.by_seat.values().filter(|report| report.is_for(order)).count() >= VOUCHERS
+    }
+
     /// Folds orders of one ward, from different payers, into a batch for the first round.
     /// `None` if there are none, or if a signature is not even a point of the curve.
     pub fn gather(orders: &[SignedOrder], stamp: Stamp, charter: &Charter) -> Option<Self> {

@@ -21,7 +21,7 @@ use crate::rules::Seq;
 /// backup of the last few days can still learn what became of its pending payments. Under a week, so that a log holds one
 /// market day and not two.
 const KEPT_DAYS: u64 = 5;
-pub(crate) const DAY: Duration = Duration::from_secs(86_400);
+pub const DAY: Duration = Duration::from_secs(86_400);
 
 /// What the closed numbers of one account come to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,13 +19,13 @@ use alloc::vec::Vec;
 pub use batch::{Batch, Reference, Stamp, Submission};
 pub use bypass::Bypass;
 pub use certificate::{Certificate, Objections, Phase, Tally};
-pub(crate) use closing::DAY;
+pub use closing::DAY;
 pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
 pub use endorsement::Endorsement;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::SigningKey;
 use harrow_charter::signature::Signature;
-use harrow_charter::{Charter, MemberId, SEATS, WardId};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
 pub use marks::Marks;
 pub use order::{Deed, Mark, Order, Reason, SignedOrder};
 pub use pledge::Pledge;
@@ -50,6 +50,75 @@ pub trait Wire: Sized {
         let mut reader = Reader::new(bytes);
         let parsed = Self::parse(&mut reader, charter)?;
         reader.finish().map(|()| parsed)
+    }
+}
+
+impl Wire for u32 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number((*self).into(), 4);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.small(4)
+    }
+}
+
+impl Wire for u16 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number((*self).into(), 1);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.small(1)
+    }
+}
+
+impl Wire for u8 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.fixed((*self).into(), 8);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        Ok(from.fixed(8)? as Self)
+    }
+}
+
+impl Wire for bool {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.flag(*self);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        from.flag()
+    }
+}
+
+impl Wire for Address {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        let (handset, near, number) = match *self {
+            Self::Handset(handset) => (Some(handset), charter.handset(handset).home, 0),
+            Self::HandsetAt { handset, near } => (Some(handset), near, 0),
+            Self::Guest { near, number } => (None, near, number),
+            _ => unreachable!("only a device's address is passed on"),
+        };
+        to.index(near.index(), charter.survey.sites.len());
+        to.flag(handset.is_some());
+        match handset {
+            Some(handset) => to.index(handset.index(), charter.capacity().handsets),
+            None => to.fixed(number.into(), 16),
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let near = SiteId::at(from.index(charter.survey.sites.len())?);
+        Ok(if from.flag()? {
+            Self::HandsetAt {
+                handset: HandsetId::at(from.listed(charter.capacity().handsets, charter.handsets.len())?),
+                near,
+            }
+        } else {
+            Self::Guest { near, number: from.fixed(16)? as u16 }
+        })
     }
 }
 

@@ -97,7 +97,7 @@ impl Order {
     }
 
     /// Whether it ends a request that was keyed in: it is the payment, or its refusal or release.
-    pub(crate) fn is_for_request(&self) -> bool {
+    pub fn is_for_request(&self) -> bool {
         matches!(self.deed, Deed::Pay { .. } | Deed::Void(Reason::Refused | Reason::Released))
     }
 
@@ -108,7 +108,7 @@ impl Order {
 
     /// Whether two requests can make this same order: one in a chain that has broken, and one afterwards. A mark tells
     /// them apart, and a chained order never says that all before it are receipted.
-    pub(crate) fn may_have_twin(&self) -> bool {
+    pub fn may_have_twin(&self) -> bool {
         self.mark.is_none() && !self.all_receipted
     }
 
@@ -123,7 +123,7 @@ impl Order {
     }
 
     /// The 27 bytes that stand for the order in every signed message.
-    pub(crate) fn canonical(&self) -> Vec<u8> {
+    pub fn canonical(&self) -> Vec<u8> {
         let (kind, payee, amount) = match self.deed {
             Deed::Pay { payee, amount } => (0, payee.0, amount.hundredths()),
             Deed::Void(reason) => (1 + reason as u8, 0, 0),

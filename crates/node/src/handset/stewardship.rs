@@ -8,7 +8,7 @@ use harrow_base::{RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, MemberId};
-use harrow_ledger::wallet::Purchase;
+use harrow_payments::wallet::Purchase;
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
 use harrow_steward::{Desk, Notice, Reader};

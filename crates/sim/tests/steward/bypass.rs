@@ -2,12 +2,12 @@
 
 use harrow_base::{Dice, Start};
 use harrow_charter::{Address, QUORUM};
-use harrow_ledger::message::Message;
 use harrow_ledger::papers::{
     Batch, Bypass, Certificate, Deed, Objections, Order, Record, Reports, Stamp, Tally,
 };
 use harrow_ledger::rules::{LAST_ROUND, Report};
-use harrow_ledger::{Turn, Witness};
+use harrow_payments::message::Message;
+use harrow_payments::{Turn, Witness};
 use harrow_steward::{Crier, Desk, Load, Reader};
 use rand::SeedableRng;
 

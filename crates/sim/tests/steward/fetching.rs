@@ -4,7 +4,7 @@ use harrow_base::{Dice, Start};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Urgency};
-use harrow_ledger::{Effects, Turn};
+use harrow_payments::{Effects, Turn};
 use harrow_steward::message::Message;
 use harrow_steward::{Crier, Load};
 use rand::SeedableRng;

@@ -5,7 +5,7 @@ use harrow_base::{Dice, Duration, Start};
 use harrow_charter::Address;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Amendment;
-use harrow_ledger::{Carrier, Effects, Turn};
+use harrow_payments::{Carrier, Effects, Turn};
 use harrow_steward::message::Message;
 use harrow_steward::{Crier, Desk, Load, Reader};
 use rand::SeedableRng;

@@ -12,11 +12,11 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
-use harrow_ledger::message::Position;
 use harrow_ledger::papers::{
     Bypass, Certificate, ClosedBooks, Closing, Copying, Order, Record, RecordKey, Seat, Stamp, Wire,
 };
-use harrow_ledger::{Backoff, Turn, position};
+use harrow_payments::message::Position;
+use harrow_payments::{Backoff, Turn, position};
 
 use super::reckoning::{Audit, Verdict, reckon};
 use super::{Asker, own_relay};

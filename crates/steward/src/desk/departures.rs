@@ -9,7 +9,7 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, RelayId, SEATS, WardId};
-use harrow_ledger::{Backoff, NetPosition, Turn};
+use harrow_payments::{Backoff, NetPosition, Turn};
 
 use super::Asker;
 use crate::message::Question;

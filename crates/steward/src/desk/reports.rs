@@ -15,7 +15,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Charter, QUORUM, RelayId, SEATS, Urgency, Ward};
-use harrow_ledger::{Backoff, Turn};
+use harrow_payments::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::{Asker, own_ward, wards_concerned};

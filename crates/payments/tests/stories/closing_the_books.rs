@@ -1,0 +1,1547 @@
+use harrow_base::disk::{Disk, Table, Writes};
+use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::stewardship::{Change, Membership};
+use harrow_charter::{Address, MemberId, WardId};
+use harrow_ledger::papers::{
+    ClosedBooks, Closing, Deed, Figures, Marks, Order, Record, SignedOrder, Stamp, Statement, Submission,
+    Wire,
+};
+use harrow_payments::audit::{certificates, closed_books, open_votes};
+use harrow_payments::message::{Message, Nonce};
+use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
+use harrow_payments::wallet::{PaidFor, Waiting, drop_old_horizons, mark_as_restored};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::exchange::*;
+use crate::stewards_word::{self, amend, freeze};
+
+pub const DAY_S: u64 = 86_400;
+pub const WEEK_S: u64 = 7 * DAY_S;
+
+/// Thirty payments of 10, each in a batch of its own.
+pub fn trade(exchange: &mut Exchange, payer: MemberId, payee: MemberId) {
+    for _ in 0..30 {
+        exchange.pay(payer, payee, 10);
+        exchange.wait_s(100);
+    }
+}
+
+fn closed(exchange: &Exchange, relay: Address) -> Option<ClosedBooks> {
+    closed_books(&exchange.disks[&relay]).unwrap().pop()
+}
+
+fn held(exchange: &Exchange, relay: Address) -> usize {
+    certificates(&exchange.disks[&relay]).unwrap().len()
+}
+
+fn show_all(exchange: &mut Exchange, disk: &Disk, from: Address, to: Address) {
+    for certificate in certificates(disk).unwrap() {
+        exchange.say(from, to, Message::Show { record: Record::Certificate(certificate) });
+    }
+    exchange.wait_s(1);
+}
+
+/// The member can spend all but nothing more than this.
+fn assert_can_spend(exchange: &mut Exchange, member: MemberId, sum: u64) {
+    let requests = [sum, 1].map(|sum| exchange.pay(member, DAN, sum));
+    exchange.settle();
+    assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed), Some(Refused)]);
+}
+
+#[test]
+fn a_ward_keeps_only_an_accounts_last_certificate_after_a_week_and_not_before() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(5 * 86_400);
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Close { .. })));
+    exchange.wait_s(2 * 86_400);
+    assert_eq!(exchange.witnesses(ANN).map(|witness| held(&exchange, witness)), [1; 7]);
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Totals { .. })));
+    assert_eq!(exchange.audit().balances[&BEN], 300);
+    assert_can_spend(&mut exchange, BEN, LIMIT + 300);
+}
+
+#[test]
+fn a_false_date_by_radio_does_not_close_the_books_early() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    // The witnesses' own clocks go on as before, and the date by radio leaps a week.
+    let (witnesses, leap) = (exchange.witnesses(ANN), Duration::from_secs(WEEK_S));
+    exchange.clock_lags.extend(witnesses.map(|witness| (witness, leap)));
+    exchange.now += leap;
+    exchange.wait_s(2 * 86_400);
+    assert!(witnesses.iter().all(|&witness| closed(&exchange, witness).is_none()));
+}
+
+#[test]
+fn three_witnesses_whose_own_clocks_are_days_ahead_go_on_voting() {
+    let mut exchange = Exchange::new();
+    let wrong = exchange.witnesses(ANN)[..3].to_vec();
+    // All other clocks, and the date by radio, are two days behind these.
+    let lead = Duration::from_secs(2 * 86_400);
+    exchange.wait_s(WEEK_S);
+    exchange.date_set_back = lead;
+    let others = exchange.disks.keys().filter(|node| !wrong.contains(node));
+    exchange.clock_lags = others.map(|&node| (node, lead)).collect();
+    Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|node| exchange.switch_on(node));
+    let request = exchange.pay(ANN, BEN, 10);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+fn set_clocks(exchange: &mut Exchange, time: Time) {
+    exchange.now = time;
+    Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|it| exchange.switch_on(it));
+}
+
+/// The books are closed under a date that is two weeks ahead, and the first witness then goes off. The others trade on,
+/// and close an earlier midnight that counts more. Returns the false closing.
+fn with_a_false_closing_overtaken() -> (Exchange, Closing) {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
+    set_clocks(&mut exchange, true_time + Duration::from_secs(2 * WEEK_S));
+    exchange.wait_s(DAY_S);
+    let premature = closed(&exchange, witnesses[0]).unwrap().closing;
+    set_clocks(&mut exchange, true_time);
+    exchange.switch_off(witnesses[0]);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let later = closed(&exchange, witnesses[1]).unwrap();
+    assert!(later.closing.until < premature.until && later.totals.account(ANN).spent == 590);
+    (exchange, premature)
+}
+
+/// The first release signs a closing under a date that is a month ahead, and keeps neither its totals nor a list of midnights.
+/// All is then upgraded, the date is put right, and the ward trades for a week. Returns the false midnight.
+fn upgrade_after_a_false_closing(exchange: &mut Exchange) -> Stamp {
+    trade(exchange, ANN, BEN);
+    let true_time = exchange.now;
+    set_clocks(exchange, true_time + Duration::from_secs(30 * DAY_S));
+    exchange.wait_s(DAY_S);
+    let (midnight, _) = Table::<WardId, (Stamp, [u8; 32])>::new(0x14)
+        .load::<Vec<_>>(&exchange.disks[&exchange.witnesses(ANN)[0]])
+        .unwrap()[0]
+        .1;
+    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| !matches!(key[0], 0x17 | 0x18)));
+    exchange.heal();
+    set_clocks(exchange, true_time);
+    trade(exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    midnight
+}
+
+fn assert_is_closed_before(exchange: &Exchange, midnight: Stamp) {
+    let is_closed = |witness| closed(exchange, witness).is_some_and(|it| it.closing.until < midnight);
+    assert!(exchange.witnesses(ANN).into_iter().all(is_closed), "the books were not closed");
+}
+
+#[test]
+fn a_ward_closes_its_books_again_after_the_first_releases_false_closing_but_not_at_its_midnight() {
+    let mut exchange = Exchange::new();
+    let midnight = upgrade_after_a_false_closing(&mut exchange);
+    assert_is_closed_before(&exchange, midnight);
+    set_clocks(&mut exchange, midnight.time() - Duration::from_secs(DAY_S));
+    exchange.wait_s(DAY_S / 2);
+    for _ in 0..8 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(DAY_S);
+        assert_ne!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until, midnight);
+    }
+    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until > midnight);
+}
+
+fn stop_false_closings_at_four(exchange: &mut Exchange) {
+    let deaf = exchange.witnesses(ANN)[4..].to_vec();
+    let far = exchange.now + Duration::from_secs(WEEK_S);
+    exchange.lose(move |from, to, it| {
+        matches!(it, Message::Close { closing, .. } if closing.until.time() > far)
+            && (deaf.contains(&to) || deaf.contains(&from))
+    });
+}
+
+#[test]
+fn so_it_does_if_only_four_signed_the_false_closing() {
+    let mut exchange = Exchange::new();
+    stop_false_closings_at_four(&mut exchange);
+    let midnight = upgrade_after_a_false_closing(&mut exchange);
+    assert_is_closed_before(&exchange, midnight);
+}
+
+/// The sums of the false closing count Cat's orders, and no true midnight's do until Cat signs another.
+#[test]
+#[should_panic(expected = "the books were not closed")]
+fn and_though_a_member_has_paid_only_under_the_false_date() {
+    let mut exchange = Exchange::new();
+    stop_false_closings_at_four(&mut exchange);
+    trade(&mut exchange, ANN, BEN);
+    let true_time = exchange.now;
+    set_clocks(&mut exchange, true_time + Duration::from_secs(60 * DAY_S));
+    for _ in 0..2 {
+        exchange.pay(CAT, BEN, 1);
+        exchange.wait_s(600);
+    }
+    exchange.wait_s(WEEK_S);
+    exchange.heal();
+    set_clocks(&mut exchange, true_time);
+    exchange.switch_off(handset(CAT));
+    for _ in 0..3 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+    assert_is_closed_before(&exchange, Stamp::at(exchange.now));
+}
+
+/// Four signed it, and a liar has kept the fifth signature to itself until the ward has closed an earlier midnight.
+#[test]
+fn the_next_closing_supersedes_that_false_one_should_it_be_completed() {
+    let mut exchange = Exchange::new();
+    stop_false_closings_at_four(&mut exchange);
+    let midnight = upgrade_after_a_false_closing(&mut exchange);
+    let seats = *exchange.charter.witnesses(ANN);
+    let later = closed(&exchange, Address::Relay(seats[0])).unwrap();
+    let drafts = exchange.said.iter().filter_map(|(.., it)| match it {
+        Message::Close { closing, .. } if closing.until == midnight => Some(closing),
+        _ => None,
+    });
+    let mut hidden = drafts.max_by_key(|it| it.endorsement.count()).unwrap().clone();
+    assert_eq!(hidden.endorsement.count(), 4);
+    hidden.sign(6, &relay_secret(seats[6]), &exchange.charter);
+    for witness in exchange.witnesses(ANN) {
+        let message = Message::Closed { ward: hidden.ward, closing: Some(hidden.clone()) };
+        exchange.say(Address::Relay(seats[6]), witness, message);
+    }
+    exchange.wait_s(DAY_S);
+    assert!(exchange.witnesses(ANN).iter().all(|&it| closed(&exchange, it).as_ref() == Some(&later)));
+    assert_can_spend(&mut exchange, BEN, LIMIT + 600);
+}
+
+/// The first release closes two false midnights, and remembers only the second. One witness is off from the first until
+/// that date comes round, and takes the ward's new closing of it for the one that it holds.
+#[test]
+#[should_panic(expected = "it woke without the payments in between")]
+fn nor_does_it_close_again_an_earlier_false_midnight_of_the_first_release() {
+    let mut exchange = Exchange::new();
+    let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
+    let set_clocks = |exchange: &mut Exchange, days| {
+        set_clocks(exchange, true_time + Duration::from_secs(days * DAY_S));
+        if days != 14 {
+            exchange.switch_off(witnesses[0]);
+        }
+    };
+    trade(&mut exchange, ANN, BEN);
+    set_clocks(&mut exchange, 14);
+    exchange.wait_s(DAY_S);
+    let first = closed(&exchange, witnesses[0]).unwrap().closing.until;
+    set_clocks(&mut exchange, 15);
+    trade(&mut exchange, ANN, BEN);
+    set_clocks(&mut exchange, 30);
+    exchange.wait_s(DAY_S);
+    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| !matches!(key[0], 0x17 | 0x18)));
+    set_clocks(&mut exchange, 8);
+    trade(&mut exchange, ANN, BEN);
+    while Closing::latest_at(exchange.now) < first {
+        exchange.wait_s(DAY_S);
+    }
+    exchange.wait_s(6 * 3600);
+    exchange.switch_on(witnesses[0]);
+    exchange.wait_s(3600);
+    let [own, wards] = [0, 1].map(|seat| closed(&exchange, witnesses[seat]).unwrap().totals);
+    assert!(own == wards || !exchange.is_awake(witnesses[0]), "it woke without the payments in between");
+}
+
+/// Ann pays Cat 700 while the date is two months ahead, and the books are closed on that. The date is put right, and the
+/// ward closes an earlier midnight. All then restart.
+fn with_a_taking_stamped_after_the_last_closing() -> Exchange {
+    let mut exchange = Exchange::new();
+    let (witness, true_time) = (exchange.witnesses(ANN)[0], exchange.now);
+    set_clocks(&mut exchange, true_time + Duration::from_secs(60 * DAY_S));
+    exchange.pay(ANN, CAT, 700);
+    let closings = [true_time, true_time + Duration::from_secs(WEEK_S + DAY_S)].map(|next_time| {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        set_clocks(&mut exchange, next_time);
+        closed(&exchange, witness).unwrap()
+    });
+    assert!(closings[1].closing.until < closings[0].closing.until && closings[0].totals.paid[&CAT] == 700);
+    exchange
+}
+
+fn assert_cat_has_700(exchange: &mut Exchange) {
+    exchange.wait_s(DAY_S);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (700, true));
+    assert_can_spend(exchange, CAT, LIMIT + 700);
+}
+
+#[test]
+fn closed_takings_count_once_after_a_closing_of_an_earlier_midnight() {
+    assert_cat_has_700(&mut with_a_taking_stamped_after_the_last_closing());
+}
+
+#[test]
+fn so_they_do_when_no_witness_is_left_that_saw_the_false_closing() {
+    let mut exchange = with_a_taking_stamped_after_the_last_closing();
+    for _ in 0..2 {
+        for witness in exchange.witnesses(ANN) {
+            exchange.restart_from(witness, Disk::new());
+            exchange.wait_s(3600);
+            assert!(exchange.is_awake(witness));
+        }
+        exchange.switch_on(handset(CAT));
+        exchange.wait_s(DAY_S);
+        assert_eq!(exchange.balance(CAT), 700);
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+}
+
+/// Those of an earlier version do not name the false midnight.
+#[test]
+fn so_they_do_under_totals_that_say_nothing_of_the_false_closing() {
+    assert_cat_has_700(&mut with_totals_of_an_earlier_version());
+}
+
+/// Then nothing is left that names it.
+fn with_the_false_midnight_forgotten() -> Exchange {
+    let mut exchange = with_totals_of_an_earlier_version();
+    for witness in exchange.witnesses(ANN) {
+        exchange.restart_from(witness, Disk::new());
+        exchange.wait_s(3600);
+    }
+    exchange
+}
+
+#[test]
+fn closed_takings_count_once_though_the_false_midnight_is_forgotten() {
+    let mut exchange = with_the_false_midnight_forgotten();
+    exchange.switch_on(handset(CAT));
+    assert_cat_has_700(&mut exchange);
+}
+
+/// To a till that lacks the taking, its certificate looks like a new one's.
+#[test]
+#[should_panic(expected = "closed takings were counted twice")]
+fn so_they_do_at_a_replaced_till_though_the_false_midnight_is_forgotten() {
+    let mut exchange = with_the_false_midnight_forgotten();
+    let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(DAY_S);
+    exchange.say(handset(ANN), handset(CAT), Message::Show { record: Record::Certificate(certificate) });
+    exchange.wait_s(600);
+    let is_checked = exchange.is_balance_checked(handset(CAT), CAT);
+    assert!(!is_checked || exchange.balance(CAT) == 700, "closed takings were counted twice");
+}
+
+#[test]
+#[should_panic(expected = "it was refunded twice")]
+fn a_taking_is_refunded_once_though_the_false_midnight_is_forgotten() {
+    let mut exchange = with_the_false_midnight_forgotten();
+    let show = refund_and_replace_cats_handset(&mut exchange);
+    assert_cat_refunds_no_more(&mut exchange, show);
+}
+
+fn with_totals_of_an_earlier_version() -> Exchange {
+    let mut exchange = with_a_taking_stamped_after_the_last_closing();
+    let seats = exchange.charter.witnesses(ANN);
+    let ClosedBooks { closing, mut totals } = closed(&exchange, Address::Relay(seats[0])).unwrap();
+    totals.later_midnight = None;
+    let mut closing = Closing::unsigned(closing.ward, closing.until, &totals.to_bytes());
+    (0..5).for_each(|seat| closing.sign(seat, &relay_secret(seats[seat]), &exchange.charter));
+    let (ward, books) = (closing.ward, ClosedBooks { closing, totals });
+    for witness in seats.map(Address::Relay) {
+        put_row(&mut exchange, witness, Table::new(0x13), &ward, &books);
+    }
+    exchange
+}
+
+/// The node restarts with it.
+fn put_row<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
+    exchange: &mut Exchange,
+    node: Address,
+    table: Table<K, V>,
+    key: &K,
+    value: &V,
+) {
+    let mut writes = Writes::default();
+    table.put(&mut writes, key, value);
+    writes.apply_to(exchange.disks.get_mut(&node).unwrap());
+    exchange.switch_on(node);
+}
+
+/// An earlier version's witnesses gave it a statement that counts its taking, and is stamped before that.
+#[test]
+fn a_till_drops_a_statement_that_a_later_one_refutes() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 700);
+    exchange.wait_s(600);
+    let ward = exchange.charter.member(ANN).ward;
+    let wrong = Statement::unsigned(ward, CAT, 0, Figures { least: 700, most: 700, ..Figures::default() });
+    put_row(&mut exchange, handset(CAT), Table::new(0x24), &(CAT, ward), &wrong);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (1400, false));
+    let request = exchange.pay(CAT, DAN, LIMIT + 1000);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Refused));
+    assert_cat_has_700(&mut exchange);
+}
+
+/// Cat's handset is lost after a refund of the 700. Returns what would show the new one that payment, in hope of another.
+fn refund_and_replace_cats_handset(exchange: &mut Exchange) -> Message {
+    let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+    exchange.pay(CAT, ANN, 700);
+    exchange.wait_s(600);
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(DAY_S);
+    Message::Show { record: Record::Certificate(certificate) }
+}
+
+fn assert_cat_refunds_no_more(exchange: &mut Exchange, show: Message) {
+    exchange.say(handset(ANN), handset(CAT), show);
+    exchange.wait_s(3600);
+    let refund = exchange.key_in(handset(CAT), purchase(CAT, ANN, 700, PaidFor::Refund(0)));
+    assert!(refund.is_err(), "it was refunded twice");
+    assert_eq!(exchange.balance(CAT), 0);
+}
+
+#[test]
+fn a_taking_that_is_stamped_after_the_last_closing_may_have_been_refunded() {
+    let mut exchange = with_a_taking_stamped_after_the_last_closing();
+    let show = refund_and_replace_cats_handset(&mut exchange);
+    assert_cat_refunds_no_more(&mut exchange, show);
+}
+
+/// The certificate comes before the upgrade, just after it, or a day after.
+#[test]
+fn so_it_may_at_a_till_that_an_earlier_version_gave_too_early_a_stamp() {
+    for (comes_before, wait_s) in [(true, 0), (false, 0), (false, DAY_S)] {
+        let mut exchange = with_a_taking_stamped_after_the_last_closing();
+        let show = refund_and_replace_cats_handset(&mut exchange);
+        let horizons = vec![(exchange.charter.member(ANN).ward, (700_i128, 0_i128, Stamp::default()))];
+        put_row(&mut exchange, handset(CAT), Table::new(0x27), &CAT, &(false, vec![ANN], horizons));
+        if comes_before {
+            exchange.say(handset(ANN), handset(CAT), show.clone());
+            exchange.wait_s(60);
+        }
+        drop_old_horizons(exchange.disks.get_mut(&handset(CAT)).unwrap()).unwrap();
+        exchange.switch_on(handset(CAT));
+        exchange.wait_s(wait_s);
+        assert_cat_refunds_no_more(&mut exchange, show);
+    }
+}
+
+/// Nothing more is paid. The witness that holds the false closing shows it to a peer, and withholds its totals.
+#[test]
+fn a_false_closing_holds_no_witness_up_once_its_date_has_passed() {
+    let (mut exchange, premature) = with_a_false_closing_overtaken();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.wait_s(10 * DAY_S);
+    let message = Message::Closed { ward: premature.ward, closing: Some(premature) };
+    exchange.say(witnesses[0], witnesses[1], message);
+    exchange.settle();
+    exchange.switch_on(witnesses[0]);
+    exchange.settle();
+}
+
+/// Witnesses take the same midnight for the same closing, so one with the false closing would wake without what was dropped.
+#[test]
+fn the_midnight_of_a_false_closing_is_not_closed_again() {
+    let (mut exchange, premature) = with_a_false_closing_overtaken();
+    let witnesses = exchange.witnesses(ANN);
+    // The eve of that midnight.
+    exchange.wait_s(DAY_S);
+    trade(&mut exchange, ANN, BEN);
+    while Closing::latest_at(exchange.now) < premature.until {
+        exchange.wait_s(DAY_S);
+    }
+    exchange.wait_s(6 * 3600);
+    exchange.switch_on(witnesses[0]);
+    exchange.wait_s(3600);
+    assert!(closed(&exchange, witnesses[1]).unwrap().closing.until < premature.until);
+    assert!(!exchange.is_awake(witnesses[0]));
+    exchange.wait_s(DAY_S);
+    exchange.settle();
+}
+
+/// Another handset of Ann's trades, and the books are closed on that under a false date. By the true one, her first
+/// handset's last payment is too young for it to be behind any closing.
+#[test]
+fn a_handset_that_is_behind_a_false_closing_does_not_wait_for_the_date_to_catch_up() {
+    for has_restarted in [true, false] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, BEN, 10);
+        exchange.wait_s(600);
+        let (old_disk, first) = (exchange.disks[&handset(ANN)].clone(), exchange.pause(handset(ANN)));
+        exchange.switch_on(handset(ANN));
+        trade(&mut exchange, ANN, BEN);
+        let true_time = exchange.now;
+        set_clocks(&mut exchange, true_time + Duration::from_secs(2 * WEEK_S));
+        exchange.wait_s(DAY_S);
+        set_clocks(&mut exchange, true_time);
+        exchange.wait_s(600);
+
+        exchange.notices.clear();
+        exchange.restart_from(handset(ANN), old_disk);
+        if !has_restarted {
+            exchange.resume(first);
+        }
+        let request = exchange.pay(ANN, CAT, 500);
+        exchange.wait_s(3600);
+        let ending = (exchange.outcome(request), exchange.balance(CAT));
+        assert_eq!(ending, if has_restarted { (Some(Completed), 500) } else { (Some(Released), 0) });
+    }
+}
+
+/// Every clock is a year ahead for a night, in which so many witnesses sign a closing. Two that are off miss it.
+#[test]
+fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
+    for signers in [3, 5] {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
+        set_clocks(&mut exchange, true_time + Duration::from_secs(52 * WEEK_S));
+        exchange.wait_s(60);
+        witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+        exchange
+            .lose(move |_, to, it| matches!(it, Message::Close { .. }) && witnesses[signers..].contains(&to));
+        exchange.wait_s(86_400);
+        assert_eq!(closed(&exchange, witnesses[0]).is_some(), signers == 5);
+
+        exchange.heal();
+        set_clocks(&mut exchange, true_time + Duration::from_secs(2 * 86_400));
+        trade(&mut exchange, ANN, BEN);
+        let away = exchange.pause(witnesses[0]);
+        exchange.wait_s(WEEK_S);
+        exchange.resume(away);
+        exchange.settle();
+        for books in witnesses.map(|witness| closed(&exchange, witness).unwrap()) {
+            assert!(books.closing.until.time() < exchange.now && books.totals.account(ANN).spent == 590);
+        }
+        assert_can_spend(&mut exchange, BEN, LIMIT + 600);
+    }
+}
+
+#[test]
+fn a_date_by_radio_that_is_set_back_gets_no_young_request_paid_twice() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(WEEK_S);
+    // It is keyed in under the true date, and goes out under the false one.
+    exchange.lose(|_, _, _| true);
+    let request = exchange.pay(ANN, CAT, 500);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.wait_s(1);
+    exchange.date_set_back = Duration::from_secs(6 * 86_400);
+    exchange.heal();
+    trade(&mut exchange, ANN, BEN);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+
+    exchange.date_set_back = Duration::ZERO;
+    exchange.wait_s(2 * 86_400);
+    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals.paid[&CAT], 500);
+    exchange.restart_from(handset(ANN), backup);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+}
+
+#[test]
+fn a_certificate_that_turns_up_after_the_closing_is_not_counted_again() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let witnesses = exchange.witnesses(ANN);
+    let old = exchange.disks[&witnesses[0]].clone();
+    exchange.wait_s(WEEK_S);
+    for pair in witnesses.windows(2) {
+        show_all(&mut exchange, &old, pair[0], pair[1]);
+    }
+    assert_eq!(held(&exchange, witnesses[1]), 1);
+    // Ben's blank handset takes the ward's word for his takings.
+    exchange.restart_from(handset(BEN), Disk::new());
+    assert_can_spend(&mut exchange, BEN, LIMIT + 300);
+}
+
+#[test]
+fn a_batch_that_is_kept_for_one_payers_sake_does_not_pay_the_others_payee_twice() {
+    let mut exchange = Exchange::new();
+    let deed = Deed::Pay { payee: BEN, amount: amount(30) };
+    let orders = [ANN, CAT].map(|payer| {
+        Order { payer, seq: 0, deed, mark: None, all_receipted: true }.sign(&secret(payer), &exchange.charter)
+    });
+    let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
+    exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+    exchange.wait_s(30);
+    for payer in [ANN, CAT] {
+        exchange.restart_from(handset(payer), Disk::new());
+    }
+    exchange.switch_off(handset(CAT));
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let first = exchange.witnesses(ANN)[0];
+    let totals = closed(&exchange, first).unwrap().totals;
+    let kept = certificates(&exchange.disks[&first]).unwrap();
+    assert!(kept.iter().flat_map(|it| it.certified()).any(|(_, order)| totals.counts(order)));
+    exchange.switch_on(handset(CAT));
+    exchange.restart_from(handset(BEN), Disk::new());
+    assert_can_spend(&mut exchange, BEN, LIMIT + 360);
+}
+
+#[test]
+fn a_payment_whose_payee_was_away_for_weeks_is_still_delivered_from_a_blank_handset() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.switch_off(handset(CAT));
+    exchange.pay(ANN, CAT, 77);
+    trade(&mut exchange, ANN, BEN);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(WEEK_S);
+    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals.account(ANN).open_from, 30);
+
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.switch_on(handset(CAT));
+    exchange.settle();
+    assert_eq!(exchange.takings(CAT).len(), 1);
+}
+
+#[test]
+fn an_emptied_witness_starts_from_the_totals_with_two_peers_down_and_a_third_lying() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    exchange.start_lying(witnesses[1]);
+    let said = exchange.said.len();
+    exchange.restart_from(witnesses[0], Disk::new());
+    exchange.wait_s(900);
+    assert!(exchange.is_awake(witnesses[0]));
+    assert_eq!(closed(&exchange, witnesses[0]), closed(&exchange, witnesses[2]));
+    let is_false_page = |(from, _, message): &(_, _, Message)| {
+        *from == witnesses[1] && matches!(message, Message::Totals { .. })
+    };
+    assert!(exchange.said[said..].iter().any(is_false_page));
+    assert_can_spend(&mut exchange, ANN, LIMIT - 300);
+}
+
+#[test]
+fn an_emptied_witness_does_not_vote_until_it_has_the_totals() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let first = exchange.witnesses(ANN)[0];
+    exchange.lose(|_, _, message| matches!(message, Message::Totals { .. }));
+    exchange.restart_from(first, Disk::new());
+    exchange.wait_s(3600);
+    assert!(!exchange.is_awake(first));
+    exchange.settle();
+}
+
+#[test]
+fn a_witness_that_slept_through_two_closings_catches_up() {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    trade(&mut exchange, ANN, BEN);
+    exchange.switch_off(witnesses[0]);
+    for _ in 0..2 {
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+    }
+    exchange.switch_on(witnesses[0]);
+    exchange.settle();
+    assert_eq!(
+        (closed(&exchange, witnesses[0]), held(&exchange, witnesses[0])),
+        (closed(&exchange, witnesses[1]), 1)
+    );
+    assert_eq!(closed(&exchange, witnesses[0]).unwrap().totals.paid[&BEN], 890);
+}
+
+#[test]
+fn no_sound_witness_signs_or_believes_a_liars_totals() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.lose(|_, _, message| matches!(message, Message::Close { .. }));
+    exchange.wait_s(WEEK_S);
+    let draft = |(.., message): &(_, _, Message)| match message {
+        Message::Close { closing, trip } => Some((closing.clone(), *trip)),
+        _ => None,
+    };
+    let (true_closing, trip) = exchange.said.iter().rev().find_map(draft).unwrap();
+    exchange.heal();
+
+    let Address::Relay(liar) = exchange.witnesses(ANN)[6] else { unreachable!() };
+    let seat = exchange.charter.witnesses(ANN).iter().position(|&it| it == liar).unwrap();
+    let mut closing = Closing::unsigned(true_closing.ward, Closing::latest_at(exchange.now), b"all to me");
+    closing.sign(seat, &relay_secret(liar), &exchange.charter);
+    let (ward, said) = (closing.ward, exchange.said.len());
+    for peer in &exchange.witnesses(ANN)[..6] {
+        exchange.say(Address::Relay(liar), *peer, Message::Close { closing: closing.clone(), trip });
+        exchange.say(Address::Relay(liar), *peer, Message::Closed { ward, closing: Some(closing.clone()) });
+    }
+    exchange.wait_s(60);
+    assert!(exchange.said[said..].iter().filter_map(draft).all(|(it, _)| it.endorsement.count() == 1));
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::WantTotals { .. })));
+}
+
+#[test]
+fn takings_from_another_ward_can_be_spent_once_across_a_closing() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    trade(&mut exchange, VENDOR, CAT);
+    exchange.wait_s(WEEK_S);
+    let totals = closed(&exchange, exchange.witnesses(VENDOR)[0]).unwrap().totals;
+    assert_eq!(totals.proven.into_values().collect::<Vec<_>>(), [400]);
+    exchange.pay(BEN, VENDOR, 50);
+    exchange.wait_s(60);
+    assert_can_spend(&mut exchange, VENDOR, 150);
+    let is_short = |(.., message): &(_, _, Message)| matches!(message, Message::Seal { tally, .. } if tally.objections_to(0).count() > 0);
+    assert!(!exchange.said.iter().any(is_short), "the vendor was turned down once first");
+}
+
+#[test]
+fn a_request_in_a_backup_older_than_the_records_is_neither_paid_again_nor_called_unpaid() {
+    let mut exchange = Exchange::new();
+    let old = exchange.pay(ANN, CAT, 500);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+
+    exchange.notices.clear();
+    exchange.restart_from(handset(ANN), backup);
+    let new = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(600);
+    assert_eq!([old, new].map(|request| exchange.outcome(request)), [Some(Completed); 2]);
+    exchange.settle();
+    assert_eq!(exchange.balance(CAT), 1000);
+}
+
+/// Ann keys in 500 for Cat so many times, and they are pending when the backup is made.
+fn pay_and_back_up(exchange: &mut Exchange, times: usize) -> (Vec<RequestId>, Disk) {
+    let requests = (0..times).map(|_| exchange.pay(ANN, CAT, 500)).collect();
+    (requests, exchange.disks[&handset(ANN)].clone())
+}
+
+fn restore_and_settle(exchange: &mut Exchange, backup: Disk) {
+    exchange.notices.clear();
+    exchange.restart_from(handset(ANN), backup);
+    exchange.settle();
+}
+
+#[test]
+fn a_request_that_was_keyed_in_under_a_clock_days_ahead_is_not_paid_again() {
+    let (mut exchange, lag) = (Exchange::new(), Duration::from_secs(5 * 86_400));
+    exchange.set_all_back(lag);
+    exchange.clock_lags.remove(&handset(ANN));
+    exchange.switch_on(handset(ANN));
+    let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+
+    // The handset that takes its place has a true clock.
+    exchange.clock_lags.insert(handset(ANN), lag);
+    restore_and_settle(&mut exchange, backup);
+    assert_eq!((exchange.outcome(requests[0]), exchange.balance(CAT)), (Some(Completed), 500));
+}
+
+/// The witnesses' own clocks are six hours behind, and the handset's is true.
+#[test]
+fn a_request_is_not_paid_again_when_a_cheat_moves_the_date_by_radio_both_ways() {
+    let hours = |hours: u64| Duration::from_secs(hours * 3600);
+    let (mut exchange, lag, behind) = (Exchange::new(), hours(48), hours(6));
+    let wait_until = |exchange: &mut Exchange, day: u64, hour: u64| {
+        exchange.wait_s((day * 24 + hour) * 3600 - (exchange.now - lag).as_secs());
+    };
+    exchange.set_all_back(lag);
+    wait_until(&mut exchange, 10, 1);
+    exchange.clock_lags.extend(exchange.witnesses(ANN).map(|witness| (witness, lag + behind)));
+    exchange.wait_s(3600);
+
+    exchange.date_set_back = lag + behind + hours(23);
+    exchange.switch_on(handset(ANN));
+    let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+    exchange.wait_s(300);
+    trade(&mut exchange, ANN, BEN);
+    exchange.date_set_back = lag;
+
+    // As far ahead as they will close the books for.
+    wait_until(&mut exchange, 12, 12);
+    exchange.date_set_back = lag + behind - hours(11);
+    wait_until(&mut exchange, 13, 22);
+    exchange.date_set_back = lag;
+    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).is_some());
+
+    restore_and_settle(&mut exchange, backup);
+    assert_eq!((exchange.outcome(requests[0]), exchange.balance(CAT)), (Some(Completed), 500));
+}
+
+#[test]
+fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
+    for is_marked in [false, true] {
+        let mut exchange = Exchange::new();
+        if is_marked {
+            exchange.switch_on(handset(ANN));
+        }
+        let (requests, backup) = pay_and_back_up(&mut exchange, 3);
+        exchange.release(ANN, requests[2]);
+        // Of the same sum, and none of those in the backup.
+        exchange.pay(ANN, CAT, 500);
+        trade(&mut exchange, ANN, BEN);
+        let outcomes = |exchange: &Exchange| Vec::from_iter(requests.iter().map(|&it| exchange.outcome(it)));
+        assert_eq!(outcomes(&exchange), [Completed, Completed, Released].map(Some));
+        exchange.wait_s(WEEK_S);
+
+        restore_and_settle(&mut exchange, backup);
+        assert_eq!(outcomes(&exchange), [Completed, Completed, Released].map(Some), "marked: {is_marked}");
+        assert_eq!(exchange.balance(CAT), 1500);
+    }
+}
+
+#[test]
+fn a_request_in_an_old_backup_is_released_only_where_the_sums_show_that_it_was_not_paid() {
+    for (later_sum, ending) in [(1, (Some(Released), None)), (500, (None, Some(Waiting::LapsedUnpaid)))] {
+        let mut exchange = Exchange::new();
+        exchange.lose(|from, _, _| from == handset(ANN));
+        let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+        exchange.wait_s(60);
+        exchange.release(ANN, requests[0]);
+        exchange.wait_s(60);
+        exchange.settle();
+        exchange.pay(ANN, DAN, later_sum);
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        restore_and_settle(&mut exchange, backup);
+        assert_eq!((exchange.outcome(requests[0]), exchange.payments(ANN)[0].waiting), ending);
+    }
+}
+
+/// The payee knows only that it was not paid, and the void that ended it is in closed books.
+#[test]
+fn a_request_that_was_refused_does_not_come_back_from_an_old_backup_as_released() {
+    for is_frozen in [false, true] {
+        let mut exchange = stewards_word::exchange();
+        exchange.pay(ANN, CAT, if is_frozen { 1 } else { LIMIT - 400 });
+        let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+        if is_frozen {
+            amend(&mut exchange, freeze(true), &[]);
+            exchange.wait_s(600);
+            amend(&mut exchange, freeze(false), &[]);
+        }
+        trade(&mut exchange, ANN, BEN);
+        assert_eq!(exchange.outcome(requests[0]), Some(Refused));
+        // She can afford it by the time that the backup is restored, and is paid again before it has caught up.
+        exchange.pay(DAN, ANN, LIMIT);
+        exchange.wait_s(WEEK_S);
+        exchange.pay(BEN, ANN, LIMIT);
+
+        exchange.restart_from(handset(ANN), backup);
+        exchange.settle();
+        exchange.switch_on(handset(ANN));
+        assert_eq!(exchange.outcome(requests[0]), Some(Refused));
+        assert_eq!(exchange.payments(ANN)[1].waiting, Some(Waiting::LapsedUnpaid));
+    }
+}
+
+/// Ann's request was paid, and is traced by a handset that hears nothing from Cat.
+fn lapse() -> (Exchange, RequestId) {
+    let mut exchange = stewards_word::exchange();
+    let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.notices.clear();
+    exchange.lose(|from, to, _| (from, to) == (handset(CAT), handset(ANN)));
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(600);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Payee));
+    (exchange, requests[0])
+}
+
+/// What a member would answer to the last question.
+fn answer(exchange: &Exchange, member: MemberId, is_unpaid: bool) -> Nonce {
+    let asked = |(.., message): &(_, _, Message)| match message {
+        Message::Trace { sought, challenge } => Some((*sought, *challenge)),
+        _ => None,
+    };
+    let (sought, challenge) = exchange.said.iter().rev().find_map(asked).unwrap();
+    sought.tag(challenge, (is_unpaid, 0), &secret(member), ANN, &exchange.charter)
+}
+
+fn say_unpaid(exchange: &mut Exchange, tag: Nonce) {
+    exchange.say(
+        handset(BEN),
+        handset(ANN),
+        Message::Traced { payer: ANN, is_unpaid: true, sure_min: 0, tag },
+    );
+    exchange.wait_s(1);
+}
+
+/// Anyone could have asked the payee, and kept the answer, while the payment was still on its way.
+#[test]
+fn an_answer_to_an_earlier_question_does_not_release_a_request() {
+    let (mut exchange, request) = lapse();
+    let earlier = answer(&exchange, CAT, true);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(600);
+    say_unpaid(&mut exchange, earlier);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_cannot_have_a_paid_request_shown_as_released() {
+    let (mut exchange, request) = lapse();
+    let lie = answer(&exchange, CAT, true);
+    say_unpaid(&mut exchange, lie);
+    assert_ne!(exchange.outcome(request), Some(Released), "it was paid");
+}
+
+#[test]
+fn a_request_lapses_if_its_payee_has_left_and_does_not_answer() {
+    let (mut exchange, _) = lapse();
+    for membership in [Membership::Leaving, Membership::Left] {
+        amend(&mut exchange, Change::Membership { member: CAT, membership }, &[]);
+    }
+    exchange.wait_s(DAY_S);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    assert!(exchange.wallet(ANN).is_settled());
+}
+
+#[test]
+fn only_its_payee_can_say_that_a_lapsed_request_was_not_paid() {
+    let (mut exchange, request) = lapse();
+    for tag in [Nonce(0), answer(&exchange, BEN, true), answer(&exchange, CAT, false)] {
+        say_unpaid(&mut exchange, tag);
+    }
+    assert_eq!(exchange.outcome(request), None);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_that_has_lost_its_disk_does_not_call_a_lapsed_request_unpaid() {
+    let (mut exchange, request) = lapse();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 500));
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    exchange.said.clear();
+    exchange.wait_s(86_400);
+    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Trace { .. })));
+}
+
+/// Neither the witnesses nor the payee remember it any more.
+#[test]
+#[should_panic(expected = "it has no outcome")]
+fn a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too() {
+    let (mut exchange, request) = lapse();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed), "it has no outcome");
+}
+
+#[test]
+fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_released() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.lose(|from, _, _| from == GUEST);
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 500);
+    exchange.wait_s(60);
+    exchange.switch_off(GUEST);
+    exchange.heal();
+    exchange.wait_s(4 * 86_400);
+
+    exchange.switch_on(GUEST);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 0));
+}
+
+/// A guest pays Cat 500, hears nothing of it, and is set aside, still running, until the books are closed.
+fn pay_unheard() -> (Exchange, RequestId, Paused) {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 5);
+    exchange.wait_s(600);
+    exchange.lose(|_, to, _| to == GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 500);
+    exchange.wait_s(60);
+    let guest = exchange.pause(GUEST);
+    exchange.switch_on(handset(ANN));
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 505));
+    (exchange, request, guest)
+}
+
+/// By its own clock the guest's request is minutes old when the books are closed on it.
+#[test]
+fn a_request_that_was_paid_unheard_is_not_paid_again_when_the_valleys_date_leaps() {
+    let (mut exchange, request, guest) = pay_unheard();
+    exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
+    exchange.resume(guest);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 505));
+}
+
+#[test]
+fn a_payee_who_denies_a_payment_of_last_week_is_not_paid_again() {
+    let (mut exchange, _, guest) = pay_unheard();
+    exchange.lose(|from, to, _| (from, to) == (handset(CAT), GUEST));
+    exchange.resume(guest);
+    exchange.wait_until_said(|message| matches!(message, Message::Trace { .. }));
+    let tag = answer(&exchange, CAT, true);
+    exchange.say(handset(BEN), GUEST, Message::Traced { payer: ANN, is_unpaid: true, sure_min: 0, tag });
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 505);
+}
+
+#[test]
+fn a_new_payment_on_a_backup_older_than_the_books_goes_ahead_though_its_payee_once_lost_a_disk() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Traced { is_unpaid: false, .. })));
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 1000));
+}
+
+#[test]
+fn a_new_payment_on_a_backup_older_than_the_books_waits_for_a_silent_payee_and_holds_up_no_other() {
+    for (is_released, outcome, paid) in [(false, Completed, 500), (true, Released, 0)] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let backup = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        exchange.switch_off(handset(CAT));
+        exchange.restart_from(handset(ANN), backup);
+        let request = exchange.pay(ANN, CAT, 500);
+        exchange.wait_s(3600);
+        let next = exchange.pay(ANN, DAN, 5);
+        let aside = exchange.disks[&handset(ANN)].clone();
+        exchange.wait_s(600);
+        assert_eq!([request, next].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+        if is_released {
+            exchange.release(ANN, request);
+        }
+        exchange.switch_on(handset(CAT));
+        exchange.settle();
+        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(outcome), paid));
+
+        restore_and_settle(&mut exchange, aside);
+        assert_eq!(
+            (exchange.outcome(request), exchange.balance(CAT), exchange.balance(DAN)),
+            (Some(outcome), paid, 6)
+        );
+    }
+}
+
+/// The orders that Ann's handset has sent, or asked to open a round for, since `said` was cleared.
+fn tries(exchange: &Exchange) -> usize {
+    let is_try = |it: &Message| matches!(it, Message::Submit { .. } | Message::Open { .. });
+    exchange.said.iter().filter(|(from, _, it)| *from == handset(ANN) && is_try(it)).count()
+}
+
+/// The new payment is keyed in so long after the start.
+fn pay_on_a_backup_that_is_thirty_payments_behind(after_s: u64) {
+    for case in [0, 3, 5] {
+        let [holds_a_request, is_announced, is_closed] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let old = holds_a_request.then(|| exchange.pay(ANN, CAT, 500));
+        let mut backup = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        if is_closed {
+            exchange.wait_s(WEEK_S);
+            trade(&mut exchange, ANN, BEN);
+        }
+        if is_announced {
+            mark_as_restored(&mut backup).unwrap();
+        }
+        exchange.said.clear();
+        exchange.restart_from(handset(ANN), backup);
+        exchange.wait_s(after_s);
+        let new = exchange.pay(ANN, CAT, 500);
+        exchange.settle();
+        assert!(old.into_iter().chain([new]).all(|it| exchange.outcome(it) == Some(Completed)), "{case}");
+        assert_eq!(exchange.balance(CAT), if holds_a_request { 1000 } else { 500 }, "{case}");
+        assert!(tries(&exchange) < 20, "{} tries in case {case}", tries(&exchange));
+    }
+}
+
+/// The request is then like one in a backup, which a forgotten life may have paid at any number.
+#[test]
+fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.said.clear();
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(tries(&exchange) < 20, "it walked");
+}
+
+#[test]
+fn a_backup_that_is_thirty_payments_behind_does_not_walk_over_them_all() {
+    pay_on_a_backup_that_is_thirty_payments_behind(3600);
+}
+
+/// A copy of its disk may have paid that request at any of the numbers.
+#[test]
+fn nor_does_one_on_which_a_payment_is_keyed_in_at_once() {
+    pay_on_a_backup_that_is_thirty_payments_behind(0);
+}
+
+/// A copy of its disk has paid the request, far along the account, while it was out of reach.
+#[test]
+fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
+    for is_still_on in [false, true] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        let backup = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.restart_from(handset(ANN), backup);
+        exchange.lose(|from, _, _| from == handset(ANN));
+        let request = exchange.pay(ANN, CAT, 500);
+        let (first, copy) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+        restore_and_settle(&mut exchange, copy.clone());
+        trade(&mut exchange, ANN, BEN);
+
+        exchange.restart_from(handset(ANN), copy);
+        if is_still_on {
+            exchange.resume(first);
+        }
+        exchange.wait_s(3600);
+        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+    }
+}
+
+/// The same, but the first device is back in reach a few minutes after the request was keyed in.
+#[test]
+fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let mut backup = exchange.disks[&handset(ANN)].clone();
+    for _ in 0..7 {
+        exchange.pay(ANN, BEN, 1);
+        exchange.wait_s(60);
+    }
+    mark_as_restored(&mut backup).unwrap();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    let (first, copy) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.heal();
+    exchange.restart_from(handset(ANN), copy.clone());
+    exchange.wait_s(200);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    for _ in 0..20 {
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(10);
+    }
+
+    exchange.disks.insert(handset(ANN), copy);
+    exchange.resume(first);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+/// It has no number of its own to walk from.
+#[test]
+fn nor_does_a_blank_handset_whose_disk_was_copied_with_a_request_on_it() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, CAT, 500);
+    let (first, copy) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    restore_and_settle(&mut exchange, copy.clone());
+    exchange.pay(ANN, DAN, 1);
+    exchange.settle();
+
+    exchange.disks.insert(handset(ANN), copy);
+    exchange.resume(first);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+/// No order says that all before it are receipted until Cat has answered, so the skip ends short of Cat's payment.
+#[test]
+fn a_backup_does_not_skip_a_certificate_that_a_payee_is_still_owed() {
+    for holds_the_request in [false, true] {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        let before = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.lose(|from, to, _| [from, to].iter().any(|it| it.handset() == handset(CAT).handset()));
+        let request = exchange.pay(ANN, CAT, 500);
+        let pending = exchange.disks[&handset(ANN)].clone();
+        trade(&mut exchange, ANN, BEN);
+        exchange.restart_from(handset(ANN), if holds_the_request { pending } else { before });
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(DAY_S);
+        exchange.settle();
+        assert_eq!((exchange.takings(CAT).len(), exchange.balance(ANN)), (1, -1401));
+        assert_eq!(exchange.outcome(request), holds_the_request.then_some(Completed));
+    }
+}
+
+/// The closed books hold no payment of the stall's, so it finds the first refund only after the second has stepped aside.
+#[test]
+fn a_refund_that_waits_for_a_silent_customer_is_not_made_once_a_forgotten_one_has_been_found() {
+    let mut exchange = Exchange::new();
+    let refund = |exchange: &mut Exchange| {
+        exchange.key_in(handset(BEN), purchase(BEN, CAT, 450, PaidFor::Refund(0))).unwrap()
+    };
+    exchange.pay(BEN, DAN, 1);
+    exchange.pay(CAT, BEN, 450);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(BEN)].clone();
+    for _ in 0..3 {
+        // He has second thoughts, which uses up a number and spends nothing.
+        exchange.lose(|from, _, _| from == handset(BEN));
+        let request = exchange.pay(BEN, DAN, 5);
+        exchange.wait_s(5);
+        exchange.release(BEN, request);
+        exchange.settle();
+    }
+    trade(&mut exchange, ANN, DAN);
+    exchange.wait_s(WEEK_S);
+    refund(&mut exchange);
+    exchange.wait_s(600);
+
+    exchange.switch_off(handset(CAT));
+    exchange.restart_from(handset(BEN), backup);
+    let again = refund(&mut exchange);
+    exchange.wait_s(3600);
+    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Trace { .. })));
+    exchange.switch_on(handset(CAT));
+    exchange.settle();
+    assert_eq!((exchange.outcome(again), exchange.balance(CAT)), (Some(Released), 0), "refunded twice");
+}
+
+#[test]
+fn a_payment_that_waits_for_a_silent_payee_is_released_once_another_handset_has_taken_over() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.switch_off(handset(CAT));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(3600);
+
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(lost);
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(CAT));
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 500), "paid twice");
+}
+
+/// The handset cannot tell a restart from a restore, but the closed books show that no forgotten life has ended it.
+#[test]
+fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_ward_has_answered() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let (requests, disk) = pay_and_back_up(&mut exchange, 1);
+    restore_and_settle(&mut exchange, disk);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
+}
+
+/// Nobody has told the handset that it is behind, so its mark is not of the kind that closed books keep.
+#[test]
+#[should_panic(expected = "it was not made")]
+fn so_is_one_on_an_old_backup_that_was_put_back_by_hand() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), backup);
+    let (requests, disk) = pay_and_back_up(&mut exchange, 1);
+    restore_and_settle(&mut exchange, disk);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
+}
+
+/// It never meets the takeover, and looks like an old backup with a new payment, but for the request's age.
+#[test]
+fn what_was_pending_on_a_lost_handset_that_stayed_on_until_the_closing_is_released() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.switch_on(handset(ANN));
+    // The last is too far back in the line to be sent.
+    (0..=SignedOrder::AHEAD_MAX).for_each(|_| _ = exchange.pay(ANN, DAN, 1));
+    exchange.pay(ANN, CAT, 500);
+    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.heal();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, CAT, 500);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.disks.insert(handset(ANN), its_disk);
+    exchange.resume(lost);
+    exchange.settle();
+    assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+}
+
+/// The payee has started blank since it was paid.
+#[test]
+fn a_request_that_was_paid_unheard_is_not_paid_again_by_the_word_of_a_till_that_is_younger() {
+    let (mut exchange, _, guest) = pay_unheard();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(3600);
+    exchange.clock_lags.insert(GUEST, Duration::from_secs(WEEK_S));
+    exchange.resume(guest);
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert_eq!(exchange.audit().balances[&CAT], 505);
+}
+
+#[test]
+fn a_guest_that_was_last_used_before_the_closing_can_pay() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, CAT, 5);
+    exchange.wait_s(3600);
+    exchange.switch_off(GUEST);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 5);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.switch_off(GUEST);
+    exchange.settle();
+}
+
+/// One that is over a day old may be a lost handset's, and is never signed from the backup.
+#[test]
+fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow() {
+    let cases =
+        [(0, 0, Completed, 500), (0, 2, Released, 0), (600, 0, Completed, 500), (600, 2, Completed, 500)];
+    for (lived_s, days_off, outcome, paid) in cases {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        exchange.restart_from(handset(ANN), Disk::new());
+        let (requests, backup) = pay_and_back_up(&mut exchange, 1);
+        if lived_s > 0 {
+            exchange.wait_s(lived_s);
+        }
+        exchange.switch_off(handset(ANN));
+        exchange.wait_s(days_off * DAY_S);
+        for _ in 0..2 {
+            restore_and_settle(&mut exchange, backup.clone());
+            assert_eq!(exchange.outcome(requests[0]), Some(outcome));
+            exchange.pay(ANN, BEN, 1);
+            exchange.settle();
+        }
+        assert_eq!(exchange.balance(CAT), paid);
+    }
+}
+
+/// Five have signed its bytes as they were.
+#[test]
+fn a_closing_from_before_takeovers_were_kept_still_verifies() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let ClosedBooks { closing, totals } = closed(&exchange, exchange.witnesses(ANN)[0]).unwrap();
+    let bytes = postcard::to_allocvec(&(&totals.accounts, &totals.paid, &totals.proven)).unwrap();
+    let old =
+        ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
+    assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
+    assert!(
+        totals.takeovers_of(ANN).is_empty() && [ANN, BEN].iter().all(|&it| old.takeovers_of(it).is_empty())
+    );
+}
+
+/// The witnesses' totals have this in place of the marks of takeovers. Only an audit would see that it is not signed.
+fn set_takeovers(exchange: &mut Exchange, takeovers: Option<Marks>) {
+    for witness in exchange.witnesses(ANN) {
+        let (mut books, mut writes) = (closed(exchange, witness).unwrap(), Writes::default());
+        books.totals.takeovers = takeovers.map(|marks| [(ANN, marks)].into());
+        Table::new(0x13).put(&mut writes, &books.closing.ward, &books);
+        writes.apply_to(exchange.disks.get_mut(&witness).unwrap());
+        exchange.switch_on(witness);
+    }
+    exchange.wait_s(3600);
+}
+
+fn a_blank_handset_pays_and_restarts(takeovers: Option<Marks>) {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    set_takeovers(&mut exchange, takeovers);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let (requests, disk) = pay_and_back_up(&mut exchange, 1);
+    exchange.restart_from(handset(ANN), disk);
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it is not paid");
+}
+
+#[test]
+fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_the_books() {
+    a_blank_handset_pays_and_restarts(None);
+}
+
+/// The versions in between filled the filter of such an account, so the marks that they closed are not known.
+#[test]
+#[should_panic(expected = "it is not paid")]
+fn and_though_a_later_version_has_filled_the_filter() {
+    a_blank_handset_pays_and_restarts(Some(Marks::ANY));
+}
+
+/// Its mark may have the top bit, and the handset's clock makes it young. The upgrade leaves such a request no means.
+#[test]
+fn an_earlier_versions_request_is_not_paid_again_though_the_closed_books_lack_its_mark() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), Disk::new());
+    let (_, mut backup) = pay_and_back_up(&mut exchange, 1);
+    let backed_up_at = exchange.now;
+    backup.retain(|key, _| key[0] != 0x2a);
+    exchange.settle();
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    set_takeovers(&mut exchange, None);
+    exchange.clock_lags.insert(handset(ANN), exchange.now.since(backed_up_at));
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(4 * 3600);
+    assert_eq!([ANN, CAT].map(|member| exchange.balance(member)), [-800, 500]);
+}
+
+#[test]
+fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
+    let mut exchange = Exchange::new();
+    let stamp = Stamp::at(exchange.now);
+    exchange.wait_s(2 * 86_400);
+    let deed = Deed::Pay { payee: BEN, amount: amount(30) };
+    let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+    for (stamp, payments) in [(stamp, 0), (Stamp::at(exchange.now), 1)] {
+        let orders = [order.sign(&secret(ANN), &exchange.charter)];
+        let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
+        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(60);
+        assert_eq!(exchange.audit().payments, payments);
+    }
+}
+
+#[test]
+fn a_batch_that_is_stamped_days_ahead_gets_no_vote() {
+    let mut exchange = Exchange::new();
+    let deed = Deed::Pay { payee: BEN, amount: amount(30) };
+    let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+    let hours_ahead = |hours: u32| Stamp(Stamp::at(exchange.now).0 + hours * 3600 / 8);
+    for (stamp, payments) in [(Stamp(u32::MAX), 0), (hours_ahead(25), 0), (hours_ahead(23), 1)] {
+        let orders = [order.sign(&secret(ANN), &exchange.charter)];
+        let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
+        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(60);
+        assert_eq!(exchange.audit().payments, payments);
+    }
+}
+
+/// The vendor is paid on two days, and spends it all. That payment has four votes when the handset is lost. A blank one
+/// is started so many days later, with every relay well. Says what Cat has been paid three hours on, and how a
+/// payment out of new takings then ends.
+fn recovered_after(days: u64) -> (i128, Option<Outcome>) {
+    let mut exchange = Exchange::new();
+    // A ward closes its books only if there is enough to drop.
+    for _ in 0..30 {
+        exchange.pay(VENDOR, CAT, 0);
+        exchange.wait_s(100);
+    }
+    exchange.pay(ANN, VENDOR, 100);
+    exchange.wait_s(3 * DAY_S);
+    exchange.pay(BEN, VENDOR, 50);
+    exchange.wait_s(60);
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.pay(VENDOR, CAT, 150);
+    exchange.wait_s(5);
+    exchange.switch_off(handset(VENDOR));
+    exchange.wait_s(3600);
+    exchange.heal();
+    let disks = exchange.witnesses(VENDOR).map(|witness| &exchange.disks[&witness]);
+    assert!((3..=7).contains(&disks.iter().filter(|disk| !open_votes(disk).unwrap().is_empty()).count()));
+
+    exchange.wait_s(days * DAY_S);
+    let first = exchange.witnesses(VENDOR)[0];
+    assert_eq!(closed_books(&exchange.disks[&first]).unwrap().len(), usize::from(days > 3));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.wait_s(3 * 3600);
+    let paid = exchange.audit().balances[&CAT];
+    exchange.pay(DAN, VENDOR, 500);
+    exchange.wait_s(600);
+    let next = exchange.pay(VENDOR, BEN, 500);
+    exchange.wait_s(3 * 3600);
+    (paid, exchange.outcome(next))
+}
+
+#[test]
+fn a_blank_handset_finishes_a_half_done_payment_whose_evidence_a_closing_has_cut_in_two() {
+    assert_eq!([1, 4].map(recovered_after), [(150, Some(Completed)); 2]);
+}
+
+/// Ann pays Cat, who is out of reach for 41 days. Then Ann trades, and a week passes.
+fn trade_while_cat_is_away() -> (Exchange, RequestId) {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, to, _| [from, to].iter().any(|it| it.handset() == handset(CAT).handset()));
+    let request = exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(41 * DAY_S);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    (exchange, request)
+}
+
+#[test]
+fn a_payee_who_was_long_away_gets_the_certificate_though_the_payers_handset_has_been_lost() {
+    for is_lost in [false, true] {
+        let (mut exchange, request) = trade_while_cat_is_away();
+        assert_eq!(exchange.outcome(request), None);
+        if is_lost {
+            exchange.restart_from(handset(ANN), Disk::new());
+        }
+        exchange.heal();
+        exchange.wait_s(DAY_S);
+        assert_eq!((exchange.takings(CAT).len(), exchange.balance(CAT)), (1, 500), "lost: {is_lost}");
+        assert_eq!(exchange.outcome(request), (!is_lost).then_some(Completed));
+        exchange.settle();
+    }
+}
+
+/// They need only Cat's certificate and the last, but no order can tell them so.
+#[test]
+#[should_panic(expected = "the payer's books are still open")]
+fn a_payee_who_is_long_gone_does_not_keep_the_payers_books_open() {
+    let (exchange, _) = trade_while_cat_is_away();
+    let kept = exchange.witnesses(ANN).map(|witness| held(&exchange, witness));
+    assert!(kept.iter().all(|&kept| kept <= 2), "the payer's books are still open: {kept:?}");
+}

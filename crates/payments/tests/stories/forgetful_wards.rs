@@ -1,0 +1,472 @@
+//! Several relays of one ward come back with an empty or an old disk. Nobody lies, and every handset is honest.
+
+use harrow_base::RequestId;
+use harrow_base::disk::{Disk, Writes};
+use harrow_charter::stewardship::Change;
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::papers::Record;
+use harrow_payments::audit::certificates;
+use harrow_payments::message::Message;
+use harrow_payments::open_seats;
+use harrow_payments::wallet::Outcome::Completed;
+
+use crate::exchange::*;
+use crate::stewards_word;
+
+#[derive(Clone, Copy)]
+enum Forgetting {
+    Wiped,
+    /// Under the first release, whose empty database the upgrade marks as a new relay's.
+    WipedBeforeTheUpgrade,
+    /// The same, in a ward where the lost payment is the first.
+    WipedBeforeTheUpgradeOfANewWard,
+    /// To a backup from just before the payment.
+    Restored,
+    /// To one from before an earlier payment, which the others saw them sign.
+    RestoredFromLongAgo,
+    /// The same, but the first starts half an hour before any is in reach, and the others are slow to get any record.
+    RestoredInTurn,
+}
+
+struct Story<'a> {
+    /// These seats are cut off while Ann pays Ben, and are back straight after.
+    missed: &'a [usize],
+    /// These then lose power together, and come back without that payment.
+    forgetful: &'a [usize],
+    how: Forgetting,
+    /// These are out of reach from then on, for two hours.
+    away: &'a [usize],
+}
+
+impl Story<'_> {
+    /// Ann spends all her credit on Ben, and sees it completed. She then recovers on a blank handset, and
+    /// pays Cat as much.
+    fn play_out(&self) -> Exchange {
+        let mut exchange = Exchange::new();
+        let old_backups = exchange.disks.clone();
+        if !matches!(self.how, Forgetting::WipedBeforeTheUpgradeOfANewWard) {
+            exchange.pay(DAN, CAT, 1);
+        }
+        exchange.wait_s(60);
+        let witnesses = exchange.witnesses(ANN);
+        let pick = |seats: &[usize]| Vec::from_iter(seats.iter().map(|&seat| witnesses[seat]));
+        let backups = exchange.disks.clone();
+
+        let paused: Vec<_> = pick(self.missed).into_iter().map(|it| exchange.pause(it)).collect();
+        let paid = exchange.pay(ANN, BEN, LIMIT);
+        exchange.wait_s(120);
+        assert_eq!(exchange.outcome(paid), Some(Completed));
+        paused.into_iter().for_each(|it| exchange.resume(it));
+
+        let away: Vec<_> = pick(self.away).into_iter().map(|it| exchange.pause(it)).collect();
+        for witness in pick(self.forgetful) {
+            let disk = match self.how {
+                Forgetting::Wiped => Disk::new(),
+                Forgetting::WipedBeforeTheUpgrade | Forgetting::WipedBeforeTheUpgradeOfANewWard => set_up(),
+                Forgetting::Restored => backups[&witness].clone(),
+                _ => old_backups[&witness].clone(),
+            };
+            exchange.restart_from(witness, disk);
+        }
+        if let Forgetting::RestoredInTurn = self.how {
+            let late = pick(&self.forgetful[1..]);
+            late.iter().for_each(|&witness| exchange.switch_off(witness));
+            let first = exchange.pause(witnesses[self.forgetful[0]]);
+            exchange.wait_s(1800);
+            exchange.resume(first);
+            late.iter().for_each(|&witness| exchange.switch_on(witness));
+            exchange.lose(move |_, to, it| late.contains(&to) && matches!(it, Message::Show { .. }));
+            exchange.wait_s(600);
+            exchange.heal();
+        }
+        exchange.wait_s(60);
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.pay(ANN, CAT, LIMIT);
+        exchange.wait_s(2 * 3600);
+        away.into_iter().for_each(|it| exchange.resume(it));
+        exchange.wait_s(4 * 3600);
+        exchange
+    }
+
+    /// Returns the audit's findings, once the whole ward is awake again.
+    fn play(&self) -> Vec<String> {
+        let mut exchange = self.play_out();
+        assert_eq!(awake(&mut exchange), 7);
+        exchange.audit().findings
+    }
+}
+
+fn awake(exchange: &mut Exchange) -> usize {
+    exchange.witnesses(ANN).into_iter().filter(|&witness| exchange.is_awake(witness)).count()
+}
+
+const NONE: Vec<String> = Vec::new();
+
+#[test]
+fn two_relays_that_forget_together_get_a_payment_back() {
+    for how in [Forgetting::Wiped, Forgetting::Restored] {
+        assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1], how, away: &[5, 6] }.play(), NONE);
+    }
+}
+
+#[test]
+fn three_relays_that_were_wiped_before_the_upgrade_find_that_out_from_their_own_earlier_votes() {
+    let how = Forgetting::WipedBeforeTheUpgrade;
+    assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play(), NONE);
+}
+
+/// The five see what they would in a ward that has had no payment, which must vote after its upgrade.
+#[test]
+#[should_panic(expected = "a number is spent twice")]
+fn and_though_no_peer_holds_an_earlier_vote_of_theirs() {
+    let how = Forgetting::WipedBeforeTheUpgradeOfANewWard;
+    let findings = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play();
+    assert_eq!(findings, NONE, "a number is spent twice");
+}
+
+/// Those that are left cannot know that they missed nothing, since the five could have signed alone.
+#[test]
+fn five_or_more_wiped_relays_never_wake() {
+    for (wiped, missed) in [(5, &[][..]), (5, &[5, 6]), (6, &[6]), (7, &[])] {
+        let forgetful = &Vec::from_iter(0..wiped);
+        let mut exchange = Story { missed, forgetful, how: Forgetting::Wiped, away: &[] }.play_out();
+        assert_eq!((awake(&mut exchange), exchange.takings(CAT).len()), (7 - wiped, 1), "{wiped} wiped");
+        let (audit, is_known) = (exchange.audit(), wiped + missed.len() < 7);
+        assert_eq!((audit.findings, audit.balances[&BEN] > 0), (NONE, is_known), "{wiped} wiped");
+    }
+}
+
+/// As `docs/relay-setup.md` advises. The survivor whose disk is copied had missed the payment, and any seats that are
+/// neither wiped nor survivors are dead.
+#[test]
+fn a_halted_ward_returns_once_its_keepers_have_given_four_relays_a_survivors_disk() {
+    for (wiped, survivors) in [(5, 2), (3, 2), (4, 1)] {
+        let mut exchange = Exchange::new();
+        let witnesses = exchange.witnesses(ANN);
+        let copied = witnesses[wiped + survivors - 1];
+        let away = (survivors > 1).then(|| exchange.pause(copied));
+        exchange.pay(ANN, BEN, LIMIT);
+        exchange.wait_s(120);
+        witnesses[wiped + survivors..].iter().for_each(|&witness| exchange.switch_off(witness));
+        witnesses[..wiped].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+        away.into_iter().for_each(|it| exchange.resume(it));
+
+        exchange.switch_on(copied);
+        exchange.wait_s(1800);
+        assert!(!exchange.is_awake(witnesses[0]));
+        let disk = exchange.disks[&copied].clone();
+        witnesses[..4 - survivors].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
+        let request = exchange.pay(BEN, CAT, 2 * LIMIT);
+        exchange.settle();
+        assert_eq!(exchange.outcome(request), Some(Completed), "{wiped} wiped");
+    }
+}
+
+/// The two survivors miss all that happens here, and the keepers go on from one of their disks. Ann then pays again.
+fn pay_after_the_survivors_have_missed(missed: impl Fn(&mut Exchange)) -> (Exchange, RequestId) {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    pay_each(&mut exchange, &[CAT]);
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    missed(&mut exchange);
+    witnesses[..5].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    let disk = exchange.disks[&witnesses[6]].clone();
+    witnesses[3..].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
+    exchange.wait_s(3600);
+    let request = exchange.pay(ANN, BEN, 7);
+    exchange.wait_s(4 * 3600);
+    (exchange, request)
+}
+
+fn pay_each(exchange: &mut Exchange, payees: &[MemberId]) {
+    for &payee in payees {
+        exchange.pay(ANN, payee, 100);
+        exchange.wait_s(120);
+    }
+}
+
+#[test]
+fn such_a_ward_gets_the_payments_that_its_survivors_missed_back_from_their_payees() {
+    for payees in [&[BEN, BEN, BEN][..], &[VENDOR, BEN, DAN, CAT, DAN, BEN, CAT, DAN]] {
+        let (mut exchange, request) = pay_after_the_survivors_have_missed(|it| pay_each(it, payees));
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        exchange.settle();
+    }
+}
+
+/// The first waits for word of a higher limit, and lets the second go before it.
+#[test]
+fn and_those_that_were_paid_out_of_turn() {
+    let (exchange, request) = pay_after_the_survivors_have_missed(|exchange| {
+        exchange.adopt(stewards_word::exchange().charter, &[]);
+        let raise = Change::Limit { member: ANN, limit: amount(2 * LIMIT) };
+        stewards_word::amend(exchange, raise, &[handset(ANN)]);
+        let requests = [exchange.pay(ANN, CAT, LIMIT + 100), exchange.pay(ANN, BEN, 2)];
+        exchange.wait_s(1200);
+        assert_eq!(requests.map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+        exchange.adopt(exchange.charter.clone(), &[]);
+        exchange.wait_s(600);
+        pay_each(exchange, &[BEN]);
+    });
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Her own handset has kept no more than the last 16 certificates, and knows no payee of the others.
+#[test]
+#[should_panic(expected = "she cannot pay")]
+fn and_two_dozen_that_a_guest_made() {
+    let (exchange, request) = pay_after_the_survivors_have_missed(|exchange| {
+        exchange.switch_on(GUEST);
+        (0..24).for_each(|_| _ = exchange.pay_from(GUEST, ANN, VENDOR, 5));
+        exchange.wait_s(3600);
+        exchange.switch_off(GUEST);
+        pay_each(exchange, &[BEN, BEN]);
+    });
+    assert_eq!(exchange.outcome(request), Some(Completed), "she cannot pay");
+}
+
+/// While the survivor is stopped for copying, Ann shows the wiped relays a certificate that it had missed.
+/// The copies find their own votes in that, and take themselves for old disks.
+fn votes_after_copying(times: usize) -> bool {
+    let mut exchange = Exchange::new();
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    pay_each(&mut exchange, &[BEN, BEN]);
+    let record = Record::Certificate(certificates(&exchange.disks[&witnesses[0]]).unwrap().pop().unwrap());
+    witnesses[..5].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    exchange.say(handset(ANN), witnesses[0], Message::Show { record });
+    exchange.wait_s(60);
+    for _ in 0..times {
+        let disk = exchange.disks[&witnesses[6]].clone();
+        witnesses[3..].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
+        exchange.wait_s(3600);
+    }
+    exchange.is_awake(witnesses[6])
+}
+
+#[test]
+#[should_panic(expected = "it stays halted")]
+fn a_ward_is_revived_though_a_missed_certificate_turns_up_meanwhile() {
+    assert!(votes_after_copying(1), "it stays halted");
+}
+
+#[test]
+fn it_is_if_the_survivors_disk_is_copied_a_second_time() {
+    assert!(votes_after_copying(2));
+}
+
+/// Ann's handset puts up a fence after her guest has paid.
+#[test]
+fn and_a_void_or_a_guests_payment_from_the_payers_handset() {
+    let (mut exchange, request) = pay_after_the_survivors_have_missed(|exchange| {
+        pay_each(exchange, &[DAN]);
+        exchange.switch_on(GUEST);
+        exchange.pay_from(GUEST, ANN, VENDOR, 5);
+        exchange.wait_s(3600);
+        exchange.switch_off(GUEST);
+        pay_each(exchange, &[BEN, CAT]);
+        exchange.switch_on(handset(ANN));
+    });
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.settle();
+}
+
+fn pay_after_a_payee_has_lost_its_certificate_too() -> (Exchange, RequestId) {
+    pay_after_the_survivors_have_missed(|exchange| {
+        pay_each(exchange, &[DAN, BEN, CAT, BEN]);
+        exchange.restart_from(handset(DAN), Disk::new());
+    })
+}
+
+/// Ann's handset cannot tell that from a payee who is away, whose payment a second order at that number would undo.
+#[test]
+#[should_panic(expected = "Ann cannot pay")]
+fn and_goes_on_past_a_payment_that_nobody_holds() {
+    let (exchange, request) = pay_after_a_payee_has_lost_its_certificate_too();
+    assert_eq!(exchange.outcome(request), Some(Completed), "Ann cannot pay");
+}
+
+/// As `docs/relay-setup.md` advises. Only the payment that nobody holds is lost.
+#[test]
+fn a_blank_handset_goes_on_past_it() {
+    let (mut exchange, _) = pay_after_a_payee_has_lost_its_certificate_too();
+    exchange.restart_from(handset(ANN), Disk::new());
+    let requests = [8, 9].map(|sum| exchange.pay(ANN, BEN, sum));
+    exchange.wait_s(4 * 3600);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed); 2]);
+    assert_eq!([ANN, BEN, CAT].map(|it| exchange.balance(it)), [-417, 217, 200]);
+}
+
+/// A relay may sit in two wards, and be given the disk of a survivor that sits in only one of them.
+#[test]
+fn a_disk_from_another_ward_is_no_better_than_an_empty_one() {
+    let mut exchange = Exchange::new();
+    let (own, other) = (exchange.witnesses(ANN), exchange.witnesses(VENDOR)[0]);
+    exchange.restart_from(other, set_up());
+    own[..3].iter().for_each(|&witness| exchange.restart_from(witness, exchange.disks[&other].clone()));
+    own[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    exchange.wait_s(3600);
+    assert!(!exchange.is_awake(own[0]));
+}
+
+/// Two seats miss a payment, and its signers are wiped one after another. So long after each, the next goes.
+#[test]
+fn a_payment_outlives_the_wiping_of_every_relay_in_turn() {
+    for (gap_s, away) in [(60, 0), (60, 1), (60, 2), (1200, 2)] {
+        let mut exchange = Exchange::new();
+        let witnesses = exchange.witnesses(ANN);
+        let missed = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
+        exchange.pay(ANN, BEN, LIMIT);
+        exchange.wait_s(120);
+        missed.into_iter().for_each(|it| exchange.resume(it));
+        for seat in 0..7 {
+            let next =
+                (1..=away).map(|step| exchange.pause(witnesses[(seat + step) % 7])).collect::<Vec<_>>();
+            exchange.restart_from(witnesses[seat], Disk::new());
+            exchange.wait_s(gap_s);
+            next.into_iter().for_each(|it| exchange.resume(it));
+        }
+        exchange.settle();
+        assert!(witnesses.iter().all(|it| certificates(&exchange.disks[it]).unwrap().len() == 1));
+    }
+}
+
+#[test]
+fn four_wiped_relays_wait_for_the_one_that_holds_a_payment() {
+    let story = Story { missed: &[4, 5], forgetful: &[0, 1, 2, 3], how: Forgetting::Wiped, away: &[6] };
+    assert_eq!(story.play(), NONE);
+}
+
+#[test]
+fn restored_relays_that_find_their_own_votes_forgotten_wait_for_the_two_that_hold_a_payment() {
+    for how in [Forgetting::RestoredFromLongAgo, Forgetting::RestoredInTurn] {
+        assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play(), NONE);
+    }
+}
+
+/// The five see just what they would if they had only restarted and the two had died. See `journal/bugs/01-forgetful-wards.md`.
+#[test]
+#[should_panic(expected = "second certificate")]
+fn three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment() {
+    let story = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how: Forgetting::Restored, away: &[5, 6] };
+    assert_eq!(story.play(), NONE);
+}
+
+/// The same five have woken without the payment. Either of its handsets still holds the certificate, and is the next to pay.
+#[test]
+fn such_a_ward_gets_the_payment_back_from_its_payer_or_payee_if_no_rival_comes_first() {
+    for (payer, hundredths) in [(ANN, 1), (BEN, LIMIT + 100)] {
+        let mut exchange = Exchange::new();
+        let (witnesses, backups) = (exchange.witnesses(ANN), exchange.disks.clone());
+        exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(120);
+        witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
+        witnesses[..5].iter().for_each(|witness| exchange.restart_from(*witness, backups[witness].clone()));
+        exchange.wait_s(3600);
+        let request = exchange.pay(payer, CAT, hundredths);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        assert_eq!(certificates(&exchange.disks[&witnesses[0]]).unwrap().len(), 2);
+    }
+}
+
+/// All seven have lost Ann's payment to Ben, as when keepers go on from a survivor that missed it. Ben still holds it.
+#[test]
+fn a_payee_gives_no_receipt_for_a_second_order_at_a_number_that_it_holds() {
+    let mut exchange = Exchange::new();
+    let (witnesses, backups) = (exchange.witnesses(ANN), exchange.disks.clone());
+    exchange.pay(ANN, BEN, 100);
+    exchange.settle();
+    witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
+    witnesses.iter().for_each(|witness| exchange.restart_from(*witness, backups[witness].clone()));
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, BEN, 7);
+    exchange.wait_s(3600);
+    let is_held = exchange.takings(BEN).iter().any(|it| it.amount == amount(7));
+    assert!(is_held || exchange.outcome(request) != Some(Completed), "Ben lacks a completed payment");
+}
+
+/// Five relays restart on these disks, and the other two are dead.
+fn returns_with_two_dead(mut exchange: Exchange, disk: impl Fn(&Exchange, usize) -> Disk) {
+    let witnesses = exchange.witnesses(ANN);
+    witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
+    (0..5).for_each(|seat| exchange.restart_from(witnesses[seat], disk(&exchange, seat)));
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(600);
+    assert!(!exchange.is_awake(witnesses[0]), "the two may yet come");
+    exchange.wait_s(1800);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_ward_returns_after_all_seven_lose_power_with_two_dead_and_perhaps_one_wiped() {
+    for wiped in [0, 1] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(60);
+        let own = |exchange: &Exchange, seat: usize| exchange.disks[&exchange.witnesses(ANN)[seat]].clone();
+        returns_with_two_dead(exchange, |it, seat| if seat < wiped { Disk::new() } else { own(it, seat) });
+    }
+}
+
+/// A new relay's disk.
+fn set_up() -> Disk {
+    let (mut mark, mut disk) = (Writes::default(), Disk::new());
+    open_seats(&mut mark);
+    mark.apply_to(&mut disk);
+    disk
+}
+
+#[test]
+fn a_new_ward_begins_though_two_of_its_relays_never_come() {
+    returns_with_two_dead(Exchange::new(), |_, _| set_up());
+}
+
+#[test]
+fn wiped_relays_that_restart_with_half_of_the_log_still_count_for_nothing() {
+    let mut exchange = Exchange::new();
+    exchange.pay(DAN, CAT, 1);
+    exchange.wait_s(60);
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
+    witnesses[..3].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    exchange.wait_s(600);
+    for &witness in &witnesses[..3] {
+        assert_eq!(certificates(&exchange.disks[&witness]).unwrap().len(), 1);
+        exchange.switch_on(witness);
+    }
+    exchange.wait_s(3 * 3600);
+    assert!(witnesses[..3].iter().all(|&witness| !exchange.is_awake(witness)));
+}
+
+#[test]
+fn three_wiped_relays_get_a_payment_back_from_the_two_that_hold_it() {
+    let story = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how: Forgetting::Wiped, away: &[] };
+    assert_eq!(story.play(), NONE);
+}
+
+#[test]
+fn three_restored_relays_get_a_payment_back_from_the_two_that_hold_it() {
+    let story = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how: Forgetting::Restored, away: &[] };
+    assert_eq!(story.play(), NONE);
+}
+
+#[test]
+fn three_wiped_relays_wait_for_the_two_that_hold_a_payment() {
+    let story = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how: Forgetting::Wiped, away: &[5, 6] };
+    assert_eq!(story.play(), NONE);
+}
+
+#[test]
+fn a_wiped_relay_is_not_awake_with_an_empty_log_while_a_peer_in_reach_has_the_whole() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(60);
+    let wiped: [Address; 5] = *exchange.witnesses(ANN).first_chunk().unwrap();
+    wiped.into_iter().for_each(|witness| exchange.restart_from(witness, Disk::new()));
+    exchange.wait_s(60);
+    for witness in wiped {
+        let held = certificates(&exchange.disks[&witness]).unwrap().len();
+        assert!(held == 1 || !exchange.is_awake(witness), "{witness:?} is awake with {held} certificates");
+    }
+}

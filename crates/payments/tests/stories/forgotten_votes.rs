@@ -1,0 +1,384 @@
+//! Three witnesses are wiped or put back after they have voted, and before any of them has learnt of a certificate.
+
+use std::collections::BTreeMap;
+
+use harrow_base::RequestId;
+use harrow_base::disk::Disk;
+use harrow_charter::{Address, MemberId, Parcel};
+use harrow_ledger::papers::{Batch, Clearance, Grounds, Mark, Order, Pledge, Stamp, Submission, Wire};
+use harrow_payments::audit::{open_prevotes, open_votes};
+use harrow_payments::message::{Lacks, Message, Nonce};
+use harrow_payments::wallet::Outcome::{Completed, Released};
+use itertools::Itertools;
+
+use crate::bypasses::{anns_key, ballot, inquire};
+use crate::cheats::{chain, order, submission};
+use crate::clogging::{move_key, split};
+use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submit_only_to};
+use crate::exchange::*;
+use crate::forged_papers::prevotes_of;
+use crate::stewards_word::{self, amend, freeze};
+
+/// Two batches of six orders, which witnesses name as wholes. Ann pays Ben in the first, and Cat in the second, whose
+/// name is the lower or the same.
+fn rivals(exchange: &Exchange, are_alike: bool) -> [Submission; 2] {
+    let [first, second] = [BEN, CAT].map(|payee| {
+        let signed = [ANN, DAN].map(|payer| {
+            let orders = [0, 1, 2].map(|seq| order(payer, seq, if payer == ANN { payee } else { VENDOR }, 1));
+            orders[0].sign_with(&orders[1..], &secret(payer), &exchange.charter)
+        });
+        Submission::gather(&signed, Stamp(0), &exchange.charter).unwrap()
+    });
+    let stamped = |it: &Submission, stamp| Batch { stamp: Stamp(stamp), ..it.batch.clone() };
+    let names: BTreeMap<_, _> = (0..10_000).map(|at| (stamped(&first, at).reference(), at)).collect();
+    let pair = |at| {
+        let name = stamped(&second, at).reference();
+        let other = if are_alike { names.get(&name) } else { names.values().next_back() };
+        Some((*other?, at))
+    };
+    let (first_at, second_at) = (0..10_000).find_map(pair).unwrap();
+    [(first, first_at), (second, second_at)].map(|(it, at)| Submission { batch: stamped(&it, at), ..it })
+}
+
+/// Only these hear of it. Nobody is told how the tour ends, so only its last seat knows.
+fn submit_among(exchange: &mut Exchange, seats: &[Address], submission: &Submission) {
+    let hearers = seats.to_vec();
+    exchange.lose(move |_, to, it| {
+        !hearers.contains(&to) || matches!(it, Message::Seal { .. } | Message::Show { .. })
+    });
+    exchange.say(GUEST, seats[0], Message::Submit { submission: submission.clone() });
+    exchange.wait_s(60);
+    exchange.heal();
+}
+
+fn exchange() -> Exchange {
+    let mut exchange = Exchange::new();
+    [ANN, DAN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
+    exchange
+}
+
+/// Five vote for one order, and so many go `down`, among them the only one that has the certificate. The two that are
+/// first to be asked vote for its rival. Three of the voters are then wiped, each once the last has woken.
+fn findings_after_wipes_in_turn(are_alike: bool, down: usize) -> Vec<String> {
+    let mut exchange = exchange();
+    let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, are_alike));
+    let others = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
+    submit_among(&mut exchange, &witnesses[2..], &first);
+    assert_eq!(exchange.audit().balances[&BEN], 3);
+    kill(&mut exchange, &[6, 5][..down]);
+    others.into_iter().for_each(|it| exchange.resume(it));
+    submit_among(&mut exchange, &witnesses[..2], &second);
+
+    for &witness in &witnesses[2..5] {
+        exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
+        exchange.restart_from(witness, Disk::new());
+        exchange.wait_s(300);
+        assert!(exchange.is_awake(witness));
+    }
+    submit_among(&mut exchange, &witnesses[..5], &second);
+    exchange.audit().findings
+}
+
+#[test]
+fn a_wiped_witness_whose_peers_disagree_asks_them_all_and_sides_with_most() {
+    assert_eq!(findings_after_wipes_in_turn(false, 1), [""; 0]);
+}
+
+/// The rival shares a batch with an order of Dan's, which has more prevotes than either.
+#[test]
+fn a_wiped_witness_sides_with_most_in_its_prevotes_too() {
+    let mut exchange = exchange();
+    let [first, rival, dans] = [(ANN, BEN), (ANN, CAT), (DAN, CAT)].map(|(payer, payee)| {
+        let mark = Some(Mark { random: 1, is_guest: false });
+        Order { mark, ..order(payer, 0, payee, 1) }.sign(&secret(payer), &exchange.charter)
+    });
+    for (orders, seats) in
+        [(&[rival, dans][..], &[0, 1][..]), (&[dans], &[2, 3, 4]), (&[first], &[2, 3, 4, 5, 6])]
+    {
+        let submission = Submission::gather(orders, Stamp(0), &exchange.charter).unwrap();
+        submit_only_to(&mut exchange, &submission, seats);
+    }
+    let wiped = exchange.witnesses(ANN)[6];
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
+    exchange.restart_from(wiped, Disk::new());
+    exchange.wait_s(300);
+    assert_eq!(open_prevotes(&exchange.disks[&wiped]).unwrap(), [(0, first.order), (0, dans.order)]);
+}
+
+#[test]
+fn a_wiped_witness_tells_apart_two_locks_of_one_name() {
+    assert_eq!(findings_after_wipes_in_turn(true, 1), [""; 0]);
+}
+
+/// The second and third to be wiped hear fewer votes for the first order, and the doubts of those before them.
+#[test]
+fn a_wiped_witness_whose_peers_are_evenly_split_sides_with_neither() {
+    assert_eq!(findings_after_wipes_in_turn(false, 2), [""; 0]);
+}
+
+/// Ann is frozen with a payment half done, and two seats go down. Others are then wiped in turn, and she tries to release it.
+fn release_after_a_freeze(voters: &[usize], wiped: &[usize]) -> (Exchange, RequestId) {
+    let mut exchange = stewards_word::exchange();
+    let (witnesses, request) = (exchange.witnesses(ANN), half_pay(&mut exchange, voters));
+    kill(&mut exchange, &[5, 6]);
+    exchange.switch_off(handset(ANN));
+    amend(&mut exchange, freeze(true), &[]);
+    exchange.heal();
+    for &seat in wiped {
+        wipe(&mut exchange, &[seat]);
+        exchange.wait_s(600);
+        // What it could not take up must outlast a restart.
+        exchange.switch_on(witnesses[seat]);
+        exchange.wait_s(600);
+    }
+    exchange.switch_on(handset(ANN));
+    exchange.release(ANN, request);
+    exchange.wait_s(3 * 3600);
+    (exchange, request)
+}
+
+/// Five have signed it, so whoever has their votes holds a certificate. But the two votes in reach could be liars'.
+#[test]
+fn wiped_witnesses_do_not_swear_against_a_frozen_payment_that_they_may_have_signed() {
+    let (exchange, request) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
+    assert_eq!(exchange.outcome(request), None);
+}
+
+/// Only the two had voted, and it takes five that did not to release the payment.
+#[test]
+fn a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote() {
+    let (mut exchange, request) = release_after_a_freeze(&[3, 4], &[2]);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Released));
+}
+
+/// A cheat has split the votes four to two. Had the wiped seat sided with the two, no key could settle the number.
+#[test]
+fn a_witness_that_was_wiped_between_even_sides_joins_the_larger_once_it_is_back() {
+    for (for_ben, for_dan) in [(&[0, 1, 2, 3][..], &[4, 5][..]), (&[4, 5], &[0, 1, 2, 3])] {
+        let mut exchange = exchange();
+        let witnesses = exchange.witnesses(ANN);
+        split(&mut exchange, for_ben, for_dan);
+        let away = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
+        exchange.heal();
+        wipe(&mut exchange, &[6]);
+        exchange.wait_s(600);
+        assert!(exchange.is_awake(witnesses[6]));
+        away.into_iter().for_each(|it| exchange.resume(it));
+        exchange.restart_from(handset(ANN), Disk::new());
+        let request = exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(12 * 3600);
+        let audit = exchange.audit();
+        assert_eq!((exchange.outcome(request), audit.findings), (Some(Completed), vec![]));
+        assert_eq!(audit.balances[&if for_ben.len() == 4 { BEN } else { DAN }], 100);
+    }
+}
+
+/// Two liars say that they have promised the last round, and then fall silent.
+#[test]
+fn two_liars_leave_a_wiped_witness_in_no_doubt_while_its_other_peers_are_in_reach() {
+    let mut exchange = Exchange::new();
+    let (witnesses, charter) = (exchange.witnesses(ANN), exchange.charter.clone());
+    let (relays, ward) = (charter.witnesses(ANN), charter.member(ANN).ward);
+    let lacks = Some(Lacks { pledges: vec![Pledge::Promise(u16::MAX, ANN, 0)], ..Lacks::default() });
+    let is_lie =
+        |it: &Message| matches!(it, Message::Compared { lacks: Some(it), .. } if !it.pledges.is_empty());
+    exchange.lose(move |from, _, it| witnesses[..2].contains(&from) && !is_lie(it));
+    wipe(&mut exchange, &[6]);
+    exchange.wait_until_said(|it| matches!(it, Message::Compare { .. }));
+    let (.., question) = exchange.said.iter().find(|(.., it)| matches!(it, Message::Compare { .. })).unwrap();
+    let said = [question.to_bytes(&charter), lacks.to_bytes(&charter)].concat();
+    for liar in 0..2 {
+        let key = relay_secret(relays[liar])
+            .shared_with(&charter.relay(relays[6]).key, "harrow 2027 log comparison");
+        let tag = Nonce::tag(&key, &[&[liar as u8][..], &charter.edition().to_be_bytes(), &said].concat());
+        exchange.say(witnesses[liar], witnesses[6], Message::Compared { ward, lacks: lacks.clone(), tag });
+    }
+    exchange.wait_s(1);
+    assert!(exchange.is_awake(witnesses[6]), "it took the liars' answers");
+    kill(&mut exchange, &[0, 1]);
+    let request = exchange.pay(ANN, BEN, 1);
+    exchange.wait_s(60);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Every account of the ward is evenly split, in chains of four.
+#[test]
+fn a_wiped_witness_doubts_more_pledges_than_one_answer_can_state() {
+    let mut exchange = Exchange::with_neighbours(60);
+    let (witnesses, charter) = (exchange.witnesses(ANN), exchange.charter.clone());
+    let submit = |exchange: &mut Exchange, payee, seats: &[Address]| {
+        exchange.lose(|from, _, _| from != GUEST);
+        for payer in (1..=60).map(|number| MemberId(VENDOR.0 + number)) {
+            let orders = [0, 1, 2, 3].map(|seq| order(payer, seq, payee, 1));
+            let signed = [orders[0].sign_with(&orders[1..], &secret(payer), &exchange.charter)];
+            let submission = Submission::gather(&signed, Stamp::at(exchange.now), &exchange.charter).unwrap();
+            for &seat in seats {
+                exchange.say(GUEST, seat, Message::Submit { submission: submission.clone() });
+            }
+            exchange.wait_s(60);
+        }
+        exchange.wait_s(3600);
+        seats.iter().map(|it| open_votes(&exchange.disks[it]).unwrap().len()).collect::<Vec<_>>()
+    };
+    kill(&mut exchange, &[4, 5]);
+    assert_eq!(submit(&mut exchange, BEN, &witnesses[..2]), [60; 2]);
+    assert_eq!(submit(&mut exchange, CAT, &witnesses[2..4]), [60; 2]);
+    exchange.lose(move |_, to, it| to.handset().is_some() || it.to_bytes(&charter).len() > Parcel::BYTES_MAX);
+    wipe(&mut exchange, &[6]);
+    exchange.wait_s(900);
+    assert!(exchange.is_awake(witnesses[6]));
+    for payee in [BEN, CAT] {
+        assert_eq!(submit(&mut exchange, payee, &witnesses[6..]), [0]);
+    }
+}
+
+/// An old backup and its handset have each had two votes, and both dead seats had prevoted for the marked order.
+/// Either may have chained a second order to its first.
+#[test]
+fn a_clearance_leaves_a_wiped_witness_in_no_doubt() {
+    for (payees, length) in [[BEN, CAT], [CAT, BEN]].into_iter().cartesian_product([1, 2]) {
+        let mut exchange = exchange();
+        let mark = Some(Mark { random: 1, is_guest: false });
+        let [plain, marked] = [(payees[0], None), (payees[1], mark)].map(|(payee, mark)| {
+            chain(&exchange, &[0, 1].map(|seq| Order { mark, ..order(ANN, seq, payee, 1) })[..length])
+        });
+        submit_only_to(&mut exchange, &plain, &[0, 1]);
+        clear_only_for(&mut exchange, &marked, [2, 3, 4, 5, 6], &[3, 4]);
+        kill(&mut exchange, &[5, 6]);
+        exchange.heal();
+        exchange.restart_from(exchange.witnesses(ANN)[2], Disk::new());
+        exchange.wait_s(600);
+        exchange.restart_from(handset(ANN), Disk::new());
+        let request = exchange.pay(ANN, DAN, 1);
+        exchange.switch_on(handset(DAN));
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+    }
+}
+
+/// A tour breaks off after three seats, which then lose their disks. Its last step is played again to two more, which
+/// then go down, and a rival is put to the five that are left.
+fn findings_after_unheard_votes(lose_disks: impl FnOnce(&mut Exchange)) -> Vec<String> {
+    let mut exchange = stewards_word::exchange();
+    [ANN, DAN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
+    let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
+    submit_among(&mut exchange, &witnesses[..3], &first);
+    let is_third_step = |(from, _, it): &&(Address, Address, Message)| {
+        *from == witnesses[2] && matches!(it, Message::Tour { .. })
+    };
+    let (from, _, step) = exchange.said.iter().find(is_third_step).unwrap().clone();
+    lose_disks(&mut exchange);
+    exchange.wait_s(300);
+
+    exchange.lose(move |_, to, _| !witnesses[3..5].contains(&to));
+    exchange.say(from, Address::Nearby, Message::Call { submission: first, clerk: GUEST });
+    exchange.say(from, witnesses[3], step);
+    exchange.wait_s(60);
+    kill(&mut exchange, &[3, 4]);
+    submit_among(&mut exchange, &witnesses, &second);
+    exchange.audit().findings
+}
+
+fn wipe(exchange: &mut Exchange, seats: &[usize]) {
+    seats.iter().for_each(|&seat| exchange.restart_from(exchange.witnesses(ANN)[seat], Disk::new()));
+}
+
+/// The five see just what they would if there had been no first tour. See `journal/bugs/01-forgetful-wards.md`.
+#[test]
+#[should_panic(expected = "second certificate")]
+fn three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of() {
+    assert_eq!(findings_after_unheard_votes(|exchange| wipe(exchange, &[0, 1, 2])), [""; 0]);
+}
+
+/// That history, in which the ward must go on paying.
+#[test]
+fn a_ward_pays_with_three_relays_lately_wiped_and_two_others_down() {
+    let mut exchange = Exchange::new();
+    wipe(&mut exchange, &[0, 1, 2]);
+    exchange.wait_s(360);
+    kill(&mut exchange, &[3, 4]);
+    let request = exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// As `docs/relay-setup.md` advises. Votes of two benches cannot be added up.
+#[test]
+fn votes_that_no_peer_heard_of_do_no_harm_if_the_steward_first_replaces_one_of_the_three() {
+    let findings = findings_after_unheard_votes(|exchange| {
+        replace(exchange, 2);
+        wipe(exchange, &[0, 1]);
+    });
+    assert_eq!(findings, [""; 0]);
+}
+
+/// Five prevote for a marked order of Ann's, and she keeps the clearance. It is overtaken, and three of the five are
+/// put back in turn. She then gets five votes for a rival, which the clearance would set aside in round 2.
+fn put_back_after_prevotes(overtake: fn(&mut Exchange), relent: fn(&mut Exchange)) {
+    let mut exchange = stewards_word::exchange();
+    exchange.switch_off(handset(ANN));
+    let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let marked = Order { mark: Some(Mark { random: 1, is_guest: false }), ..order(ANN, 0, CAT, LIMIT) };
+    let first = submission(&exchange, marked, ANN);
+    submit_only_to(&mut exchange, &first, &[0, 1, 2, 3, 4]);
+    let prevotes = prevotes_of(&exchange, &first.batch, &[0, 1, 2, 3, 4]);
+    exchange.heal();
+    overtake(&mut exchange);
+    for witness in [2, 3, 4].map(|seat| witnesses[seat]) {
+        exchange.restart_from(witness, old[&witness].clone());
+        exchange.wait_s(3600);
+        assert!(exchange.is_awake(witness));
+    }
+    relent(&mut exchange);
+    let rival = order(ANN, 0, DAN, LIMIT);
+    let signed = rival.sign(&anns_key(&exchange), &exchange.charter);
+    let second = Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap();
+    exchange.lose(|from, _, _| from != GUEST);
+    for &witness in &witnesses[2..] {
+        exchange.say(GUEST, witness, Message::Submit { submission: second.clone() });
+    }
+    exchange.wait_s(600);
+    let voters =
+        witnesses.iter().filter(|it| open_votes(&exchange.disks[it]).unwrap() == [(0, rival)]).count();
+    exchange.heal();
+    let reports = inquire(&mut exchange, 0, 2).unwrap();
+    let grounds = Grounds { reports, clearance: Some(Clearance { batch: first.batch, prevotes }) };
+    let submission = ballot(&exchange, 2, marked, grounds);
+    exchange.say(GUEST, witnesses[0], Message::Submit { submission });
+    exchange.wait_s(300);
+    assert_eq!(exchange.audit().balances[&CAT], i128::from(LIMIT));
+    assert!(voters < 5, "two certificates at one number");
+}
+
+#[test]
+fn witnesses_that_are_put_back_in_turn_keep_to_a_prevote_through_a_freeze() {
+    put_back_after_prevotes(|it| amend(it, freeze(true), &[]), |it| amend(it, freeze(false), &[]));
+}
+
+#[test]
+fn witnesses_that_are_put_back_in_turn_keep_to_a_prevote_through_a_move() {
+    put_back_after_prevotes(|it| move_key(it, 1..=1), |_| {});
+}
+
+/// The batch has one signature for all its payers, which is no longer good once any of them has a new key.
+#[test]
+fn witnesses_that_are_put_back_in_turn_keep_to_a_vote_though_another_payer_of_its_batch_has_moved() {
+    let mut exchange = stewards_word::exchange();
+    let orders = [ANN, DAN].map(|payer| order(payer, 0, BEN, 5));
+    orders.iter().for_each(|it| exchange.switch_off(handset(it.payer)));
+    let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let signed = orders.map(|it| it.sign(&secret(it.payer), &exchange.charter));
+    let batch = Submission::gather(&signed, Stamp::at(exchange.now), &exchange.charter).unwrap();
+    submit_only_to(&mut exchange, &batch, &[0, 1, 2, 3, 4]);
+    exchange.heal();
+    move_key(&mut exchange, 1..=1);
+    for witness in [2, 3, 4].map(|seat| witnesses[seat]) {
+        exchange.restart_from(witness, old[&witness].clone());
+        exchange.wait_s(300);
+        assert!(exchange.is_awake(witness));
+        assert_eq!(open_votes(&exchange.disks[&witness]).unwrap(), orders.map(|it| (0, it)));
+    }
+}

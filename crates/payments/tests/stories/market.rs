@@ -1,0 +1,208 @@
+//! Clerks, the line and receipts, in a market that is in full swing.
+
+use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::{Address, MemberId, SiteId};
+use harrow_ledger::papers::Stamp;
+use harrow_payments::message::{Message, Queue, Ticket};
+use harrow_payments::wallet::Outcome::Completed;
+
+use crate::exchange::*;
+
+/// Someone in the crowd who takes no other part.
+pub const STRANGER: Address = GUEST;
+
+pub fn market(scarcity: f32) -> Exchange {
+    let mut exchange = Exchange::with_neighbours(20);
+    exchange.market = Some(scarcity);
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange
+}
+
+/// A clerk says that a batch has left for this member's ward.
+pub fn announce(exchange: &mut Exchange, ward_of: MemberId, orders: u8) {
+    let ticket =
+        Ticket { ward: exchange.charter.member(ward_of).ward, stamp: Stamp::at(exchange.now), orders };
+    exchange.say(STRANGER, Address::Nearby, Message::Departed { ticket, queue: Queue::of(0.0) });
+}
+
+fn is_in_room(message: &Message) -> bool {
+    matches!(message, Message::Offer { .. } | Message::Roll { .. })
+}
+
+/// When each batch left in the next while, from whom, and with how many orders.
+fn departures(exchange: &mut Exchange, seconds: u64) -> Vec<(Time, Address, usize)> {
+    let mut departures = Vec::new();
+    for _ in 0..seconds {
+        let heard = exchange.said.len();
+        exchange.wait_s(1);
+        for (from, _, message) in &exchange.said[heard..] {
+            if let Message::Submit { submission } = message {
+                departures.push((exchange.now, *from, submission.batch.orders.len()));
+            }
+        }
+    }
+    departures
+}
+
+pub fn pay_in_turn(exchange: &mut Exchange, payers: &[MemberId], pause_s: u64) -> Vec<RequestId> {
+    let pay = |&payer: &MemberId| {
+        let request = exchange.pay(payer, VENDOR, 100);
+        exchange.wait_s(pause_s);
+        request
+    };
+    payers.iter().map(pay).collect()
+}
+
+pub fn are_completed(exchange: &Exchange, requests: &[RequestId]) -> bool {
+    requests.iter().all(|&request| exchange.outcome(request) == Some(Completed))
+}
+
+#[test]
+fn batches_that_are_ready_together_leave_a_gap_apart_in_the_order_that_they_came() {
+    // At this scarcity the gap is 15 s. The line is told in quarters of a gap, rounded down.
+    let mut exchange = market(1.35);
+    exchange.lose(|_, _, message| is_in_room(message));
+    let payers = [CAT, ANN, DAN, BEN];
+    let requests = pay_in_turn(&mut exchange, &payers, 1);
+    let left = departures(&mut exchange, 200);
+    assert_eq!(Vec::from_iter(left.iter().map(|&(_, clerk, _)| clerk)), payers.map(handset));
+    assert!(
+        left.windows(2).all(|pair| (11..=16).contains(&pair[1].0.since(pair[0].0).as_secs())),
+        "{left:?}"
+    );
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+fn two_clerks_who_find_each_other_in_one_room_send_one_batch() {
+    let mut exchange = market(0.0);
+    exchange.lose(|_, _, message| is_in_room(message));
+    let mut requests = pay_in_turn(&mut exchange, &[ANN, BEN], 10);
+    let has_called = |clerk| {
+        exchange
+            .said
+            .iter()
+            .any(|(from, _, it)| *from == handset(clerk) && matches!(it, Message::Roll { .. }))
+    };
+    assert!(has_called(ANN) && has_called(BEN));
+
+    exchange.heal();
+    requests.push(exchange.pay(CAT, VENDOR, 100));
+    let left = departures(&mut exchange, 200);
+    assert!(matches!(left[..], [(_, _, 3)]), "{left:?}");
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+fn a_stallholder_reads_its_receipts_out_together_in_a_room() {
+    let mut exchange = market(0.0);
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 5);
+    exchange.wait_until_said(|message| matches!(message, Message::Cry { .. }));
+    exchange.wait_s(5);
+    assert!(are_completed(&exchange, &requests));
+    exchange.wait_s(600);
+    for (_, to, message) in &exchange.said {
+        if let Message::Receipts { paid } = message {
+            assert!(matches!(to, Address::Room(_)) && paid.len() == 3);
+        }
+        assert!(!matches!(message, Message::Receipt { .. } | Message::WantReceipt { .. }));
+    }
+}
+
+#[test]
+fn a_payer_who_misses_the_reading_asks_the_stallholder_and_troubles_no_relay() {
+    let mut exchange = market(0.0);
+    exchange.lose(|_, to, message| to == handset(BEN) && matches!(message, Message::Receipts { .. }));
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 5);
+    exchange.wait_until_said(|message| matches!(message, Message::Cry { .. }));
+    exchange.wait_s(5);
+    assert_eq!((exchange.outcome(requests[0]), exchange.outcome(requests[1])), (Some(Completed), None));
+
+    exchange.wait_s(20);
+    assert!(are_completed(&exchange, &requests));
+    let mut questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::WantReceipt { .. }));
+    assert!(matches!((questions.next(), questions.next()), (Some((_, Address::InEarshot(_), _)), None)));
+}
+
+#[test]
+fn a_round_up_for_one_payer_who_missed_a_rushs_reading_answers_the_others_too() {
+    let mut exchange = market(0.0);
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT], 5);
+    while exchange.takings(VENDOR).is_empty() {
+        (40..50).for_each(|orders| announce(&mut exchange, VENDOR, orders));
+        exchange.wait_s(30);
+    }
+    // Nobody hears the reading, and only Ann is heard to ask.
+    let mut has_asked = false;
+    exchange.lose(move |from, _, message| {
+        let is_question = matches!(message, Message::WantReceipt { .. });
+        has_asked |= is_question && from == handset(ANN);
+        is_question && from != handset(ANN) || matches!(message, Message::Receipts { .. }) && !has_asked
+    });
+    exchange.wait_s(600);
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+fn a_clerk_who_has_gone_home_sends_the_certificate_back_and_a_payee_calls_it_out() {
+    let mut exchange = market(0.0);
+    exchange.charter.wards.iter_mut().for_each(|ward| ward.market = Some(SiteId(0)));
+    exchange.at_home.push(handset(ANN));
+    // Ann gathers the batch, and after that the square does not hear her.
+    exchange.lose(|from, _, message| {
+        let is_aloud =
+            matches!(message, Message::Departed { .. } | Message::Delayed { .. } | Message::Cry { .. });
+        from == handset(ANN) && is_aloud
+    });
+    let mut requests = pay_in_turn(&mut exchange, &[ANN; 3], 3);
+    requests.extend(pay_in_turn(&mut exchange, &[BEN; 3], 1));
+    exchange.wait_until_said(|message| matches!(message, Message::Seal { .. }));
+    exchange.wait_s(10);
+    assert!(are_completed(&exchange, &requests[3..]));
+    let has_called =
+        |(from, _, it): &(_, _, _)| *from == handset(VENDOR) && matches!(it, Message::Cry { .. });
+    assert!(exchange.said.iter().any(has_called));
+}
+
+/// In a rush Ann's batch is lost on its way. How long she waits before sending it again.
+fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
+    let mut exchange = market(0.0);
+    (40..64).for_each(|orders| announce(&mut exchange, VENDOR, orders));
+    exchange.lose(|from, _, message| {
+        is_in_room(message) || from == handset(ANN) && matches!(message, Message::Submit { .. })
+    });
+    exchange.wait_s(1);
+    pay_in_turn(&mut exchange, &[ANN], 16);
+    pay_in_turn(&mut exchange, later_payers, 0);
+    let mut left = departures(&mut exchange, 200);
+    left.retain(|&(_, clerk, _)| clerk == handset(ANN));
+    left[1].0.since(left[0].0)
+}
+
+#[test]
+fn a_batch_is_sent_again_as_soon_as_a_later_one_has_come_back() {
+    let (alone, overtaken) = (wait_for_lost_batch(&[]), wait_for_lost_batch(&[BEN]));
+    assert!(overtaken + Duration::from_secs(8) < alone, "{alone:?}, {overtaken:?}");
+}
+
+/// No witness votes on a batch that is stamped more than a day ahead, so it must make way for another.
+#[test]
+fn a_clerk_gives_up_its_batch_when_the_date_has_gone_back() {
+    let mut exchange = market(0.0);
+    exchange.wait_s(3 * 86_400);
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN], 1);
+    exchange.wait_until_said(
+        |it| matches!(it, Message::Submit { submission } if submission.batch.orders.len() > 1),
+    );
+    exchange.date_set_back = Duration::from_secs(2 * 86_400);
+    exchange.heal();
+    for _ in 0..15 {
+        announce(&mut exchange, VENDOR, 8);
+        exchange.wait_s(120);
+    }
+    assert!(are_completed(&exchange, &requests));
+}

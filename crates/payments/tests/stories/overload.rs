@@ -1,0 +1,97 @@
+//! A market on a wide band whose line is too long, or is said to be. Payments are held on their handsets.
+
+use harrow_base::RequestId;
+use harrow_charter::MemberId;
+use harrow_payments::message::{Message, Queue};
+use harrow_payments::wallet::Outcome::{Completed, Released};
+use harrow_payments::wallet::Waiting;
+
+use crate::exchange::*;
+use crate::market::{announce, are_completed, pay_in_turn};
+use crate::narrow_band::{count, keep_line};
+
+/// At this scarcity batches leave 21 s apart.
+const SCARCE: f32 = 1.45;
+
+/// They pay behind the longest line that can be told of, and nobody says a word for ten minutes.
+fn held(payers: &[MemberId]) -> (Exchange, Vec<RequestId>) {
+    let mut exchange = Exchange::new();
+    exchange.market = Some(SCARCE);
+    announce(&mut exchange, VENDOR, 8);
+    keep_line(&mut exchange, Queue::GAPS_MAX, 1);
+    exchange.said.clear();
+    let requests = pay_in_turn(&mut exchange, payers, 1);
+    keep_line(&mut exchange, Queue::GAPS_MAX, 10);
+    assert_eq!(count(&exchange, |message| !matches!(message, Message::Delayed { .. })), 0);
+    (exchange, requests)
+}
+
+#[test]
+fn a_long_line_holds_payments_on_a_wide_band_and_all_are_paid_once_in_the_end() {
+    let (mut exchange, requests) = held(&[ANN, BEN, ANN, CAT, DAN]);
+    let waits: Vec<_> = exchange.payments(ANN).iter().map(|payment| payment.waiting).collect();
+    assert_eq!(waits, [Some(Waiting::Market), Some(Waiting::InLine)]);
+    exchange.wait_s(2400);
+    assert!(are_completed(&exchange, &requests));
+    exchange.settle();
+    assert_eq!(exchange.balance(VENDOR), 500);
+}
+
+#[test]
+fn a_held_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
+    let (mut exchange, requests) = held(&[ANN]);
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.market = None;
+    for _ in 0..2 {
+        exchange.restart_from(handset(ANN), backup.clone());
+        exchange.wait_s(600);
+        assert!(are_completed(&exchange, &requests));
+    }
+    exchange.settle();
+    assert_eq!(exchange.balance(VENDOR), 100);
+}
+
+#[test]
+fn a_release_does_not_wait_behind_an_earlier_payment_that_is_held() {
+    let (mut exchange, requests) = held(&[ANN, ANN]);
+    exchange.market = None;
+    exchange.wait_s(60);
+    exchange.release(ANN, requests[1]);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(requests[1]), Some(Released));
+    exchange.settle();
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed));
+}
+
+#[test]
+fn a_forged_line_holds_a_payment_that_is_taken_home_for_an_hour_at_most() {
+    let (mut exchange, requests) = held(&[ANN]);
+    exchange.market = None;
+    exchange.wait_s(1800);
+    assert!(exchange.takings(VENDOR).is_empty());
+    exchange.wait_s(900);
+    assert!(are_completed(&exchange, &requests));
+}
+
+/// Ann takes her payment to a village whose relays have run dry, and an hour passes.
+fn held_among_pressed_relays() -> (Exchange, Vec<RequestId>) {
+    let (mut exchange, requests) = held(&[ANN]);
+    (exchange.market, exchange.scarcity_at_home) = (None, SCARCE);
+    exchange.wait_s(3600);
+    (exchange, requests)
+}
+
+#[test]
+fn a_payment_that_was_taken_home_goes_within_half_an_hour_of_the_relays_there_easing() {
+    let (mut exchange, requests) = held_among_pressed_relays();
+    exchange.scarcity_at_home = 0.0;
+    exchange.wait_s(1800);
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+#[should_panic(expected = "it is still held")]
+fn a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are_pressed() {
+    let (mut exchange, _) = held_among_pressed_relays();
+    assert_ne!(exchange.payments(ANN)[0].waiting, Some(Waiting::Market), "it is still held");
+}

@@ -1,0 +1,637 @@
+//! What a start costs a handset whose disk is current, and how one whose disk is old finds that out.
+
+use harrow_base::disk::{Disk, Writes};
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::papers::Order;
+use harrow_payments::message::{Checksum, Message, Nonce, Summary};
+use harrow_payments::wallet::Outcome::{Completed, Refused};
+use harrow_payments::wallet::open_account;
+
+use crate::exchange::*;
+use crate::market::announce;
+
+/// Ann's ward is so large that an unprompted proof is days away, and summaries come within hours.
+const NEIGHBOURS: u32 = 150;
+const SUMMARIES_S: u64 = 2 * 3600;
+const SCRUB_S: u64 = 5 * 86_400;
+
+pub fn first_disk(member: MemberId) -> Disk {
+    let (mut writes, mut disk) = (Writes::default(), Disk::new());
+    open_account(member, &mut writes);
+    writes.apply_to(&mut disk);
+    disk
+}
+
+fn proofs(exchange: &Exchange) -> usize {
+    let is_proof = |(from, _, message): &&(Address, _, Message)| {
+        *from == handset(ANN) && matches!(message, Message::AskStatement { .. } | Message::Submit { .. })
+    };
+    exchange.said.iter().filter(is_proof).count()
+}
+
+/// A witness answers Ann's last question by saying that she has neither paid nor been paid.
+fn deny_all(exchange: &mut Exchange, liar: Address) {
+    let asked = exchange.said.iter().rev().find_map(|(.., message)| match *message {
+        Message::AskSummary { nonce, unchanged_min, .. } => Some((nonce, unchanged_min)),
+        _ => None,
+    });
+    let Address::Relay(relay) = liar else { panic!("not a relay") };
+    let key = Summary::key(&relay_secret(relay), &exchange.charter.member(ANN).key);
+    let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
+    let tag = summary.tag(&key, ANN, asked.unwrap(), &exchange.charter);
+    exchange.say(liar, handset(ANN), Message::Summary { member: ANN, tag, summary });
+}
+
+/// Ann is paid 700 from the other ward, and 50 from her own. She pays 20.
+fn after_trade() -> Exchange {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    for (payer, payee, sum) in [(CAT, VENDOR, 700), (VENDOR, ANN, 700), (BEN, ANN, 50), (ANN, DAN, 20)] {
+        exchange.pay(payer, payee, sum);
+        exchange.wait_s(300);
+    }
+    assert_eq!(exchange.balance(ANN), 730);
+    exchange.said.clear();
+    exchange
+}
+
+/// The disk is then just what it would be had this been the first handset, and been lost with the payment pending.
+#[test]
+#[should_panic(expected = "it was released unasked")]
+fn a_payment_on_a_handset_that_is_falsely_called_the_first_outlives_a_restart() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
+}
+
+/// The other history, which that disk cannot tell from the one above.
+#[test]
+fn what_was_pending_on_a_true_first_handset_is_not_paid_once_another_has_taken_over() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(60);
+    let its_disk = exchange.disks[&handset(ANN)].clone();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    exchange.restart_from(handset(ANN), its_disk);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800);
+}
+
+#[test]
+fn a_restart_with_a_current_disk_costs_five_summaries_and_no_proof() {
+    let mut exchange = after_trade();
+    exchange.switch_on(handset(ANN));
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.wait_s(SUMMARIES_S);
+    let questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskSummary { .. }));
+    assert_eq!((questions.count(), proofs(&exchange)), (5, 0));
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn a_payment_beyond_the_disks_funds_is_refused_on_five_summaries_and_until_then_only_on_proof() {
+    let mut exchange = after_trade();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(SUMMARIES_S);
+    let request = exchange.pay(ANN, BEN, LIMIT + 731);
+    assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Refused), 0));
+
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, LIMIT + 730);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn in_a_market_such_a_payment_hurries_the_summaries_and_costs_no_statement() {
+    let mut exchange = after_trade();
+    exchange.market = Some(0.0);
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, BEN, LIMIT + 731);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Refused));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskPaid { is_urgent: true, .. })));
+}
+
+#[test]
+fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_started_by_then() {
+    let mut exchange = after_trade();
+    let backup = exchange.disks[&handset(ANN)].clone();
+    let refreshes = |exchange: &Exchange| {
+        exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskPaid { .. })).count()
+    };
+    [ANN, BEN].into_iter().for_each(|member| exchange.switch_on(handset(member)));
+    exchange.wait_s(SUMMARIES_S);
+    assert!([ANN, BEN].into_iter().all(|member| exchange.is_balance_checked(handset(member), member)));
+    assert_eq!(refreshes(&exchange), 5);
+
+    for (payer, payee) in [(CAT, VENDOR), (VENDOR, ANN)] {
+        exchange.pay(payer, payee, 5);
+        exchange.wait_s(60);
+    }
+    assert_eq!(exchange.balance(ANN), 735);
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!(exchange.balance(ANN), 735);
+}
+
+#[test]
+fn in_a_market_it_asks_urgently_once_it_holds_up_a_payment_that_credit_covers() {
+    let mut exchange = after_trade();
+    exchange.market = Some(0.0);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { is_urgent: false, .. }));
+    exchange.switch_on(handset(ANN));
+    let beyond = exchange.pay(ANN, BEN, LIMIT + 731);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(beyond), None);
+
+    let covered = exchange.pay(ANN, BEN, 10);
+    exchange.wait_s(300);
+    assert_eq!([beyond, covered].map(|it| exchange.outcome(it)), [Refused, Completed].map(Some));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+}
+
+/// Ann starts from a disk that shows no takings, at a market where no errand gets through.
+fn at_a_large_market(mut exchange: Exchange) -> Exchange {
+    exchange.market = Some(0.0);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { is_urgent: false, .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange
+}
+
+#[test]
+fn at_a_large_market_it_lets_later_payments_pass_and_hurries_nothing() {
+    let mut exchange = at_a_large_market(Exchange::with_market(NEIGHBOURS));
+    let beyond = exchange.pay(ANN, BEN, LIMIT + 1);
+    let covered = [10, 20].map(|sum| exchange.pay(ANN, BEN, sum));
+    exchange.wait_s(900);
+    assert_eq!(
+        (covered.map(|it| exchange.outcome(it)), exchange.outcome(beyond)),
+        ([Some(Completed); 2], None)
+    );
+    let is_dear = |it: &Message| {
+        matches!(it, Message::AskSummary { is_urgent: true, .. } | Message::AskStatement { .. })
+    };
+    assert!(!exchange.said.iter().any(|(.., it)| is_dear(it)));
+
+    exchange.market = None;
+    exchange.heal();
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!((exchange.outcome(beyond), exchange.balance(BEN)), (Some(Refused), 30));
+}
+
+#[test]
+fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.pay(CAT, ANN, 700);
+    exchange.wait_s(300);
+    let mut exchange = at_a_large_market(exchange);
+    let requests = [LIMIT + 1, 10].map(|sum| exchange.pay(ANN, BEN, sum));
+    let backup = exchange.disks[&handset(ANN)].clone();
+    exchange.wait_s(900);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [None, Some(Completed)], "it was not passed");
+    exchange.market = None;
+    exchange.heal();
+    for disk in [exchange.disks[&handset(ANN)].clone(), backup] {
+        exchange.restart_from(handset(ANN), disk);
+        exchange.wait_s(SUMMARIES_S);
+        assert!(exchange.payments(ANN).iter().all(|it| it.outcome == Some(Completed)));
+        assert_eq!(exchange.balance(BEN), i128::from(LIMIT) + 11);
+    }
+}
+
+#[test]
+fn a_member_with_little_credit_left_is_checked_before_a_large_market_though_the_relays_are_not_idle() {
+    for (spent, is_checked) in [(1, false), (LIMIT, true)] {
+        let mut exchange = Exchange::with_market(NEIGHBOURS);
+        exchange.pay(ANN, BEN, spent);
+        exchange.wait_s(300);
+        exchange.scarcity_at_home = 0.7;
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(1800);
+        assert_eq!(exchange.is_balance_checked(handset(ANN), ANN), is_checked);
+    }
+}
+
+#[test]
+fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let request = exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(60);
+    assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Completed), 1));
+
+    exchange.market = Some(0.0);
+    exchange.wait_s(SUMMARIES_S);
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskSummary { .. })));
+}
+
+#[test]
+fn an_old_backup_is_found_out_whichever_one_witness_lies() {
+    for liar in 0..7 {
+        let mut exchange = after_trade();
+        exchange.start_lying(exchange.witnesses(ANN)[liar]);
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.wait_s(2 * SUMMARIES_S);
+        assert_eq!(exchange.balance(ANN), 730);
+    }
+}
+
+#[test]
+fn an_old_backup_is_found_out_in_the_end_with_no_summary_at_all() {
+    let mut exchange = after_trade();
+    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(SCRUB_S);
+    assert_eq!(exchange.balance(ANN), 730);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn false_summaries_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
+    let mut exchange = after_trade();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. } | Message::Remind { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(SUMMARIES_S);
+    witnesses.into_iter().for_each(|liar| deny_all(&mut exchange, liar));
+    exchange.wait_s(60);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 0);
+
+    let requests = [(DAN, 20), (BEN, LIMIT + 711)].map(|(to, sum)| exchange.pay(ANN, to, sum));
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Completed, Refused].map(Some));
+    assert_eq!(exchange.balance(DAN), 40);
+}
+
+#[test]
+fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let witnesses = exchange.witnesses(ANN);
+    let is_cut = move |from, to| {
+        witnesses.contains(&from)
+            && witnesses.contains(&to)
+            && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
+    };
+    exchange.lose(move |from, to, _| is_cut(from, to));
+    let taking = exchange.pay(BEN, ANN, 50);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    exchange
+        .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..5].contains(&to));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN) || exchange.balance(ANN) == 50);
+    let request = exchange.pay(ANN, CAT, LIMIT + 50);
+    exchange.heal();
+    exchange.wait_s(2 * SUMMARIES_S);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Every batch that has been put to a ward.
+fn batches(exchange: &Exchange) -> Vec<&[Order]> {
+    let said = exchange.said.iter().filter(|(from, ..)| from.handset().is_some());
+    said.filter_map(|(.., message)| match message {
+        Message::Submit { submission } => Some(&submission.batch.orders[..]),
+        _ => None,
+    })
+    .collect()
+}
+
+#[test]
+fn neighbours_who_have_restarted_share_one_fence_and_then_pay_with_no_mark() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    [ANN, BEN, CAT, DAN]
+        .into_iter()
+        .for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(1800);
+    assert!(matches!(batches(&exchange)[..], [fences] if fences.len() == 4));
+
+    let request = exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert!(matches!(batches(&exchange)[1..], [[Order { seq: 1, mark: None, .. }]]));
+}
+
+#[test]
+fn a_fence_is_not_shared_at_a_market_and_the_order_is_marked_instead() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.market = Some(0.0);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(3600);
+    exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(300);
+    assert!(matches!(batches(&exchange)[..], [[Order { seq: 0, mark: Some(_), .. }]]));
+}
+
+#[test]
+fn at_a_busy_market_marked_orders_wait_for_each_other_and_unmarked_ones_do_not() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.market = Some(0.7);
+    [ANN, BEN].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    // A first payment shows when the ward's turn for marked orders is.
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_until_said(|it| matches!(it, Message::Offer { .. }));
+    exchange.wait_s(150);
+    exchange.switch_on(handset(ANN));
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    exchange.said.clear();
+
+    let mut requests = vec![exchange.pay(ANN, DAN, 2), exchange.pay(CAT, DAN, 3)];
+    exchange.wait_s(120);
+    requests.push(exchange.pay(BEN, DAN, 4));
+    exchange.wait_s(300);
+    let payers =
+        Vec::from_iter(batches(&exchange).iter().map(|it| Vec::from_iter(it.iter().map(|it| it.payer))));
+    assert_eq!(payers, [vec![CAT], vec![ANN, BEN]]);
+    assert!(requests.into_iter().all(|request| exchange.outcome(request) == Some(Completed)));
+}
+
+#[test]
+fn an_old_backup_that_shares_a_fence_does_not_take_its_old_payment_for_a_new_one() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. }));
+    exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    [ANN, BEN].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(ANN), -20);
+
+    let request = exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    assert_eq!((exchange.outcome(request), exchange.balance(DAN)), (Some(Completed), 40));
+}
+
+#[test]
+fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_fence() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. } | Message::Submit { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(1800);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Open { .. }));
+    exchange.wait_s(SUMMARIES_S);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN) || exchange.balance(ANN) == -20);
+
+    exchange.heal();
+    exchange.wait_s(SUMMARIES_S);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    assert_eq!(exchange.balance(ANN), -20);
+}
+
+fn checked_balance(exchange: &mut Exchange) -> Option<i128> {
+    exchange.is_balance_checked(handset(ANN), ANN).then(|| exchange.balance(ANN))
+}
+
+#[test]
+fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_new_payment() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.pay(ANN, DAN, 20);
+    exchange.wait_s(300);
+    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Open { .. }));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    let new = exchange.pay(ANN, BEN, 5);
+    exchange.wait_s(SUMMARIES_S);
+    let shown = checked_balance(&mut exchange);
+    assert!(matches!(shown, None | Some(-20)), "{shown:?} is called checked, and the balance is -20");
+
+    exchange.heal();
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!((exchange.outcome(new), checked_balance(&mut exchange)), (Some(Completed), Some(-25)));
+}
+
+/// One faulty witness and a partition are both within the fault envelope.
+#[test]
+fn one_liar_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    for is_lying in [false, true] {
+        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        let witnesses = exchange.witnesses(ANN);
+        let is_cut = move |from, to| {
+            witnesses.contains(&from)
+                && witnesses.contains(&to)
+                && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
+        };
+        exchange.lose(move |from, to, _| is_cut(from, to));
+        let taking = exchange.pay(BEN, ANN, 50);
+        exchange.wait_s(300);
+        assert_eq!(exchange.outcome(taking), Some(Completed));
+
+        if is_lying {
+            exchange.start_lying(witnesses[4]);
+        }
+        exchange.lose(move |from, to, _| {
+            is_cut(from, to) || from == handset(ANN) && witnesses[..4].contains(&to)
+        });
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.wait_s(4 * SUMMARIES_S);
+        let shown = checked_balance(&mut exchange);
+        let affordable = exchange.pay(ANN, CAT, LIMIT + 50);
+        let is_refused = exchange.outcome(affordable) == Some(Refused);
+        assert!(
+            matches!(shown, None | Some(50)) && !is_refused,
+            "{shown:?} is called checked, and the balance is 50. Refused: {is_refused}. A liar: {is_lying}"
+        );
+    }
+}
+
+/// So are two. Ann's handset reaches only them and the two that missed the payment.
+#[test]
+fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let witnesses = exchange.witnesses(ANN);
+    let is_cut = move |from, to| {
+        [from, to].iter().all(|it| witnesses.contains(it))
+            && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
+    };
+    exchange.lose(move |from, to, _| is_cut(from, to));
+    let taking = exchange.pay(BEN, ANN, 50);
+    exchange.wait_s(300);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    witnesses[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
+    exchange
+        .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..3].contains(&to));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert_eq!(checked_balance(&mut exchange), None, "the balance is 50");
+    let affordable = exchange.pay(ANN, CAT, LIMIT + 50);
+    exchange.heal();
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert_eq!(exchange.outcome(affordable), Some(Completed));
+}
+
+/// Past the first relay a sender is only a claim. One liar swallows every question. It answers in the name of whoever was
+/// asked, or else passes the question on altered, so that the totals which were fetched for Ben will do.
+#[test]
+fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
+    type Forgery = fn(Address, Address, Message) -> Option<(Address, Address, Message)>;
+    let summaries: Forgery = |from, to, message| {
+        let Message::AskSummary { member, nonce, .. } = message else { return None };
+        let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
+        Some((to, from, Message::Summary { member, tag: nonce, summary }))
+    };
+    let totals: Forgery = |from, to, message| {
+        let Message::AskPaid { ward, asker, nonce, .. } = message else { return None };
+        Some((to, from, Message::Paid { ward: asker, payer: ward, tag: nonce, is_whole: true, paid: vec![] }))
+    };
+    let older_totals: Forgery = |from, to, message| {
+        let Message::AskSummary { member, nonce, is_urgent, .. } = message else { return None };
+        Some((from, to, Message::AskSummary { member, nonce, unchanged_min: 1000, is_urgent }))
+    };
+    let shown = [summaries, totals, older_totals].map(|forge| {
+        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        for witness in exchange.witnesses(BEN) {
+            let question =
+                Message::AskSummary { member: BEN, nonce: Nonce(1), unchanged_min: 0, is_urgent: false };
+            exchange.say(handset(BEN), witness, question);
+        }
+        exchange.wait_s(60);
+        for (payer, payee) in [(BEN, VENDOR), (VENDOR, ANN)] {
+            exchange.pay(payer, payee, 700);
+            exchange.wait_s(300);
+        }
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        for _ in 0..SUMMARIES_S / 60 {
+            exchange.said.clear();
+            exchange.lose(move |from, to, message| forge(from, to, message.clone()).is_some());
+            exchange.wait_s(60);
+            exchange.heal();
+            let forged = exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it));
+            forged.for_each(|(from, to, it)| exchange.say(from, to, it));
+            exchange.wait_s(0);
+        }
+        checked_balance(&mut exchange).filter(|&balance| balance != 700)
+    });
+    assert_eq!(shown, [None; 3], "the balance is 700");
+}
+
+/// A seat asks only the seat with its own number in the other ward, and just three such pairs are left.
+#[test]
+fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    for (member, seats) in [(ANN, [0, 1]), (VENDOR, [2, 3])] {
+        let dead = seats.map(|seat| Address::Relay(exchange.charter.witnesses(member)[seat]));
+        dead.into_iter().for_each(|relay| exchange.switch_off(relay));
+    }
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(6 * SUMMARIES_S);
+    assert_eq!(checked_balance(&mut exchange), Some(0));
+    assert!(batches(&exchange).is_empty(), "it took a scrub");
+}
+
+/// With two dead in its own ward it needs all the rest. With a third in the other, it needs that ward's statement.
+#[test]
+fn a_balance_is_checked_with_two_of_its_witnesses_dead_and_perhaps_one_more_in_the_other_ward() {
+    for (own, other) in [([0, 1], None), ([5, 6], None), ([0, 1], Some(2)), ([2, 4], Some(6))] {
+        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        for (member, seat) in own.map(|seat| (ANN, seat)).into_iter().chain(other.map(|seat| (VENDOR, seat)))
+        {
+            exchange.switch_off(Address::Relay(exchange.charter.witnesses(member)[seat]));
+        }
+        exchange.restart_from(handset(ANN), first_disk(ANN));
+        exchange.wait_s(6 * SUMMARIES_S);
+        assert_eq!(checked_balance(&mut exchange), Some(0), "{own:?} and {other:?}");
+        assert!(batches(&exchange).is_empty(), "it took a scrub");
+    }
+}
+
+/// A seat relays one seat of the other ward, so a liar in each ward and a second in either can spoil three summaries.
+#[test]
+#[should_panic(expected = "the balance is 700")]
+fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let [own, other] = [ANN, VENDOR].map(|it| exchange.charter.witnesses(it).map(Address::Relay));
+    exchange.pay(BEN, VENDOR, 700);
+    exchange.wait_s(300);
+    let is_cut = move |from, to| {
+        other[5..].contains(&to) && !own.contains(&from) || from == handset(ANN) && own[..2].contains(&to)
+    };
+    exchange.lose(move |from, to, _| other[5..].contains(&to) && !own.contains(&from));
+    let taking = exchange.pay(VENDOR, ANN, 700);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
+    // The third liar denies whatever the other ward tells it. No reminder comes, as none would for an older taking.
+    exchange.lose(move |from, to, it| {
+        is_cut(from, to) || from == handset(ANN) && to == own[2] || matches!(it, Message::Remind { .. })
+    });
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(4 * SUMMARIES_S);
+    deny_all(&mut exchange, own[2]);
+    exchange.wait_s(60);
+    assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
+}
+
+/// The daemon starts a node afresh on any step of its clock.
+#[test]
+fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.pay(BEN, VENDOR, 700);
+    exchange.wait_s(600);
+    // The witnesses fetch the other ward's totals for Ben, and keep them.
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(2 * SUMMARIES_S);
+    exchange.pay(VENDOR, ANN, 700);
+    exchange.wait_s(3600);
+
+    exchange.clock_lags.insert(handset(ANN), exchange.now.since(harrow_base::Time::ZERO));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(30);
+    exchange.clock_lags.clear();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(2 * SUMMARIES_S);
+    assert_eq!(checked_balance(&mut exchange), Some(700));
+}
+
+/// Ann's handset restarts, and is watched from when summaries have borne its disk out until it has scrubbed it.
+fn is_at_rest_throughout_a_scrub(is_statement_lost: bool) -> bool {
+    let mut exchange = after_trade();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(SUMMARIES_S);
+    assert_eq!(proofs(&exchange), 0);
+    exchange.lose(move |_, _, it| is_statement_lost && matches!(it, Message::AskStatement { .. }));
+    let is_at_rest = (0..SCRUB_S / 60).all(|_| {
+        exchange.wait_s(60);
+        exchange.wallet(ANN).is_settled() && checked_balance(&mut exchange) == Some(730)
+    });
+    assert!(proofs(&exchange) > 0);
+    is_at_rest
+}
+
+#[test]
+fn a_routine_scrub_puts_nothing_in_doubt_unless_it_goes_unanswered() {
+    assert_eq!([false, true].map(is_at_rest_throughout_a_scrub), [true, false]);
+}
+
+/// A run that ends in those minutes finds the handset unsettled.
+#[test]
+fn a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 20);
+    exchange.wait_s(300);
+    exchange.switch_on(handset(ANN));
+    exchange.said.clear();
+    let unchecked_minutes = (0..6 * 60).filter(|_| {
+        exchange.wait_s(60);
+        checked_balance(&mut exchange).is_none()
+    });
+    assert!(unchecked_minutes.count() <= 10 && proofs(&exchange) > 0);
+}

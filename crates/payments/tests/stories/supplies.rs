@@ -1,0 +1,35 @@
+//! A witness that lacks something asks all in earshot, and one answer does for them all.
+
+use harrow_charter::Address;
+use harrow_ledger::papers::{Reference, Seats};
+use harrow_payments::audit::certificates;
+use harrow_payments::message::{Message, Want};
+
+use crate::exchange::*;
+
+/// Two witnesses have missed a payment, and one of them asks. Who answers, while `deaf` does not hear the question.
+fn answerers(deaf: Option<Address>) -> Vec<Address> {
+    let mut exchange = Exchange::new();
+    let [.., other, asker] = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, _| to == asker || to == other);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(5);
+    let held =
+        |exchange: &Exchange| [asker, other].map(|it| certificates(&exchange.disks[&it]).unwrap().len());
+    assert_eq!(held(&exchange), [0, 0]);
+
+    exchange.said.clear();
+    exchange.lose(move |_, to, message| Some(to) == deaf && matches!(message, Message::Want { .. }));
+    let (ward, want) = (exchange.charter.member(ANN).ward, Want::Account(ANN, 0, Reference([0; 3])));
+    exchange.say(asker, Address::Nearby, Message::Want { ward, of: Seats::default().others(), want });
+    exchange.wait_s(20);
+    assert_eq!(held(&exchange), [1, 1]);
+    exchange.said.iter().filter(|(.., it)| matches!(it, Message::Show { .. })).map(|it| it.0).collect()
+}
+
+#[test]
+fn one_peer_supplies_what_two_have_missed_and_the_next_does_if_that_one_did_not_hear() {
+    let first = answerers(None);
+    let next = answerers(first.first().copied());
+    assert!(first.len() == 1 && next.len() == 1 && first != next, "{first:?}, {next:?}");
+}
