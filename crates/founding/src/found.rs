@@ -44,16 +44,21 @@ impl Proposal {
         self.check_workable()?;
         let Terms { name, currency, steward, .. } = &self.terms;
         ensure!(!name.trim().is_empty(), "name: give the exchange a name, under Terms or in exchange.toml");
-        let is_plain = currency.trim() == currency && currency.chars().all(|c| c.is_alphabetic() || c == ' ');
-        ensure!(
-            is_plain && (1..=CURRENCY_LETTERS_MAX).contains(&currency.chars().count()),
-            "currency: name the currency, in up to {CURRENCY_LETTERS_MAX} letters and spaces, under Terms or in exchange.toml"
-        );
+        check_currency(currency)?;
         let found = self.members.iter().find(|member| member.name == *steward);
         found.context(
             "steward: none of the listed members is the steward: add yourself under Members, or set `steward` in exchange.toml to a name in members.csv",
         )
     }
+}
+
+pub(crate) fn check_currency(currency: &str) -> Result<()> {
+    let is_plain = currency.trim() == currency && currency.chars().all(|c| c.is_alphabetic() || c == ' ');
+    ensure!(
+        is_plain && (1..=CURRENCY_LETTERS_MAX).contains(&currency.chars().count()),
+        "currency: name the currency, in up to {CURRENCY_LETTERS_MAX} letters and spaces, under Terms or in exchange.toml"
+    );
+    Ok(())
 }
 
 fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {

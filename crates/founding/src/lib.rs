@@ -13,6 +13,7 @@ mod proposal;
 mod rehearsal;
 mod review;
 mod scenario;
+mod sheet;
 pub mod tables;
 
 pub use folders::Founded;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use axum::body::Bytes;
-use axum::extract::rejection::{BytesRejection, JsonRejection};
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_charter::keys::Words;
@@ -19,8 +19,10 @@ use harrow_daemon::{FileError, entropy, words};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
+use crate::found::check_currency;
 use crate::review::Coverage;
-use crate::{Founded, Member, Place, Proposal, Review, found, tables};
+use crate::tables::Imported;
+use crate::{Founded, Place, Proposal, Review, found, tables};
 
 /// Ten thousand members with their slips.
 const BODY_BYTES_MAX: usize = 16 << 20;
@@ -89,7 +91,12 @@ async fn show(State(folder): Folder) -> Reply<Shown> {
 }
 
 async fn save(folder: Folder, form: Form<Proposal>) -> Reply<Shown> {
-    form?.write(&folder).map_err(refusal)?;
+    let Json(proposal) = form?;
+    let currency = &proposal.terms.currency;
+    if Proposal::read(&folder).is_ok_and(|saved| saved.terms.currency != *currency) {
+        check_currency(currency).map_err(refusal)?;
+    }
+    proposal.write(&folder).map_err(refusal)?;
     show(folder).await
 }
 
@@ -99,13 +106,30 @@ fn text(file: Result<Bytes, BytesRejection>) -> Result<String, Problem> {
         .map_err(|_| Problem::invalid("that is not plain text: save it as “CSV UTF-8”"))
 }
 
-/// These two only read the table. The page puts it into the proposal.
+/// This only reads the table. The page puts it in place of the map.
 async fn import_places(file: Result<Bytes, BytesRejection>) -> Reply<Vec<Place>> {
-    tables::read_places(&text(file)?).map(Json).map_err(refusal)
+    let places = tables::read_places(&text(file)?).map_err(refusal)?;
+    if places.is_empty() {
+        return Err(Problem::invalid("that file lists no places: put a line for each under the headings"));
+    }
+    Ok(Json(places))
 }
 
-async fn import_members(file: Result<Bytes, BytesRejection>) -> Reply<Vec<Member>> {
-    tables::read_members(&text(file)?).map(Json).map_err(refusal)
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Importing {
+    update: bool,
+}
+
+async fn import_members(
+    State(folder): Folder,
+    importing: Result<Query<Importing>, QueryRejection>,
+    file: Result<Bytes, BytesRejection>,
+) -> Reply<Imported> {
+    let mut proposal = Proposal::read(&folder).map_err(refusal)?;
+    let imported = proposal.import_members(&text(file)?, importing?.update).map_err(refusal)?;
+    proposal.write(&folder).map_err(refusal)?;
+    Ok(Json(imported))
 }
 
 async fn review(State(folder): Folder) -> Reply<Review> {

@@ -13,6 +13,7 @@ use harrow_daemon::names::{NameError, Names};
 use harrow_daemon::{FileError, write_durably};
 use serde::{Deserialize, Serialize};
 
+use crate::sheet::OtherCells;
 use crate::tables;
 
 pub(crate) const TERMS: &str = "exchange.toml";
@@ -73,6 +74,9 @@ pub struct Place {
     /// The slip of a relay that has made its own key. If empty, the founding makes one.
     #[serde(default)]
     pub card: String,
+    /// The steward's own columns in the file.
+    #[serde(default)]
+    pub other: OtherCells,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +91,9 @@ pub struct Member {
     /// Founding members who give the same word here share a handset.
     #[serde(default)]
     pub household: String,
+    /// The steward's own columns in the file.
+    #[serde(default)]
+    pub other: OtherCells,
 }
 
 impl Proposal {
@@ -122,7 +129,6 @@ impl Proposal {
 
     /// What must hold even of an unfinished one: that its names are fit, and each refers to something.
     pub fn check(&self) -> Result<()> {
-        let is_named = |kind, name: &str| self.of_kind(kind).any(|place| place.name == name);
         ensure!(self.terms.room_per_village <= ROOM_MAX, "keep the room in each village to {ROOM_MAX}");
         ensure!(self.places.len() <= PLACES_MAX, "keep the map to {PLACES_MAX} places");
         let mut sites = BTreeSet::new();
@@ -145,31 +151,47 @@ impl Proposal {
                 "“{name}” is off the map: give its place in kilometres"
             );
             ensure!(
-                market.is_empty() || is_named(Kind::Market, market),
+                market.is_empty() || self.has_place(Kind::Market, market),
                 "“{name}” uses the market “{market}”, which is not on the map: put it there, or choose another"
             );
         }
         let mut names = Names::default();
-        for Member { name, village, limit, .. } in &self.members {
-            ensure!(is_fit_name(name), "“{name}” cannot name a member: {}", AmendmentError::BadName);
-            match names.add(name) {
-                Err(NameError::Taken) => bail!(
-                    "two members are called “{name}”, or look as if they were: add something to tell them apart"
-                ),
-                Err(error) => bail!("“{name}” cannot name a member: {error}"),
-                Ok(()) => {}
-            }
+        for member @ Member { name, limit, .. } in &self.members {
+            member.check_name(&mut names)?;
             ensure!(
                 Amount::try_from(*limit).is_ok(),
                 "the limit of “{name}” is more than an account can hold: lower it"
             );
-            if !is_named(Kind::Village, village) {
-                bail!(
-                    "“{name}” lives in “{village}”, so the map needs a village of that name: have one there, or change their village"
-                );
-            }
+            self.check_home(member)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn check_home(&self, Member { name, village, .. }: &Member) -> Result<()> {
+        ensure!(
+            self.has_place(Kind::Village, village),
+            "“{name}” lives in “{village}”, so the map needs a village of that name: have one there, or change their village"
+        );
+        Ok(())
+    }
+
+    fn has_place(&self, kind: Kind, name: &str) -> bool {
+        self.of_kind(kind).any(|place| place.name == name)
+    }
+}
+
+impl Member {
+    /// Adds their name to those of the members before them.
+    pub(crate) fn check_name(&self, names: &mut Names) -> Result<()> {
+        let name = &self.name;
+        ensure!(is_fit_name(name), "“{name}” cannot name a member: {}", AmendmentError::BadName);
+        match names.add(name) {
+            Err(NameError::Taken) => bail!(
+                "two members are called “{name}”, or look as if they were: add something to tell them apart"
+            ),
+            Err(error) => bail!("“{name}” cannot name a member: {error}"),
+            Ok(()) => Ok(()),
+        }
     }
 }
 

@@ -1,83 +1,54 @@
-//! Places and members as CSV. The same readers take the folder's own files and a spreadsheet's export: columns may
-//! come in any order and either case, unknown ones are passed over, and semicolons or tabs may part them.
+//! Places and members as CSV. The same readers take the folder's own files and a spreadsheet's export.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use std::collections::HashMap;
+
+use anyhow::{Result, anyhow, bail, ensure};
 use harrow_daemon::money;
+use harrow_daemon::names::Names;
 
-use crate::{Kind, Member, Place};
+use crate::sheet::{self, Column, Row, Sheet};
+use crate::{Kind, Member, Place, Proposal};
 
 /// A degree of latitude. Over a valley's length the Earth can be taken as flat.
 const KM_PER_DEGREE: f64 = 111.2;
 
-struct Row<'a> {
-    header: &'a [String],
-    cells: StringRecord,
-}
-
-impl Row<'_> {
-    fn optional(&self, column: &str) -> String {
-        let place = self.header.iter().position(|name| name == column);
-        place.and_then(|place| self.cells.get(place)).unwrap_or_default().into()
-    }
-
-    fn text(&self, column: &str) -> Result<String> {
-        ensure!(
-            self.header.iter().any(|name| name == column),
-            "add a column headed “{column}”, with the headings in the first line"
-        );
-        Some(self.optional(column))
-            .filter(|text| !text.is_empty())
-            .with_context(|| format!("fill in “{column}”"))
-    }
-
-    fn number(&self, column: &str) -> Result<f64> {
-        let number =
-            self.text(column)?.replace(',', ".").parse().ok().filter(|number: &f64| number.is_finite());
-        number.with_context(|| format!("write “{column}” as a number, like 1.25"))
-    }
-}
-
-fn read<T>(text: &str, convert: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
-    let first_line = text.lines().next().unwrap_or_default().as_bytes();
-    let delimiter = b";\t".iter().copied().find(|it| first_line.contains(it)).unwrap_or(b',');
-    let mut reader = ReaderBuilder::new();
-    reader.delimiter(delimiter).trim(Trim::All).flexible(true);
-    let mut table = reader.from_reader(text.as_bytes());
-    let header: Vec<_> = table.headers()?.iter().map(|name| name.to_lowercase().replace(' ', "_")).collect();
-    let mut rows = Vec::new();
-    for cells in table.records() {
-        let row = Row { header: &header, cells: cells? };
-        if row.cells.iter().any(|cell| !cell.is_empty()) {
-            let line = row.cells.position().map_or(0, csv::Position::line);
-            rows.push(convert(&row).with_context(|| format!("line {line}"))?);
-        }
-    }
-    Ok(rows)
-}
+const NAME: Column = &["name"];
+const KIND: Column = &["kind"];
+const EAST: Column = &["east_km"];
+const NORTH: Column = &["north_km"];
+const LATITUDE: Column = &["latitude"];
+const LONGITUDE: Column = &["longitude"];
+const MARKET: Column = &["market"];
+const CARD: Column = &["card"];
+const VILLAGE: Column = &["village"];
+const LIMIT: Column = &["limit", "credit_limit"];
+const HOUSEHOLD: Column = &["household"];
+const APPLICATION: Column = &["application"];
 
 /// Positions are `east_km` and `north_km`, or `latitude` and `longitude`. Then the first place is at 0, 0.
 pub fn read_places(text: &str) -> Result<Vec<Place>> {
-    let origin = std::cell::OnceCell::new();
-    read(text, |row| {
-        let kind = match row.text("kind")?.to_lowercase().as_str() {
+    let sheet =
+        Sheet::read(text, &[NAME, KIND, EAST, NORTH, LATITUDE, LONGITUDE, MARKET, CARD], &[NAME, KIND])?;
+    let mut origin = None;
+    sheet.convert(|row| {
+        let kind = match row.text(KIND)?.to_lowercase().as_str() {
             "relay" => Kind::Relay,
             "village" => Kind::Village,
             "market" => Kind::Market,
             other => bail!("“{other}” is no kind of place: write relay, village or market"),
         };
-        let [east_km, north_km] = if row.header.iter().any(|name| name == "latitude") {
-            let here = [row.number("latitude")?, row.number("longitude")?];
+        let [east_km, north_km] = if sheet.has(LATITUDE) {
+            let here = [row.number(LATITUDE)?, row.number(LONGITUDE)?];
             ensure!(
                 here[0].abs() <= 90.0 && here[1].abs() <= 180.0,
                 "give “latitude” and “longitude” in degrees"
             );
-            project(here, *origin.get_or_init(|| here))
+            project(here, *origin.get_or_insert(here))
         } else {
-            [row.number("east_km")?, row.number("north_km")?]
+            [row.number(EAST)?, row.number(NORTH)?]
         };
-        let (market, card) = (row.optional("market"), row.optional("card"));
-        Ok(Place { name: row.text("name")?, kind, east_km, north_km, market, card })
+        let (market, card, other) = (row.optional(MARKET), row.optional(CARD), row.other_cells());
+        Ok(Place { name: row.text(NAME)?, kind, east_km, north_km, market, card, other })
     })
 }
 
@@ -90,30 +61,143 @@ fn project([latitude, longitude]: [f64; 2], origin: [f64; 2]) -> [f64; 2] {
 
 /// A `limit` is written as people write money, and is 0 if left out.
 pub fn read_members(text: &str) -> Result<Vec<Member>> {
-    read(text, |row| {
-        let limit = match row.optional("limit").replace(',', ".").as_str() {
-            "" => 0,
-            written => money::parse(written).map_err(|cure| anyhow!("mend “limit”: {cure}"))?,
-        };
-        let (application, household) = (row.optional("application"), row.optional("household"));
-        Ok(Member { name: row.text("name")?, village: row.text("village")?, limit, application, household })
-    })
+    let mut names = Names::default();
+    members_sheet(text)?.convert(|row| read_member(row, &mut names))
+}
+
+/// It is refused if it has sums of money that the exchange would be founded without.
+fn members_sheet(text: &str) -> Result<Sheet> {
+    let sheet = Sheet::read(text, &[NAME, VILLAGE, LIMIT, HOUSEHOLD, APPLICATION], &[NAME, VILLAGE])?;
+    for (heading, mut cells) in sheet.other_columns() {
+        cells.retain(|cell| cell.contains(|it| matches!(it, '1'..='9')));
+        let is_headed = |word| !cells.is_empty() && heading.to_lowercase().contains(word);
+        let mut figures = cells.iter().filter(|cell| !cell.contains(char::is_alphabetic));
+        // Balances sum to zero, so under any heading some of them are negative.
+        ensure!(
+            !is_headed("balance") && !figures.clone().any(|cell| is_negative(cell)),
+            "the column “{heading}” holds balances, and every account here starts at zero: delete that column, and settle them by payments after the founding"
+        );
+        ensure!(
+            sheet.has(LIMIT) || !is_headed("limit") && figures.next().is_none(),
+            "the column “{heading}” holds numbers, and no column gives the credit limits: head it “limit” if it does, or else add a column “limit”"
+        );
+    }
+    Ok(sheet)
+}
+
+/// As spreadsheets write a debt: `-30`, `£-30`, `30-` or `(30)`.
+fn is_negative(figures: &str) -> bool {
+    let mut margins = figures.split(|it: char| it.is_ascii_digit());
+    let (before, after) = (margins.next().unwrap_or_default(), margins.next_back().unwrap_or_default());
+    [before, after].iter().any(|it| it.contains(['-', '−', '–']))
+        || before.contains('(') && after.contains(')')
+}
+
+/// `names` are those of the rows above.
+fn read_member(row: &Row, names: &mut Names) -> Result<Member> {
+    let limit = match row.figures(LIMIT)?.as_str() {
+        "" => 0,
+        written => money::parse(written)
+            .map_err(|cure| anyhow!("mend “limit”, which is “{}”: {cure}", row.optional(LIMIT)))?,
+    };
+    let (name, village) = (row.text(NAME)?, row.text(VILLAGE)?);
+    let (application, household) = (row.optional(APPLICATION), row.optional(HOUSEHOLD));
+    let member = Member { name, village, limit, application, household, other: row.other_cells() };
+    member.check_name(names).map(|()| member)
+}
+
+/// What an import of members did.
+#[derive(Debug, Default, PartialEq, serde::Serialize)]
+pub struct Imported {
+    pub added: usize,
+    pub updated: usize,
+    pub unchanged: usize,
+    /// The headings of the columns that Harrow has no use for. They are kept in the folder's file.
+    pub unused: Vec<String>,
+}
+
+impl Proposal {
+    /// Adds a sheet's members, or on any error nobody. A row that differs from the listed member of its name is an
+    /// error, since it may be someone else, unless the steward has asked to `update`.
+    pub fn import_members(&mut self, text: &str, update: bool) -> Result<Imported> {
+        let sheet = members_sheet(text)?;
+        // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
+        let listed: HashMap<_, _> = self.members.iter().map(|it| it.name.to_lowercase()).zip(0..).collect();
+        let villages: HashMap<_, _> =
+            self.of_kind(Kind::Village).map(|it| (it.name.to_lowercase(), &it.name)).collect();
+        let (mut in_sheet, mut in_list) = (Names::default(), Names::default());
+        self.members.iter().try_for_each(|member| member.check_name(&mut in_list))?;
+        let rows = sheet.convert(|row| {
+            let mut member = read_member(row, &mut in_sheet)?;
+            villages.get(&member.village.to_lowercase()).inspect(|name| member.village.clone_from(name));
+            self.check_home(&member)?;
+            let Some(&place) = listed.get(&member.name.to_lowercase()) else {
+                return member.check_name(&mut in_list).map(|()| (None, member));
+            };
+            let old: &Member = &self.members[place];
+            let member = updated(old, member, row);
+            ensure!(
+                update || member == *old,
+                "“{}” is listed already, in {} with a limit of {}, and this line differs: if it is someone else, add something to tell them apart, and otherwise choose to update those who are listed",
+                old.name,
+                old.village,
+                money::show(old.limit)
+            );
+            Ok((Some(place), member))
+        })?;
+        ensure!(!rows.is_empty(), "that file lists nobody: put a line for each member under the headings");
+        let unused = sheet.other_columns().filter(|it| !it.1.is_empty()).map(|it| it.0.into()).collect();
+        let mut imported = Imported { unused, ..Imported::default() };
+        for (place, member) in rows {
+            match place {
+                Some(place) if self.members[place] == member => imported.unchanged += 1,
+                Some(place) => {
+                    self.members[place] = member;
+                    imported.updated += 1;
+                }
+                None => {
+                    self.members.push(member);
+                    imported.added += 1;
+                }
+            }
+        }
+        Ok(imported)
+    }
+}
+
+/// What the row leaves blank stays as it was.
+fn updated(old: &Member, new: Member, row: &Row) -> Member {
+    let or_old = |new: String, old: &String| if new.is_empty() { old.clone() } else { new };
+    let mut other = old.other.clone();
+    for given in new.other.into_iter().filter(|it| !it.1.is_empty() && !old.other.contains(it)) {
+        match other.iter_mut().find(|kept| kept.0 == given.0) {
+            Some(kept) => *kept = given,
+            None => other.push(given),
+        }
+    }
+    Member {
+        name: old.name.clone(),
+        village: new.village,
+        limit: if row.optional(LIMIT).is_empty() { old.limit } else { new.limit },
+        application: or_old(new.application, &old.application),
+        household: or_old(new.household, &old.household),
+        other,
+    }
 }
 
 pub(crate) fn write_places(places: &[Place]) -> Vec<u8> {
-    write(&["name", "kind", "east_km", "north_km", "market", "card"], places)
+    let rows = places.iter().map(|it| {
+        let kind = format!("{:?}", it.kind).to_lowercase();
+        let [east, north] = [it.east_km, it.north_km].map(|km| km.to_string());
+        ([it.name.clone(), kind, east, north, it.market.clone(), it.card.clone()], &it.other)
+    });
+    sheet::write([NAME, KIND, EAST, NORTH, MARKET, CARD].map(|column| column[0]), rows)
 }
 
 pub(crate) fn write_members(members: &[Member]) -> Vec<u8> {
-    let rows = members
-        .iter()
-        .map(|it| (&it.name, &it.village, money::show(it.limit), &it.household, &it.application));
-    write(&["name", "village", "limit", "household", "application"], rows)
-}
-
-fn write(header: &[&str], rows: impl IntoIterator<Item = impl serde::Serialize>) -> Vec<u8> {
-    let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    table.write_record(header).expect("memory takes any write");
-    rows.into_iter().try_for_each(|row| table.serialize(row)).expect("each row has the header's columns");
-    table.into_inner().expect("memory takes any write")
+    let rows = members.iter().map(|it| {
+        let own = [&it.name, &it.village, &money::show(it.limit), &it.household, &it.application];
+        (own.map(String::clone), &it.other)
+    });
+    sheet::write([NAME, VILLAGE, LIMIT, HOUSEHOLD, APPLICATION].map(|column| column[0]), rows)
 }

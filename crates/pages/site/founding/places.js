@@ -1,5 +1,6 @@
 // Putting relays, villages and markets on the map. A tap fills in the form, which can also be typed into.
 
+import { post } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
 import { plural } from "../shared/format.js";
 import { SHAPES, steadyMap } from "../shared/map.js";
@@ -36,6 +37,12 @@ const extras = ({ kind, market, card }) => [
     field("Its slip", { name: "card", value: card, class: "slip" }, "What “harrow keys relay” printed on it. If left empty, the founding makes a key here.")),
 ];
 
+async function importPlaces({ file }) {
+  const places = await post("/v1/import/places", file);
+  await change((proposal) => Object.assign(proposal, { places }));
+  return `The map has ${plural(places.length, "place")}.`;
+}
+
 export function places() {
   const [map, editor, state, list] = [steadyMap(), h("div.card"), h("div.stack", { role: "status" }), h("ul.rows", { "data-empty": "Nothing is on the map yet." })];
   let pin;
@@ -51,7 +58,7 @@ export function places() {
     const finish = (words, kind) => (announce(words), edit(null, kind), refresh());
     async function submit(typed) {
       const place = { kind: typed.kind, east_km: kilometres(typed, "east"), north_km: kilometres(typed, "north") };
-      Object.assign(place, { market: typed.market ?? old?.market, card: typed.card?.trim() });
+      Object.assign(place, { market: typed.market ?? old?.market, card: typed.card?.trim(), other: old?.other });
       await change((proposal) => {
         place.name = typed.name.trim() || freeName(place.kind, proposal.places);
         if (old) replace(proposal, old, place);
@@ -85,8 +92,7 @@ export function places() {
     showEach(list, places.map((place, index) => ({ place, cutOff: coverage.cut_off.includes(index), faint: coverage.faint.includes(index) })), row);
   }
 
-  const importing = importer("places", "Columns: name, kind (relay, village or market), and either latitude and longitude, or east_km and north_km. It replaces the map.",
-    (places) => change((proposal) => Object.assign(proposal, { places })).then(() => `The map has ${plural(places.length, "place")}.`));
+  const importing = importer("places", "Columns: name, kind (relay, village or market), and either latitude and longitude, or east_km and north_km. It replaces the map.", importPlaces);
   const key = h("small", {}, Object.keys(KINDS).map((kind) => [shape(kind), ` ${kind} `]), "· The grid is in kilometres. Lines are radio links, guessed from distance, and the dotted ones are faint.");
   edit(null, plan.proposal.places.length ? "relay" : "village");
   const body = h("div.columns", {}, h("div.stack", {}, map.element, key), h("div.stack", {}, editor, state, importing, list, next("members", "members")));

@@ -25,14 +25,14 @@ export const obstacles = (tone) => plan.coverage.obstacles.map((words) => h(`p.n
 
 export const foundedNote = () => plan.founded && h("p.note.waiting", {}, "This exchange has been founded. What you change here does not reach it: use the steward’s pages on your handset.");
 
-/** `take(rows)` is given the file's rows, and says what it did with them. */
-export function importer(what, hint, take) {
+/** `take(typed)` imports the form's `file`, and says what it did. `choices` are further fields. */
+export function importer(what, hint, take, ...choices) {
   const done = h("p.note.good", { role: "status" });
-  async function submit({ file }) {
+  async function submit({ file, ...chosen }) {
     done.textContent = "";
     if (!file.size) throw new Error(file.name ? "file: that file is empty: choose another" : "file: choose the file first");
-    done.textContent = await take(await post(`/v1/import/${what}`, file));
+    done.textContent = await take({ file, ...chosen });
   }
   return h("details", {}, h("summary", {}, `Import ${what} from a file`),
-    h("div.stack", {}, form(submit, field("CSV file", { name: "file", type: "file", accept: ".csv,text/csv" }, hint), h("button.plain", {}, "Import")), done));
+    h("div.stack", {}, form(submit, field("CSV file", { name: "file", type: "file", accept: ".csv,text/csv" }, hint), choices, h("button.plain", {}, "Import")), done));
 }

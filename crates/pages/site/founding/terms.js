@@ -1,6 +1,7 @@
 // What the exchange and its money are called.
 
 import { choice, field, form, h } from "../shared/dom.js";
+import { dropDraft, withDraft } from "../shared/drafts.js";
 import { go } from "../shared/shell.js";
 import { change, foundedNote, plan } from "./plan.js";
 
@@ -17,20 +18,21 @@ export function terms() {
       Object.assign(proposal.terms, terms);
       if (typed.firmware) proposal.terms.radio.preamble_symbols = typed.firmware.split(",").map(Number);
     });
+    dropDraft("terms");
     go("map");
   }
   return {
     title: "A new exchange",
     body: [
       foundedNote() || h("p", {}, "Go through the tabs in order. Nothing is final until the last, and you can rehearse first."),
-      form(submit,
+      withDraft("terms", form(submit,
         field("Name of the exchange", { name: "name", value: name }, "Such as “Fell Valley Exchange”."),
         field("Name of the currency", { name: "currency", value: currency }, "Such as “Fells”."),
         field("Room in each village", { name: "room", inputmode: "numeric", value: room_per_village }, "How many can join there, besides the members whom you list."),
         FIRMWARES.some(([symbols]) => symbols === preamble) && [
           choice("The handsets’ modem firmware", "firmware", FIRMWARES, preamble),
           h("small", {}, "The published firmware takes a fifth more airtime, which only a small exchange can spare. See docs/handset.md. For a rehearsal, either will do.")],
-        h("button", {}, "Save, and go on to the map")),
+        h("button", {}, "Save, and go on to the map"))),
       h("small", {}, "The plan is kept in ", h("code", {}, plan.folder), "."),
     ],
   };
