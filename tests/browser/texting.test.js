@@ -119,3 +119,38 @@ test("a text that is sent again after it was deleted is answered as it stands", 
   expect((await valley.api("Ada", "/v1/texts", { ...text, body: "Buy sugar" })).status).toBe(422);
   expect(await inbox(valley, "Ada")).toEqual(["Buy salt"]);
 });
+
+test("a reload keeps which texts were read, and one that is half written", async ({ valley }) => {
+  for (const [count, sender] of ["Hugo", "Bruno"].entries()) {
+    await valley.cli(sender, ["text", "Ada", "Are you in?"]);
+    await expect.poll(() => inbox(valley, "Ada")).toHaveLength(count + 1);
+  }
+  const ada = await valley.open("Ada", "chat?name=Bruno");
+  await ada.getByLabel("Message").fill("Yes, until");
+  await tab(ada, "Texts");
+  await ada.reload();
+  await expect(ada.getByRole("link", { name: "Hugo" })).toContainText("1 new");
+  await expect(ada.getByText("1 new")).toHaveCount(1);
+  await follow(ada, "Bruno");
+  await expect(ada.getByLabel("Message")).toHaveValue("Yes, until");
+  await press(ada, "Send");
+  await expect(ada.getByLabel("Message")).toHaveValue("");
+  await ada.reload();
+  await expect(ada.getByLabel("Message")).toHaveValue("");
+});
+
+test("a page fetches only the new texts, and still sees one go that was archived elsewhere", async ({ valley }) => {
+  const note = (id) => valley.api("Ada", "/v1/texts", { id, recipient: "Ada", body: `Note ${id}` });
+  await note(0);
+  await expect.poll(async () => (await valley.api("Ada", "/v1/texts")).body[0].delivered).toBe(true);
+  const [ada, fetched] = [await valley.open("Ada", "chat?name=Ada"), []];
+  const bubbles = ada.getByRole("log").getByRole("paragraph");
+  await expect(bubbles).toHaveCount(2);
+  ada.on("response", (answer) => /\/v1\/(inbox|texts)/.test(answer.url()) && fetched.push(answer.text().catch(() => "")));
+  await note(1);
+  await expect(bubbles).toHaveCount(4);
+  expect([...new Set((await Promise.all(fetched)).join().match(/Note \d/g))]).toEqual(["Note 1"]);
+  await valley.api("Ada", "/v1/texts/move", { to: "archived", received: [0], sent: [0] });
+  await note(2);
+  await expect(bubbles).toHaveText(["Note 1", "Note 1", "Note 2", "Note 2"]);
+});

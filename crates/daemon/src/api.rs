@@ -6,6 +6,7 @@
 pub mod account;
 pub mod backups;
 pub mod blank;
+mod changes;
 mod code;
 pub mod forms;
 mod guard;

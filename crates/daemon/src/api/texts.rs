@@ -12,6 +12,7 @@ use harrow_charter::MemberId;
 use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, RequestError, Text, TextFolder};
 use serde::{Deserialize, Serialize};
 
+use super::changes::Changes;
 use super::handset::taken;
 use super::steward::{await_admission, check_still_named};
 use super::{Caller, Household, Problem, Reply, forms};
@@ -23,6 +24,8 @@ const MOVE_BYTES_MAX: usize = 21 << 20;
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
         .route("/v1/inbox", get(inbox))
+        .route("/v1/inbox/changes", get(inbox_changes))
+        .route("/v1/texts/changes", get(outbox_changes))
         .route("/v1/texts", get(outbox).post(write))
         .route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
 }
@@ -59,24 +62,49 @@ pub struct Moved {
     pub undelivered: usize,
 }
 
-async fn inbox(
-    caller: Caller,
-    listing: Result<Query<Listing>, QueryRejection>,
-) -> Reply<Vec<forms::Incoming>> {
-    let (folder, entries) = (listing?.folder(), caller.handle.ask(|turn| turn.node.inbox()).await?);
-    let (sees, charter) = (caller.sees(), caller.charter());
-    let seen = entries.into_iter().filter(|entry| entry.folder == folder && sees(entry.text.recipient));
-    Ok(Json(seen.map(|entry| forms::Incoming::new(&charter, entry)).collect()))
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Following {
+    cursor: String,
 }
 
-async fn outbox(
-    caller: Caller,
-    listing: Result<Query<Listing>, QueryRejection>,
-) -> Reply<Vec<forms::Outgoing>> {
-    let (folder, entries) = (listing?.folder(), caller.handle.ask(|turn| turn.node.outbox()).await?);
-    let (sees, charter) = (caller.sees(), caller.charter());
-    let seen = entries.into_iter().filter(|entry| entry.folder == folder && sees(entry.text.sender));
-    Ok(Json(seen.map(|entry| forms::Outgoing::new(&charter, entry)).collect()))
+type Asked<T> = Result<Query<T>, QueryRejection>;
+
+async fn received(caller: &Caller, folder: TextFolder) -> Result<Vec<InboxEntry>, Problem> {
+    let (mut entries, sees) = (caller.handle.ask(|turn| turn.node.inbox()).await?, caller.sees());
+    entries.retain(|entry| entry.folder == folder && sees(entry.text.recipient));
+    Ok(entries)
+}
+
+async fn sent(caller: &Caller, folder: TextFolder) -> Result<Vec<OutboxEntry>, Problem> {
+    let (mut entries, sees) = (caller.handle.ask(|turn| turn.node.outbox()).await?, caller.sees());
+    entries.retain(|entry| entry.folder == folder && sees(entry.text.sender));
+    Ok(entries)
+}
+
+async fn inbox(caller: Caller, listing: Asked<Listing>) -> Reply<Vec<forms::Incoming>> {
+    let (entries, charter) = (received(&caller, listing?.folder()).await?, caller.charter());
+    Ok(Json(entries.into_iter().map(|entry| forms::Incoming::new(&charter, entry)).collect()))
+}
+
+async fn outbox(caller: Caller, listing: Asked<Listing>) -> Reply<Vec<forms::Outgoing>> {
+    let (entries, charter) = (sent(&caller, listing?.folder()).await?, caller.charter());
+    Ok(Json(entries.into_iter().map(|entry| forms::Outgoing::new(&charter, entry)).collect()))
+}
+
+async fn inbox_changes(caller: Caller, following: Asked<Following>) -> Reply<Changes<forms::Incoming>> {
+    let (entries, charter) = (received(&caller, TextFolder::Current).await?, caller.charter());
+    let changes = Changes::since(&following?.cursor, entries, |it| Some((it.number, it.stored_at)));
+    Ok(Json(changes.map(|entry| forms::Incoming::new(&charter, entry))))
+}
+
+async fn outbox_changes(caller: Caller, following: Asked<Following>) -> Reply<Changes<forms::Outgoing>> {
+    let (entries, charter) = (sent(&caller, TextFolder::Current).await?, caller.charter());
+    let changes = Changes::since(&following?.cursor, entries, |it| {
+        let state = [it.delivered, it.overtaken, it.recipient_left];
+        state.contains(&true).then_some((it.request.0, it.written_after, it.on_its_way, state))
+    });
+    Ok(Json(changes.map(|entry| forms::Outgoing::new(&charter, entry))))
 }
 
 async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>) -> Reply<forms::Outgoing> {

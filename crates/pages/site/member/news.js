@@ -2,7 +2,7 @@
 
 import { get } from "../shared/api.js";
 import { me } from "./me.js";
-import { nextNumber, showUnread } from "./texts.js";
+import { fetchInbox, nextNumber, showUnread } from "./texts.js";
 
 /** Pitches in hertz. The two differ, so that a stallholder need not look up. */
 const CHIMES = { text: [660, 660], payment: [523, 659, 784] };
@@ -44,7 +44,7 @@ export async function fetchNews() {
   const { count, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
   // This browser is new to the handset, or the handset is blank or restored.
   if (since_tick > next_tick) localStorage[seenKey()] = next_tick;
-  me.inbox = await get("/v1/inbox");
+  await fetchInbox();
   unseen = { count, next_tick };
   const isPaid = before && count > before.count;
   if (isPaid) chime("payment");

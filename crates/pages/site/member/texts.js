@@ -1,25 +1,28 @@
 // Conversations. A stall's request for payment is a text too, which gets a button.
 
-import { freshId, get, post } from "../shared/api.js";
+import { follower, freshId, get, post } from "../shared/api.js";
 import { action, form, h, icon, showEach, theirs } from "../shared/dom.js";
+import { dropDraft, withDraft } from "../shared/drafts.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, personRow, stateBadge, time } from "./me.js";
+import { unreadTexts } from "./unread.js";
 
 const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,5})\)$/s;
 const TEXTS_SHOWN = 200;
 const SEND = "M4 12l16-8-6 16-3-7z";
 
-// The browser outlives the session, so it keeps only the number of the first unread text, and not whom the member has heard from.
-const readKey = () => `read by ${me.name}`;
-const opened = new Map();
-const isUnread = ({ number, sender }) => number >= Math.max(localStorage[readKey()] ?? 0, opened.get(sender) ?? 0);
+const [currentInbox, currentOutbox] = [follower("/v1/inbox"), follower("/v1/texts")];
+export const fetchInbox = async () => (me.inbox = await currentInbox());
 export const nextNumber = () => (me.inbox.at(-1)?.number ?? -1) + 1;
 
-export function showUnread() {
-  localStorage[readKey()] = me.inbox.find(isUnread)?.number ?? nextNumber();
-  document.querySelector("nav [data-view=texts]").dataset.count = me.inbox.filter(isUnread).length || "";
+let unreadNumbers = new Set();
+
+/** `opened` names a conversation that is being read. */
+export function showUnread(opened) {
+  unreadNumbers = unreadTexts(me.name, me.inbox, opened);
+  document.querySelector("nav [data-view=texts]").dataset.count = unreadNumbers.size || "";
 }
 
 function progress({ delivered, overtaken, recipient_left, on_its_way }) {
@@ -32,8 +35,8 @@ function progress({ delivered, overtaken, recipient_left, on_its_way }) {
 /** Every current text in or out, or every archived one, oldest first. The order comes from the handset's count, since its clock may have been set. */
 async function allTexts(archived) {
   const inbox = archived ? await get("/v1/inbox", { archived }) : me.inbox;
-  const got = inbox.map((text) => ({ number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unread: !archived && isUnread(text) }));
-  const sent = (await get("/v1/texts", { archived })).map((text) => ({
+  const got = inbox.map((text) => ({ number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unread: !archived && unreadNumbers.has(text.number) }));
+  const sent = (await (archived ? get("/v1/texts", { archived }) : currentOutbox())).map((text) => ({
     id: text.id, place: text.written_after - 0.5, name: text.recipient, body: text.body, at_s: text.written_s,
     progress: progress(text), isOver: text.delivered || text.overtaken,
   }));
@@ -94,6 +97,7 @@ function bubble({ name, body, at_s, progress, request }) {
 }
 
 function composer(name) {
+  const key = JSON.stringify(["text", me.name, name]);
   // A try that went unanswered may have been taken, so the same words go again under the same id.
   let draft = {};
   const send = async ({ body }, element) => {
@@ -101,7 +105,10 @@ function composer(name) {
     if (draft.body !== body) draft = { id: freshId(), recipient: name, body };
     await post("/v1/texts", draft);
     draft = {};
-    if (element.elements.body.value === body) element.reset();
+    if (element.elements.body.value === body) {
+      element.reset();
+      dropDraft(key);
+    }
     wake();
   };
   const onkeydown = (event) => {
@@ -109,9 +116,9 @@ function composer(name) {
     event.preventDefault();
     event.target.form.requestSubmit();
   };
-  return form(send, h("div.composer", {},
+  return withDraft(key, form(send, h("div.composer", {},
     h("textarea", { name: "body", rows: 1, "aria-label": "Message", placeholder: "Message", autofocus: true, dir: "auto", onkeydown }),
-    h("button", { "aria-label": "Send" }, icon(SEND))));
+    h("button", { "aria-label": "Send" }, icon(SEND)))));
 }
 
 export function chat({ name = "", archived }) {
@@ -130,8 +137,7 @@ export function chat({ name = "", archived }) {
       h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? "Bring back or delete" : "Archive or delete"),
       h("div.scroller", {}, log, older), !archived && composer(name)],
     async refresh() {
-      if (!archived) opened.set(name, nextNumber());
-      showUnread();
+      if (!archived) showUnread(name);
       const conversation = (await allTexts(archived)).filter((text) => text.name === name);
       markRequests(conversation, await get("/v1/payments"));
       showEach(log, conversation.slice(-shown), bubble);
@@ -148,7 +154,7 @@ export async function tidy({ name = "", archived }) {
   const count = received.length + sent.length;
   const move = (to) => async () => {
     await post("/v1/texts/move", { to, received, sent });
-    me.inbox = await get("/v1/inbox");
+    await fetchInbox();
     go("texts", {}, { replace: true });
   };
   return {

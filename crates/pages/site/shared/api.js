@@ -48,6 +48,17 @@ export function withQuery(path, values = {}) {
 
 export const get = async (path, query, signal) => (await call("GET", withQuery(path, query), null, signal)).json();
 
+/** Gives a function that fetches a long list. It asks only for what has changed since its last call. */
+export function follower(path) {
+  let latest = { items: [] };
+  return async () => {
+    const held = latest;
+    const { keep, items, cursor } = await get(`${path}/changes`, { cursor: held.cursor });
+    latest = { cursor, items: held.items.slice(0, keep).concat(items) };
+    return latest.items;
+  };
+}
+
 const posts = new Set();
 
 /** What this page has posted there, and has had no answer to yet. */
