@@ -1,3 +1,4 @@
+/* global pitches */
 import { MALLORY, expect, follow, heading, inspect, press, tab, test } from "./valley.js";
 
 test("a text and a payment each chime and are counted until they are seen, and the sound can be turned off", async ({ valley, context }) => {
