@@ -13,6 +13,7 @@ mod record;
 mod sale_link;
 mod statement;
 mod unlocking;
+mod verified;
 
 use alloc::vec::Vec;
 
@@ -34,6 +35,7 @@ pub use sale_link::{Memo, NOTE_BYTES_MAX, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
 pub use statement::{Figures, Scope, Statement};
 pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round, is_keys_own};
+pub use verified::Verified;
 
 /// A thing with a form on the air. `parse` accepts only members and wards that the charter lists.
 pub trait Wire: Sized {

@@ -1,0 +1,81 @@
+//! Papers whose signatures have been checked.
+//!
+//! Only this file can make a [`Verified`], and nothing can change the paper inside one. So a rule that takes one
+//! cannot be reached with a forgery, whatever the transport does.
+
+use core::ops::Deref;
+
+use harrow_charter::Charter;
+use harrow_charter::signature::Verifier;
+
+use super::{Bypass, Certificate, ClosedBooks, Closing, Opening, Record, Reports, Statement, Submission};
+
+/// A paper, or a reference to one, that has passed its type's `verify`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verified<T> {
+    paper: T,
+    /// Of the charter by whose keys it was checked.
+    edition: u32,
+}
+
+impl<T> Verified<T> {
+    pub fn as_ref(&self) -> Verified<&T> {
+        Verified { paper: &self.paper, edition: self.edition }
+    }
+
+    pub fn into_inner(self) -> T {
+        self.paper
+    }
+
+    /// Whether no amendment has come since the check. One may have replaced a key that signed the paper.
+    /// That matters only for papers that must be by today's keys: what five witnesses signed stays true.
+    pub fn is_current(&self, charter: &Charter) -> bool {
+        self.edition == charter.edition()
+    }
+}
+
+impl<T: Clone> Verified<&T> {
+    pub fn cloned(self) -> Verified<T> {
+        Verified { paper: self.paper.clone(), edition: self.edition }
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.paper
+    }
+}
+
+macro_rules! verified_by {
+    ($($(#[$meaning:meta])* $paper:ident::$check:ident;)*) => {$(
+        impl $paper {
+            $(#[$meaning])*
+            pub fn verify(&self, charter: &Charter, verifier: &dyn Verifier) -> Option<Verified<&Self>> {
+                self.$check(charter, verifier).then(|| Verified { paper: self, edition: charter.edition() })
+            }
+        }
+    )*};
+}
+
+verified_by! {
+    /// Every payer signed with today's key, and any reports and prevotes with it are genuine.
+    Submission::is_genuine;
+    /// The account's key of today signed it, for a round that is open to that key.
+    Opening::is_genuine;
+    /// Each seat's relay of today signed its report, however few they are.
+    Reports::are_genuine;
+    /// Each voter signed. [`Certificate::certified`] says which orders have five, which may be none.
+    Certificate::is_genuine;
+    /// Each signer, of today's relays, signed. [`Statement::has_quorum`] says whether they are five.
+    Statement::is_genuine;
+    /// Five witnesses signed something in it.
+    Record::is_proof;
+    /// Its reports are genuine, and enough to bypass the number.
+    Bypass::is_proof;
+    /// Five witnesses signed it.
+    Closing::is_proof;
+    /// Five witnesses signed these totals.
+    ClosedBooks::is_proof;
+}
