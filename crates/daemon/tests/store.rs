@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::{RequestId, Time};
-use harrow_daemon::format::{FormatError, Step};
+use harrow_daemon::format::{FormatError, Rewrite, Step};
 use harrow_daemon::{Remains, Snapshot, Store, StoreError};
 use harrow_node::Notice;
 use redb::{BackendError, StorageBackend};
@@ -98,14 +98,18 @@ fn a_disk_that_fills_at_any_write_keeps_every_promise_and_never_half_of_one() {
 }
 
 /// A change of format such as a later version might make: each row moves to a longer key.
-const MOVE_ROWS: Step = |rows| {
+const MOVE_ROWS: Rewrite = |rows| {
     *rows = std::mem::take(rows).into_iter().map(|(key, value)| ([&key[..], b"+"].concat(), value)).collect();
     Ok(())
 };
 
+fn step(from: u32) -> Step {
+    Step { from, to: from + 1, rewrites: &[MOVE_ROWS] }
+}
+
 fn drive_of_format_2() -> Drive {
     let drive = Drive::default();
-    let mut store = Store::open_as(drive.clone(), &[MOVE_ROWS]).unwrap();
+    let mut store = Store::open_as(drive.clone(), &[step(1)]).unwrap();
     (1..=20).for_each(|number| promise(&mut store, number).unwrap());
     drive
 }
@@ -116,12 +120,12 @@ fn an_upgrade_that_is_cut_short_at_any_write_is_still_made_exactly_once() {
     for room in 0.. {
         let drive = drive_of_format_2();
         drive.0.lock().unwrap().room = Some(room);
-        let is_done = Store::open_as(drive.clone(), &[MOVE_ROWS; 3]).is_ok();
+        let is_done = Store::open_as(drive.clone(), &[1, 2, 3].map(step)).is_ok();
 
         let Platter { cached, synced, .. } = &*drive.0.lock().unwrap();
         for bytes in [cached, synced] {
             let left = Platter { cached: bytes.clone(), synced: bytes.clone(), room: None };
-            let store = Store::open_as(Drive(Arc::new(left.into())), &[MOVE_ROWS; 3]).unwrap();
+            let store = Store::open_as(Drive(Arc::new(left.into())), &[1, 2, 3].map(step)).unwrap();
             assert!(store.disk().unwrap() == upgraded, "with room for {room}");
         }
         if is_done {
@@ -133,9 +137,10 @@ fn an_upgrade_that_is_cut_short_at_any_write_is_still_made_exactly_once() {
 #[test]
 fn an_upgrade_that_fails_leaves_the_database_to_the_older_version() {
     let drive = drive_of_format_2();
-    let failing = Store::open_as(drive.clone(), &[MOVE_ROWS, MOVE_ROWS, |_| Err(Damaged { table: 7 })]);
+    let broken = Step { rewrites: &[|_| Err(Damaged { table: 7 })], ..step(3) };
+    let failing = Store::open_as(drive.clone(), &[step(1), step(2), broken]);
     assert!(matches!(failing, Err(StoreError::Format(FormatError::Damaged(_)))));
-    let store = Store::open_as(drive, &[MOVE_ROWS]).unwrap();
+    let store = Store::open_as(drive, &[step(1)]).unwrap();
     assert_eq!((contents(&store), store.disk().unwrap().contains_key(&[1][..])), ((20, 20), true));
 }
 

@@ -1,4 +1,4 @@
-//! The step to the format in which a till orders its sales, links and takings by ticks, where it had the clock's times.
+//! From format 12 on, a till orders its sales, links and takings by ticks, where it had the clock's times.
 //! Each time becomes the tick of the same number, so every sale stays as paid or unpaid as it was.
 
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ const OLD_SALES: Table<RequestId, (Terms, Time, Time, Option<Time>)> = Table::ne
 /// With its tick, and a zero for a till whose memory was whole, in place of the first.
 const SALES: Table<RequestId, (Terms, Tick, u8, Time, Option<Time>)> = Table::new(0x60);
 
-pub fn step(disk: &mut Disk) -> Result<(), Damaged> {
+pub fn rewrite(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, mut next) = (Writes::default(), BTreeMap::<_, Tick>::new());
     let mut tick = |member, micros: u64| {
         let next = next.entry(member).or_default();

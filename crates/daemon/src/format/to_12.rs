@@ -1,0 +1,39 @@
+//! The step from format 2 to format 12.
+
+mod ticks;
+
+use harrow_base::disk::{Damaged, Disk, Writes};
+
+use super::Rewrite;
+
+pub const REWRITES: &[Rewrite] =
+    &[mark_relay_as_set_up, ticks::rewrite, harrow_node::make_room_for_prevotes, append_fields];
+
+/// The table of each field that format 12 adds at the end of a row.
+const APPENDED_FIELDS: [u8; 10] = [
+    0x30, // Whether a sent text was overtaken.
+    0x32, // A received text's origin.
+    0x13, 0x17, 0x75, // The marks of takeovers, in a closing's totals.
+    0x13, 0x17, 0x75, // A later midnight, in the same.
+    0x20, // A payment's date by radio.
+    0x60, // A sale's date by radio.
+];
+
+/// From here on, a relay whose disk lacks this mark is taken to have been wiped.
+fn mark_relay_as_set_up(rows: &mut Disk) -> Result<(), Damaged> {
+    // A relay has only its witnesses' tables and the amendments, and may have no row at all.
+    if rows.keys().all(|key| matches!(key.first(), Some(0x10..=0x1f | 0x70))) {
+        let mut mark = Writes::default();
+        harrow_node::open_seats(&mut mark);
+        mark.apply_to(rows);
+    }
+    Ok(())
+}
+
+/// Each begins as `false` or `None`, and postcard writes both as a zero.
+fn append_fields(rows: &mut Disk) -> Result<(), Damaged> {
+    for (key, row) in rows {
+        row.extend(APPENDED_FIELDS.iter().filter(|&table| key.first() == Some(table)).map(|_| 0));
+    }
+    Ok(())
+}

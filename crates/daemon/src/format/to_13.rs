@@ -1,0 +1,5 @@
+//! The step from format 12 to format 13. Each rewrite has its own file in `to_13/`.
+
+use super::Rewrite;
+
+pub const REWRITES: &[Rewrite] = &[];

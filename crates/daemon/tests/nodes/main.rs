@@ -1,0 +1,14 @@
+//! Real nodes with no radio, started on the folders that releases of Harrow left in `formats/`.
+
+mod audits;
+mod charters;
+mod forged_backups;
+mod old_backups;
+mod recovery;
+mod relays;
+mod repairs;
+mod support;
+mod terms;
+mod till;
+mod upgrades;
+mod withheld;

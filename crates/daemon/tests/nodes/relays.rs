@@ -1,0 +1,58 @@
+//! What a relay makes of a database that is new, or another relay's.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use harrow_base::disk::{Table, Writes};
+use harrow_charter::{RelayId, WardId};
+use harrow_daemon::{Client, Snapshot, Store, run_relay};
+
+use crate::support::{LOG_TABLE, folder, rows_of, start, unpack};
+
+/// After a second founding the old database is refused, and is moved away. A power cut in the first start leaves an empty one.
+#[tokio::test]
+async fn a_new_relay_is_not_taken_for_a_wiped_one_after_a_first_start_that_failed() {
+    let valley = unpack("1");
+    let folder = folder(&valley, "relay");
+    fs::remove_file(folder.database()).unwrap();
+    Store::open(&folder.database()).unwrap().dedicate([7; 16]).unwrap();
+    folder.mark_as_new_relay().unwrap();
+    assert!(format!("{:#}", run_relay(&folder).unwrap_err()).contains("another exchange"));
+
+    fs::write(folder.database(), "").unwrap();
+    start(folder.clone(), run_relay).await;
+    let rows = Snapshot::take(&folder.database()).unwrap().open().unwrap().disk().unwrap();
+    assert!(harrow_node::remembers(&rows, WardId(0), false));
+    assert!(!folder.path().join("new-relay").exists());
+}
+
+/// The survivor sits in a second ward, which has its records, and in which the copy must not count as one that remembers.
+#[tokio::test]
+async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for() {
+    const OWNER: Table<(), RelayId> = Table::new(0x6f);
+    const IS_WHOLE: Table<WardId, bool> = Table::new(0x15);
+    let valley = unpack("1");
+    let (folder, mut writes) = (folder(&valley, "relay"), Writes::default());
+    OWNER.put(&mut writes, &(), &RelayId(99));
+    [0, 1].into_iter().for_each(|ward| IS_WHOLE.put(&mut writes, &WardId(ward), &true));
+    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    let (client, copied) = (Client(folder.clone()), rows_of(&folder));
+
+    let own = folder.clone();
+    thread::spawn(move || run_relay(&own));
+    loop {
+        match client.status().await {
+            Ok(_) => panic!("it has started on another relay's database"),
+            Err(error) if error.to_string().contains("copied-for") => break,
+            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    }
+    fs::write(folder.path().join("copied-for"), "Ada\n").unwrap();
+    while client.status().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let rows = rows_of(&folder);
+    assert_eq!([0, 1].map(|ward| harrow_node::remembers(&rows, WardId(ward), false)), [true, false]);
+    assert!(copied.keys().filter(|key| key[0] == LOG_TABLE).all(|key| rows.contains_key(key)));
+    assert!(!folder.path().join("copied-for").exists());
+}

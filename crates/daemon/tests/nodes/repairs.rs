@@ -1,0 +1,207 @@
+//! A handset starts on a damaged database.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use harrow_base::disk::{Disk, Table, Writes};
+use harrow_base::{Start, Time};
+use harrow_charter::signature::Pairings;
+use harrow_charter::{Amount, Charter, MemberId};
+use harrow_daemon::{Client, ClientError, Folder, Store, run_handset};
+use harrow_ledger::papers::{Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Totals};
+use harrow_node::pairing::{SALES, Sale};
+use harrow_node::{Atlas, Boot, Handset, Owner};
+use tempfile::TempDir;
+
+use crate::support::{
+    assert_the_payees_feed_is_kept, folder, get, rows_of, start, steward, unpack, with_steward,
+};
+
+/// How many texts of each conversation came back with a backup.
+const RESTORED_TEXTS_TABLE: u8 = 0x36;
+
+/// With one bit of its database flipped.
+async fn start_damaged(folder: Folder) -> Client {
+    let mut file = fs::read(folder.database()).unwrap();
+    file[0] ^= 1;
+    fs::write(folder.database(), file).unwrap();
+    start_mending(folder).await
+}
+
+async fn start_mending(folder: Folder) -> Client {
+    let client = Client(folder.clone());
+    thread::spawn(move || run_handset(&folder));
+    while let Err(error) = client.status().await {
+        assert!(matches!(error, ClientError::Unreachable(_)), "{error}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    client
+}
+
+/// The payee keeps its text and its taking, though its disk is damaged and has these rows that cannot be used.
+/// Its feed names a member whom it no longer knows.
+async fn assert_it_is_salvaged(unusable: Writes) {
+    let valley = unpack("1");
+    let folder = folder(&valley, "payee");
+    let text = harrow_node::Text { sender: MemberId(900), recipient: MemberId(1), body: String::new() };
+    let notices = [harrow_node::Notice::Stored(text)];
+    Store::open(&folder.database()).unwrap().save(&unusable, harrow_base::Time::ZERO, &notices).unwrap();
+    let client = start_damaged(folder).await;
+    assert!(client.status().await.unwrap().troubles.concat().contains("may be lost"));
+    assert_eq!(get(&client, "/v1/inbox").await[0]["body"], "Any cheddar left?");
+    assert_eq!(get(&client, "/v1/takings").await[0]["amount"], 320);
+    assert_the_payees_feed_is_kept(&client).await;
+}
+
+#[tokio::test]
+async fn a_damaged_handset_starts_even_if_its_rows_name_a_member_whose_amendment_is_lost() {
+    // How many texts member 900 has acknowledged, from each of the founding members.
+    let acked = (0..9).map(|own| (vec![0x31, own, 0x84, 0x07], Some(vec![0])));
+    assert_it_is_salvaged(Writes(acked.collect())).await;
+}
+
+/// An earlier repair has lost the amendment, and the handset is still waiting to fetch it.
+#[tokio::test]
+async fn a_second_repair_keeps_the_rows_that_still_wait_for_that_amendment() {
+    let valley = unpack("1");
+    let folder = folder(&valley, "payee");
+    fs::write(folder.path().join("loss"), "Some texts may be lost.").unwrap();
+    let acked = Writes((0..9).map(|own| (vec![0x31, own, 0x84, 0x07], Some(vec![0]))).collect());
+    Store::open(&folder.database()).unwrap().keep(&acked).unwrap();
+    let mut file = fs::read(folder.database()).unwrap();
+    file[0] ^= 1;
+    fs::write(folder.database(), file).unwrap();
+    let (client, own) = (Client(folder.clone()), folder.clone());
+    thread::spawn(move || run_handset(&own));
+    while let Err(ClientError::Unreachable(_)) = client.status().await {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let rows = rows_of(&folder);
+    assert!(acked.0.keys().all(|key| rows.contains_key(key)), "sound rows were dropped");
+}
+
+#[tokio::test]
+async fn a_damaged_handset_keeps_its_takings_though_the_rest_of_its_wallet_is_lost() {
+    let payment = (vec![0x20, 0], Some(Vec::new()));
+    assert_it_is_salvaged(Writes([payment].into())).await;
+}
+
+/// Whether a handset and its desk start from the payer's rows and these.
+fn starts_with(valley: &TempDir, charter: &Charter, added: impl FnOnce(&mut Writes)) -> bool {
+    let (folder, mut writes) = (folder(valley, "payer"), Writes::default());
+    let (mut disk, secret) = (rows_of(&folder), folder.keys().unwrap().secrets().next().unwrap().1);
+    added(&mut writes);
+    writes.apply_to(&mut disk);
+    let (atlas, start, now) = (Atlas::new(charter.clone().into()).into(), Start::Restart, Time::ZERO);
+    let boot = Boot { atlas, verifier: Arc::new(Pairings), disk: &disk, start, entropy: [0; 32], now };
+    let owner = Owner::Household { members: vec![(MemberId(0), secret)], forwards: false };
+    Handset::new(boot, owner).and_then(|mut it| it.open_desk(now, steward(), &disk, start)).is_ok()
+}
+
+/// It then waits for the amendments that it has lost. A certificate that it has only passed on may name a vacancy.
+#[test]
+fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lacks() {
+    let valley = unpack("1");
+    let (charter, own, payees) = (with_steward(&valley), MemberId(0), rows_of(&folder(&valley, "payee")));
+    let paid = harrow_payments::audit::certificates(&rows_of(&folder(&valley, "relay"))).unwrap();
+    let paid = paid.into_iter().find(|it| it.batch.orders[0].payment().is_some()).unwrap();
+    let (order, ward) = (paid.batch.orders[0], paid.batch.ward);
+    let with = |order: Order| {
+        let mut certificate = paid.clone();
+        certificate.batch.orders.push(order);
+        certificate
+    };
+    let starts = |member: MemberId| {
+        let payment = Order { deed: Deed::Pay { payee: member, amount: Amount::ZERO }, ..order };
+        let (paying, paid) = (with(Order { payer: member, ..order }), with(payment));
+        let key = (ward, Record::Certificate(with(order)).key());
+        let closed = |totals: Totals| {
+            let bytes = totals.to_bytes();
+            ClosedBooks::read(&Closing::unsigned(ward, Stamp(0), &bytes), &bytes).unwrap()
+        };
+        let sale = SALES.load::<Vec<_>>(&payees).unwrap().remove(0).1;
+        let sale = Sale { seller: own, customer: Some(member), ..sale };
+        let taking = payees.iter().find(|(key, _)| key[0] == 0x23).unwrap().1;
+        let account = |last: &Certificate| (1, 0, 0, 0, Some(last.clone()), 0, 0, 0);
+        let delivery = |order: Order, certificate: &Certificate| (order, certificate.clone(), 0, 0);
+        let accounts = Totals { accounts: [(member, Default::default())].into(), ..Totals::default() };
+        let rows: [&dyn Fn(&mut Writes); 9] = [
+            &|it| SALES.put(it, &sale.id, &sale),
+            &|it| drop(it.0.insert(vec![0x23, 0, member.0 as u8, 0], Some(taking.clone()))),
+            &|it| Table::new(0x31).put(it, &(own, member), &0),
+            &|it| Table::new(0x74).put(it, &key, &paying),
+            &|it| Table::new(0x75).put(it, &ward, &closed(accounts.clone())),
+            &|it| Table::new(0x74).put(it, &key, &paid),
+            &|it| {
+                Table::new(0x75).put(
+                    it,
+                    &ward,
+                    &closed(Totals { paid: [(member, 0)].into(), ..Totals::default() }),
+                )
+            },
+            &|it| Table::new(0x21).put(it, &own, &account(&paying)),
+            &|it| Table::new(0x22).put(it, &(own, 0), &delivery(payment, &paid)),
+        ];
+        rows.map(|row| starts_with(&valley, &charter, row))
+    };
+    assert_eq!(starts(MemberId(1)), [true; 9]);
+    let vacancy = charter.vacancies().next().unwrap().0;
+    assert_eq!(starts(vacancy), [false, false, false, false, false, true, true, true, true]);
+    assert_eq!(starts(MemberId(120)), [false; 9]);
+}
+
+/// A recipient turns down a waiting text that came back with a backup, if it has one from another history of that disk.
+#[tokio::test]
+async fn a_repair_that_finds_every_text_does_not_mark_them_as_a_backups() {
+    let valley = unpack("1");
+    let is_marked = |rows: &Disk| rows.keys().any(|key| key[0] == RESTORED_TEXTS_TABLE);
+    let payer = start_damaged(folder(&valley, "payer")).await;
+    assert!(payer.status().await.unwrap().troubles.concat().contains("nothing lost"));
+    let rows = rows_of(&payer.0);
+    assert!(!is_marked(&rows));
+
+    let salvage = <harrow_node::Handset as harrow_node::Node>::salvage;
+    assert!(!is_marked(&salvage(rows.clone(), &[0x20].into(), true)), "only payments are missing");
+    assert!(is_marked(&salvage(rows.clone(), &[0x30].into(), true)), "texts are missing");
+    assert!(is_marked(&salvage(rows, &[].into(), false)), "the last write is missing");
+}
+
+/// Its database does not say what format it is.
+#[tokio::test]
+async fn a_database_of_the_first_format_is_mended_as_it_is_upgraded() {
+    let valley = unpack("1");
+    let payee = start_damaged(folder(&valley, "payee")).await;
+    assert!(payee.status().await.unwrap().troubles.concat().contains("nothing lost"));
+    assert_eq!(get(&payee, "/v1/inbox").await[0]["body"], "Any cheddar left?");
+}
+
+/// A client that gets fewer than 500 asks next for those after `last`.
+#[tokio::test]
+async fn a_page_of_the_feed_is_full_though_a_notice_is_left_out() {
+    let valley = unpack("1");
+    let folder = folder(&valley, "payee");
+    let own = folder.charter().unwrap().named("Bruno").unwrap();
+    let from = |sender| {
+        harrow_node::Notice::Stored(harrow_node::Text { sender, recipient: own, body: String::new() })
+    };
+    let notices = [vec![from(MemberId(900))], vec![from(own); 600]].concat();
+    Store::open(&folder.database())
+        .unwrap()
+        .save(&Writes::default(), harrow_base::Time::ZERO, &notices)
+        .unwrap();
+    assert_eq!(start(folder, run_handset).await.feed(0, 0).await.unwrap().notices.len(), 500);
+}
+
+#[tokio::test]
+async fn a_handset_whose_database_is_cut_to_nothing_says_so_and_one_that_has_none_does_not() {
+    let valley = unpack("1");
+    let [cut, new] = ["payer", "payee"].map(|name| folder(&valley, name));
+    fs::write(cut.database(), "").unwrap();
+    assert!(start_mending(cut).await.status().await.unwrap().troubles.concat().contains("may be lost"));
+
+    // A power cut in the first start leaves only this.
+    fs::write(new.database().with_added_extension("new"), [0; 9]).unwrap();
+    fs::remove_file(new.database()).unwrap();
+    assert!(!start(new, run_handset).await.0.path().join("loss").exists());
+}
