@@ -15,21 +15,25 @@ pub use crate::stewardship::cards::{Application, Card, Fingerprint, Words};
 #[derive(Clone)]
 pub struct Secret {
     signing: min_sig::SecretKey,
-    agreeing: x25519_dalek::StaticSecret,
+    agreeing: AgreementKey,
 }
+
+/// The part of a [`Secret`] that derives shared keys. It cannot sign.
+#[derive(Clone)]
+pub struct AgreementKey(x25519_dalek::StaticSecret);
 
 impl Secret {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let material = blake3::derive_key("harrow 2027 signing key", seed);
         Self {
             signing: min_sig::SecretKey::key_gen(&material, &[]).expect("32 bytes are enough"),
-            agreeing: blake3::derive_key("harrow 2027 agreeing key", seed).into(),
+            agreeing: AgreementKey(blake3::derive_key("harrow 2027 agreeing key", seed).into()),
         }
     }
 
     /// The public half. Whoever has the secret needs no proof of that.
     pub fn enrol(&self) -> Enrolment {
-        let agreeing = x25519_dalek::PublicKey::from(&self.agreeing).to_bytes();
+        let agreeing = x25519_dalek::PublicKey::from(&self.agreeing.0).to_bytes();
         Enrolment { key: PublicKey { signing: SigningKey(self.signing.sk_to_pk()), agreeing } }
     }
 
@@ -42,9 +46,23 @@ impl Secret {
         Signature(self.signing.sign(message, signature::DOMAIN, &[]).compress())
     }
 
+    pub fn agreement(&self) -> AgreementKey {
+        self.agreeing.clone()
+    }
+}
+
+impl core::ops::Deref for Secret {
+    type Target = AgreementKey;
+
+    fn deref(&self) -> &AgreementKey {
+        &self.agreeing
+    }
+}
+
+impl AgreementKey {
     /// A key that only this secret's holder and `other`'s can work out, different for each `context`.
     pub fn shared_with(&self, other: &PublicKey, context: &str) -> [u8; 32] {
-        blake3::derive_key(context, self.agreeing.diffie_hellman(&other.agreeing.into()).as_bytes())
+        blake3::derive_key(context, self.0.diffie_hellman(&other.agreeing.into()).as_bytes())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Everything that handsets and witnesses say to each other about money.
 
+mod address;
 mod comparing;
-mod fields;
 mod market;
 mod reminder;
 mod summary;
@@ -15,14 +15,16 @@ use harrow_base::radio::Purpose;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Charter, MemberId, WardId};
 
+use self::address::AddressWire;
+pub use self::address::is_device;
 pub use self::comparing::{Fingerprint, Holding, LOG_END, Lacks, Memory, Position, Question};
-pub use self::fields::{Nonce, is_device};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::reminder::reminder_tag;
 pub(crate) use self::reminder::{news_of_return, return_in};
 pub use self::summary::{Checksum, Summary};
 pub use self::touring::{Step, Trip, Want};
 pub use self::tracing::{Sought, Unmarked};
+pub use crate::papers::Nonce;
 use crate::papers::{
     Certificate, Closing, Marks, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder,
     Stamp, Statement, Submission, Tally, Wire,
@@ -62,7 +64,7 @@ macro_rules! messages {
 
             fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
                 match from.number(2)? {
-                    $($number => Ok(Self::$name { $($field: Wire::parse(from, charter)?),* }),)*
+                    $($number => Ok(Self::$name { $($field: <$type>::parse(from, charter)?),* }),)*
                     _ => Err(Malformed),
                 }
             }

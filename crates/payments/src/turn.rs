@@ -6,6 +6,7 @@ use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
+use harrow_ledger::Context;
 use rand::Rng;
 
 use crate::message::Message;
@@ -94,6 +95,12 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
+    /// The part of it that the ledger's rules may see.
+    pub fn context(&mut self) -> Context<'_> {
+        let Self { now, charter, verifier, .. } = *self;
+        Context { now, date: self.date(), charter, verifier, writes: &mut self.effects.writes }
+    }
+
     pub(crate) fn send(&mut self, to: Address, urgency: Urgency, message: &Message) {
         let bytes = message.to_bytes(self.charter);
         self.effects.parcels.push(Parcel { to, urgency, purpose: message.purpose(), bytes });

@@ -7,6 +7,7 @@ mod closing;
 mod columns;
 mod endorsement;
 mod marks;
+mod nonce;
 mod order;
 mod pledge;
 mod record;
@@ -26,8 +27,9 @@ pub use endorsement::Endorsement;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::SigningKey;
 use harrow_charter::signature::Signature;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, SEATS, SiteId, WardId};
+use harrow_charter::{Charter, MemberId, SEATS, WardId};
 pub use marks::Marks;
+pub use nonce::Nonce;
 pub use order::{Deed, Mark, Order, Reason, SignedOrder};
 pub use pledge::Pledge;
 pub use record::{Record, RecordKey};
@@ -92,35 +94,6 @@ impl Wire for bool {
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
         from.flag()
-    }
-}
-
-impl Wire for Address {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let (handset, near, number) = match *self {
-            Self::Handset(handset) => (Some(handset), charter.handset(handset).home, 0),
-            Self::HandsetAt { handset, near } => (Some(handset), near, 0),
-            Self::Guest { near, number } => (None, near, number),
-            _ => unreachable!("only a device's address is passed on"),
-        };
-        to.index(near.index(), charter.survey.sites.len());
-        to.flag(handset.is_some());
-        match handset {
-            Some(handset) => to.index(handset.index(), charter.capacity().handsets),
-            None => to.fixed(number.into(), 16),
-        }
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let near = SiteId::at(from.index(charter.survey.sites.len())?);
-        Ok(if from.flag()? {
-            Self::HandsetAt {
-                handset: HandsetId::at(from.listed(charter.capacity().handsets, charter.handsets.len())?),
-                near,
-            }
-        } else {
-            Self::Guest { near, number: from.fixed(16)? as u16 }
-        })
     }
 }
 

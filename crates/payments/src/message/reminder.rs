@@ -1,6 +1,6 @@
 //! A payee's word to a witness on which certificates it holds.
 
-use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Charter, MemberId};
 
 use super::Nonce;
@@ -10,7 +10,7 @@ use crate::rules::Seq;
 /// What authenticates the answer to a reminder, since a parcel's sender is only a claim. The secret is the payee's or the
 /// witness's, and the public key the other's. It needs no challenge: a payee who once held a certificate is owed it no more.
 pub fn reminder_tag(
-    secret: &Secret,
+    secret: &AgreementKey,
     other: &PublicKey,
     payments: &[(MemberId, Seq)],
     lacking: &[(MemberId, Seq)],

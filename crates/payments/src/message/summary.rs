@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::keys::{PublicKey, Secret};
+use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Charter, MemberId, Urgency};
 
 use super::{Message, Nonce};
@@ -25,7 +25,7 @@ impl Summary {
     }
 
     /// What a member and a witness tag summaries with. The secret is either's, and the public key the other's.
-    pub fn key(secret: &Secret, other: &PublicKey) -> [u8; 32] {
+    pub fn key(secret: &AgreementKey, other: &PublicKey) -> [u8; 32] {
         secret.shared_with(other, "harrow 2027 summary")
     }
 

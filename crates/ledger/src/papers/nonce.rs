@@ -1,9 +1,9 @@
-//! The plain fields that many messages have.
+//! Challenges, salts and short authentication tags.
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::{Address, Charter};
+use harrow_charter::Charter;
 
-use crate::papers::Wire;
+use super::Wire;
 
 /// 32 bits that cannot be guessed: a random number, or a tag under a shared key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +25,4 @@ impl Wire for Nonce {
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
         Ok(Self(from.fixed(32)? as u32))
     }
-}
-
-/// Whether an address is one that a member's device can have. Only those are ever put in a message.
-pub fn is_device(address: Address) -> bool {
-    matches!(address, Address::Handset(_) | Address::Guest { .. })
 }
