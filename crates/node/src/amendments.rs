@@ -7,8 +7,8 @@ use core::sync::atomic::{AtomicBool, Ordering};
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, RelayId};
+use harrow_ledger::audit::Audit;
 use harrow_mesh::Atlas;
-use harrow_payments::audit::Audit;
 use harrow_steward::restore;
 
 use crate::Boot;
@@ -42,7 +42,7 @@ pub fn audit<'a>(
 ) -> Audit {
     let disks = Vec::from_iter(disks);
     let latest = latest_charter(charter, verifier, disks.iter().map(|(_, disk)| *disk));
-    harrow_payments::audit::audit(latest.as_ref().unwrap_or(charter), verifier, disks)
+    harrow_ledger::audit::audit(latest.as_ref().unwrap_or(charter), verifier, disks)
 }
 
 /// Notices when a signature fails, which is how a node that has missed a change of key finds out.

@@ -18,12 +18,13 @@ use harrow_ledger::papers::{
     Order, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
+use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 use harrow_payments::message::{
-    Checksum, Holding, LOG_END, Lacks, Message, Nonce, Paid, Question, Queue, RollCall, Sought, Spare, Step,
-    Summary, Ticket, Trip, Unmarked, Want,
+    Checksum, Message, Nonce, Paid, Queue, RollCall, Sought, Spare, Step, Summary, Ticket, Trip, Unmarked,
+    Want,
 };
 
 /// Beyond sixteen bits, and each with a handset of their own.

@@ -14,7 +14,6 @@
 
 extern crate alloc;
 
-pub mod audit;
 pub mod message;
 mod turn;
 pub mod wallet;
@@ -25,7 +24,3 @@ use harrow_ledger::{papers, proposal, rules};
 pub use turn::{Backoff, Carrier, Effects, Turn};
 pub use witness::Witness;
 pub use witness::allowance::Allowances;
-pub use witness::books::position;
-pub use witness::catch_up::{Sources, keep_only_ward, open_seats};
-pub use witness::position::NetPosition;
-pub use witness::upgrade::make_room_for_prevotes;

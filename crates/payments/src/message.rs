@@ -1,7 +1,6 @@
 //! Everything that handsets and witnesses say to each other about money.
 
 mod address;
-mod comparing;
 mod market;
 mod reminder;
 mod summary;
@@ -14,10 +13,10 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Charter, MemberId, WardId};
+use harrow_ledger::witness::{Lacks, Question};
 
 use self::address::AddressWire;
 pub use self::address::is_device;
-pub use self::comparing::{Fingerprint, Holding, LOG_END, Lacks, Memory, Position, Question};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::reminder::reminder_tag;
 pub(crate) use self::reminder::{news_of_return, return_in};

@@ -5,8 +5,8 @@ use std::fmt;
 
 use harrow_base::Time;
 use harrow_charter::MemberId;
+use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::rules::Seq;
-use harrow_payments::audit::{certificates, open_votes};
 use harrow_scenario::NodeId;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::figures::{Seconds, Waits};

@@ -8,8 +8,8 @@ use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, Urgency};
 use harrow_ledger::papers::Wire;
-use harrow_payments::message::{LOG_END, Position};
-use harrow_payments::{Turn, Witness, position};
+use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
+use harrow_payments::{Turn, Witness};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{
@@ -138,20 +138,15 @@ impl Answerer {
         load: Load,
     ) -> Option<Answer> {
         let charter = turn.charter;
-        let witness_of = |ward| witnesses.iter().find(|witness| witness.ward() == ward);
+        let witness_of = |ward| witnesses.iter().map(Witness::core).find(|witness| witness.ward() == ward);
         Some(match *question {
             Question::Report | Question::Promise { .. } | Question::Reserve { .. } => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
                 Answer::Report(report(charter, witnesses, load), self.head(charter), promise, vitals)
             }
-            // One that is waking may have been wiped, and five such would agree that there is nothing.
-            Question::Books { ward, from, until, ref held } => Answer::Books(page(
-                charter,
-                witness_of(ward).filter(|it| it.is_awake())?,
-                from,
-                until,
-                held.as_deref(),
-            )),
+            Question::Books { ward, from, until, ref held } => {
+                Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
+            }
             Question::Totals { ward, page } => {
                 let closed = witness_of(ward)?.closed_books()?;
                 Answer::Totals { ward, until: closed.closing.until, page, bytes: closed.page(page) }
@@ -182,12 +177,13 @@ fn report(
 
 fn page(
     charter: &Charter,
-    witness: &Witness,
+    witness: &WitnessCore,
     from: Position,
     until: Position,
     held: Option<&[[u8; 4]]>,
-) -> Page {
-    let stretch = || witness.own_records(from, until);
+) -> Option<Page> {
+    let own = witness.own_records(from, until)?;
+    let stretch = || own.clone();
     let is_wanted = |key| held.is_some_and(|held| !held.contains(&short(key)));
     let (mut records, mut bytes) = (Vec::new(), 0);
     for record in stretch().filter(|(key, _)| is_wanted(key)).map(|(_, it)| it.to_bytes(charter)) {
@@ -197,15 +193,15 @@ fn page(
             break;
         }
     }
-    Page {
+    Some(Page {
         ward: witness.ward(),
         summary: Summary::of(stretch().map(|(key, _)| key)),
         settled: (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it))),
         records,
         end: (from == 0)
-            .then(|| witness.own_records(until, LOG_END).last())
+            .then(|| witness.own_records(until, LOG_END)?.last())
             .flatten()
             .map(|(key, _)| position(key) + 1),
         closing: witness.closed_books().filter(|_| from == 0).map(|it| it.closing.clone()),
-    }
+    })
 }

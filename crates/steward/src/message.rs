@@ -9,8 +9,9 @@ use harrow_charter::signature::Signature;
 use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
 use harrow_ledger::papers::{Closing, Record, RecordKey, Stamp};
-use harrow_payments::message::{Nonce, Position};
-use harrow_payments::{NetPosition, Turn};
+use harrow_ledger::witness::{NetPosition, Position};
+use harrow_payments::Turn;
+use harrow_payments::message::Nonce;
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;

@@ -104,7 +104,7 @@ fn starts_with(valley: &TempDir, charter: &Charter, added: impl FnOnce(&mut Writ
 fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lacks() {
     let valley = unpack("1");
     let (charter, own, payees) = (with_steward(&valley), MemberId(0), rows_of(&folder(&valley, "payee")));
-    let paid = harrow_payments::audit::certificates(&rows_of(&folder(&valley, "relay"))).unwrap();
+    let paid = harrow_ledger::audit::certificates(&rows_of(&folder(&valley, "relay"))).unwrap();
     let paid = paid.into_iter().find(|it| it.batch.orders[0].payment().is_some()).unwrap();
     let (order, ward) = (paid.batch.orders[0], paid.batch.ward);
     let with = |order: Order| {

@@ -11,7 +11,7 @@ use harrow_charter::RelayId;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::format::{FORMAT, FormatError, STEPS, upgrade};
 use harrow_daemon::{Remains, Snapshot, run_handset, run_relay};
-use harrow_payments::audit::audit;
+use harrow_ledger::audit::audit;
 use redb::TableDefinition;
 
 use crate::support::{

@@ -38,6 +38,11 @@ pub enum Phase {
 }
 
 impl Phase {
+    /// What is collected next on a batch, given the prevotes that have been.
+    pub fn of(batch: &Batch, prevotes: Option<&Tally>) -> Self {
+        if prevotes.is_none() && batch.has_two_phases() { Self::Prevote } else { Self::Vote }
+    }
+
     fn message(self, ward: WardId, digest: &[u8; 32], objections: &Objections, charter: &Charter) -> Vec<u8> {
         let mut message = witness_heading(if self == Self::Vote { "vote" } else { "prevote" }, ward, charter);
         message.extend(digest);

@@ -31,7 +31,7 @@ impl Step {
     pub const TAKERS_MAX: usize = 3;
 
     pub fn phase(&self, batch: &Batch) -> Phase {
-        if self.prevotes.is_none() && batch.has_two_phases() { Phase::Prevote } else { Phase::Vote }
+        Phase::of(batch, self.prevotes.as_ref())
     }
 
     /// Grows with each signature, through both phases.

@@ -45,10 +45,12 @@ impl Witness {
         let (charter, verifier) = (turn.charter, turn.verifier);
         let payer = match message {
             Message::Submit { submission } => (submission.batch.orders.iter())
-                .find(|order| self.books.admits(order, &[], submission.is_under_way(), charter).is_ok())
+                .find(|order| {
+                    self.core.books().admits(order, &[], submission.is_under_way(), charter).is_ok()
+                })
                 .filter(|_| submission.is_genuine(charter, verifier))
                 .map(|order| order.payer),
-            Message::Open { opening } => (opening.seq == self.books.account(opening.payer).next
+            Message::Open { opening } => (opening.seq == self.core.books().account(opening.payer).next
                 && opening.is_genuine(charter, verifier))
             .then_some(opening.payer),
             _ => None,

@@ -31,12 +31,12 @@ impl Witness {
     }
 
     pub(super) fn tell_closing(&self, turn: &mut Turn, peer: Seat) {
-        let closing = self.books.closed().map(|closed| closed.closing.clone());
+        let closing = self.core.books().closed().map(|closed| closed.closing.clone());
         turn.send(self.address_of(peer), Urgency::Text, &Message::Closed { ward: self.ward, closing });
     }
 
     pub(super) fn hear_closing(&mut self, turn: &mut Turn, peer: Seat, closing: Option<Closing>) {
-        let (until, own) = (closing.as_ref().map(|closing| closing.until), self.books.closed_until());
+        let (until, own) = (closing.as_ref().map(|closing| closing.until), self.core.books().closed_until());
         if until < own && peer != self.seat {
             self.tell_closing(turn, peer);
         }
@@ -53,7 +53,7 @@ impl Witness {
                 && closing.is_proof(turn.charter, turn.verifier)
         };
         let Some(closing) = closing.filter(is_news) else { return };
-        let totals = self.books.totals_until(closing.until, turn.charter).to_bytes();
+        let totals = self.core.books().totals_until(closing.until, turn.charter).to_bytes();
         if let Some(closed) = ClosedBooks::read(&closing, &totals) {
             return self.close_books(turn, closed);
         }
@@ -90,10 +90,10 @@ impl Witness {
     }
 
     pub(super) fn give_page(&self, turn: &mut Turn, peer: Seat, until: Stamp, page: u32) {
-        match self.books.closed() {
+        match self.core.books().closed() {
             Some(closed) if closed.closing.until == until => {
                 let mut bytes: Vec<_> = closed.page(page);
-                bytes.iter_mut().filter(|_| self.is_lying()).for_each(|byte| *byte ^= 1);
+                bytes.iter_mut().filter(|_| self.core.is_lying()).for_each(|byte| *byte ^= 1);
                 let totals = Message::Totals { ward: self.ward, until, page, bytes };
                 turn.send(self.address_of(peer), Urgency::Text, &totals);
             }
@@ -121,15 +121,12 @@ impl Witness {
 
     fn close_books(&mut self, turn: &mut Turn, closed: ClosedBooks) {
         self.copyist = None;
-        // Any two closings share a sound signer, so one supersedes the other unless three witnesses are faulty.
-        if self.books.closed().is_some_and(|last| !closed.supersede(last)) {
-            self.closer.outdated = Some(closed.closing.digest);
-        } else {
-            self.books.close(closed, turn.charter, &mut turn.effects.writes);
-            self.locks.release(&self.books, turn.writes());
+        let verified = closed.verify(turn.charter, turn.verifier);
+        if verified.is_some_and(|it| self.core.close_books(&mut turn.context(), it)) {
             self.watch_all(turn);
-            // Names mean nothing across a closing, and peers that would not compare without it now will.
-            self.catch_up.begin_again(turn.now);
+            self.follow_comparisons(turn.now);
+        } else {
+            self.closer.outdated = Some(closed.closing.digest);
         }
     }
 }

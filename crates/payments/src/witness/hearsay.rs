@@ -7,11 +7,11 @@ use core::cell::OnceCell;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM};
+use harrow_ledger::witness::Books;
 
 use super::Witness;
-use super::books::Books;
 use crate::message::Want;
-use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally};
+use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally, Verified};
 
 use crate::turn::{Backoff, Turn};
 
@@ -33,9 +33,7 @@ pub struct Hearsay {
 struct Rumour {
     at: Time,
     /// The batch, if it was heard and is genuine, and its clerk.
-    submission: Option<(Submission, Address)>,
-    /// The edition of the charter by whose keys it is genuine.
-    edition: u32,
+    submission: Option<(Verified<Submission>, Address)>,
     /// A seal that came before its batch.
     tally: Option<Tally>,
     sealed: Option<RecordKey>,
@@ -53,17 +51,15 @@ impl Hearsay {
         *self.due.get_or_init(|| self.rumours.values().filter_map(|rumour| rumour.ask_at).min())
     }
 
-    pub fn submission(&self, batch: Reference) -> Option<&(Submission, Address)> {
+    pub fn submission(&self, batch: Reference) -> Option<&(Verified<Submission>, Address)> {
         self.rumours.get(&batch)?.submission.as_ref()
     }
 
     /// A batch is checked again after any amendment, which may have moved a key that signed it.
-    pub fn is_genuine(&self, turn: &Turn, submission: &Submission) -> bool {
-        let rumour = self.rumours.get(&submission.batch.reference());
-        let checked =
-            rumour.filter(|it| it.edition == turn.charter.edition()).and_then(|it| it.submission.as_ref());
-        checked.is_some_and(|(known, _)| known == submission)
-            || submission.is_genuine(turn.charter, turn.verifier)
+    pub fn verify(&self, turn: &Turn, submission: &Submission) -> Option<Verified<Submission>> {
+        let known = self.submission(submission.batch.reference()).map(|(known, _)| known.as_ref());
+        let checked = known.filter(|known| known.is_current(turn.charter) && **known == submission);
+        checked.or_else(|| submission.verify(turn.charter, turn.verifier)).map(Verified::cloned)
     }
 
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
@@ -131,11 +127,12 @@ impl Witness {
     /// Remembers a batch if it is genuine and could be handed on with its votes, and says whether it is.
     pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
         let batch = submission.batch.reference();
-        if submission.batch.is_too_long(turn.charter) || !self.hearsay.is_genuine(turn, &submission) {
+        if submission.batch.is_too_long(turn.charter) {
             return false;
         }
+        let Some(submission) = self.hearsay.verify(turn, &submission) else { return false };
         let rumour = self.hearsay.rumour(turn.now, batch);
-        (rumour.submission, rumour.edition) = (Some((submission, clerk)), turn.charter.edition());
+        rumour.submission = Some((submission, clerk));
         if let Some(tally) = rumour.tally.take() {
             self.hear_seal(turn, None, batch, tally);
         }

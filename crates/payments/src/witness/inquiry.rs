@@ -4,16 +4,15 @@
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::{Address, Charter, QUORUM, SEATS, Urgency};
+use harrow_charter::{Address, QUORUM, SEATS, Urgency};
+use harrow_ledger::witness::Paper;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::Witness;
 use super::lobby::Aside;
-use super::paper::Paper;
 use crate::message::{Message, Trip};
 use crate::papers::{Opening, Reference, Reports, Seats};
-use crate::rules::Report;
 use crate::turn::Turn;
 
 /// How often an inquiry that is being tried again leaves two seats out. A split may need all seven.
@@ -28,25 +27,10 @@ fn is_unanimous(reports: &Reports, opening: &Opening) -> bool {
 }
 
 impl Witness {
-    /// The key holder shows these to each seat before it opens the last round.
-    pub(super) fn hear_of_deadlock(&mut self, turn: &Turn, reports: &Reports) {
-        let Reports { payer, seq, .. } = *reports;
-        let Some(cause) = reports.cause() else { return };
-        let is_news =
-            seq == self.books.account(payer).next && self.deadlocked.get(&payer) < Some(&(seq, cause));
-        let is_genuine = |then: &Charter| reports.are_genuine(then, turn.verifier);
-        if turn.charter.member(payer).ward == self.ward
-            && is_news
-            && turn.charter.ever(self.ward, &[], is_genuine)
-        {
-            self.deadlocked.insert(payer, (seq, cause));
-        }
-    }
-
     pub(super) fn begin_inquiry(&mut self, turn: &mut Turn, opening: Opening, asker: Address) {
         let Some(mut trip) = self.begin_trip(turn, Some(Aside::Inquiry)) else { return };
         // One seat that swallows whatever comes round would stop every inquiry that visits all seven.
-        if self.locks.has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
+        if self.core.locks().has_promised(&opening) && turn.dice.random_bool(SHORT_CUT_CHANCE) {
             let (mut peers, doubtful) = (Vec::from_iter(self.peers()), self.doubtful_seats(turn));
             peers.shuffle(turn.dice);
             peers.sort_by_key(|&peer| !doubtful.contains(peer));
@@ -61,44 +45,23 @@ impl Witness {
         opening: Opening,
         asker: Address,
         trip: Trip,
-        reports: Option<Reports>,
+        mut reports: Option<Reports>,
     ) {
-        let Opening { payer, seq, round, .. } = opening;
-        if !opening.is_genuine(turn.charter, turn.verifier) {
-            return;
-        }
-        let next = self.books.account(payer).next;
-        if seq < next && !self.is_lying() {
-            let key = self.books.settling(payer, seq).next();
+        let Opening { payer, seq, .. } = opening;
+        let Some(verified) = opening.verify(turn.charter, turn.verifier) else { return };
+        let next = self.core.books().account(payer).next;
+        if seq < next && !self.core.is_lying() {
+            let key = self.core.books().settling(payer, seq).next();
             return self.tell(turn, asker, key);
         }
         self.lobby.hear_of_aside(turn.now, Aside::Inquiry);
-        let report = if self.is_lying() {
-            Some(Report { promised: round, vote: None, opener: opening.opener })
-        } else if self.is_awake() {
-            let cause = self.deadlocked.get(&payer).filter(|(at, _)| *at == seq).map(|(_, cause)| *cause);
-            self.locks.promise(&opening, cause, &self.books, turn.charter, &mut turn.effects.writes)
-        } else {
-            None
-        };
+        let has_reported = self.core.promise(&mut turn.context(), verified, &mut reports);
         // Its peers may be able to fill a gap, or to end a doubt.
-        if seq > next || report.is_none() && self.is_awake() {
+        if seq > next || !has_reported && self.is_awake() {
             self.catch_up.suspect_gap(turn);
         }
         self.watch(turn, payer);
 
-        let is_sound = |reports: &Reports| {
-            (reports.payer, reports.seq) == (payer, seq) && reports.are_genuine(turn.charter, turn.verifier)
-        };
-        let mut reports = reports.filter(is_sound);
-        if let Some(report) = report {
-            reports.get_or_insert(Reports::none(payer, seq)).sign(
-                self.seat,
-                report,
-                &self.secret,
-                turn.charter,
-            );
-        }
         let (trip, signatures) =
             (trip.past(self.seat), reports.as_ref().map_or(0, |reports| reports.by_seat.len()));
         let Reference([a, b, c]) = Paper::Opening(opening).reference();

@@ -145,13 +145,14 @@ impl Witness {
             return;
         }
         let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
-        let is_lying = self.is_lying();
+        let is_lying = self.core.is_lying();
         let rank = |(batch, came): (&Reference, &Time)| {
             let batch = &self.hearsay.submission(*batch)?.0.batch;
             // Only a tour can tell a payer that the books are closed on their number.
             let is_open = |order: &&Order| {
                 is_lying
-                    || !(self.books.open_from(order.payer)..self.books.account(order.payer).next)
+                    || !(self.core.books().open_from(order.payer)
+                        ..self.core.books().account(order.payer).next)
                         .contains(&order.seq)
             };
             let open = batch.orders.iter().filter(is_open);

@@ -1,60 +1,47 @@
-//! A relay's work in one seat of one ward.
+//! A relay's work in one seat of one ward: it brings papers to the seat's [`WitnessCore`], and carries on what that signs.
 
 mod absences;
 pub(crate) mod allowance;
-pub(crate) mod books;
-pub(crate) mod catch_up;
+mod catch_up;
 mod closing;
 mod copying;
-mod doubts;
 mod guests;
 mod hearsay;
 mod inquiry;
 mod lobby;
-pub(crate) mod locks;
-mod lying;
 mod means;
 mod nudges;
-mod paper;
-pub(crate) mod position;
 mod reminders;
 mod statements;
 mod summaries;
 mod supplies;
 mod telling;
-mod terms;
 mod tour;
 mod trips;
-pub(crate) mod upgrade;
-
-use alloc::collections::BTreeMap;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Start, Time};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
+use harrow_ledger::witness::{Paper, WitnessCore};
 
 use self::absences::Absences;
 use self::allowance::Allowances;
-use self::books::Books;
 use self::catch_up::CatchUp;
 use self::closing::Closer;
 use self::copying::Copyist;
 use self::guests::Guests;
 use self::hearsay::Hearsay;
 use self::lobby::Lobby;
-use self::locks::Locks;
 use self::means::Means;
 use self::nudges::Nudges;
-use self::paper::Paper;
 use self::reminders::Reminders;
 use self::summaries::Summaries;
 use self::supplies::Supplies;
 use self::telling::Told;
 use self::trips::Trips;
-use crate::message::{LOG_END, Memory, Message, Position, Step, is_device};
-use crate::papers::{ClosedBooks, Order, Record, RecordKey, Seat};
-use crate::rules::{Round, Seq};
+use crate::message::{Message, Step, is_device};
+use crate::papers::{Certificate, Order, Record, Seat};
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
@@ -64,11 +51,8 @@ pub struct Witness {
     ward: WardId,
     seat: Seat,
     seats: [RelayId; SEATS],
-    secret: Secret,
-    books: Books,
-    locks: Locks,
-    /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
-    deadlocked: BTreeMap<MemberId, (Seq, Round)>,
+    core: WitnessCore,
+    agreement: AgreementKey,
     hearsay: Hearsay,
     supplies: Supplies,
     told: Told,
@@ -85,8 +69,6 @@ pub struct Witness {
     summaries: Summaries,
     allowances: Allowances,
     payers_allowances: Allowances,
-    #[cfg(feature = "lying")]
-    is_lying: bool,
 }
 
 impl Witness {
@@ -98,22 +80,15 @@ impl Witness {
         disk: &Disk,
         start: Start,
     ) -> Result<Self, Damaged> {
-        let mut books = Books::load(ward, disk, turn.charter)?;
-        let locks = Locks::load(ward, disk, &mut books)?;
-        let seats = turn.charter.ward(ward).seats;
-        let is_successor = turn.charter.was_replaced(seats[seat]) && books.stretch(0, None).next().is_none();
-        let memory = match start {
-            Start::Founding => Memory::Checked,
-            Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
-        };
+        let agreement = secret.agreement();
+        let core = WitnessCore::load(&mut turn.context(), ward, seat, secret, disk, start)?;
+        let catch_up = CatchUp::new(turn, core.is_awake());
         let mut witness = Self {
             ward,
             seat,
-            seats,
-            secret,
-            books,
-            locks,
-            deadlocked: BTreeMap::new(),
+            seats: turn.charter.ward(ward).seats,
+            core,
+            agreement,
             hearsay: Hearsay::default(),
             supplies: Supplies::default(),
             told: Told::default(),
@@ -122,30 +97,37 @@ impl Witness {
             means: Means::default(),
             trips: Trips::new(turn.charter, ward),
             absences: Absences::default(),
-            catch_up: CatchUp::new(turn, ward, memory),
-            closer: Closer::load(turn.now, ward, seat, disk)?,
+            catch_up,
+            closer: Closer::new(turn.now, seat),
             copyist: None,
             nudges: Nudges::default(),
             reminders: Reminders::load(turn.now, ward, disk)?,
             summaries: Summaries::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
-            #[cfg(feature = "lying")]
-            is_lying: false,
         };
         witness.watch_all(turn);
-        witness.recover_signed_totals(turn);
         Ok(witness)
     }
 
-    /// Whether the witness has caught up with its peers since it started, and so may vote and swear.
+    pub fn core(&self) -> &WitnessCore {
+        &self.core
+    }
+
+    /// See [`WitnessCore::start_lying`].
+    #[cfg(feature = "lying")]
+    pub fn start_lying(&mut self) {
+        self.core.start_lying();
+    }
+
+    /// See [`WitnessCore::is_awake`].
     pub fn is_awake(&self) -> bool {
-        self.catch_up.is_awake()
+        self.core.is_awake()
     }
 
     /// Whether it is awake, and waits for nobody to finish anything.
     pub fn is_settled(&self) -> bool {
-        self.is_awake() && self.copyist.is_none() && self.nudges.is_empty()
+        self.core.is_awake() && self.copyist.is_none() && self.nudges.is_empty()
     }
 
     /// Has it compare its log with a peer's soon.
@@ -157,31 +139,10 @@ impl Witness {
         self.ward
     }
 
-    /// For an auditor: what stands in for the certificates that have been dropped.
-    pub fn closed_books(&self) -> Option<&ClosedBooks> {
-        self.books.closed()
-    }
-
-    /// For an auditor: the certificates of this ward's own batches in one stretch of the log, and its bypasses, in order.
-    pub fn own_records(
-        &self,
-        from: Position,
-        until: Position,
-    ) -> impl Iterator<Item = (&RecordKey, &Record)> {
-        let (from, until) = (from.min(until).min(LOG_END), until.min(LOG_END));
-        let records =
-            self.books.stretch(from, Some(until)).filter_map(|key| Some((key, self.books.record(key)?)));
-        records.filter(|(_, record)| match record {
-            Record::Certificate(certificate) => certificate.batch.ward == self.ward,
-            Record::Statement(_) => false,
-            Record::Bypass(_) => true,
-        })
-    }
-
     /// A message that was sent to this relay. It may be for another of the relay's wards.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) {
         if let Message::Reported { reports } = message {
-            return self.hear_of_deadlock(turn, reports);
+            return self.core.hear_of_deadlock(&turn.context(), reports);
         } else if !self.is_for_this_ward(turn, message) {
             return;
         }
@@ -202,12 +163,12 @@ impl Witness {
         match message {
             Message::Submit { submission } => self.begin_tour(turn, submission, from),
             Message::Missed { payer, seq } => {
-                let key = self.books.settling(payer, seq).next();
-                self.tell(turn, from, key.filter(|_| seq < self.books.account(payer).next));
+                let key = self.core.books().settling(payer, seq).next();
+                self.tell(turn, from, key.filter(|_| seq < self.core.books().account(payer).next));
             }
             Message::Open { opening } => self.begin_inquiry(turn, opening, from),
             Message::WantPaper { payer, seq, round } => {
-                if let Some(submission) = self.locks.paper_behind(payer, seq, round).cloned() {
+                if let Some(submission) = self.core.locks().paper_behind(payer, seq, round).cloned() {
                     turn.send(from, Urgency::Payment, &Message::Paper { submission });
                 }
             }
@@ -257,7 +218,7 @@ impl Witness {
             Message::WantTotals { until, page, .. } => self.give_page(turn, peer, until, page),
             Message::Totals { until, page, bytes, .. } => self.hear_page(turn, peer, until, page, &bytes),
             Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
-            Message::Awake { .. } => self.catch_up.hear_awake(turn, peer),
+            Message::Awake { .. } => self.hear_awake(turn, peer),
             Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
             Message::Fetch { is_waking, salt, records, papers, .. } => {
                 self.answer_fetch(turn, peer, is_waking, salt, &records, &papers)
@@ -368,7 +329,7 @@ impl Witness {
                 turn.charter.member(opening.payer).ward
             }
 
-            Message::Show { record } => return self.books.is_concerned(record, turn.charter),
+            Message::Show { record } => return self.core.books().is_concerned(record, turn.charter),
             _ => return false,
         };
         ward == self.ward
@@ -376,40 +337,32 @@ impl Witness {
 
     /// Enters a record in the books if it is new and proves something, and says whether it did.
     fn learn(&mut self, turn: &mut Turn, record: Record) -> bool {
-        let key = record.key();
-        let is_known = self.books.record(&key).is_some() || self.books.has_outlived(&record);
-        if is_known || !record.is_proof(turn.charter, turn.verifier) {
+        let verified = self.core.lacks(&record).then(|| record.verify(turn.charter, turn.verifier)).flatten();
+        let Some(givers) = verified.and_then(|it| self.core.learn(&mut turn.context(), it)) else {
             return false;
-        }
-        let batch = match &record {
-            Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
-                self.check_memory(turn, certificate);
-                Some(certificate.batch.clone())
-            }
-            _ => None,
         };
-        let bypass = if let Record::Bypass(it) = &record { Some(it.clone()) } else { None };
-        self.books.enter(key, record, turn.charter, &mut turn.effects.writes);
-        if let Some(bypass) = bypass {
-            self.locks.release(&self.books, turn.writes());
-            self.watch(turn, bypass.0.payer);
-            bypass.undecided().iter().for_each(|order| ask_payee(turn, order));
+        self.follow_comparisons(turn.now);
+        match &record {
+            Record::Bypass(bypass) => {
+                self.watch(turn, bypass.0.payer);
+                bypass.undecided().iter().for_each(|order| ask_payee(turn, order));
+            }
+            Record::Certificate(Certificate { batch, .. }) if batch.ward == self.ward => {
+                self.lobby.hear_end(batch.reference());
+                self.hearsay.note_sealed(turn.now, batch.reference(), record.key());
+                batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+                self.note_payees(turn, batch);
+            }
+            Record::Certificate(_) | Record::Statement(_) => {}
         }
-        if let Some(batch) = batch {
-            self.locks.release(&self.books, turn.writes());
-            self.lobby.hear_end(batch.reference());
-            self.hearsay.note_sealed(turn.now, batch.reference(), key);
-            batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
-            self.note_payees(turn, &batch);
-        }
-        self.note_record(turn, &key);
+        self.take_stock(turn, givers);
         self.resume_tours(turn);
         true
     }
 
     /// For a member whose takings seem to fall short.
     fn ask_after_undecided(&self, turn: &mut Turn, payee: MemberId) {
-        self.books.undecided_to(payee).for_each(|order| ask_payee(turn, order));
+        self.core.books().undecided_to(payee).for_each(|order| ask_payee(turn, order));
     }
 
     fn seat_of(&self, address: Address) -> Option<Seat> {

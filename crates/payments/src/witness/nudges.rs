@@ -47,14 +47,14 @@ impl Nudges {
 
 impl Witness {
     pub(super) fn watch_all(&mut self, turn: &Turn) {
-        let payers: BTreeSet<_> = self.books.accounts().chain(self.locks.payers()).collect();
+        let payers: BTreeSet<_> = self.core.books().accounts().chain(self.core.locks().payers()).collect();
         payers.into_iter().for_each(|payer| self.watch(turn, payer));
     }
 
     /// Starts or stops watching an account, after anything has happened to it.
     pub(super) fn watch(&mut self, turn: &Turn, payer: MemberId) {
-        let account = self.books.account(payer);
-        let seq = if self.locks.is_open(payer) {
+        let account = self.core.books().account(payer);
+        let seq = if self.core.locks().is_open(payer) {
             account.next
         } else if account.guest_was_last {
             account.next - 1
@@ -75,15 +75,15 @@ impl Witness {
     pub(super) fn name_a_gap(&self, turn: &mut Turn, from: Address, shown: &Certificate) {
         let is_senders = |order: &&Order| from.handset() == Some(turn.charter.member(order.payer).handset);
         let is_held = shown.batch.ward == self.ward
-            && self.books.record(&Record::Certificate(shown.clone()).key()).is_some();
+            && self.core.books().record(&Record::Certificate(shown.clone()).key()).is_some();
         if !is_held || !self.is_awake() || turn.is_queueing() || turn.is_any_jam_on() {
             return;
         }
         for Order { payer, seq: last, .. } in
             Vec::from_iter(shown.batch.orders.iter().filter(is_senders).copied())
         {
-            let gaps =
-                (self.books.account(payer).next..last).filter(|&it| self.books.settled(payer, it).is_none());
+            let gaps = (self.core.books().account(payer).next..last)
+                .filter(|&it| self.core.books().settled(payer, it).is_none());
             // By chance, since one that nobody holds must not hide the rest.
             if let Some(&seq) = Vec::from_iter(gaps.take(GAPS_MAX)).choose(turn.dice) {
                 return turn.send(from, Urgency::Text, &Message::Lacking { payer, seq });
@@ -104,7 +104,7 @@ impl Witness {
             let handset = Address::Handset(turn.charter.member(payer).handset);
             turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
             if watch.sent > 0 && !turn.is_queueing() && !turn.is_any_jam_on() {
-                let voted = self.locks.voted().filter(|it| (it.payer, it.seq) == (payer, watch.seq));
+                let voted = self.core.locks().voted().filter(|it| (it.payer, it.seq) == (payer, watch.seq));
                 BTreeSet::from_iter(voted).into_iter().for_each(|order| ask_payee(turn, order));
             }
             watch.due = now + AGAIN.after(watch.sent);

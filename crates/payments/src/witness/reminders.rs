@@ -131,7 +131,7 @@ impl Witness {
     fn review_unconfirmed(&mut self, turn: &mut Turn) -> BTreeMap<MemberId, BTreeSet<Payment>> {
         let (mut unconfirmed, mut confirmed) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         let payments =
-            self.books.unreceipted().filter_map(|(it, _)| Some((it.payment()?.0, (it.payer, it.seq))));
+            self.core.books().unreceipted().filter_map(|(it, _)| Some((it.payment()?.0, (it.payer, it.seq))));
         let returns = (turn.charter.returns().into_iter())
             .filter(|&(member, _)| turn.charter.member(member).ward == self.ward)
             .map(|(member, amendment)| (member, news_of_return(member, amendment)));
@@ -165,14 +165,14 @@ impl Witness {
         for (payment, _) in self.reminders.kept.extract_if(.., |&(payer, _), _| !is_own(payer)) {
             KEPT.remove(turn.writes(), &(ward, payment));
         }
-        for order in self.books.settled_orders().filter(|order| is_own(order.payer)) {
+        for order in self.core.books().settled_orders().filter(|order| is_own(order.payer)) {
             let payment = (order.payer, order.seq);
             if let Some((payee, _)) = order.payment()
                 && turn.charter.has_left(payee)
                 && self.wait_to_remind(turn, payee).is_some()
                 && !self.reminders.confirmed.contains(&payment)
                 && !self.reminders.kept.contains_key(&payment)
-                && let Some(record) = self.books.certificate(order.payer, order.seq)
+                && let Some(record) = self.core.books().certificate(order.payer, order.seq)
             {
                 let row = (payee, record.clone());
                 KEPT.put(turn.writes(), &(self.ward, payment), &row);
@@ -236,7 +236,7 @@ impl Witness {
 
     fn record_to_show(&self, payment @ (payer, seq): Payment) -> Option<&Record> {
         let kept = self.reminders.kept.get(&payment).map(|(_, record)| record);
-        kept.or_else(|| self.books.certificate(payer, seq))
+        kept.or_else(|| self.core.books().certificate(payer, seq))
     }
 
     /// What is lacking is asked about again at once, for as long as each answer lacks less than the last.
@@ -249,7 +249,7 @@ impl Witness {
     ) {
         let member = turn.charter.member(payee);
         let Some(asked) = self.reminders.payees.get_mut(&payee).filter(|it| it.tries > 0) else { return };
-        if tag != reminder_tag(&self.secret, &member.key, &asked.question, lacking, turn.charter) {
+        if tag != reminder_tag(&self.agreement, &member.key, &asked.question, lacking, turn.charter) {
             // The payee may have missed this relay's replacement, and nothing else would tell it.
             if asked.tries > asked.warned_until {
                 (asked.due, asked.warned_until) = (asked.due.min(turn.now + AMENDING), asked.tries + 1);

@@ -9,7 +9,7 @@ use harrow_charter::{Address, MemberId, QUORUM, Urgency};
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{Message, Trip};
-use crate::papers::{Figures, Marks, Order, Record, Reference, Scope, Seats, Stamp, Statement, Wire};
+use crate::papers::{Marks, Order, Record, Reference, Scope, Seats, Stamp, Statement, Wire};
 use crate::turn::Turn;
 
 /// After this many fresh starts the asker is left to ask again.
@@ -20,8 +20,6 @@ const ERRAND_SPELL: Duration = Duration::from_secs(600);
 const BACKLOG_SPELL: Duration = Duration::from_secs(4 * 3600);
 /// A batch that is stamped within this of the date, which can go back, is left to its own clerk.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
-/// What a lying witness adds to a member's takings.
-const INFLATION: i128 = 1_000_000;
 
 /// What travels with a draft.
 pub(super) struct Errand {
@@ -43,53 +41,13 @@ impl Witness {
     ) {
         let Some(trip) = self.begin_trip(turn, Some(Aside::Draft)) else { return };
         self.ask_after_undecided(turn, member);
-        let sought = if turn.charter.member(member).ward == self.ward { sought } else { Marks::default() };
-        let mut figures = self.figures(member, Scope::of(challenge), sought);
-        if self.is_lying() {
-            (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
-        }
         let errand = Errand { asker, trip, redrafts: 0, is_urgent };
-        let statement = Statement { sought, ..Statement::unsigned(self.ward, member, challenge, figures) };
+        let statement = self.core.draft_statement(member, challenge, sought, turn.charter);
         self.review_statement(turn, statement, errand);
     }
 
-    fn figures(&self, member: MemberId, scope: Scope, sought: Marks) -> Figures {
-        let (takings, resume_at) = (self.books.paid_to(member), self.books.resume_at(member, sought));
-        let carried = self.books.carried(member);
-        let voted = if scope == Scope::Certificates { 0 } else { self.locks.voted_to(member, &self.books) };
-        Figures {
-            least: takings.certified,
-            most: takings.certified + voted,
-            until: takings.until.max(self.closed_takings_until(member)),
-            resume_at,
-            spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
-            closed: (carried.open_from, carried.spent),
-            takeovers: self.books.closed_takeovers(member),
-        }
-    }
-
-    /// The least change to `drafted` that this witness can put its name to.
-    fn widened(&self, member: MemberId, scope: Scope, sought: Marks, drafted: Figures) -> Figures {
-        let own = self.figures(member, scope, sought);
-        let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent)
-            && drafted.resume_at <= own.resume_at;
-        let Figures { resume_at, spent, .. } = if agrees { drafted } else { own };
-        // A witness can have searched only the numbers that it has not closed, so after a search all must agree on those.
-        let may_state_closed = drafted.closed == own.closed || !sought.is_empty();
-        let Figures { closed, takeovers, .. } = if may_state_closed { own } else { Figures::default() };
-        Figures {
-            least: drafted.least.min(own.least),
-            most: drafted.most.max(own.most),
-            until: drafted.until.max(own.until),
-            resume_at,
-            spent,
-            closed,
-            takeovers,
-        }
-    }
-
     pub(super) fn review_statement(&mut self, turn: &mut Turn, mut statement: Statement, mut errand: Errand) {
-        let Statement { member, challenge, figures: drafted, sought, .. } = statement;
+        let Statement { member, challenge, .. } = statement;
         let left_out = Scope::left_out(challenge);
         if left_out.iter().any(|seat| seat == self.seat || statement.endorsement.signers.contains(seat)) {
             return;
@@ -100,30 +58,11 @@ impl Witness {
         if scope == Scope::Certificates && self.is_awake() {
             self.finish_abandoned(turn, member, errand.asker);
         }
-        let stands_aside = scope == Scope::NonVoters && self.locks.voted_to(member, &self.books) > 0;
-        if self.is_awake() && !stands_aside || self.is_lying() {
-            // Figures that nobody has signed, or whose signature is false, deserve no weight.
-            let is_signed = statement.is_genuine(turn.charter, turn.verifier);
-            // Nor does one signer's claim to certificates that this witness knows nothing of. If it is true, later
-            // signers widen the figures again. If not, one liar would spoil every statement that it begins.
-            let is_lone_claim = statement.endorsement.count() == 1
-                && drafted.least > self.figures(member, scope, sought).most;
-            let figures = match (self.is_lying(), is_signed && !is_lone_claim) {
-                (true, _) => drafted,
-                (false, true) => self.widened(member, scope, sought, drafted),
-                (false, false) => self.figures(member, scope, sought),
-            };
-            if figures != drafted || !is_signed {
-                if statement.endorsement.count() > 0 {
-                    self.catch_up.suspect_gap(turn);
-                    errand.redrafts = errand.redrafts.saturating_add(1);
-                    errand.trip.visited =
-                        statement.endorsement.signers.iter().fold(errand.trip.visited, Seats::without);
-                }
-                statement =
-                    Statement { sought, ..Statement::unsigned(self.ward, member, challenge, figures) };
-            }
-            statement.sign(self.seat, &self.secret, turn.charter);
+        let overruled = self.core.attest(&turn.context(), &mut statement);
+        if overruled.count() > 0 {
+            self.catch_up.suspect_gap(turn);
+            errand.redrafts = errand.redrafts.saturating_add(1);
+            errand.trip.visited = overruled.iter().fold(errand.trip.visited, Seats::without);
         }
         errand.trip = errand.trip.past(self.seat);
         let [a, b, c, d] = (challenge ^ member.0).to_le_bytes();
@@ -150,7 +89,7 @@ impl Witness {
         let Errand { asker, trip, redrafts, is_urgent } = *errand;
         let draft = Message::Draft { statement: statement.clone(), asker, trip, redrafts, is_urgent };
         let key =
-            self.secret.shared_with(&turn.charter.relay(self.seats[self.seat]).key, "harrow 2027 detour");
+            self.agreement.shared_with(&turn.charter.relay(self.seats[self.seat]).key, "harrow 2027 detour");
         Reference::of(blake3::keyed_hash(&key, &draft.to_bytes(turn.charter)).as_bytes())
     }
 
@@ -158,12 +97,12 @@ impl Witness {
     /// Anyone may be the clerk of what payers have signed for the first round, and the clerk chooses the stamp.
     fn finish_abandoned(&mut self, turn: &mut Turn, member: MemberId, clerk: Address) {
         let is_owed = |order: &&Order| order.payment().is_some_and(|(payee, _)| payee == member);
-        let payers = BTreeSet::from_iter(self.locks.voted().filter(is_owed).map(|order| order.payer));
+        let payers = BTreeSet::from_iter(self.core.locks().voted().filter(is_owed).map(|order| order.payer));
         // It is rounded, so that the voters which one draft passes send the same batch.
         let date = turn.date().as_secs();
         let stamp = Stamp::at(Time::from_secs(date - date % ABANDONED_AFTER.as_secs()));
         for payer in payers {
-            let paper = self.locks.paper_behind(payer, self.books.account(payer).next, 0);
+            let paper = self.core.locks().paper_behind(payer, self.core.books().account(payer).next, 0);
             let Some(mut submission) =
                 paper.filter(|it| turn.date().abs_diff(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
             else {

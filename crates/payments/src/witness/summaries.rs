@@ -18,7 +18,6 @@ use rand::Rng;
 use super::Witness;
 use crate::message::{Checksum, Message, Nonce, Summary};
 use crate::papers::Wire;
-use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 
 /// As many members as can be named in one frame. Further questions that would have to wait are dropped.
@@ -171,11 +170,9 @@ impl Witness {
     pub(super) fn handle_counterpart(&mut self, turn: &mut Turn, from: Address, message: &Message) {
         match *message {
             Message::AskPaid { asker, nonce, is_urgent, ref members, .. }
-                if self.is_awake()
-                    && members.len() <= ASKERS_MAX
-                    && from == self.counterpart(turn, asker) =>
+                if members.len() <= ASKERS_MAX && from == self.counterpart(turn, asker) =>
             {
-                let mut paid = self.totals(&turn.charter.ward(asker).members);
+                let Some(mut paid) = self.totals(&turn.charter.ward(asker).members) else { return };
                 let is_whole = paid.len() <= TOTALS_IN_FRAME.max(READ_AHEAD * members.len());
                 paid.retain(|(member, _)| is_whole || members.contains(member));
                 let tag = self.paid_tag(turn, asker, self.ward, (nonce, members), (is_whole, &paid));
@@ -218,7 +215,7 @@ impl Witness {
             Message::AskPaid { ward: payer, asker, nonce, is_urgent: false, members: members.into() },
             Message::Paid { ward: asker, payer, tag: nonce, is_whole, paid: paid.into() },
         ];
-        let key = self.secret.shared_with(&charter.relay(other).key, "harrow 2027 totals");
+        let key = self.agreement.shared_with(&charter.relay(other).key, "harrow 2027 totals");
         Nonce::tag(&key, &said.map(|it| it.to_bytes(charter)).concat())
     }
 
@@ -226,29 +223,25 @@ impl Witness {
         Address::Relay(turn.charter.ward(ward).seats[self.seat])
     }
 
-    /// What this ward has paid a member or voted to. A liar denies it all, which would leave an old backup in peace.
-    fn total(&self, member: MemberId) -> Checksum {
-        let total = self.books.paid_to(member).certified + self.locks.voted_to(member, &self.books);
-        Checksum::of(if self.is_lying() { 0 } else { total })
-    }
-
-    fn totals(&self, members: &[MemberId]) -> Vec<(MemberId, Checksum)> {
-        members.iter().map(|&it| (it, self.total(it))).filter(|(_, it)| *it != Checksum::of(0)).collect()
+    /// Those that are not zero. `None` while the witness is waking.
+    fn totals(&self, members: &[MemberId]) -> Option<Vec<(MemberId, Checksum)>> {
+        let total = |&member| Some((member, Checksum::of(self.core.paid_or_voted(member)?)));
+        members.iter().map(total).filter(|it| it.is_none_or(|(_, sum)| sum != Checksum::of(0))).collect()
     }
 
     /// Says whether it did: it waits for every ward's total until the asker's time is up.
     fn answer_summary(&self, turn: &mut Turn, member: MemberId, asker: &Asker) -> bool {
+        let Some(used) = self.core.numbers_used(member) else { return false };
         let of_ward = |ward| match ward == self.ward {
-            true => Some(self.total(member)),
+            true => self.core.paid_or_voted(member).map(Checksum::of),
             false => self.summaries.cached(ward, member, asker.since),
         };
         let paid: Vec<_> = (0..turn.charter.wards.len()).map(WardId::at).map(of_ward).collect();
         if paid.contains(&None) && turn.now < asker.until {
             return false;
         }
-        let used = self.books.account(member).next.saturating_add(Seq::from(self.locks.is_open(member)));
-        let summary = Summary { used: if self.is_lying() { 0 } else { used }, paid };
-        let key = Summary::key(&self.secret, &turn.charter.member(member).key);
+        let summary = Summary { used, paid };
+        let key = Summary::key(&self.agreement, &turn.charter.member(member).key);
         let tag = summary.tag(&key, member, asker.question, turn.charter);
         turn.send(
             asker.address,

@@ -51,10 +51,10 @@ impl Witness {
     }
 
     pub(super) fn want_account(&self, payer: MemberId) -> Want {
-        let mut latest = self.books.latest_takings(payer).map(|key| key.hash[0]);
+        let mut latest = self.core.books().latest_takings(payer).map(|key| key.hash[0]);
         Want::Account(
             payer,
-            self.books.account(payer).next,
+            self.core.books().account(payer).next,
             Reference(core::array::from_fn(|_| latest.next().unwrap_or(0))),
         )
     }
@@ -91,8 +91,8 @@ impl Witness {
             Want::Account(payer, next, held) => return self.account_answers(payer, next, held),
             Want::Seal(batch) | Want::Batch(batch) => batch,
         };
-        let answer = match (want, self.hearsay.certificate(batch, &self.books)) {
-            (Want::Seal(_), _) => self.hearsay.seal(batch, &self.books).map(|tally| Message::Seal {
+        let answer = match (want, self.hearsay.certificate(batch, self.core.books())) {
+            (Want::Seal(_), _) => self.hearsay.seal(batch, self.core.books()).map(|tally| Message::Seal {
                 ward: self.ward,
                 batch,
                 tally: tally.clone(),
@@ -105,17 +105,17 @@ impl Witness {
                 .hearsay
                 .submission(batch)
                 .cloned()
-                .map(|(submission, clerk)| Message::Call { submission, clerk }),
+                .map(|(submission, clerk)| Message::Call { submission: submission.into_inner(), clerk }),
         };
         answer.into_iter().collect()
     }
 
     fn account_answers(&self, payer: MemberId, next: Seq, held: Reference) -> Vec<Message> {
-        let mut keys: BTreeSet<_> = self.books.settling(payer, next).take(2).collect();
+        let mut keys: BTreeSet<_> = self.core.books().settling(payer, next).take(2).collect();
         if keys.is_empty() {
-            keys.extend(self.books.latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
+            keys.extend(self.core.books().latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
         }
-        let records = keys.iter().filter_map(|key| self.books.record(key));
+        let records = keys.iter().filter_map(|key| self.core.books().record(key));
         records.map(|record| Message::Show { record: record.clone() }).collect()
     }
 }

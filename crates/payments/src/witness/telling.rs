@@ -22,7 +22,7 @@ pub struct Told(VecDeque<(RecordKey, Address, Time)>);
 impl Witness {
     pub(super) fn tell(&mut self, turn: &mut Turn, to: Address, keys: impl IntoIterator<Item = RecordKey>) {
         for key in keys {
-            let Some(record) = self.books.record(&key) else { continue };
+            let Some(record) = self.core.books().record(&key) else { continue };
             let is_called_out = matches!(record, Record::Certificate(it) if it.batch.is_from_market());
             let would_reach = |earlier: Address| match (earlier, to) {
                 (Address::HandsetAt { near: there, .. }, Address::HandsetAt { near, .. })

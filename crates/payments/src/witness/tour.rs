@@ -14,12 +14,9 @@ use harrow_base::Duration;
 use harrow_charter::{Address, QUORUM, Urgency};
 
 use super::guests::{Guest, HOLD, Wait};
-use super::terms::Footing;
 use super::{RECORDS_PER_ANSWER, Witness};
 use crate::message::{Message, Spare, Step, Want};
-use crate::papers::{
-    Closing, Objections, Order, Phase, RecordKey, Reference, Seat, Seats, Submission, Tally,
-};
+use crate::papers::{Objections, Order, Phase, RecordKey, Reference, Seat, Seats, Submission, Tally};
 use crate::rules::Objection;
 use crate::turn::Turn;
 
@@ -45,7 +42,7 @@ impl Witness {
         if self.hearsay.is_touring_since(batch, turn.now - ECHO) {
             return;
         }
-        if let Some(certificate) = self.hearsay.certificate(batch, &self.books) {
+        if let Some(certificate) = self.hearsay.certificate(batch, self.core.books()) {
             return turn.send(
                 clerk,
                 Urgency::Payment,
@@ -57,7 +54,7 @@ impl Witness {
                 },
             );
         }
-        if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.is_lying() {
+        if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.core.is_lying() {
             return;
         }
         self.lobby.admit(turn.now, batch);
@@ -77,6 +74,7 @@ impl Witness {
                 prevotes: None,
             };
             if let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() {
+                let submission = submission.into_inner();
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Call { submission, clerk });
                 self.hearsay.note_call(turn.now, batch);
             }
@@ -86,9 +84,9 @@ impl Witness {
 
     /// Whoever asks about a settled number is told how it was settled. Says whether that was all but a few.
     fn answer_settled(&mut self, turn: &mut Turn, orders: &[Order], clerk: Address) -> bool {
-        let settled = orders.iter().filter(|order| order.seq < self.books.account(order.payer).next);
+        let settled = orders.iter().filter(|order| order.seq < self.core.books().account(order.payer).next);
         let keys: Vec<_> =
-            settled.filter_map(|order| self.books.settling(order.payer, order.seq).next()).collect();
+            settled.filter_map(|order| self.core.books().settling(order.payer, order.seq).next()).collect();
         let is_wanted = |key: &&RecordKey| {
             keys.len() == orders.len()
                 || keys.iter().filter(|other| other == key).count() > 1
@@ -104,7 +102,7 @@ impl Witness {
         // A payer can use a certificate only for its open number, so those for the rest of a chain go last.
         let firsts = orders.chunk_by(|one, next| one.payer == next.payer).map(|chain| &chain[0]);
         let firsts =
-            BTreeSet::from_iter(firsts.filter_map(|it| self.books.settling(it.payer, it.seq).next()));
+            BTreeSet::from_iter(firsts.filter_map(|it| self.core.books().settling(it.payer, it.seq).next()));
         let answers = wanted.intersection(&firsts).chain(wanted.difference(&firsts));
         self.tell(turn, clerk, answers.copied().take(most));
         orders.len() - keys.len() <= orders.len() / STRAGGLERS_ONE_IN
@@ -121,7 +119,7 @@ impl Witness {
         step.tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
         self.guests.hear_step(&step);
         self.note_means(turn, &step);
-        if self.hearsay.certificate(batch, &self.books).is_none() {
+        if self.hearsay.certificate(batch, self.core.books()).is_none() {
             self.lobby.hear_of_tour(turn.now, batch);
         }
         let place = step.takers.iter().position(|&seat| seat == self.seat);
@@ -164,22 +162,22 @@ impl Witness {
     }
 
     fn send_step(&self, turn: &mut Turn, to: Address, step: Step) {
-        let step = Step { is_from_waking: !self.is_awake() && !self.is_lying(), ..step };
+        let step = Step { is_from_waking: !self.is_awake() && !self.core.is_lying(), ..step };
         turn.send(to, Urgency::Payment, &Message::Tour { ward: self.ward, step });
     }
 
     /// Votes and sends a tour on, once this seat has all that it needs or can get.
     fn entertain(&mut self, turn: &mut Turn, mut guest: Guest) {
         let batch = guest.step.batch;
-        let is_able = (self.is_awake() || self.is_lying()) && turn.carrier.reserve() >= STEP_RESERVE;
+        let is_able = (self.is_awake() || self.core.is_lying()) && turn.carrier.reserve() >= STEP_RESERVE;
         // A branch that went on after the seal would find every order settled, and might bring the clerk that instead.
-        let is_sealed = self.hearsay.certificate(batch, &self.books).is_some();
+        let is_sealed = self.hearsay.certificate(batch, self.core.books()).is_some();
         if is_sealed && guest.from.is_some() || guest.has_others() && !is_able {
             return;
         }
-        let submission = self.hearsay.submission(batch).map(|(submission, _)| submission.clone());
-        let submission = submission.filter(|it| self.hearsay.is_genuine(turn, it));
-        let Some(submission) = submission.filter(|it| !Closing::is_misdated(it.batch.stamp, turn.date()))
+        let submission = self.hearsay.submission(batch).and_then(|(it, _)| self.hearsay.verify(turn, it));
+        let Some(submission) =
+            submission.filter(|it| self.core.is_in_order(it.as_ref(), turn.charter, turn.date()))
         else {
             return self.do_without_batch(turn, guest);
         };
@@ -189,16 +187,13 @@ impl Witness {
         let Guest { from, mut step, .. } = guest;
         // By a seat that could not get the batch. It gains no vote here, and must go on all the same.
         let is_handed_back = step.trip.visited.contains(self.seat) && step.takers.is_empty();
-        let is_sound =
-            |phase, it: &Tally| it.is_genuine(phase, &submission.batch, turn.charter, turn.verifier);
-        let has_false_prevotes = step.prevotes.take_if(|it| !is_sound(Phase::Prevote, it)).is_some();
-        let phase = step.phase(&submission.batch);
-        if has_false_prevotes || !is_sound(phase, &step.tally) {
-            (step.tally, step.trip.visited) = (Tally::default(), from.into_iter().collect());
+        let cast =
+            self.core.vote(&mut turn.context(), submission.as_ref(), &mut step.prevotes, &mut step.tally);
+        if cast.is_new_tally {
+            step.trip.visited = from.into_iter().collect();
         }
-        let submission = Submission { prevotes: step.prevotes.clone(), ..submission };
-        if let Some(objections) = self.weigh(turn, phase, &submission) {
-            step.tally.sign_in(phase, &submission.batch, self.seat, objections, &self.secret, turn.charter);
+        if let Some(objections) = &cast.objections {
+            self.follow_up_votes(turn, &submission, objections);
         }
         step.trip = step.trip.past(self.seat);
         if self.is_awake() {
@@ -210,23 +205,11 @@ impl Witness {
         }
     }
 
-    /// Casts this seat's votes or prevotes, and returns what it turned down. `None` while it is waking.
-    fn weigh(&mut self, turn: &mut Turn, phase: Phase, submission: &Submission) -> Option<Objections> {
-        if self.is_lying() || !self.is_awake() {
-            return self.is_lying().then(Objections::new);
-        }
-        let (books, writes) = (&mut self.books, &mut turn.effects.writes);
-        let objections = match phase {
-            Phase::Prevote => {
-                self.locks.prevote(submission, |_| Footing::Signed, books, turn.charter, writes)
-            }
-            Phase::Vote => self.locks.vote(submission, |_| Footing::Signed, books, turn.charter, writes),
-        };
+    fn follow_up_votes(&mut self, turn: &mut Turn, submission: &Submission, objections: &Objections) {
         submission.batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
         for (&place, _) in objections.iter().filter(|(_, it)| **it == Objection::Funds) {
             self.ask_after_undecided(turn, submission.batch.orders[usize::from(place)].payer);
         }
-        Some(objections)
     }
 
     /// The seat at which the prevotes end casts the first vote. Seats that the first lap got nothing from are left out.
@@ -261,11 +244,11 @@ impl Witness {
         let tally = &guest.step.tally;
         let wants: Vec<_> = (submission.batch.orders.iter().enumerate())
             .filter(|(place, _)| {
-                self.is_awake() && !self.is_lying() && submission.batch.before(*place).is_none()
+                self.is_awake() && !self.core.is_lying() && submission.batch.before(*place).is_none()
             })
             .filter(|(place, _)| tally.votes.is_empty() || tally.backers(*place).count() > 0)
             .filter(|(_, order)| {
-                let verdict = self.books.admits(order, &[], submission.is_under_way(), turn.charter);
+                let verdict = self.core.books().admits(order, &[], submission.is_under_way(), turn.charter);
                 matches!(verdict, Err(Objection::Behind | Objection::Funds))
             })
             .map(|(_, order)| self.want_account(order.payer))
@@ -289,7 +272,7 @@ impl Witness {
         let (batch, ward) = (step.batch, self.ward);
         let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
         let phase = step.phase(&submission.batch);
-        let submission = Submission { prevotes: step.prevotes.clone(), ..submission };
+        let submission = Submission { prevotes: step.prevotes.clone(), ..submission.into_inner() };
         let wanted = (0..submission.batch.orders.len())
             .filter(|&place| submission.lacks_clearance(place) == (phase == Phase::Prevote))
             .map(|place| QUORUM.saturating_sub(step.tally.backers(place).count()));

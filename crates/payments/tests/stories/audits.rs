@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Address, QUORUM};
+use harrow_ledger::audit::{audit, certificates};
 use harrow_ledger::papers::{Certificate, Objections, Order, Record, Tally};
-use harrow_payments::audit::{audit, certificates};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_steward::desk::reckon;

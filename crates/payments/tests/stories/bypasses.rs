@@ -6,12 +6,12 @@ use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, SEATS};
+use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
 use harrow_ledger::papers::{
     Batch, Bypass, Certificate, Clearance, Grounds, Mark, Opening, Order, Record, Reports, Stamp, Submission,
 };
 use harrow_ledger::rules::{FINISHING_ROUND, LAST_ROUND, Report, Round};
-use harrow_payments::audit::{chained_votes, closed_books, open_votes};
-use harrow_payments::make_room_for_prevotes;
+use harrow_ledger::witness::make_room_for_prevotes;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused};
 use harrow_payments::wallet::{Waiting, mark_as_restored};

@@ -2,11 +2,11 @@ use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId, WardId};
+use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
     ClosedBooks, Closing, Deed, Figures, Marks, Order, Record, SignedOrder, Stamp, Statement, Submission,
     Wire,
 };
-use harrow_payments::audit::{certificates, closed_books, open_votes};
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_payments::wallet::{PaidFor, Waiting, drop_old_horizons, mark_as_restored};

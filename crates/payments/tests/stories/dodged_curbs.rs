@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use harrow_charter::stewardship::{Change, Move};
+use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Batch, Grounds, Opening, Order, Stamp, Submission};
-use harrow_payments::audit::open_votes;
 use harrow_payments::message::Message;
 
 use crate::cheats::{order, submission};

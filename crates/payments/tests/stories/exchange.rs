@@ -11,8 +11,8 @@ use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::{
     Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
 };
+use harrow_ledger::audit::{Audit, audit, certificates};
 use harrow_ledger::papers::{Order, Record, SaleNumber, Stamp, Submission, Wire};
-use harrow_payments::audit::{Audit, audit, certificates};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Sale, Till};
 use harrow_payments::wallet::{

@@ -3,12 +3,12 @@
 use harrow_base::disk::Disk;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
+use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{
     Batch, Certificate, Clearance, Endorsement, Figures, Grounds, Mark, Opening, Order, Phase, Record,
     Reports, SignedOrder, Stamp, Statement, Submission, Tally,
 };
 use harrow_ledger::rules::Report;
-use harrow_payments::audit::open_votes;
 use harrow_payments::message::{Message, Nonce, Spare, Step, Trip};
 use harrow_payments::wallet::Outcome::Completed;
 

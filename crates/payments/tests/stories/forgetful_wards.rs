@@ -4,10 +4,10 @@ use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Writes};
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, MemberId};
+use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::Record;
-use harrow_payments::audit::certificates;
+use harrow_ledger::witness::open_seats;
 use harrow_payments::message::Message;
-use harrow_payments::open_seats;
 use harrow_payments::wallet::Outcome::Completed;
 
 use crate::exchange::*;

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use harrow_base::RequestId;
 use harrow_base::disk::Disk;
 use harrow_charter::{Address, MemberId, Parcel};
+use harrow_ledger::audit::{open_prevotes, open_votes};
 use harrow_ledger::papers::{Batch, Clearance, Grounds, Mark, Order, Pledge, Stamp, Submission, Wire};
-use harrow_payments::audit::{open_prevotes, open_votes};
-use harrow_payments::message::{Lacks, Message, Nonce};
+use harrow_ledger::witness::Lacks;
+use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use itertools::Itertools;
 

@@ -4,9 +4,10 @@ use harrow_base::disk::Disk;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::stewardship::Steward;
 use harrow_charter::{Address, HandsetId};
+use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
-use harrow_payments::audit::open_votes;
-use harrow_payments::message::{Message, Nonce, Question};
+use harrow_ledger::witness::Question;
+use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::{order, signed_by, submission, submit_everywhere};

@@ -1,8 +1,8 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId};
 use harrow_charter::Address;
+use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::papers::{Deed, Figures, Record, Stamp, Statement};
-use harrow_payments::audit::{certificates, open_votes};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
 use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};

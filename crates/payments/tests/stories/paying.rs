@@ -1,6 +1,6 @@
 use harrow_base::Duration;
 use harrow_charter::{Address, SiteId};
-use harrow_payments::audit::open_votes;
+use harrow_ledger::audit::open_votes;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
 

@@ -1,8 +1,8 @@
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::{Address, MemberId};
+use harrow_ledger::audit::{certificates, chained_votes, open_votes};
 use harrow_ledger::papers::{Stamp, Submission};
-use harrow_payments::audit::{certificates, chained_votes, open_votes};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 

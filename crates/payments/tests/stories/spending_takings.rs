@@ -3,8 +3,8 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId};
 use harrow_charter::Address;
+use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::papers::{Figures, Record, Scope, Seats, Statement};
-use harrow_payments::audit::{certificates, open_votes};
 use harrow_payments::message::{Message, Trip};
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
 use harrow_payments::wallet::Waiting;

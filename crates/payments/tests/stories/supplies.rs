@@ -1,8 +1,8 @@
 //! A witness that lacks something asks all in earshot, and one answer does for them all.
 
 use harrow_charter::Address;
+use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::{Reference, Seats};
-use harrow_payments::audit::certificates;
 use harrow_payments::message::{Message, Want};
 
 use crate::exchange::*;

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::{MemberId, QUORUM, RelayId, WardId};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_prevotes, open_votes};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
-use harrow_payments::audit::{certificates, chained_votes, closed_books, open_prevotes, open_votes};
 use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
 
 use super::Coverage;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
 use harrow_charter::{MemberId, QUORUM, SEATS};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
 use harrow_ledger::papers::Order;
 use harrow_ledger::rules::Seq;
-use harrow_payments::audit::{certificates, chained_votes, closed_books, open_votes};
 use harrow_scenario::{Action, NodeId, Scenario};
 
 use crate::mischief::Prank;

@@ -15,8 +15,8 @@ use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
 use harrow_ledger::papers::{
     Bypass, Certificate, ClosedBooks, Closing, Copying, Order, Record, RecordKey, Seat, Stamp, Wire,
 };
-use harrow_payments::message::Position;
-use harrow_payments::{Backoff, Turn, position};
+use harrow_ledger::witness::{Position, position};
+use harrow_payments::{Backoff, Turn};
 
 use super::reckoning::{Audit, Verdict, reckon};
 use super::{Asker, own_relay};

@@ -9,7 +9,8 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, RelayId, SEATS, WardId};
-use harrow_payments::{Backoff, NetPosition, Turn};
+use harrow_ledger::witness::NetPosition;
+use harrow_payments::{Backoff, Turn};
 
 use super::Asker;
 use crate::message::Question;

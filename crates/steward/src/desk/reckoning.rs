@@ -7,9 +7,9 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
+use harrow_ledger::audit::{bring_forward, carried, credit_rivals};
 use harrow_ledger::papers::{ClosedBooks, Order, Record, Stamp};
 use harrow_ledger::rules::Seq;
-use harrow_payments::audit::{bring_forward, carried, credit_rivals};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Audit {

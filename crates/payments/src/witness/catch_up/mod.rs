@@ -1,31 +1,20 @@
-//! Comparing logs with peers.
+//! Comparing logs with peers: whom to ask, and when. The ledger says what a witness must have heard before it votes.
 //!
-//! A relay cannot tell that its disk was put back, so after every start it is *waking*: it neither votes
-//! nor swears until it holds every record, and has weighed every open lock, of enough peers that remember: as a
-//! rule four. `sources` says which will do.
-//!
-//! It sends one `sketch` of its log to them all. Each `answers` with the names of what it lacks, and it fetches
-//! each thing once. Once awake it does the same with one peer now and then, to pick up what it did not overhear.
+//! A waking witness sends one question to all its peers, and fetches each thing that they name once. Once awake it does
+//! the same with one peer now and then, to pick up what it did not overhear.
 
 mod answers;
 mod asking;
-mod comparison;
-mod recall;
-mod sketch;
-mod sources;
 
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{SEATS, WardId};
+use harrow_charter::SEATS;
+use harrow_ledger::witness::Sources;
 
 use self::answers::Gist;
-use self::comparison::Comparison;
-pub(crate) use self::sources::memory_on;
-pub use self::sources::{Sources, keep_only_ward, open_seats};
-use super::paper::Paper;
-use crate::message::{Memory, Question};
+use super::Witness;
 use crate::papers::{Reference, Seat};
 use crate::turn::{Backoff, Turn};
 
@@ -38,21 +27,27 @@ const ROUTINE_GAP: Duration = Duration::from_secs(3600);
 const SUSPICION_GAP: Backoff = Backoff::secs(120, 900);
 /// How long a peer is taken to be waking after it said so.
 const WAKING_MEMORY: Duration = Duration::from_secs(120);
+/// A witness that has been waking for longer tells its keeper why.
+const TROUBLE_AFTER: Duration = Duration::from_secs(1800);
+
+/// How a peer has kept the witness waiting in one comparison.
+#[derive(Default)]
+struct Wait {
+    /// Until when an answer, or what was asked for, is waited for.
+    until: Option<Time>,
+    /// Waits that have run out since the peer last gave anything.
+    silences: u32,
+    /// Answers since then.
+    fruitless: u32,
+}
 
 pub struct CatchUp {
-    memory: Memory,
     started: Time,
-    /// When it had first finished comparing with four peers.
-    heard_four_at: Option<Time>,
-    /// One for each peer while waking, one in all for a routine comparison, and otherwise none.
-    comparisons: BTreeMap<Seat, Comparison>,
-    /// The latest first, each with the peer that it was addressed to.
-    asked: VecDeque<(Question, Seat)>,
+    /// One for each of the core's comparisons.
+    waits: BTreeMap<Seat, Wait>,
     /// The peer that is sending things, and their names.
     fetching: Option<(Seat, Vec<Reference>)>,
     fetched: usize,
-    /// Genuine papers behind the peers' locks, one at most for each name that was listed.
-    papers: Vec<Paper>,
     /// When the next comparison begins, and when the last did.
     next_at: Time,
     last_began: Time,
@@ -64,18 +59,13 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(turn: &mut Turn, ward: WardId, memory: Memory) -> Self {
-        sources::save_memory(memory, ward, turn.writes());
+    pub fn new(turn: &mut Turn, is_awake: bool) -> Self {
         Self {
-            memory,
             started: turn.now,
-            heard_four_at: None,
-            comparisons: BTreeMap::new(),
-            asked: VecDeque::new(),
+            waits: BTreeMap::new(),
             fetching: None,
             fetched: 0,
-            papers: Vec::new(),
-            next_at: if memory == Memory::Checked { turn.after_about(ROUTINE_GAP) } else { turn.now },
+            next_at: if is_awake { turn.after_about(ROUTINE_GAP) } else { turn.now },
             last_began: turn.now,
             in_vain: 0,
             peers_waking_until: [Time::ZERO; SEATS],
@@ -84,24 +74,13 @@ impl CatchUp {
         }
     }
 
-    pub fn is_awake(&self) -> bool {
-        self.memory == Memory::Checked
-    }
-
     pub fn due(&self) -> Time {
-        self.comparisons.values().filter_map(|it| it.awaited_until).min().unwrap_or(self.next_at)
-    }
-
-    /// Drops the comparisons that are under way, and begins them afresh.
-    pub fn begin_again(&mut self, now: Time) {
-        if !self.comparisons.is_empty() {
-            (self.comparisons, self.fetching, self.next_at) = (BTreeMap::new(), None, now);
-        }
+        self.waits.values().filter_map(|it| it.until).min().unwrap_or(self.next_at)
     }
 
     /// Brings the next routine comparison forward.
     pub fn suspect_gap(&mut self, turn: &Turn) {
-        if self.comparisons.is_empty() {
+        if self.waits.is_empty() {
             self.next_at = self.next_at.min(
                 turn.now.max(self.last_began + turn.allow_for_queues(SUSPICION_GAP.after(self.in_vain))),
             );
@@ -116,28 +95,46 @@ impl CatchUp {
         }
     }
 
-    /// A peer that had lost its memory is worth comparing with again.
-    pub fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
-        self.note_waking(turn, peer, false);
-        if let Some(comparison) = self.comparisons.get_mut(&peer).filter(|it| it.was_in_vain()) {
-            comparison.awaited_until = Some(turn.now);
-        }
-    }
-
     pub fn is_waking(&self, now: Time, peer: Seat) -> bool {
         now < self.peers_waking_until[peer]
     }
 
     /// Waits for this peer until `until` at most.
     fn hurry(&mut self, peer: Seat, until: Time) {
-        if let Some(awaited) = self.comparisons.get_mut(&peer).and_then(|it| it.awaited_until.as_mut()) {
+        if let Some(awaited) = self.waits.get_mut(&peer).and_then(|it| it.until.as_mut()) {
             *awaited = until.min(*awaited);
         }
     }
 
-    fn end(&mut self, turn: &mut Turn) {
-        self.in_vain = if !self.is_awake() || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
-        (self.memory, self.comparisons, self.fetching) = (Memory::Checked, BTreeMap::new(), None);
-        (self.asked, self.fetched, self.next_at) = (VecDeque::new(), 0, turn.after_about(ROUTINE_GAP));
+    fn end(&mut self, turn: &mut Turn, was_waking: bool) {
+        self.in_vain = if was_waking || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
+        (self.waits, self.fetching, self.fetched) = (BTreeMap::new(), None, 0);
+        self.next_at = turn.after_about(ROUTINE_GAP);
+    }
+}
+
+impl Witness {
+    /// Whom it has caught up with so far, if it should have been awake by now.
+    pub fn overdue_waking(&self, now: Time) -> Option<Sources> {
+        let is_overdue = !self.is_awake() && now.since(self.catch_up.started) > TROUBLE_AFTER;
+        is_overdue.then(|| self.core.sources())
+    }
+
+    /// Begins afresh if the core has dropped the comparisons that were under way.
+    pub(super) fn follow_comparisons(&mut self, now: Time) {
+        let state = &mut self.catch_up;
+        if self.core.comparisons().is_empty() && !state.waits.is_empty() {
+            (state.waits, state.fetching, state.next_at) = (BTreeMap::new(), None, now);
+        }
+    }
+
+    /// A peer that had lost its memory is worth comparing with again.
+    pub(super) fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
+        self.catch_up.note_waking(turn, peer, false);
+        if let Some(wait) = self.catch_up.waits.get_mut(&peer)
+            && self.core.comparisons()[&peer].was_in_vain()
+        {
+            wait.until = Some(turn.now);
+        }
     }
 }

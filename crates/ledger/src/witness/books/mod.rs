@@ -12,7 +12,7 @@ use harrow_charter::{Amount, Charter, MemberId, WardId};
 
 use self::bypasses::Bypassed;
 pub use self::totals::CLOSED;
-use crate::message::Position;
+use super::Position;
 use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp};
 use crate::rules::{Seq, Standing};
 
@@ -58,7 +58,7 @@ pub struct Books {
 }
 
 impl Books {
-    pub fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+    pub(super) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
         let mut books = Self::carried_forward(ward, closed.remove(&ward));
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
@@ -82,7 +82,7 @@ impl Books {
     }
 
     /// Keeps a record that has been verified.
-    pub fn enter(&mut self, key: RecordKey, record: Record, charter: &Charter, writes: &mut Writes) {
+    pub(super) fn enter(&mut self, key: RecordKey, record: Record, charter: &Charter, writes: &mut Writes) {
         LOG.put(writes, &(self.ward, key), &record);
         self.apply(key, record, charter);
     }
@@ -147,7 +147,7 @@ impl Books {
     }
 
     /// One order can be certified in two batches. A statement must cover the stamps of both.
-    pub fn note_stamp(&mut self, order: &Order, payers_ward: WardId, stamp: Stamp) {
+    pub(super) fn note_stamp(&mut self, order: &Order, payers_ward: WardId, stamp: Stamp) {
         if let Some((payee, _)) = order.payment() {
             let takings = self.takings.entry((payee, payers_ward)).or_default();
             takings.until = takings.until.max(stamp);
@@ -253,7 +253,7 @@ impl Books {
         &self,
         from: Position,
         until: Option<Position>,
-    ) -> impl DoubleEndedIterator<Item = &RecordKey> {
+    ) -> impl DoubleEndedIterator<Item = &RecordKey> + Clone {
         let end = until.map_or(Bound::Unbounded, |until| Bound::Excluded(first_key_at(until)));
         self.log.range((Bound::Included(first_key_at(from)), end)).map(|(key, _)| key)
     }

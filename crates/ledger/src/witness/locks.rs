@@ -112,7 +112,7 @@ pub struct Locks {
 }
 
 impl Locks {
-    pub fn load(ward: WardId, disk: &Disk, books: &mut Books) -> Result<Self, Damaged> {
+    pub(super) fn load(ward: WardId, disk: &Disk, books: &mut Books) -> Result<Self, Damaged> {
         fn of_ward<K: Ord, V>(ward: WardId, rows: Vec<((WardId, K), V)>) -> BTreeMap<K, V> {
             rows.into_iter()
                 .filter(|((of, _), _)| *of == ward)
@@ -136,7 +136,7 @@ impl Locks {
 
     /// Prevotes on each order of a genuine submission that needs a clearance, and returns what it turned down.
     /// It takes no notice of hearsay.
-    pub fn prevote(
+    pub(super) fn prevote(
         &mut self,
         submission: &Submission,
         footing: impl Fn(&Order) -> Footing,
@@ -171,7 +171,7 @@ impl Locks {
     }
 
     /// Votes on each order of a genuine submission, and returns what it turned down.
-    pub fn vote(
+    pub(super) fn vote(
         &mut self,
         submission: &Submission,
         footing: impl Fn(&Order) -> Footing,
@@ -242,7 +242,7 @@ impl Locks {
 
     /// For a waking witness: the locks that peers are left with, by [`Open::after`], from chains that begin at a bypassed
     /// number. A paper does not show which orders its voters turned down, so each is judged as they judged it.
-    pub fn take_up_chains(
+    pub(super) fn take_up_chains(
         &mut self,
         submission: &Submission,
         footing: impl Fn(&Order) -> Footing,
@@ -289,7 +289,7 @@ impl Locks {
     /// Makes the promise that a genuine opening asks for, and returns what to report.
     /// `None` unless the number is the account's next, and the witness knows what it has voted for there.
     /// The last round is promised only if the witness has `cause`, as of a round after its latest vote.
-    pub fn promise(
+    pub(super) fn promise(
         &mut self,
         opening: &Opening,
         cause: Option<Round>,
@@ -330,7 +330,7 @@ impl Locks {
     }
 
     /// Lets go of every number that has been settled.
-    pub fn release(&mut self, books: &Books, writes: &mut Writes) {
+    pub(super) fn release(&mut self, books: &Books, writes: &mut Writes) {
         let is_settled = |payer: &MemberId, open: &Open| open.seq < books.account(*payer).next;
         let settled: Vec<_> = self.open.extract_if(.., |payer, open| is_settled(payer, open)).collect();
         for (payer, open) in settled {
@@ -356,7 +356,7 @@ impl Locks {
         self.doubts.pledges().next().is_some()
     }
 
-    pub fn weigh_doubts(
+    pub(super) fn weigh_doubts(
         &mut self,
         new: Vec<Pledge>,
         peers: &[(Seat, &[Pledge])],

@@ -16,9 +16,9 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, RelayId, WardId};
 
-use crate::message::Memory;
 use crate::papers::{Carried, Certificate, ClosedBooks, Order, Record};
 use crate::rules::{Round, Seq};
+use crate::witness::Memory;
 use crate::witness::books::{CLOSED, LOG};
 use crate::witness::catch_up::memory_on;
 use crate::witness::locks::LOCKS;

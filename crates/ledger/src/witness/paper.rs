@@ -32,6 +32,13 @@ impl Paper {
         }
     }
 
+    pub fn ward(&self, charter: &Charter) -> WardId {
+        match self {
+            Self::Submission(submission) => submission.batch.ward,
+            Self::Opening(opening) => charter.member(opening.payer).ward,
+        }
+    }
+
     pub fn orders(&self) -> &[Order] {
         match self {
             Self::Submission(submission) => &submission.batch.orders,

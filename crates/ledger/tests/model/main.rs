@@ -4,15 +4,11 @@
 //! - `liveness`: whatever is signed in later rounds, five honest witnesses can settle the number. Seven can
 //!   bypass any, and two liars cannot keep a certified value out of the bypass. A key with no rounds left can either
 //!   finish a value or bypass the number, and never both.
-//! - `chains`: at each number of a chain, a real witness acts as it does at one number alone.
 //! - `payer`: two liars cannot talk an honest payer into anything.
 //!
+//! `payments/tests/chains.rs` extends this to chains of orders.
 //! With `HARROW_LONG_MODEL=1` the searches go on for one round more, which takes minutes.
 
-mod chains;
-#[allow(dead_code)]
-#[path = "../stories/exchange.rs"]
-mod exchange;
 mod liveness;
 mod locks;
 mod payer;

@@ -5,13 +5,14 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
-use crate::message::{Fingerprint, Memory};
+use super::{Fingerprint, Memory};
+use crate::Context;
 use crate::papers::{
     Certificate, Opening, Order, Phase, Pledge, Record, RecordKey, Reference, Seat, Seats, Submission,
+    Verified,
 };
 use crate::rules::{LAST_ROUND, Round, Seq, VOUCHERS};
-use crate::turn::Turn;
-use crate::witness::Witness;
+use crate::witness::WitnessCore;
 use crate::witness::paper::{Paper, vote_name};
 use crate::witness::terms::Footing;
 
@@ -40,26 +41,32 @@ impl super::CatchUp {
     }
 }
 
-impl Witness {
-    pub(in crate::witness) fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
+impl WitnessCore {
+    /// Keeps a paper if a peer has listed it and it is genuine, and says whether it did.
+    pub fn hear_paper(&mut self, context: &Context, paper: Paper) -> bool {
         let (state, names) = (&mut self.catch_up, paper.names());
-        if state.comparisons.values().flat_map(|it| &it.papers).any(|name| names.contains(name))
-            && paper.was_genuine(self.ward, turn.charter, turn.verifier)
-        {
-            state.papers.push(paper);
-            self.take_stock(turn, Seats::default());
-        }
+        let is_kept = state.comparisons.values().flat_map(|it| &it.papers).any(|name| names.contains(name))
+            && paper.ward(context.charter) == self.ward
+            && paper.was_genuine(self.ward, context.charter, context.verifier);
+        state.papers.extend(is_kept.then_some(paper));
+        is_kept
     }
 
     /// Crosses off the peers' locks that this witness has, has a paper for, or knows to have ended. Says whose they were.
-    pub(super) fn cross_off_papers(&mut self) -> Seats {
+    /// `overheard` finds a batch that the transport holds already, which saves fetching it.
+    pub fn cross_off_papers<'a>(
+        &mut self,
+        overheard: impl Fn(Reference) -> Option<Verified<&'a Submission>>,
+    ) -> Seats {
         let state = &mut self.catch_up;
         let owed: BTreeSet<_> = state.comparisons.values().flat_map(|it| &it.papers).copied().collect();
         if owed.is_empty() {
             return Seats::default();
         }
-        for (submission, _) in owed.into_iter().filter_map(|name| self.hearsay.submission(name)) {
-            state.papers.push(Paper::Submission(Submission { prevotes: None, ..submission.clone() }));
+        for submission in owed.into_iter().filter_map(overheard).filter(|it| it.batch.ward == self.ward) {
+            state
+                .papers
+                .push(Paper::Submission(Submission { prevotes: None, ..Submission::clone(&submission) }));
         }
         let mut known: BTreeSet<_> = self.ended_locks().into_keys().collect();
         known.extend(self.locks.votes().map(|(name, _)| name));
@@ -74,7 +81,7 @@ impl Witness {
     }
 
     /// The names that locks had before their numbers were lately settled, and the records that settled them.
-    pub(super) fn ended_locks(&self) -> BTreeMap<Reference, RecordKey> {
+    pub fn ended_locks(&self) -> BTreeMap<Reference, RecordKey> {
         let (books, mut ended) = (&self.books, BTreeMap::new());
         let is_settled = |order: &Order| order.seq < books.account(order.payer).next;
         let last_of = |payer| books.settling(payer, books.account(payer).next.checked_sub(1)?).next();
@@ -147,9 +154,9 @@ impl Witness {
     }
 
     /// After a comparison.
-    pub(super) fn weigh_doubts(&mut self, turn: &mut Turn) {
+    pub(super) fn weigh_doubts(&mut self, context: &mut Context) {
         let (new, peers) = (self.catch_up.unrefuted().into_keys().collect(), self.catch_up.peers_pledges());
-        self.locks.weigh_doubts(new, &peers, &self.books, turn.writes());
+        self.locks.weigh_doubts(new, &peers, &self.books, context.writes);
     }
 
     /// Rivals that may each have five votes without a clearance, on the same conditions. Only a cheat signs such a pair.
@@ -172,7 +179,7 @@ impl Witness {
     }
 
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
-    pub(super) fn take_peers_locks(&mut self, turn: &mut Turn) {
+    pub(super) fn take_peers_locks(&mut self, context: &mut Context) {
         let (voters, contested) = (self.voters(), self.contested());
         let mut papers = core::mem::take(&mut self.catch_up.papers);
         papers.sort_by_key(|paper| {
@@ -193,7 +200,7 @@ impl Witness {
         };
         let mut submissions = Vec::new();
         for paper in papers {
-            let alone = if paper.is_genuine(turn.charter, turn.verifier) {
+            let alone = if paper.is_genuine(context.charter, context.verifier) {
                 Footing::Signed
             } else {
                 Footing::Hearsay
@@ -209,23 +216,11 @@ impl Witness {
             match paper {
                 Paper::Opening(opening) => {
                     let cause = (self.last_promisers(&opening) >= VOUCHERS).then_some(LAST_ROUND);
-                    _ = self.locks.promise(
-                        &opening,
-                        cause,
-                        &self.books,
-                        turn.charter,
-                        &mut turn.effects.writes,
-                    )
+                    _ = self.locks.promise(&opening, cause, &self.books, context.charter, context.writes)
                 }
                 Paper::Submission(it) => {
-                    self.locks.take_up_chains(
-                        &it,
-                        footing,
-                        &mut self.books,
-                        turn.charter,
-                        &mut turn.effects.writes,
-                    );
-                    self.locks.vote(&it, footing, &mut self.books, turn.charter, &mut turn.effects.writes);
+                    self.locks.take_up_chains(&it, footing, &mut self.books, context.charter, context.writes);
+                    self.locks.vote(&it, footing, &mut self.books, context.charter, context.writes);
                     submissions.push(it);
                 }
             }
@@ -236,8 +231,7 @@ impl Witness {
             let is_passed_over = |order: &Order| submission.batch.round == 0 && is_outvoted(order);
             let footing =
                 |order: &Order| if is_passed_over(order) { Footing::Hearsay } else { Footing::Recalled };
-            self.locks.prevote(&submission, footing, &self.books, turn.charter, &mut turn.effects.writes);
+            self.locks.prevote(&submission, footing, &self.books, context.charter, context.writes);
         }
-        self.locks.payers().collect::<Vec<_>>().into_iter().for_each(|payer| self.watch(turn, payer));
     }
 }

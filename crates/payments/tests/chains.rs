@@ -1,4 +1,4 @@
-//! Chained orders add nothing to what can happen at one number, so the other checks hold for them too.
+//! Chained orders add nothing to what can happen at one number, so the ledger's model checks hold for them too.
 //!
 //! By induction only one order can ever settle each earlier number: here, the one for cheese. A vote *counts* if
 //! all before it in its chain are for cheese, since no other can be part of a certificate. This puts every request,
@@ -6,18 +6,22 @@
 //! that count must be those of one ordinary lock, and its reports must show exactly that lock.
 //! The middle order for eggs is marked. It and the ballots are put forward both with a clearance and without.
 
+#[allow(dead_code)]
+#[path = "stories/exchange.rs"]
+mod exchange;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Address, Charter, QUORUM, RelayId};
+use harrow_ledger::audit::{chained_votes, open_votes};
 use harrow_ledger::papers::{
     Batch, Certificate, Deed, Grounds, Mark, Opening, Order, Phase, Record, Reports, Stamp, Submission,
     Tally, Wire,
 };
 use harrow_ledger::rules::{Lock, Report, Round, Seq};
-use harrow_payments::audit::{chained_votes, open_votes};
 use harrow_payments::message::{Message, Spare, Step, Trip};
 use harrow_payments::{Carrier, Effects, Turn, Witness};
 use itertools::Itertools;

@@ -4,7 +4,7 @@
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::Witness;
+use super::WitnessCore;
 use crate::papers::Order;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct NetPosition {
     digest: [u8; 16],
 }
 
-impl Witness {
+impl WitnessCore {
     /// `None` while the witness is waking, or has a vote open on a payment from or to the member, or one is undecided.
     pub fn net_position(&self, member: MemberId, charter: &Charter) -> Option<NetPosition> {
         let concerns =

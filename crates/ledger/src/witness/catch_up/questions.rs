@@ -5,8 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId};
 
-use super::Nonce;
-use crate::papers::{Order, Pledge, Reference, Seats, Wire};
+use crate::papers::{Nonce, Order, Pledge, Reference, Seats, Wire};
 use crate::rules::Seq;
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.

@@ -2,11 +2,9 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
-
 use super::sketch::sketch;
-use crate::message::{Fingerprint, Holding, Lacks, Memory, Nonce, Position};
-use crate::papers::{Pledge, RecordKey, Reference};
+use super::{Fingerprint, Holding, Lacks, Memory, Position};
+use crate::papers::{Nonce, Pledge, RecordKey, Reference};
 use crate::witness::books::{Books, position};
 
 /// The lengths of sketch that are tried in turn before a stretch is cut in two. Most routine comparisons find
@@ -16,7 +14,7 @@ const SKETCH_LENGTHS: [usize; 3] = [4, 22, 46];
 pub const SKETCH_LENGTH_MAX: usize = 160;
 
 pub struct Comparison {
-    /// Drawn afresh for each comparison, so that no old answer will do and nobody can make two names alike.
+    /// What the records are named by.
     pub salt: Nonce,
     /// What is still to be compared, the earliest last.
     stretches: Vec<(Position, Option<Position>)>,
@@ -31,18 +29,12 @@ pub struct Comparison {
     /// What the peer has and this witness has yet to get.
     pub records: Vec<Reference>,
     pub papers: Vec<Reference>,
-    /// Until when an answer, or what was asked for, is waited for.
-    pub awaited_until: Option<Time>,
-    /// Waits that have run out since the peer last gave anything.
-    pub silences: u32,
-    /// Answers since then.
-    pub fruitless: u32,
     /// The least that the peer has said for its own memory.
     pub memory: Memory,
 }
 
 impl Comparison {
-    pub fn new(salt: Nonce, is_waking: bool) -> Self {
+    pub(super) fn new(salt: Nonce, is_waking: bool) -> Self {
         Self {
             salt,
             stretches: [(0, None)].into(),
@@ -53,9 +45,6 @@ impl Comparison {
             locks_from: None,
             records: Vec::new(),
             papers: Vec::new(),
-            awaited_until: None,
-            silences: 0,
-            fruitless: 0,
             memory: Memory::Checked,
         }
     }
@@ -73,7 +62,7 @@ impl Comparison {
         self.is_done() && self.memory == Memory::Lost
     }
 
-    pub fn is_at(&self, holding: &Holding) -> bool {
+    pub(super) fn is_at(&self, holding: &Holding) -> bool {
         (self.salt, self.locks_from) == (holding.salt, holding.locks_from)
             && self.stretches.last() == Some(&(holding.from, holding.until))
     }
@@ -84,7 +73,7 @@ impl Comparison {
             == (other.salt, other.stretches.last(), other.failures, other.locks_from)
     }
 
-    pub fn next_question(&self, books: &Books) -> Option<Holding> {
+    pub(super) fn next_question(&self, books: &Books) -> Option<Holding> {
         let &(from, until) = self.stretches.last()?;
         let names: Vec<_> = books.stretch(from, until).map(|key| name(key, self.salt)).collect();
         let length =
@@ -99,7 +88,7 @@ impl Comparison {
     }
 
     /// Takes the peer's answer to a question about the stretch that it is at.
-    pub fn hear_lacks(&mut self, holding: &Holding, lacks: Lacks, books: &Books) {
+    pub(super) fn hear_lacks(&mut self, holding: &Holding, lacks: Lacks, books: &Books) {
         self.memory = self.memory.min(lacks.memory);
         if holding.from == 0 {
             self.listed.extend(&lacks.open);
@@ -122,7 +111,7 @@ impl Comparison {
     }
 
     /// The logs differ by more than the sketch could tell.
-    pub fn hear_too_short(&mut self, holding: &Holding, books: &Books) {
+    pub(super) fn hear_too_short(&mut self, holding: &Holding, books: &Books) {
         let tried = SKETCH_LENGTHS.iter().filter(|&&length| length <= holding.sketch.len()).count();
         self.failures = self.failures.max(tried);
         let Holding { from, until, .. } = *holding;
@@ -142,7 +131,7 @@ impl Comparison {
     }
 
     /// Says whether the record was owed. A name that two records share is listed, and crossed off, twice.
-    pub fn cross_off(&mut self, key: &RecordKey) -> bool {
+    pub(super) fn cross_off(&mut self, key: &RecordKey) -> bool {
         let name = name(key, self.salt);
         self.records.iter().position(|&owed| owed == name).map(|place| self.records.remove(place)).is_some()
     }

@@ -145,7 +145,7 @@ impl Books {
     }
 
     /// Goes on from totals that five have signed, and that follow the last. No account moves back.
-    pub fn close(&mut self, closed: ClosedBooks, charter: &Charter, writes: &mut Writes) {
+    pub(in crate::witness) fn close(&mut self, closed: ClosedBooks, charter: &Charter, writes: &mut Writes) {
         CLOSED.put(writes, &self.ward, &closed);
         let old = mem::replace(self, Self::carried_forward(self.ward, Some(closed)));
         for (key, record) in old.log {

@@ -1,0 +1,164 @@
+//! Every rule by which a witness signs, locks and believes.
+//!
+//! [`WitnessCore`] holds the seat's signing key, its books and its locks, and lends out only read access. The key is
+//! used in four calls. Each checks that the witness is awake, records what the signature binds it to, and signs:
+//!
+//! | call | signs | in |
+//! |---|---|---|
+//! | [`vote`](WitnessCore::vote) | a vote or a prevote | `voting.rs` |
+//! | [`promise`](WitnessCore::promise) | a report | `promising.rs` |
+//! | [`attest`](WitnessCore::attest) | a statement | `statements.rs` |
+//! | [`endorse_closing`](WitnessCore::endorse_closing) | a closing | `closing.rs` |
+//!
+//! `catch_up/` decides when a witness is awake. `docs/safety.md` lists the invariants.
+
+pub(crate) mod books;
+pub(crate) mod catch_up;
+mod closing;
+mod doubts;
+pub(crate) mod locks;
+mod lying;
+mod paper;
+mod position;
+mod promising;
+mod statements;
+mod terms;
+mod upgrade;
+mod voting;
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::Start;
+use harrow_base::disk::{Damaged, Disk};
+use harrow_charter::keys::Secret;
+use harrow_charter::{MemberId, RelayId, SEATS, WardId};
+
+pub use self::books::{Books, position};
+use self::catch_up::CatchUp;
+pub use self::catch_up::{
+    Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
+    keep_only_ward, open_seats,
+};
+use self::closing::SignedClosings;
+pub use self::locks::Locks;
+pub use self::paper::Paper;
+pub use self::position::NetPosition;
+pub use self::upgrade::make_room_for_prevotes;
+pub use self::voting::Cast;
+use crate::Context;
+use crate::papers::{ClosedBooks, Record, RecordKey, Seat, Seats, Verified};
+use crate::rules::{Round, Seq};
+
+/// One seat of one ward.
+pub struct WitnessCore {
+    ward: WardId,
+    seat: Seat,
+    seats: [RelayId; SEATS],
+    secret: Secret,
+    books: Books,
+    locks: Locks,
+    /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
+    deadlocked: BTreeMap<MemberId, (Seq, Round)>,
+    closings: SignedClosings,
+    catch_up: CatchUp,
+    #[cfg(feature = "lying")]
+    is_lying: bool,
+}
+
+impl WitnessCore {
+    pub fn load(
+        context: &mut Context,
+        ward: WardId,
+        seat: Seat,
+        secret: Secret,
+        disk: &Disk,
+        start: Start,
+    ) -> Result<Self, Damaged> {
+        let mut books = Books::load(ward, disk, context.charter)?;
+        let locks = Locks::load(ward, disk, &mut books)?;
+        let seats = context.charter.ward(ward).seats;
+        let is_successor =
+            context.charter.was_replaced(seats[seat]) && books.stretch(0, None).next().is_none();
+        let memory = match start {
+            Start::Founding => Memory::Checked,
+            Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
+        };
+        let mut core = Self {
+            ward,
+            seat,
+            seats,
+            secret,
+            books,
+            locks,
+            deadlocked: BTreeMap::new(),
+            closings: SignedClosings::load(ward, disk)?,
+            catch_up: CatchUp::new(ward, memory, context.writes),
+            #[cfg(feature = "lying")]
+            is_lying: false,
+        };
+        core.recover_signed_totals(context);
+        Ok(core)
+    }
+
+    pub fn ward(&self) -> WardId {
+        self.ward
+    }
+
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    /// Whether [`Self::learn`] would enter this record, so that it is worth verifying.
+    pub fn lacks(&self, record: &Record) -> bool {
+        self.books.record(&record.key()).is_none() && !self.books.has_outlived(record)
+    }
+
+    /// Enters a record in the books, and releases the locks that it ends. Returns the peers who had listed it in a
+    /// comparison, or `None` if it was not entered.
+    pub fn learn(&mut self, context: &mut Context, record: Verified<&Record>) -> Option<Seats> {
+        if !self.lacks(&record) || !self.books.is_concerned(&record, context.charter) {
+            return None;
+        }
+        let may_end_locks = match *record {
+            Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
+                self.check_memory(certificate, context.writes);
+                true
+            }
+            Record::Certificate(_) | Record::Statement(_) => false,
+            Record::Bypass(_) => true,
+        };
+        let key = record.key();
+        self.books.enter(key, Record::clone(&record), context.charter, context.writes);
+        if may_end_locks {
+            self.locks.release(&self.books, context.writes);
+        }
+        Some(self.catch_up.cross_off(&key))
+    }
+
+    /// For an auditor: what stands in for the certificates that have been dropped.
+    pub fn closed_books(&self) -> Option<&ClosedBooks> {
+        self.books.closed()
+    }
+
+    /// For an auditor: the certificates of this ward's own batches in one stretch of the log, and its bypasses, in order.
+    /// `None` while it is waking: it may have been wiped, and five such would agree that there is nothing.
+    pub fn own_records(
+        &self,
+        from: Position,
+        until: Position,
+    ) -> Option<impl Iterator<Item = (&RecordKey, &Record)> + Clone> {
+        let (from, until) = (from.min(until).min(LOG_END), until.min(LOG_END));
+        let records =
+            self.books.stretch(from, Some(until)).filter_map(|key| Some((key, self.books.record(key)?)));
+        let own = records.filter(|(_, record)| match record {
+            Record::Certificate(certificate) => certificate.batch.ward == self.ward,
+            Record::Statement(_) => false,
+            Record::Bypass(_) => true,
+        });
+        self.is_awake().then_some(own)
+    }
+}

@@ -1,0 +1,67 @@
+//! Casting a vote or a prevote: the gate, the lock and the signature, in one call.
+
+use harrow_base::Time;
+use harrow_charter::Charter;
+
+use super::WitnessCore;
+use super::terms::Footing;
+use crate::Context;
+use crate::papers::{Closing, Objections, Phase, Submission, Tally, Verified};
+
+/// What came of [`WitnessCore::vote`].
+#[derive(Debug, Default)]
+pub struct Cast {
+    /// What it turned down, if it weighed the batch.
+    pub objections: Option<Objections>,
+    /// The tally that it was given was empty or did not verify, and has been begun again.
+    pub is_new_tally: bool,
+}
+
+impl WitnessCore {
+    /// Whether the batch is this ward's, is signed with today's keys, and bears about today's date.
+    pub fn is_in_order(&self, submission: Verified<&Submission>, charter: &Charter, date: Time) -> bool {
+        submission.batch.ward == self.ward
+            && submission.is_current(charter)
+            && !Closing::is_misdated(submission.batch.stamp, date)
+    }
+
+    /// Adds this seat's vote to `tally`, or its prevote if the batch needs `prevotes` and has none yet. Prevotes or a
+    /// tally that do not verify are discarded first. A waking witness adds nothing.
+    pub fn vote(
+        &mut self,
+        context: &mut Context,
+        submission: Verified<&Submission>,
+        prevotes: &mut Option<Tally>,
+        tally: &mut Tally,
+    ) -> Cast {
+        let Context { charter, verifier, date, .. } = *context;
+        if !self.is_in_order(submission, charter, date) {
+            return Cast::default();
+        }
+        let is_sound = |phase, it: &Tally| it.is_genuine(phase, &submission.batch, charter, verifier);
+        let has_false_prevotes = prevotes.take_if(|it| !is_sound(Phase::Prevote, it)).is_some();
+        let phase = Phase::of(&submission.batch, prevotes.as_ref());
+        let is_new_tally = has_false_prevotes || !is_sound(phase, tally);
+        if is_new_tally {
+            *tally = Tally::default();
+        }
+        let submission = Submission { prevotes: prevotes.clone(), ..Submission::clone(&submission) };
+        let objections = self.weigh(context, phase, &submission);
+        if let Some(signed) = objections.clone().or(self.is_lying().then(Objections::new)) {
+            tally.sign_in(phase, &submission.batch, self.seat, signed, &self.secret, charter);
+        }
+        Cast { objections, is_new_tally }
+    }
+
+    /// Takes the locks, and returns what it turned down. `None` while it is waking.
+    fn weigh(&mut self, context: &mut Context, phase: Phase, submission: &Submission) -> Option<Objections> {
+        if self.is_lying() || !self.is_awake() {
+            return None;
+        }
+        let (books, Context { charter, writes, .. }) = (&mut self.books, context);
+        Some(match phase {
+            Phase::Prevote => self.locks.prevote(submission, |_| Footing::Signed, books, charter, writes),
+            Phase::Vote => self.locks.vote(submission, |_| Footing::Signed, books, charter, writes),
+        })
+    }
+}
