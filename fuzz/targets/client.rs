@@ -7,7 +7,7 @@ use harrow_charter::stewardship::{Move, Slip};
 use harrow_daemon::api::{blank, forms, locks, steward};
 use harrow_daemon::{money, words};
 use harrow_fuzz::VALLEY;
-use harrow_ledger::papers::{Certificate, Wire};
+use harrow_ledger::papers::Certificate;
 use serde::de::DeserializeOwned;
 
 fn form<T: DeserializeOwned>(json: &[u8]) {
@@ -39,7 +39,7 @@ const READERS: &[fn(&[u8])] = &[
     form::<steward::forms::Replacement>,
     form::<steward::forms::NewNotice>,
     typed,
-    |bytes| _ = Certificate::from_bytes(bytes, &VALLEY.charter).map(|it| it.certified().count()),
+    |bytes| _ = Certificate::from_stored(bytes, &VALLEY.charter).map(|it| it.certified().count()),
     |bytes| _ = postcard::from_bytes::<Charter>(bytes),
 ];
 

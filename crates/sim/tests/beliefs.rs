@@ -2,7 +2,7 @@
 
 use harrow_base::Time;
 use harrow_base::radio::Command;
-use harrow_ledger::papers::{Certificate, Wire};
+use harrow_ledger::papers::Certificate;
 use harrow_node::Notice;
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
@@ -88,7 +88,7 @@ fn assert_it_bears_the_valleys_date(errors_s: &[(&str, f64)]) {
     let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
     let age_s = run.record.history.iter().find_map(|(_, seen)| {
         let Seen::Notice(Notice::Received(taking)) = seen else { return None };
-        let stamp = Certificate::from_bytes(&taking.certificate, &scenario.charter).unwrap().batch.stamp;
+        let stamp = Certificate::from_stored(&taking.certificate, &scenario.charter).unwrap().batch.stamp;
         Some(taking.received_at.as_secs_f64() - stamp.time().as_secs_f64())
     });
     assert!((0.0..600.0).contains(&age_s.unwrap()), "it bears a false date, {age_s:?} s old: {errors_s:?}");

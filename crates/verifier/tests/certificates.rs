@@ -7,7 +7,7 @@ use harrow_charter::keys::{Card, Secret};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Charter, HandsetId, MemberId};
-use harrow_ledger::papers::{self, Wire};
+use harrow_ledger::papers;
 use harrow_node::{Notice, Taking};
 use harrow_scenario::draw::Recipe;
 use harrow_scenario::{Scenario, Seen};
@@ -164,7 +164,7 @@ fn payees_that_are_counted_from_a_base_are_read_as_the_ledger_wrote_them() {
         let orders =
             charter.ward(ward).members.iter().zip(stalls.iter().cycle()).take(20).map(order).collect();
         let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
-        let bytes = papers::Certificate { batch, tally: papers::Tally::default() }.to_bytes(&charter);
+        let bytes = papers::Certificate { batch, tally: papers::Tally::default() }.to_stored(&charter);
         let read = Certificate::parse(&bytes, &exported(&charter)).unwrap();
         assert!(read.orders.iter().zip(stalls.iter().cycle()).all(|(order, &stall)| order.target == stall));
         bytes.len()
@@ -189,7 +189,7 @@ fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misr
         };
         let orders = charter.ward(ward).members.iter().take(20).enumerate().map(order).collect();
         let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
-        papers::Certificate { batch, tally: papers::Tally::default() }.to_bytes(charter)
+        papers::Certificate { batch, tally: papers::Tally::default() }.to_stored(charter)
     };
     let old = written(founded, founded.members.len() - 1);
     assert_eq!(old, written(&grown, founded.members.len() - 1));
@@ -198,5 +198,5 @@ fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misr
     assert_eq!(read(&old, &grown).unwrap().orders[0].target, 0);
     let new = written(&grown, founded.members.len());
     assert!(read(&new, &grown).is_some() && read(&new, founded).is_none());
-    assert!(papers::Certificate::from_bytes(&new, founded).is_err());
+    assert!(papers::Certificate::from_stored(&new, founded).is_err());
 }

@@ -5,7 +5,7 @@ use harrow_charter::Charter;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::api::forms::{Receipt, Taking};
 use harrow_daemon::{FileError, Folder, Snapshot, money, read_charter};
-use harrow_ledger::papers::{Certificate, Wire};
+use harrow_ledger::papers::Certificate;
 use serde_json::json;
 
 /// An old charter lacks the keys of newer members and relays, so it cannot tell their signatures from forgeries.
@@ -66,8 +66,9 @@ fn todays_charter(folder: &Folder) -> Result<Charter> {
 
 /// A reader believes the receipt's plain words, so each of them must be what the certificate says.
 fn check(taking: &Taking, charter: &Charter) -> Result<()> {
-    let certificate =
-        hex::decode(&taking.certificate).ok().and_then(|bytes| Certificate::from_bytes(&bytes, charter).ok());
+    let certificate = hex::decode(&taking.certificate)
+        .ok()
+        .and_then(|bytes| Certificate::from_stored(&bytes, charter).ok());
     let certificate = certificate
         .with_context(|| format!("its certificate is damaged, or from another exchange. {IF_OLD}"))?;
     ensure!(

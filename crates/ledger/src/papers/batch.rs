@@ -9,8 +9,7 @@ use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::columns::Columns;
-use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire};
+use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire, stored};
 use crate::rules::{Round, Seq, VOUCHERS};
 
 /// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
@@ -127,54 +126,16 @@ impl Batch {
     pub fn has_two_phases(&self) -> bool {
         (0..self.orders.len()).any(|place| self.needs_clearance(place))
     }
-
-    /// How far down the ward's list each payer is from the one before.
-    fn gaps(&self, charter: &Charter) -> Vec<u64> {
-        let members = &charter.ward(self.ward).members;
-        let mut first = 0;
-        let gap = |order: &Order| {
-            let gap =
-                members[first..].binary_search(&order.payer).expect("payers are of the ward, and in order");
-            first += gap;
-            gap as u64
-        };
-        self.orders.iter().map(gap).collect()
-    }
 }
 
+/// On the air it is written as it is stored.
 impl Wire for Batch {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.ward.emit(to, charter);
-        self.stamp.emit(to, charter);
-        to.number(self.round.into(), 0);
-        to.number(self.orders.len() as u64 - 1, 2);
-        let gaps = self.gaps(charter);
-        let columns = Columns::fit(&self.orders, &gaps, charter);
-        columns.emit(to, charter);
-        for (order, gap) in self.orders.iter().zip(gaps) {
-            to.ladder(gap, columns.gap);
-            order.emit_after_payer(to, columns, charter);
-        }
+        stored::emit_batch(self, to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (ward, stamp, round) =
-            (WardId::parse(from, charter)?, Stamp::parse(from, charter)?, from.small(0)?);
-        let count = super::listed(from.small(2)?, Self::ORDERS_MAX)? + 1;
-        let columns = Columns::parse(from, charter)?;
-        let mut members = &charter.ward(ward).members[..];
-        let mut orders = Vec::with_capacity(count);
-        for _ in 0..count {
-            members = members.get(from.ladder(columns.gap)?..).ok_or(Malformed)?;
-            let payer = *members.first().ok_or(Malformed)?;
-            orders.push(Order::parse_after_payer(from, payer, columns, charter)?);
-        }
-        let batch = Self { ward, stamp, round, orders };
-        let is_chain = |chain: &[Order]| {
-            chain.len() <= 1 + SignedOrder::AHEAD_MAX
-                && chain.is_sorted_by(|before, after| after.follows(before))
-        };
-        if batch.chains().all(is_chain) { Ok(batch) } else { Err(Malformed) }
+        stored::parse_batch(from, charter)
     }
 }
 

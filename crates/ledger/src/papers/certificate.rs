@@ -9,14 +9,11 @@ use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, MemberId, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Order, Seat, Seats, Wire, listed, seat_key, witness_heading};
+use super::{Batch, Order, Seat, Seats, Wire, seat_key, stored, witness_heading};
 use crate::rules::{Objection, Seq};
 
 /// The orders that one witness turned down, by their place in the batch. It voted for all the others.
 pub type Objections = BTreeMap<u8, Objection>;
-
-const OBJECTIONS: [Objection; 4] =
-    [Objection::Settled, Objection::Behind, Objection::Funds, Objection::Locked];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -112,38 +109,14 @@ impl Tally {
     }
 }
 
+/// On the air it is written as it is stored.
 impl Wire for Tally {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.votes.keys().copied().collect::<Seats>().emit(to, charter);
-        // Witnesses nearly always agree, so each vote is written only where it differs from the one before.
-        let mut before = &Objections::new();
-        for objections in self.votes.values() {
-            to.flag(objections != before);
-            if objections != core::mem::replace(&mut before, objections) {
-                to.number(objections.len() as u64, 0);
-                for (&place, &objection) in objections {
-                    to.number(place.into(), 3);
-                    to.index(objection as usize, OBJECTIONS.len());
-                }
-            }
-        }
-        self.signature.emit(to, charter);
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        stored::emit_tally(self, to);
     }
 
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (mut votes, mut objections) = (BTreeMap::new(), Objections::new());
-        for seat in Seats::parse(from, charter)?.iter() {
-            if from.flag()? {
-                let count = from.number(0)?;
-                let objection = |_| {
-                    let place = listed(from.small(3)?, Batch::ORDERS_MAX)? as u8;
-                    Ok((place, OBJECTIONS[from.index(OBJECTIONS.len())?]))
-                };
-                objections = (0..count).map(objection).collect::<Result<_, _>>()?;
-            }
-            votes.insert(seat, objections.clone());
-        }
-        Ok(Self { votes, signature: Wire::parse(from, charter)? })
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        stored::parse_tally(from)
     }
 }
 

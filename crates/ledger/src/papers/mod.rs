@@ -1,10 +1,9 @@
-//! Everything that is signed, and how it is written on the air. `docs/protocol.md` specifies the same.
+//! Everything that is signed, and how it is written on the air. `stored` has the one encoding that never changes.
 
 mod batch;
 mod bypass;
 mod certificate;
 mod closing;
-mod columns;
 mod endorsement;
 mod marks;
 mod nonce;
@@ -13,6 +12,7 @@ mod pledge;
 mod record;
 mod sale_link;
 mod statement;
+mod stored;
 mod unlocking;
 mod verified;
 

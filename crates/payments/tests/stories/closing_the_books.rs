@@ -4,8 +4,8 @@ use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
-    ClosedBooks, Closing, Deed, Figures, Marks, Order, Record, SignedOrder, Stamp, Statement, Submission,
-    Wire,
+    Certificate, ClosedBooks, Closing, Deed, Figures, Marks, Order, Record, SignedOrder, Stamp, Statement,
+    Submission,
 };
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
@@ -324,7 +324,8 @@ fn closed_takings_count_once_though_the_false_midnight_is_forgotten() {
 #[should_panic(expected = "closed takings were counted twice")]
 fn so_they_do_at_a_replaced_till_though_the_false_midnight_is_forgotten() {
     let mut exchange = with_the_false_midnight_forgotten();
-    let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+    let certificate =
+        Certificate::from_stored(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
     exchange.restart_from(handset(CAT), Disk::new());
     exchange.wait_s(DAY_S);
     exchange.say(handset(ANN), handset(CAT), Message::Show { record: Record::Certificate(certificate) });
@@ -387,7 +388,8 @@ fn a_till_drops_a_statement_that_a_later_one_refutes() {
 
 /// Cat's handset is lost after a refund of the 700. Returns what would show the new one that payment, in hope of another.
 fn refund_and_replace_cats_handset(exchange: &mut Exchange) -> Message {
-    let certificate = Wire::from_bytes(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
+    let certificate =
+        Certificate::from_stored(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
     exchange.pay(CAT, ANN, 700);
     exchange.wait_s(600);
     exchange.restart_from(handset(CAT), Disk::new());

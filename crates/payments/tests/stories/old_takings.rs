@@ -1,7 +1,7 @@
 //! A busy stall drops its old certificates, and neither loses money by that nor gains any.
 
 use harrow_base::disk::Disk;
-use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
+use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::PaidFor;
@@ -32,7 +32,8 @@ fn an_old_taking_is_dropped_and_is_still_counted_once_and_can_be_spent() {
     assert_eq!((certificates_held(&exchange), exchange.balance(VENDOR)), (200, 221));
 
     exchange.switch_on(handset(VENDOR));
-    let first = Certificate::from_bytes(&exchange.takings(VENDOR)[0].certificate, &exchange.charter).unwrap();
+    let first =
+        Certificate::from_stored(&exchange.takings(VENDOR)[0].certificate, &exchange.charter).unwrap();
     exchange.say(handset(ANN), handset(VENDOR), Message::Show { record: Record::Certificate(first) });
     exchange.wait_until_said(|message| matches!(message, Message::Receipt { .. }));
     assert_eq!((exchange.takings(VENDOR).len(), exchange.balance(VENDOR)), (221, 221));

@@ -3,7 +3,7 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp, Wire};
+use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use harrow_payments::wallet::{PaidFor, PayError, drop_old_horizons, mark_as_restored};
@@ -31,7 +31,7 @@ fn a_certificate_that_a_blank_till_recovers_is_not_refunded_twice() {
         pay_and_refund(&mut exchange);
         exchange.pay(BEN, CAT, 1);
         exchange.wait_s(600);
-        let old = Certificate::from_bytes(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
+        let old = Certificate::from_stored(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
         exchange.restart_from(handset(BEN), Disk::new());
         exchange.say(handset(ANN), handset(BEN), Message::Show { record: Record::Certificate(old) });
         exchange.wait_s(if has_found_out { 3600 } else { 1 });
@@ -91,7 +91,7 @@ fn a_blank_till_that_had_lost_the_date_does_not_repeat_a_refund_once_its_clock_i
     pay_and_refund(&mut exchange);
     exchange.pay(BEN, CAT, 1);
     exchange.wait_s(600);
-    let old = Certificate::from_bytes(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
+    let old = Certificate::from_stored(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
     exchange.clock_lags.insert(handset(BEN), exchange.now.since(Time::ZERO));
     exchange.restart_from(handset(BEN), Disk::new());
     exchange.wait_s(3600);
@@ -234,7 +234,7 @@ fn two_tills_with_one_key_refund_a_taking_once() {
     let second = exchange.pause(till);
 
     exchange.resume(first);
-    let taking = Certificate::from_bytes(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
+    let taking = Certificate::from_stored(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
     exchange.say(handset(ANN), till, Message::Show { record: Record::Certificate(taking) });
     exchange.wait_s(1);
     let once = refund(&mut exchange, 0).unwrap();

@@ -1,7 +1,7 @@
 //! Saved receipts must verify for ever, so the example in `docs/protocol.md` pins what is signed and how it is written.
 
-use harrow_charter::Directory;
-use harrow_charter::signature::Pairings;
+use harrow_charter::signature::{Pairings, Signature};
+use harrow_charter::{Charter, Directory, MemberId, SEATS, WardId};
 use harrow_ledger::papers::{Batch, Certificate, Deed, Mark, Objections, Order, Reason, Stamp, Tally, Wire};
 use harrow_ledger::rules::Objection;
 
@@ -33,13 +33,13 @@ fn example() -> Certificate {
 #[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
 fn the_documented_certificate_is_the_one_that_witnesses_make() {
     let (charter, certificate) = (charter(), example());
-    let bytes = certificate.to_bytes(&charter);
+    let bytes = certificate.to_stored(&charter);
     let order = certificate.batch.orders[0].claim(0, &charter).message;
     let document: String = PROTOCOL.split_whitespace().collect();
     let shown = [hex::encode(&bytes), hex::encode(certificate.batch.digest()), hex::encode(order)];
     assert!(shown.iter().all(|it| document.contains(it)), "the document does not show {shown:#?}");
 
-    assert_eq!(Certificate::from_bytes(&bytes, &charter), Ok(certificate.clone()));
+    assert_eq!(Certificate::from_stored(&bytes, &charter), Ok(certificate.clone()));
     assert!(certificate.is_genuine(&charter, &Pairings));
     assert_eq!(Vec::from_iter(certificate.certified().map(|(place, _)| place)), [0, 2]);
 }
@@ -58,8 +58,60 @@ fn no_flipped_bit_makes_a_certificate_prove_anything_else() {
     for bit in 0..bytes.len() * 8 {
         let mut flipped = bytes.clone();
         flipped[bit / 8] ^= 0x80 >> (bit % 8);
-        if let Ok(other) = Certificate::from_bytes(&flipped, &charter) {
+        if let Ok(other) = Certificate::from_stored(&flipped, &charter) {
             assert!(other == genuine || !other.is_genuine(&charter, &Pairings), "bit {bit}");
         }
     }
+}
+
+/// Certificates that between them take every branch of the stored encoding. Their signatures are not real.
+fn assortment(charter: &Charter) -> impl Iterator<Item = Certificate> {
+    let mut stream = blake3::Hasher::new().finalize_xof();
+    let mut below = move |limit: usize| {
+        let mut bytes = [0; 8];
+        stream.fill(&mut bytes);
+        (u64::from_be_bytes(bytes) % limit as u64) as usize
+    };
+    let members = charter.members.len();
+    (0..1000).map(move |_| {
+        let ward = WardId::at(below(charter.wards.len()));
+        let (size, stall, is_plain) = (1 << below(24), below(members), below(2) == 0);
+        let (payers, mut orders) = (&charter.ward(ward).members, Vec::new());
+        for &payer in payers[below(payers.len())..].iter().step_by(1 + below(9)).take(1 + below(16)) {
+            for seq in (below(size) as u32..).take(1 + below(4)) {
+                let sum = amount((below(size) * [1, 10, 100][below(3)]) as u64);
+                let deed = match if is_plain { 0 } else { below(6) } {
+                    0..4 => Deed::Pay { payee: MemberId::at((stall + below(8)) % members), amount: sum },
+                    4 => Deed::Void([Reason::Refused, Reason::Released, Reason::Fence][below(3)]),
+                    _ => Deed::Heed { amendment: below(size) as u32, limit: sum },
+                };
+                let mark = Mark { random: below(usize::MAX) as u32, is_guest: below(2) == 0 };
+                let mark = (!is_plain && below(3) == 0).then_some(mark);
+                orders.push(Order { payer, seq, deed, mark, all_receipted: below(2) == 0 });
+            }
+        }
+        let mut tally = Tally { signature: Signature([below(256) as u8; _]), ..Tally::default() };
+        for seat in (0..SEATS).skip(below(3)).take(5 + below(3)) {
+            let kinds = [Objection::Settled, Objection::Behind, Objection::Funds, Objection::Locked];
+            let objections = (3..below(7)).map(|_| (below(orders.len()) as u8, kinds[below(4)]));
+            tally.votes.insert(seat, objections.collect());
+        }
+        let (stamp, round) = (Stamp(below(size) as u32), [0, 0, 1, 4096][below(4)]);
+        Certificate { batch: Batch { ward, stamp, round, orders }, tally }
+    })
+}
+
+/// Tills and their owners hold these bytes for good. If this fails, mend the code and leave the hash alone.
+#[test]
+fn the_stored_encoding_of_certificates_never_changes() {
+    let (charter, mut hasher) = (Exchange::with_neighbours(75).charter, blake3::Hasher::new());
+    for certificate in assortment(&charter) {
+        let bytes = certificate.to_stored(&charter);
+        assert_eq!(Certificate::from_stored(&bytes, &charter), Ok(certificate));
+        hasher.update(&bytes);
+    }
+    assert_eq!(
+        hasher.finalize().to_string(),
+        "d2715f3324490279af6cfa66adb804fee0c3b39376439495a22e0f412e98f0f5"
+    );
 }

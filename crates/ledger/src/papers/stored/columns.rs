@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer, ladder_bits, number_bits};
 use harrow_charter::{Charter, MemberId};
 
-use super::{Order, Wire, listed};
+use crate::papers::{Order, listed};
 
 const ORDER_BITS: u32 = 4;
 /// In the place of the payees' Golomb order, this says that they are counted from some other member than the first.
@@ -57,10 +57,8 @@ impl Columns {
         let payee = (self.base as usize + listed(from.small(self.payee)?, capacity)?) % capacity;
         listed(payee, charter.members.len()).map(MemberId::at)
     }
-}
 
-impl Wire for Columns {
-    fn emit(&self, to: &mut Writer, _: &Charter) {
+    pub fn emit(&self, to: &mut Writer) {
         to.flag(self.has_rare);
         to.fixed(self.gap.into(), ORDER_BITS);
         to.fixed(self.seq.into(), ORDER_BITS);
@@ -71,7 +69,7 @@ impl Wire for Columns {
         to.fixed(self.payee.into(), ORDER_BITS);
     }
 
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+    pub fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let order = |from: &mut Reader| from.fixed(ORDER_BITS).map(|order| order as u32);
         let has_rare = from.flag()?;
         let mut columns =
