@@ -102,7 +102,7 @@ impl WitnessCore {
         if closing.endorsement.count() > 0 && !closing.is_genuine(context.charter, context.verifier) {
             return None;
         }
-        let terms = |closing: &Closing| (closing.until, closing.length, closing.digest);
+        let terms = |closing: &Closing| (closing.ward, closing.until, closing.length, closing.digest);
         let own = self.draft_closing(context, has_time).filter(|own| terms(&own.closing) == terms(closing));
         if let Some(ClosedBooks { closing: own, totals }) = own {
             self.keep_signed_totals(context, totals);

@@ -34,3 +34,4 @@ mod spending_takings;
 mod stewards_word;
 mod supplies;
 mod wire_format;
+mod witness_core;

@@ -1,0 +1,127 @@
+//! The core alone, called as a careless transport might call it.
+
+use harrow_base::disk::{Disk, Writes};
+use harrow_base::{Duration, Start, Time};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Change, Move};
+use harrow_charter::{Charter, MemberId};
+use harrow_ledger::Context;
+use harrow_ledger::papers::{Closing, DAY, Marks, Opening, Order, Seats, Stamp, Submission, Tally, Verified};
+use harrow_ledger::witness::{LOG_END, WitnessCore};
+
+use crate::cheats::order;
+use crate::exchange::*;
+use crate::stewards_word::{WORDS, amend, exchange};
+
+/// Late enough for a closing.
+const NOW: Time = Time::from_secs(10 * DAY.as_secs());
+
+fn context<'a>(charter: &'a Charter, writes: &'a mut Writes) -> Context<'a> {
+    Context { now: NOW, date: NOW, charter, verifier: &Pairings, writes }
+}
+
+fn first_witness(context: &mut Context, of: MemberId, disk: &Disk, start: Start) -> WitnessCore {
+    let (ward, relay) = (context.charter.member(of).ward, context.charter.witnesses(of)[0]);
+    WitnessCore::load(context, ward, 0, relay_secret(relay), disk, start).unwrap()
+}
+
+fn submission(order: Order, charter: &Charter) -> Verified<Submission> {
+    let signed = order.sign(&secret(order.payer), charter);
+    let submission = Submission::gather(&[signed], Stamp::at(NOW), charter).unwrap();
+    submission.verify(charter, &Pairings).unwrap().cloned()
+}
+
+fn opening(charter: &Charter) -> Verified<Opening> {
+    Opening::sign(ANN, 0, 1, 0, &secret(ANN), charter).verify(charter, &Pairings).unwrap().cloned()
+}
+
+fn votes(core: &mut WitnessCore, context: &mut Context, submission: &Verified<Submission>) -> bool {
+    let mut tally = Tally::default();
+    core.vote(context, submission.as_ref(), &mut None, &mut tally);
+    tally.backers(0).contains(0)
+}
+
+/// Whether it signs a vote, a report, a statement and a closing that are for Ann's ward.
+fn what_it_signs(of: MemberId, start: Start) -> [bool; 4] {
+    let (charter, writes) = (&charter(), &mut Writes::default());
+    let context = &mut context(charter, writes);
+    let drafter = first_witness(context, ANN, &Disk::new(), Start::Founding);
+    let mut statement = drafter.draft_statement(ANN, 0, Marks::default(), charter);
+    let mut closing = drafter.draft_closing(context, true).unwrap().closing;
+
+    let mut core = first_witness(context, of, &Disk::new(), start);
+    core.attest(context, &mut statement);
+    core.endorse_closing(context, true, &mut closing);
+    [
+        votes(&mut core, context, &submission(order(ANN, 0, BEN, 100), charter)),
+        core.promise(context, opening(charter).as_ref(), &mut None),
+        statement.endorsement.count() > 0,
+        closing.endorsement.count() > 0,
+    ]
+}
+
+#[test]
+fn a_waking_witness_signs_nothing() {
+    assert_eq!(what_it_signs(ANN, Start::Founding), [true; 4]);
+    assert_eq!(what_it_signs(ANN, Start::Restart), [false; 4]);
+}
+
+#[test]
+fn a_witness_signs_nothing_for_another_ward() {
+    assert_eq!(what_it_signs(VENDOR, Start::Founding), [false; 4]);
+}
+
+#[test]
+fn a_waking_witness_gives_no_figure_to_a_handset_or_an_auditor() {
+    let (charter, writes) = (&charter(), &mut Writes::default());
+    for (start, is_awake) in [(Start::Founding, true), (Start::Restart, false)] {
+        let core = first_witness(&mut context(charter, writes), ANN, &Disk::new(), start);
+        let given = [
+            core.paid_or_voted(ANN).is_some(),
+            core.numbers_used(ANN).is_some(),
+            core.net_position(ANN, charter).is_some(),
+            core.own_records(0, LOG_END).is_some(),
+        ];
+        assert_eq!(given, [is_awake; 4]);
+    }
+}
+
+#[test]
+fn giving_up_on_every_peer_does_not_wake_a_witness() {
+    let (charter, writes) = (&charter(), &mut Writes::default());
+    let context = &mut context(charter, writes);
+    let mut core = first_witness(context, ANN, &Disk::new(), Start::Restart);
+    for wait in [Duration::ZERO, DAY * 1000] {
+        context.now = NOW + wait;
+        assert!(!core.finish_comparing(context, Seats::default().others()) && !core.is_awake());
+    }
+}
+
+#[test]
+fn the_writes_of_a_vote_hold_the_lock_that_turns_down_a_rival() {
+    let (charter, mut disk) = (&charter(), Disk::new());
+    let voted = [BEN, CAT, BEN].map(|payee| {
+        let mut writes = Writes::default();
+        let context = &mut context(charter, &mut writes);
+        let mut core = first_witness(context, ANN, &disk, Start::Founding);
+        let has_voted = votes(&mut core, context, &submission(order(ANN, 0, payee, 100), charter));
+        writes.apply_to(&mut disk);
+        has_voted
+    });
+    assert_eq!(voted, [true, false, true]);
+}
+
+#[test]
+fn a_paper_that_was_verified_before_its_key_was_moved_gets_no_signature() {
+    let mut exchange = exchange();
+    let (submission, opening) =
+        (submission(order(ANN, 0, BEN, 100), &exchange.charter), opening(&exchange.charter));
+    let proof = Move::sign(ANN, 1, &WORDS, &exchange.charter);
+    amend(&mut exchange, Change::Move(proof), &[]);
+
+    let writes = &mut Writes::default();
+    let context = &mut context(&exchange.charter, writes);
+    let mut core = first_witness(context, ANN, &Disk::new(), Start::Founding);
+    assert!(!votes(&mut core, context, &submission));
+    assert!(!core.promise(context, opening.as_ref(), &mut None));
+}
