@@ -1,18 +1,24 @@
 //! What is wrong, for whoever looks after a node. No rule rests on any of it.
 
+use alloc::collections::BTreeMap;
+use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
 
 use harrow_base::{Duration, Time};
+use harrow_charter::Charter;
 
 use crate::Mesh;
 use crate::airtime::Scarcity;
+use crate::wire::{Speaker, VERSION};
 
 /// Three beacons have been missed.
 const NO_TIME_AFTER: Duration = Duration::from_secs(1500);
 /// A clock that is out by less than this is not worth a visit.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(120);
+/// A node of another version is reported for this long after it was last heard.
+const OTHER_VERSION_MEMORY: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Trouble {
@@ -25,6 +31,13 @@ pub enum Trouble {
         name: String,
     },
     OutOfAirtime,
+    /// A relay or a handset in earshot speaks another version of the protocol. Any member could claim that.
+    OtherVersion {
+        is_newer: bool,
+        is_relay: bool,
+        /// The relay's, or that of the spot where the handset is.
+        name: String,
+    },
     /// A witness has yet to catch up. It has compared logs with `heard` of its six peers, of which `forgetful` have
     /// lost their records.
     NotVoting {
@@ -49,6 +62,13 @@ impl Trouble {
             Self::ClockWrong { .. } => "clock".into(),
             Self::NeighbourDown { name } => ["relay ", name].concat(),
             Self::OutOfAirtime => "airtime".into(),
+            Self::OtherVersion { is_newer, is_relay, .. } => {
+                format!(
+                    "{} {}",
+                    if *is_newer { "newer" } else { "older" },
+                    if *is_relay { "relay" } else { "handset" }
+                )
+            }
             Self::NotVoting { .. } => "voting".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
             Self::Deadlock { name } => ["deadlock ", name].concat(),
@@ -96,10 +116,37 @@ impl fmt::Display for Trouble {
                  are split between them. Have the steward move the account to a new key. It then pays again, \
                  but the larger of the two sums counts as spent."
             ),
+            Self::OtherVersion { is_newer, is_relay, name } => {
+                let who = if *is_relay { "Relay" } else { "A handset at" };
+                let (age, which) = if *is_newer { ("a newer", "this") } else { ("an older", "that") };
+                write!(
+                    out,
+                    "{who} {name} runs {age} version of Harrow, so the two cannot talk. Upgrade {which} one."
+                )
+            }
             Self::OutOfAirtime => {
                 write!(out, "This relay's airtime is spent, and payments are waiting for it.")
             }
         }
+    }
+}
+
+/// The last speaker of another version and when it was heard, by whether it is newer and whether it is a relay.
+#[derive(Default)]
+pub(crate) struct OtherVersions(BTreeMap<(bool, bool), (Speaker, Time)>);
+
+impl OtherVersions {
+    pub fn hear(&mut self, now: Time, speaker: Speaker, version: u8) {
+        self.0.insert((version > VERSION, matches!(speaker, Speaker::Relay { .. })), (speaker, now));
+    }
+
+    fn troubles(&self, now: Time, charter: &Charter) -> impl Iterator<Item = Trouble> {
+        let recent = self.0.iter().filter(move |(_, (_, at))| now.since(*at) < OTHER_VERSION_MEMORY);
+        recent.map(|(&(is_newer, is_relay), (speaker, _))| Trouble::OtherVersion {
+            is_newer,
+            is_relay,
+            name: charter.survey.site(speaker.site()).name.clone(),
+        })
     }
 }
 
@@ -118,6 +165,7 @@ impl Mesh {
         let down = gone.map(|relay| Trouble::NeighbourDown {
             name: core.atlas.charter().survey.site(relay.into()).name.clone(),
         });
-        checks.into_iter().filter_map(|(holds, trouble)| holds.then_some(trouble)).chain(down).collect()
+        let found = checks.into_iter().filter_map(|(holds, trouble)| holds.then_some(trouble));
+        core.other_versions.troubles(now, core.atlas.charter()).chain(found).chain(down).collect()
     }
 }

@@ -20,12 +20,10 @@ use harrow_base::{Duration, Start, Time};
 use harrow_charter::RelayId;
 pub use seniority::Seniority;
 
-use crate::wire::TimeAnswer;
+use crate::wire::{TimeAnswer, TimeQuestion};
 
 /// A handset's. A relay keeps the vote of every relay that it hears.
 const VOTES_MAX: usize = 7;
-/// The rounds of so many relays in earshot take more answers than each has to give.
-const MANY_ANSWERERS: usize = 3;
 /// Two beacons have been missed.
 const VOTE_STALE: Duration = Duration::from_secs(1000);
 /// A vote is dropped once another is this much newer.
@@ -235,11 +233,25 @@ impl Clock {
         self.asking.note_question(now, question, challenge, share);
         self.is_weighing = self.relay.is_some();
         // A node that can talk asks again only if it again has cause.
-        // But a true date may be a faint link away, so a relay that has none goes on. Not among many, though: every
-        // question draws an answer from each of them, and handsets would get none.
-        let agreeing = self.votes.iter().filter(|vote| self.agrees(vote)).count();
-        self.is_in_doubt =
-            agreeing == 0 || !self.is_known && self.relay.is_some() && agreeing < MANY_ANSWERERS;
+        // But a true date may be a faint link away, so a relay that has none goes on.
+        self.is_in_doubt = !self.is_confirmed() || !self.is_known && self.relay.is_some();
+    }
+
+    /// A relay that goes on asking for a true date wants no answer from those who share its false one. Among many, their
+    /// answers would leave none for the handsets.
+    pub fn address(&self, now: Time, question: Question) -> TimeQuestion {
+        match question.to {
+            Some(relay) => TimeQuestion::To(relay),
+            None if self.relay.is_some() && !self.is_known && self.is_confirmed() => {
+                TimeQuestion::ToAllBut(self.date(now))
+            }
+            None => TimeQuestion::ToAll,
+        }
+    }
+
+    /// Whether this node has that date, and only from clocks that have lost the true one.
+    pub fn shares_lost_date(&self, now: Time, date: Time) -> bool {
+        !self.is_known && lead_ms(self.date(now), date).abs() < STEP_MS
     }
 
     /// The challenge that an answer must bear, the spreading factor that it will have, and until when it may come.

@@ -59,12 +59,20 @@ impl Core {
         preopened: Option<&Preopened>,
     ) -> Option<Opened> {
         let (atlas, date) = (&*self.atlas, self.clock.date(now));
-        let relay = atlas.relay_at(Header::parse(atlas, heard.bytes).ok()?.0.speaker.site());
+        let speaker = Header::parse(atlas, heard.bytes).ok()?.0.speaker;
+        let relay = atlas.relay_at(speaker.site());
         let open_at = |date| {
             wire::open(atlas, date, heard.bytes).or_else(|_| wire::open_copy(atlas, date, heard.bytes)).ok()
         };
         let opened = preopened.and_then(|it| it.for_hearer(atlas, date)).or_else(|| open_at(date));
         let opened = opened.or_else(|| self.clock.other_dates(now).into_iter().find_map(open_at));
+        if opened.is_none()
+            && let Some(version) =
+                wire::version_of(atlas, date, heard.bytes).filter(|&it| it != wire::VERSION)
+        {
+            self.other_versions.hear(now, speaker, version);
+            return None;
+        }
         let Some(relay) = relay.filter(|&relay| site != relay.into()) else { return opened };
         let began = now - atlas.charter().band.time_on_air(heard.tuning.sf, heard.bytes.len());
         if opened.is_none() && wire::is_about_time(atlas, heard.bytes) {
@@ -107,11 +115,8 @@ impl Core {
     pub fn ask_time(&mut self, now: Time, speaker: Speaker, question: Question) -> Command {
         let (challenge, tuning) = (self.dice.random(), Tuning { channel: COMMON, sf: question.sf });
         self.clock.note_question(now, question, challenge, self.dice.random());
-        self.send_about_time(
-            now,
-            tuning,
-            wire::seal_time_question(&self.atlas, speaker, challenge, question.to),
-        )
+        let question = self.clock.address(now, question);
+        self.send_about_time(now, tuning, wire::seal_time_question(&self.atlas, speaker, challenge, question))
     }
 
     /// `asker` is `None` for a handset.

@@ -24,6 +24,7 @@ pub use seen::Seen;
 
 use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
+use crate::health::OtherVersions;
 use crate::route::Neighbours;
 use crate::wire::{self, End, Piece};
 use crate::{Atlas, Event, Port};
@@ -38,6 +39,7 @@ pub struct Core {
     pub jams: Jams,
     pub neighbours: Neighbours,
     pub clock: Clock,
+    pub other_versions: OtherVersions,
     /// What is added to the date in its answers.
     #[cfg(feature = "lying")]
     pub time_lie_s: i32,
@@ -63,6 +65,7 @@ impl Core {
             jams: Jams::default(),
             neighbours: Neighbours::default(),
             clock: Clock::new(relay, start, now),
+            other_versions: OtherVersions::default(),
             #[cfg(feature = "lying")]
             time_lie_s: 0,
             custody: Custody::default(),

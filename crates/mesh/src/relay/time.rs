@@ -10,7 +10,7 @@ use super::Relay;
 use crate::channels::COMMON;
 use crate::clock::ANSWER_SPREAD;
 use crate::hop::Seen;
-use crate::wire::{self, Speaker};
+use crate::wire::{self, Speaker, TimeQuestion};
 
 /// Questions are answered this often at most, at SF7, and less often in step with the airtime. That is a tenth of the budget.
 const ANSWER_GAP: Duration = Duration::from_secs(45);
@@ -41,7 +41,9 @@ pub struct TimeAnswers {
 impl Relay {
     pub(super) fn hear_time_question(&mut self, now: Time, heard: Heard) {
         let (atlas, answers, sf) = (&self.core.atlas, &mut self.time_answers, heard.tuning.sf);
-        let Some((speaker, challenge, to)) = wire::open_time_question(atlas, heard.bytes) else { return };
+        let Some((speaker, challenge, question)) = wire::open_time_question(atlas, heard.bytes) else {
+            return;
+        };
         let asker = atlas.relay_at(speaker.site());
         if !answers.challenges.insert(now, challenge.into(), CHALLENGE_MEMORY) {
             return;
@@ -50,7 +52,12 @@ impl Relay {
         let back_db = asker.and_then(|asker| atlas.link(self.id, asker)).map(|link| link.snr_db);
         let is_needless =
             sf > SpreadingFactor::Sf7 && back_db.is_some_and(|db| db.min(heard.snr_db) > CLEAR_DB);
-        if to.map_or(is_needless, |to| to != self.id) {
+        let is_asked = match question {
+            TimeQuestion::ToAll => !is_needless,
+            TimeQuestion::To(relay) => relay == self.id,
+            TimeQuestion::ToAllBut(date) => !is_needless && !self.core.clock.shares_lost_date(now, date),
+        };
+        if !is_asked {
             return;
         }
         // Handsets cannot have the right date until their relays have, so they get only half of what is saved up.

@@ -26,9 +26,10 @@ pub use manifest::{Manifest, Mark};
 pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece};
 pub(crate) use seal::NetworkKey;
-pub use seal::{Opened, Preopened, TAG_BYTES, open, open_copy, seal};
+pub use seal::{Opened, Preopened, TAG_BYTES, VERSION, open, open_copy, seal, seal_as, version_of};
 pub use time::{
-    TimeAnswer, is_about_time, open_time_answer, open_time_question, seal_time_answer, seal_time_question,
+    TimeAnswer, TimeQuestion, is_about_time, open_time_answer, open_time_question, seal_time_answer,
+    seal_time_question,
 };
 
 use crate::Atlas;

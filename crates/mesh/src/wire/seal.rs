@@ -2,6 +2,9 @@
 //! of the plain frame selects the keystream. So there is no nonce, and a date that comes round again reveals nothing.
 //!
 //! The tag also covers the speaker's whole date, which the hearer rebuilds from the stamp. That is what a replay fails.
+//!
+//! The protocol's [`VERSION`] is XORed into the tag's last byte, so it takes no bits on the air. A hearer of another
+//! version finds the tag wrong by just the two versions. For that to last, no version may change the header or this seal.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -10,10 +13,15 @@ use blake3::Hasher;
 use harrow_base::Time;
 use harrow_base::bits::Malformed;
 
+use super::time::QUESTION;
 use super::{Body, Header, Receipt, Speaker};
 use crate::Atlas;
 
 pub const TAG_BYTES: usize = 4;
+/// Raise it in each release that changes a frame or a message. Releases that had no version count as 0.
+pub const VERSION: u8 = 1;
+/// Junk passes for a frame of another version once in 2^32 divided by this.
+const VERSIONS: u8 = 64;
 
 #[derive(Clone)]
 pub struct NetworkKey {
@@ -98,8 +106,14 @@ pub fn seal(atlas: &Atlas, date: Time, speaker: Speaker, body: &Body) -> (Vec<u8
 }
 
 pub(super) fn seal_bytes(atlas: &Atlas, header: Header, ticks: u64, plain: &[u8]) -> Vec<u8> {
+    seal_as(VERSION, atlas, header, ticks, plain)
+}
+
+/// Seals a plain body as a node of that version would.
+pub fn seal_as(version: u8, atlas: &Atlas, header: Header, ticks: u64, plain: &[u8]) -> Vec<u8> {
     let mut bytes = header.emit(atlas);
-    let (header_bytes, tag) = (bytes.len(), atlas.key.tag(ticks, &bytes, plain));
+    let (header_bytes, mut tag) = (bytes.len(), atlas.key.tag(ticks, &bytes, plain));
+    tag[TAG_BYTES - 1] ^= version;
     bytes.extend(plain);
     let (header, body) = bytes.split_at_mut(header_bytes);
     atlas.key.apply_keystream(ticks, header, tag, body);
@@ -133,11 +147,30 @@ pub(super) fn open_bytes<'a>(
     ticks: impl FnOnce(Header) -> u64,
     buffer: &'a mut [u8; 255],
 ) -> Result<(Header, &'a [u8]), Malformed> {
+    let (version, header, plain) = unseal(atlas, bytes, ticks, buffer)?;
+    if version == VERSION { Ok((header, plain)) } else { Err(Malformed) }
+}
+
+/// The version of a frame or a question about the time, if it was sealed under this exchange's key.
+pub fn version_of(atlas: &Atlas, date: Time, bytes: &[u8]) -> Option<u8> {
+    let ticks = Header::parse(atlas, bytes).ok()?.0.ticks(date);
+    let version_at = |ticks| Some(unseal(atlas, bytes, |_| ticks, &mut [0; 255]).ok()?.0);
+    [ticks, QUESTION].into_iter().find_map(version_at)
+}
+
+fn unseal<'a>(
+    atlas: &Atlas,
+    bytes: &[u8],
+    ticks: impl FnOnce(Header) -> u64,
+    buffer: &'a mut [u8; 255],
+) -> Result<(u8, Header, &'a [u8]), Malformed> {
     let (bytes, &tag) = bytes.split_last_chunk::<TAG_BYTES>().ok_or(Malformed)?;
     let (header, header_bytes) = Header::parse(atlas, bytes)?;
     let ((clear, hidden), ticks) = (bytes.split_at(header_bytes), ticks(header));
     let plain = buffer.get_mut(..hidden.len()).ok_or(Malformed)?;
     plain.copy_from_slice(hidden);
     atlas.key.apply_keystream(ticks, clear, tag, plain);
-    if atlas.key.tag(ticks, clear, plain) == tag { Ok((header, plain)) } else { Err(Malformed) }
+    let difference = u32::from_be_bytes(atlas.key.tag(ticks, clear, plain)) ^ u32::from_be_bytes(tag);
+    let version = u8::try_from(difference).ok().filter(|&it| it < VERSIONS).ok_or(Malformed)?;
+    Ok((version, header, plain))
 }

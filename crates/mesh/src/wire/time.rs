@@ -12,11 +12,10 @@ use super::{Header, Speaker, TAG_BYTES};
 use crate::Atlas;
 
 /// These stand in the seal where other frames have their date, which is never so large.
-const QUESTION: u64 = u64::MAX;
-/// Answers with other fields were sealed under `1 << 62`. Under that number, each release would read a false date in the other's.
+pub(super) const QUESTION: u64 = u64::MAX;
 const ANSWER: u64 = 3 << 61;
 const QUESTION_BYTES: usize = 4;
-/// A time in milliseconds, with two bits to spare. A question to one relay is as long.
+/// A time in milliseconds, with two bits to spare. A question to one relay is as long, and one with a date as long as two.
 const TIME_BYTES: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,23 +29,41 @@ pub struct TimeAnswer {
     pub clock: Option<Time>,
 }
 
-/// With `to`, only that relay answers.
-pub fn seal_time_question(atlas: &Atlas, speaker: Speaker, challenge: u32, to: Option<RelayId>) -> Vec<u8> {
-    let plain: Vec<_> =
-        challenge.to_be_bytes().into_iter().chain(to.into_iter().flat_map(|to| to.0.to_be_bytes())).collect();
+/// Which relays are to answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeQuestion {
+    ToAll,
+    To(RelayId),
+    /// All but those that have this date too, and have it only from clocks that lost the true one.
+    ToAllBut(Time),
+}
+
+pub fn seal_time_question(
+    atlas: &Atlas,
+    speaker: Speaker,
+    challenge: u32,
+    question: TimeQuestion,
+) -> Vec<u8> {
+    let mut plain = Vec::from(challenge.to_be_bytes());
+    match question {
+        TimeQuestion::ToAll => {}
+        TimeQuestion::To(relay) => plain.extend(relay.0.to_be_bytes()),
+        TimeQuestion::ToAllBut(date) => plain.extend(date.as_micros().to_be_bytes()),
+    }
     seal_bytes(atlas, Header::new(speaker, Time::ZERO), QUESTION, &plain)
 }
 
 /// Who asks, the challenge, and who is asked.
-pub fn open_time_question(atlas: &Atlas, bytes: &[u8]) -> Option<(Speaker, u32, Option<RelayId>)> {
+pub fn open_time_question(atlas: &Atlas, bytes: &[u8]) -> Option<(Speaker, u32, TimeQuestion)> {
     let mut buffer = [0; 255];
     let (header, plain) = open_bytes(atlas, bytes, |_| QUESTION, &mut buffer).ok()?;
-    let (&challenge, to) = plain.split_first_chunk::<QUESTION_BYTES>()?;
-    Some((
-        header.speaker,
-        u32::from_be_bytes(challenge),
-        to.try_into().ok().map(u16::from_be_bytes).map(RelayId),
-    ))
+    let (&challenge, rest) = plain.split_first_chunk::<QUESTION_BYTES>()?;
+    let question = match *rest {
+        [] => TimeQuestion::ToAll,
+        [high, low] => TimeQuestion::To(RelayId(u16::from_be_bytes([high, low]))),
+        _ => TimeQuestion::ToAllBut(Time::from_micros(u64::from_be_bytes(rest.try_into().ok()?))),
+    };
+    Some((header.speaker, u32::from_be_bytes(challenge), question))
 }
 
 pub fn seal_time_answer(atlas: &Atlas, speaker: Speaker, challenge: u32, answer: TimeAnswer) -> Vec<u8> {

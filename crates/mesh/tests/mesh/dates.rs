@@ -131,10 +131,8 @@ fn three_relays_that_lose_the_date_beyond_a_faint_link_get_it_back() {
     lose_the_date_beyond_a_faint_link(5..RELAYS);
 }
 
-/// Bug 168.
 #[test]
-#[should_panic(expected = "the story fails on these seeds")]
-fn and_so_do_five() {
+fn five_relays_that_lose_the_date_beyond_a_faint_link_get_it_back() {
     lose_the_date_beyond_a_faint_link(0..5);
 }
 

@@ -1,23 +1,19 @@
 //! The frame format.
 
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, RelayId, Urgency};
-use harrow_mesh::Port;
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hop, Piece, Place, Pocket, Receipt, Speaker};
+use harrow_mesh::{Port, Trouble};
 use proptest::prelude::*;
 
-use crate::valley::{ATLAS, EAST, MARKET};
+use crate::valley::{ANN, ATLAS, EAST, EVE, MARKET, Valley};
 
 const NOON: Time = Time::from_secs(129_600);
 
 fn sample() -> (Speaker, Body) {
-    let end = |id, spot| {
-        End::Pocket(
-            Pocket::Handset(HandsetId(id)),
-            Place { spot, sf: harrow_base::radio::SpreadingFactor::Sf7 },
-        )
-    };
+    let end = |id, spot| End::Pocket(Pocket::Handset(HandsetId(id)), Place { spot, sf: Sf7 });
     let piece = Piece::new(Port::Post, Urgency::Text, end(0, MARKET), end(2, EAST), b"see you at six".into());
     let hop = Hop::Relay { near: RelayId(4), far: Some(RelayId(5)) };
     let body = Body { acks: vec![Receipt(0x123)], pieces: vec![(hop, piece)], ..Body::default() };
@@ -38,7 +34,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "38005015d05ae1a592c495cd61400fb4c368a8493881fe33a6c0a641");
+    assert_eq!(hex, "380050b79b5cad633723b3a447ef479571fd6ed5f242923aa6c0a640");
 }
 
 fn from_hex(hex: &str) -> Vec<u8> {
@@ -52,13 +48,39 @@ fn the_time_that_the_first_release_tells_is_not_taken_for_another_date() {
     assert_eq!(told.map(|answer| answer.date).filter(|&date| date != NOON), None);
 }
 
-/// Bug 128. This is the sample as the first release sealed it.
+/// The sample as the first two releases sealed it. They had no version.
 #[test]
-#[should_panic(expected = "the two releases do not understand each other")]
-fn a_frame_of_the_first_release_opens() {
-    let bytes = from_hex("380050243fa0346c0e46d3a357d99b25a4deea2a02757583d79b2787");
-    let body = wire::open(&ATLAS, NOON, &bytes).ok().map(|opened| opened.body);
-    assert_eq!(body, Some(sample().1), "the two releases do not understand each other");
+fn a_frame_of_an_earlier_release_is_known_for_one_and_is_not_opened() {
+    for hex in [
+        "380050243fa0346c0e46d3a357d99b25a4deea2a02757583d79b2787",
+        "38005015d05ae1a592c495cd61400fb4c368a8493881fe33a6c0a641",
+    ] {
+        assert_eq!(wire::version_of(&ATLAS, NOON, &from_hex(hex)), Some(0));
+        assert!(wire::open(&ATLAS, NOON, &from_hex(hex)).is_err());
+    }
+}
+
+#[test]
+fn a_node_reports_a_neighbour_of_another_version_and_takes_nothing_from_it() {
+    let (speaker, body) = sample();
+    for (node, version) in [(ANN, wire::VERSION + 1), (4, wire::VERSION + 1), (4, wire::VERSION - 1)] {
+        let mut valley = Valley::new(1);
+        valley.run(1200);
+        let troubles = |valley: &mut Valley| valley.with(node, |mesh, now| mesh.troubles(now)).unwrap();
+        let header = wire::Header::new(speaker, valley.now);
+        let frame =
+            wire::seal_as(version, &ATLAS, header, header.ticks(valley.now), &body.emit(&ATLAS, speaker));
+        valley.hear(node, &frame[..frame.len() - 1], Sf7, 5.0);
+        assert_eq!(troubles(&mut valley), []);
+        valley.hear(node, &frame, Sf7, 5.0);
+        let name = ATLAS.charter().survey.site(speaker.site()).name.clone();
+        let trouble = Trouble::OtherVersion { is_newer: version > wire::VERSION, is_relay: true, name };
+        assert_eq!(troubles(&mut valley), [trouble]);
+        assert!(valley.delivers(ANN, EVE, Urgency::Text, 3600, 2));
+        valley.run(3600);
+        assert_eq!(troubles(&mut valley), []);
+        assert!((0..=EVE).all(|node| !valley.has(node, b"see you at six")));
+    }
 }
 
 #[test]
