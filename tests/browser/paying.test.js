@@ -123,15 +123,13 @@ test("a payment that the handset has yet to answer counts as pending when the sa
   await expect(ada.getByText("The same payment is already pending")).toBeVisible();
 });
 
-test("and another phone finds it listed while the handset asks a relay about the terms", async ({ valley }) => {
+test("another phone finds a payment listed while the handset asks a relay about the terms", async ({ valley }) => {
   const { nodes } = (await call(valley.link, "/v1/valley")).body;
   for (const { name } of nodes.filter(({ members }) => !members.length)) await valley.mischief({ do: "kill", node: name });
   const { link } = await valley.handset("Ada");
   const answeredAt = call(link, "/v1/payments", { id: 1, payee: "Bruno", amount: 90_000 }).then(Date.now);
   await expect.poll(async () => (await call(link, "/v1/payments")).body).toHaveLength(1);
   const listedAt = Date.now();
-  // See journal/bugs/166-a-payment-that-is-not-listed-yet.md.
-  test.fail();
   expect((await answeredAt) - listedAt).toBeGreaterThan(4000);
 });
 

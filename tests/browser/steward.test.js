@@ -65,6 +65,23 @@ test("a notice goes after two days, and those that were dated ahead hide no late
   await expect(shown).toHaveText([/later$/, /further$/, /ahead$/]);
 });
 
+test("every notice stays listed, on the desk and for a member who was off when it was sent", async ({ valley, context }) => {
+  const bodies = ["The ford is closed", "No market on Friday", "The hall is open"];
+  const { name } = await valley.handset("Ada");
+  await valley.mischief({ do: "kill", node: name });
+  for (const body of bodies) await expect.poll(async () => (await valley.api("Sam", "/v1/steward/notice", { body })).status).toBe(200);
+  const desk = await openDesk(valley, context);
+  await tab(desk, "Notices");
+  await expect(desk.getByRole("main").getByRole("listitem")).toHaveText(bodies.toReversed().map((body) => new RegExp(`^${body}.*Sent$`)));
+
+  await valley.mischief({ do: "start", node: name });
+  await expect.poll(async () => (await valley.api("Ada", "/v1/notices")).body).toHaveLength(3);
+  const ada = await valley.open("Ada");
+  await follow(ada, "All notices");
+  await expect(ada.getByRole("main").getByRole("listitem")).toContainText(bodies.toReversed());
+  await inspect(ada, "notices");
+});
+
 test("a steward broadcasts a notice, and sees the relays on a map", async ({ valley, context }) => {
   const desk = await openDesk(valley, context);
   await tab(desk, "Notices");

@@ -132,6 +132,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         charter: charter.into(),
         members: household.into(),
         past_seeds: Default::default(),
+        unkeyed: Default::default(),
         is_guest: own.guest,
         folder: folder.clone(),
         clock,

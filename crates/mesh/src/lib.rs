@@ -75,6 +75,8 @@ pub enum Event {
     Stranded { port: Port, parcel: Parcel },
     /// A relay was heard whose number is a spare one in this node's charter. For a while, parcels to it go there directly.
     Unlisted { relay: RelayId },
+    /// What a relay [advertised](Mesh::set_head) at that reading of this node's clock. It is only a claim.
+    Head { relay: RelayId, bits: u16, said_at: Time },
 }
 
 /// One node's share of the mesh.
@@ -114,6 +116,19 @@ impl Mesh {
         if let Kind::Relay(relay) = &mut self.0 {
             relay.cry(now, port, parcel, others);
         }
+    }
+
+    /// Relays only: says a parcel once to the handsets around one that has asked for it. Anyone can ask, so past a
+    /// twentieth of the relay's budget it is dropped.
+    pub fn cry_around(&mut self, now: Time, port: Port, parcel: &Parcel, asker: Address) {
+        if let Kind::Relay(relay) = &mut self.0 {
+            relay.cry_around(now, port, parcel, asker);
+        }
+    }
+
+    /// Relays only: from now on, advertise this as the head of the steward's log.
+    pub fn set_head(&mut self, bits: u16) {
+        self.core_mut().heads.own = Some(bits);
     }
 
     /// Relays only: the spots that this relay reaches, and whose louder relays all seem to be down.

@@ -4,12 +4,14 @@
 //! the steward signs so many from 09:00 on, and issues a notice to all. Every handset then has a charter of its own, which
 //! for 3,000 of them takes 6 GiB.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::stewardship::Change;
 use harrow_charter::{HandsetId, MemberId};
-use harrow_scenario::{Figures, Scenario};
+use harrow_node::{Notice, Outcome, Request};
+use harrow_scenario::{Action, Figures, Record, Scenario, Seen};
 use harrow_sim::Simulation;
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_steward::desk::Task;
@@ -18,6 +20,22 @@ const OPENING: Time = Time::from_secs(8 * 3600);
 const FIRST_TASK: Time = Time::from_secs(9 * 3600);
 const END: Time = Time::from_secs(11 * 3600);
 const TASK_GAP: Duration = Duration::from_secs(60);
+
+/// The shortest first.
+fn refusal_waits_s(scenario: &Scenario, record: &Record) -> Vec<u64> {
+    let asked = BTreeMap::from_iter(scenario.events.iter().filter_map(|event| match event.action {
+        Action::Request(_, Request::Pay(request, _)) => Some((request, event.at)),
+        _ => None,
+    }));
+    let mut waits_s = Vec::from_iter(record.history.iter().filter_map(|(at, seen)| match seen {
+        Seen::Notice(Notice::Shown { request, outcome: Outcome::Refused }) => {
+            Some(at.since(asked[request]).as_secs())
+        }
+        _ => None,
+    }));
+    waits_s.sort_unstable();
+    waits_s
+}
 
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, folder, seed, amendments] = &Vec::from_iter(std::env::args())[..] else {
@@ -50,6 +68,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (all, most) = (each.iter().sum::<f64>(), each.into_iter().fold(0.0, f64::max));
     println!("Relays sent for {all:.0} s since the opening, and the busiest for {most:.1} s");
+    let waits_s = refusal_waits_s(&scenario, &run.record);
+    let [p50, p90, max] =
+        [50, 90, 100].map(|it| waits_s.get(waits_s.len().saturating_sub(1) * it / 100).unwrap_or(&0));
+    println!("{} refusals took {p50} s at the median, {p90} s at p90 and {max} s at most", waits_s.len());
     let edition = simulation.handset(desk).ok_or("the desk is off")?.charter().edition();
     let handsets = || scenario.node_ids().filter_map(|node| simulation.handset(node));
     let current = handsets().filter(|handset| handset.charter().edition() == edition).count();

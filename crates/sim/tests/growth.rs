@@ -126,7 +126,7 @@ fn a_handset_that_missed_the_making_of_room_is_paid_and_written_to_by_a_settler(
     let settler = MemberId(4);
     let comes = (2000, Verb::Recover { handset: "h4".into() });
     let deeds = [comes, (2001, pay("m4", "m1")), (2002, text("m4", "m2"))];
-    let mut draft = draft([&deaf("h1", 1, 1900)[..], &deaf("h2", 1, 1900), &deeds].concat());
+    let mut draft = draft([&deaf("h1", 1, 1999)[..], &deaf("h2", 1, 1999), &deeds].concat());
     let founding = found(&Draft { events: Vec::new(), ..draft.clone() }, 0).charter;
     draft.handsets.push(HandsetRow { handset: "h4".into(), home: draft.handsets[1].home.clone() });
     draft.members.push(MemberRow { member: "m4".into(), handset: "h4".into(), credit_limit: 1000 });

@@ -6,6 +6,8 @@ mod bypass;
 mod fetching;
 #[path = "steward/reach.rs"]
 mod reach;
+#[path = "steward/repair.rs"]
+mod repair;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 
@@ -22,6 +24,7 @@ use harrow_scenario::{Draft, NodeId, Scenario};
 use harrow_sim::mischief::{Mischief, Prank};
 use harrow_sim::swarm::{Trial, replay_command};
 use harrow_sim::{Simulation, successor_seed};
+use harrow_steward::NOTICES_MAX;
 use harrow_steward::desk::{Audit, Departure, Passage, Task, Verdict};
 use rayon::prelude::*;
 
@@ -213,17 +216,22 @@ fn set_clocks(at: u64, error_s: f64) -> impl Iterator<Item = (u64, Verb)> {
     })
 }
 
-/// A handset keeps 20 notices, and the desk 50.
+/// More are issued than a handset or the desk keeps.
 #[test]
 fn a_notice_is_kept_though_the_date_has_gone_back_behind_all_that_are() {
-    let scenario = scenario(set_clocks(1, 5.0 * DAY as f64).chain(set_clocks(30 * HOUR, 0.0)));
+    let (count, gap) = (NOTICES_MAX as u64 + 2, HOUR / 3);
+    let back = 4 * HOUR + count * gap;
+    let scenario = scenario(set_clocks(1, 50.0 * DAY as f64).chain(set_clocks(back, 0.0)));
     let announce = |body: &str| Task::Announce { village: None, body: body.into() };
-    let ahead = (4..56).map(|n| (n * HOUR / 2, announce("ahead")));
-    let simulation =
-        play(&scenario, &Vec::from_iter(ahead.chain([(36 * HOUR, announce("after"))])), 39 * HOUR);
+    let ahead = (0..count).map(|n| (2 * HOUR + n * gap, announce("ahead")));
+    let simulation = play(
+        &scenario,
+        &Vec::from_iter(ahead.chain([(back + 6 * HOUR, announce("after"))])),
+        back + 9 * HOUR,
+    );
     let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
     let heard = handset(&scenario, &simulation, BEN).notices();
-    assert_eq!((heard.len(), desk.notices().count()), (20, 50));
+    assert_eq!((heard.len(), desk.notices().count()), (NOTICES_MAX, NOTICES_MAX));
     assert!(heard[0].body == "after" && desk.notices().any(|(it, _)| it.body == "after"));
 }
 

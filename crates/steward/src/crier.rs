@@ -13,18 +13,22 @@ use harrow_payments::{Turn, Witness};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::Notice;
 use crate::answers::{Answerer, Load};
+use crate::board::Board;
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
-use crate::message::Message;
+use crate::message::{Message, Pull};
 use crate::pace::{Bucket, is_idle};
+use crate::repair::RelayRepair;
 use crate::tree::{Tree, stand_ins};
+use crate::{Head, Notice};
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
 /// But not where it may only be busy, or in a jam every relay ends up calling every other.
 const SKIP_AT_TRY: u32 = 3;
 /// Relays that share a spot should not cry at the same moment.
 const CRY_DELAY: Duration = Duration::from_secs(8);
+/// By then a handset that has pulled is listening on the common channel again.
+const ANSWER_DELAY: Duration = Duration::from_secs(1);
 /// Neighbours often hear the cry, and then need no copy of their own.
 const CALL_DELAY: Duration = Duration::from_secs(10);
 /// A witness cannot wake while its edition differs from its fellows'.
@@ -53,6 +57,8 @@ pub enum Audience {
     /// Also those whose keepers seem to be down.
     AlsoUnkept,
     Also(Vec<SiteId>),
+    /// Only the one where this handset is, which has asked.
+    Around(Address),
 }
 
 pub struct Crier {
@@ -60,6 +66,8 @@ pub struct Crier {
     answerer: Answerer,
     tree: Tree,
     gossip: Gossip,
+    board: Board,
+    repair: RelayRepair,
     doubts: BTreeMap<RelayId, Doubts>,
     /// When to cry the amendments after this edition.
     news: Option<(Time, u32)>,
@@ -93,6 +101,8 @@ impl Crier {
             answerer: Answerer::new(secret.clone(), disk)?,
             tree: Tree::new(turn.charter),
             gossip: Gossip::load(turn, disk)?.on_relay(id, secret),
+            board: Board::load(turn, disk)?,
+            repair: RelayRepair::new(turn, id, start),
             doubts: BTreeMap::new(),
             news: None,
             noted: BTreeSet::new(),
@@ -135,7 +145,13 @@ impl Crier {
                 {
                     *again_at = turn.now + WARNING_HEEDED;
                 }
-                self.gossip.hear_edition(turn, from, edition, is_question)
+                let own = turn.charter.edition();
+                if !is_question || !is_device(from) || edition > own || self.repair.is_in_touch(turn) {
+                    self.gossip.hear_edition(turn, from, edition, is_question)
+                } else if self.gossip.may_answer(turn.now, from) {
+                    let urgency = if edition < own { Urgency::Payment } else { Urgency::Text };
+                    Message::UnsureEdition { edition: own }.send(turn, from, urgency);
+                }
             }
             Message::Want { number } => {
                 self.cry_for_laggards(turn, from, number.saturating_sub(1));
@@ -160,6 +176,7 @@ impl Crier {
                     turn.charter.edition(),
                 ));
                 self.doubts.clear();
+                self.repair.note_progress();
                 return Some(charter);
             }
             Message::Introduce { to } => self.gossip.hear_introduction(turn, from, to),
@@ -170,9 +187,43 @@ impl Crier {
                     self.answerer.answer(turn, serial, &question, witnesses, load)
                 }
             }
-            Message::Cried(_) | Message::Noted { .. } | Message::StoodIn { .. } | Message::Answer { .. } => {}
+            Message::Pull(pull) => self.hear_pull(turn, from, &pull),
+            Message::Cried(notice) if notice.village.is_none() => _ = self.keep(turn, &notice),
+            Message::Cried(_)
+            | Message::UnsureEdition { .. }
+            | Message::VillageNotices(_)
+            | Message::Noted { .. }
+            | Message::StoodIn { .. }
+            | Message::Answer { .. } => {}
         }
         None
+    }
+
+    /// What this relay is to advertise.
+    pub fn head(&mut self, turn: &Turn) -> Head {
+        self.repair.head(turn, &self.board)
+    }
+
+    pub fn hear_head(&mut self, turn: &mut Turn, relay: RelayId, head: Head, said_at: Time) {
+        self.repair.hear_head(turn, &self.board, relay, head, said_at);
+    }
+
+    fn hear_pull(&mut self, turn: &mut Turn, from: Address, pull: &Pull) {
+        if let Address::Relay(asker) = from {
+            return self.repair.answer_relay(turn, &self.board, asker, pull);
+        }
+        let answers = self.repair.answer_handset(turn, &self.board, pull);
+        self.cries
+            .extend(answers.into_iter().map(|it| (turn.now + ANSWER_DELAY, it, Audience::Around(from))));
+    }
+
+    /// Says whether the notice is genuine.
+    fn keep(&mut self, turn: &mut Turn, notice: &Notice) -> bool {
+        let (was_held, is_genuine) = (self.board.holds(notice), self.board.keep(turn, notice));
+        if is_genuine && !was_held {
+            self.repair.note_progress();
+        }
+        is_genuine
     }
 
     /// A handset that does not know of this added relay may be one of a whole village, which it could not serve one by one.
@@ -198,6 +249,7 @@ impl Crier {
         let edition = match *message {
             Message::Edition { edition, is_question: true } => edition,
             Message::Want { number } => number.saturating_sub(1),
+            Message::Pull(ref pull) if is_device(from) => return self.hear_pull(turn, from, pull),
             _ => return,
         };
         let mut unknown = turn.charter.amendments().iter().skip(edition as usize);
@@ -244,7 +296,7 @@ impl Crier {
     fn note(&mut self, turn: &mut Turn, from: Address, notice: &Notice, keeper: Option<RelayId>) -> bool {
         let (issued_s, key) = (notice.issued_s, (notice.issued_s, keeper));
         let is_forgotten = self.noted.len() >= NOTICES_MAX && self.noted.first() > Some(&key);
-        if is_forgotten || notice.is_stale(turn.date()) || !notice.is_genuine(turn.charter, turn.verifier) {
+        if is_forgotten || notice.is_stale(turn.date()) || !self.keep(turn, notice) {
             return false;
         }
         if turn.charter.steward().is_some_and(|steward| from == Address::Handset(steward.handset)) {
@@ -300,6 +352,9 @@ impl Crier {
             self.woken_by = Some(turn.now + WAKING_PATIENCE);
             self.doubt(turn, None);
         }
+        if let Some(ahead) = self.repair.handle_timeout(turn, &self.board) {
+            self.doubt(turn, Some(Address::Relay(ahead)));
+        }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
             if let (Address::Relay(silent), SKIP_AT_TRY..) = (peer, tries)
                 && (turn.carrier.price_of(silent).is_none() || is_idle(turn))
@@ -329,6 +384,7 @@ impl Crier {
             .map(|(at, ..)| *at)
             .chain(self.news.map(|(at, _)| at))
             .chain(self.gossip.due())
+            .chain(self.repair.due())
             .chain(self.woken_by)
             .min()
     }

@@ -381,7 +381,7 @@ impl Gossip {
         }
     }
 
-    fn may_answer(&mut self, now: Time, asker: Address) -> bool {
+    pub fn may_answer(&mut self, now: Time, asker: Address) -> bool {
         !is_device(asker) || self.allowances.draw(now, asker)
     }
 

@@ -4,6 +4,7 @@
 //! - A [`Desk`] on the steward's handset signs amendments and notices, asks for reports, and audits.
 //! - A [`Crier`] on each relay passes them on, says them once to its handsets, and answers the desk.
 //! - A [`Reader`] on each handset keeps notices, and fetches amendments when it has reason to.
+//! - Relays advertise the [`Head`] of the log, and whoever is behind pulls the rest (`repair/`).
 //!
 //! Where the charter names no steward, none of them ever says anything.
 #![no_std]
@@ -11,22 +12,28 @@
 extern crate alloc;
 
 mod answers;
+mod board;
+mod check;
 mod crier;
 pub mod desk;
 mod gossip;
+mod head;
 pub mod message;
 mod notice;
 mod pace;
 mod reader;
+mod repair;
 mod tree;
 pub mod vitals;
 
 pub use answers::Load;
+pub use board::keep_genuine_notices;
 pub use crier::{Audience, Crier};
 pub use desk::Desk;
 pub use gossip::{
     doubt_withheld, drop_rivals, drop_withheld, drop_withheld_rekeying, has_foreign_amendments,
     keep_amendments, restore,
 };
-pub use notice::{NOTICE_BYTES_MAX, Notice};
-pub use reader::{Reader, keep_genuine_notices};
+pub use head::Head;
+pub use notice::{NOTICE_BYTES_MAX, NOTICES_MAX, Notice};
+pub use reader::Reader;

@@ -7,7 +7,7 @@ use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::Signature;
 use harrow_charter::stewardship::Amendment;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 use harrow_ledger::papers::{Closing, Record, RecordKey, Stamp};
 use harrow_ledger::witness::{NetPosition, Position};
 use harrow_payments::Turn;
@@ -15,6 +15,7 @@ use harrow_payments::message::Nonce;
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;
+use crate::notice::ShortId;
 use crate::vitals::Vitals;
 
 /// The low bits of a serial count the desk's questions. The rest are drawn at its start, and name its session.
@@ -72,6 +73,27 @@ pub enum Message {
         nonce: u32,
         signature: Signature,
     },
+    /// In place of the answering `Edition`, from a relay that may be cut off from later amendments.
+    UnsureEdition {
+        edition: u32,
+    },
+    Pull(Pull),
+    /// Broadcast for a `Pull` that lacked nothing: the date and the village of each current notice to a village.
+    VillageNotices(Vec<(u32, SiteId)>),
+}
+
+/// Asks a relay for what its head has shown to be missing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// The one that is to answer, of all that hear it.
+    pub relay: RelayId,
+    pub edition: u32,
+    /// The notices to this spot's village are wanted too.
+    pub home: Option<SiteId>,
+    /// The current ones that the asker holds.
+    pub notices: Vec<ShortId>,
+    /// A payment waits for the amendments, and no notices are wanted.
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

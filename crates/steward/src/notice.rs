@@ -1,6 +1,7 @@
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use harrow_base::Time;
 use harrow_charter::keys::Secret;
@@ -12,9 +13,29 @@ use crate::tree::keeper;
 
 /// With its signature it then fits one frame.
 pub const NOTICE_BYTES_MAX: usize = 110;
+/// A desk, a relay and a handset each keep so many, which is ten years of one a week.
+pub const NOTICES_MAX: usize = 500;
+/// For so long relays take a notice from the desk,
 const LIFE_S: u64 = 6 * 3600;
+/// and for so long it is *current*: whoever lacks it fetches it.
+pub(crate) const CURRENT_S: u32 = 7 * 86_400;
 
-/// A few words from the steward. Each relay says them three times, and a handset that is off meanwhile misses them.
+/// Tells a notice from the other current ones, but for a chance of one in 65,536.
+pub type ShortId = [u8; 2];
+
+/// When the notices that are current at this date were issued.
+pub(crate) fn current_dates(date: Time) -> RangeInclusive<u32> {
+    let date_s = u32::try_from(date.as_secs()).unwrap_or(u32::MAX);
+    date_s.saturating_sub(CURRENT_S)..=date_s.saturating_add(LIFE_S as u32)
+}
+
+/// Either may be a number that a stranger has made up.
+pub(crate) fn is_same_village(one: SiteId, other: SiteId, charter: &Charter) -> bool {
+    let [one, other] = [one, other].map(|it| charter.survey.sites.get(it.index()).map(|site| &site.village));
+    one.is_some() && one == other
+}
+
+/// A few words from the steward. Each relay says them three times, and again for a handset that has missed those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// By the relays' date, as the steward's handset had it. No two notices share one.
@@ -26,6 +47,10 @@ pub struct Notice {
 }
 
 impl Notice {
+    pub(crate) fn short_id(&self) -> ShortId {
+        (self.issued_s as u16).to_le_bytes()
+    }
+
     /// Whether it is too old for a relay to pass on, at this date.
     pub(crate) fn is_stale(&self, date: Time) -> bool {
         u64::from(self.issued_s) + LIFE_S < date.as_secs()
@@ -75,6 +100,6 @@ impl Notice {
     }
 
     pub(crate) fn is_for(&self, site: SiteId, charter: &Charter) -> bool {
-        self.village.is_none() || self.village_name(charter) == Some(&charter.survey.site(site).village)
+        self.village.is_none_or(|village| is_same_village(village, site, charter))
     }
 }

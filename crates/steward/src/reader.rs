@@ -1,26 +1,26 @@
-//! A handset's part. Relays cry each amendment once, and a handset that missed one lives without it until
-//! something suggests that it matters. So a thousand handsets never ask at once.
+//! A handset's part. It takes the amendments and notices that relays broadcast, and pulls those that it has missed
+//! (`repair/`). It asks a relay for an answer of its own only when something suggests that an amendment matters to it.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::signature::Verifier;
 use harrow_charter::stewardship::{Amendment, Change, Move};
-use harrow_charter::{Address, Charter, HandsetId, MemberId, RelayId, SEATS, Urgency};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, RelayId, SEATS, SiteId, Urgency};
 use harrow_payments::Turn;
 use rand::Rng;
 
-use crate::Notice;
+use crate::board::Board;
+use crate::check::Check;
 use crate::gossip::{Doubts, Gossip, MARK_LOST};
 use crate::message::Message;
 use crate::pace::is_idle;
+use crate::repair::HandsetRepair;
 use crate::tree::keeper;
+use crate::{Head, Notice};
 
-const NOTICES: Table<u32, Notice> = Table::new(0x71);
-
-const NOTICES_MAX: usize = 20;
-/// A handset that only knows that it has missed something asks at some time within this.
+/// A handset that hears a relay which its charter does not list asks it at some time within this.
 const LEISURE: Duration = Duration::from_secs(4 * 3600);
 /// A payment that takes longer than this may be waiting for an amendment. Few others do.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -28,21 +28,12 @@ const PATIENCE: Duration = Duration::from_secs(240);
 const TRIES_PER_RELAY: u32 = 2;
 /// And after this many relays the handset is taken to be out of reach, until the next doubt.
 const RELAYS_MAX: u32 = 3;
+/// Each relay that is unsure of its edition has so many more witnesses asked.
+const SEATS_AT_ONCE: usize = 2;
 const ACQUAINTED_MAX: usize = 4096;
 
-/// A notice is checked as it arrives and not as it is loaded, and a member can put any into a backup.
-pub fn keep_genuine_notices(
-    charter: &Charter,
-    disk: &mut Disk,
-    verifier: &dyn Verifier,
-) -> Result<(), Damaged> {
-    let (notices, mut writes) = (NOTICES.load::<BTreeMap<_, _>>(disk)?, Writes::default());
-    for notice in notices.values().filter(|notice| notice.is_genuine(charter, verifier)) {
-        NOTICES.put(&mut writes, &notice.issued_s, notice);
-    }
-    disk.retain(|key, _| !key.starts_with(&[NOTICES.prefix]));
-    writes.apply_to(disk);
-    Ok(())
+fn home_of(member: MemberId, charter: &Charter) -> SiteId {
+    charter.handset(charter.member(member).handset).home
 }
 
 pub struct Reader {
@@ -57,8 +48,10 @@ pub struct Reader {
     is_leisurely: bool,
     /// No relay has said since the start that it holds no more. Peers that knew this handset before will not tell it.
     may_be_behind: bool,
-    /// The edition that a relay has said that it holds, since a member last had one asked.
-    relays_edition: Option<u32>,
+    check: Check,
+    /// Those that were called for the check's sake.
+    asked_seats: BTreeSet<RelayId>,
+    repair: HandsetRepair,
     /// When to wonder why the handset is still waiting.
     impatient_at: Option<Time>,
     /// Whether the household has a key that the founding charter lacks.
@@ -67,7 +60,7 @@ pub struct Reader {
     joined: BTreeSet<HandsetId>,
     /// The handsets that are known to hold those amendments.
     acquainted: BTreeSet<HandsetId>,
-    notices: BTreeMap<u32, Notice>,
+    board: Board,
 }
 
 impl Reader {
@@ -89,12 +82,14 @@ impl Reader {
             unlisted: None,
             is_leisurely: false,
             may_be_behind: start == Start::Restart,
-            relays_edition: None,
+            check: Check::new(start),
+            asked_seats: BTreeSet::new(),
+            repair: HandsetRepair::new(turn, home_of(member, turn.charter)),
             impatient_at: None,
             is_newcomer: false,
             joined: BTreeSet::new(),
             acquainted: BTreeSet::new(),
-            notices: NOTICES.load(disk)?,
+            board: Board::load(turn, disk)?,
         };
         if reader.gossip.withheld_from() == Some(MARK_LOST) {
             // A desk withholds its whole log, until relays are seen to hold it. One that has just handed over may have been the desk.
@@ -138,7 +133,7 @@ impl Reader {
                     self.may_be_behind &= is_ahead;
                     // Any member can pose as an unlisted relay, and a true one is ahead.
                     if is_ahead || turn.charter.relays_in_service().any(|it| it == relay) {
-                        self.relays_edition = Some(edition);
+                        self.check.hear_answer(turn.now, turn.charter.edition(), relay, edition);
                     }
                 }
                 if let Address::Handset(peer) = from
@@ -157,8 +152,18 @@ impl Reader {
                 self.gossip.hear_signed_want(turn, from, number, nonce, signature);
                 None
             }
-            Message::Amendment(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
-                self.ask_at_leisure(turn);
+            Message::UnsureEdition { edition } => {
+                let Address::Relay(relay) = from else { return None };
+                self.hear_unsure_edition(turn, relay, edition);
+                None
+            }
+            Message::Pull(ref pull) => {
+                self.repair.overhear(turn, &self.board, self.gossip.edition(turn.charter), pull);
+                None
+            }
+            Message::VillageNotices(ref list) => {
+                let Address::Relay(relay) = from else { return None };
+                self.repair.hear_list(turn.now, relay, list);
                 None
             }
             Message::Amendment(ref amendment) => self.gossip.hear_amendment(turn, amendment),
@@ -175,21 +180,37 @@ impl Reader {
             | Message::Answer { .. } => None,
         }?;
         self.doubts = Doubts::default();
+        self.repair.note_progress(turn.now);
         Some(charter)
     }
 
     pub(crate) fn keep(&mut self, turn: &mut Turn, notice: &Notice) {
-        let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
-        let is_news = !self.notices.contains_key(&notice.issued_s) && notice.is_for(home, turn.charter);
-        if is_news && notice.is_genuine(turn.charter, turn.verifier) {
-            NOTICES.put(turn.writes(), &notice.issued_s, notice);
-            self.notices.insert(notice.issued_s, notice.clone());
+        let home = home_of(self.member, turn.charter);
+        if notice.is_for(home, turn.charter) && !self.board.holds(notice) && self.board.keep(turn, notice) {
+            self.repair.note_progress(turn.now);
         }
-        if self.notices.len() > NOTICES_MAX
-            && let Some(oldest) = Notice::first_to_go(&self.notices, turn.date())
-        {
-            self.notices.remove(&oldest);
-            NOTICES.remove(turn.writes(), &oldest);
+    }
+
+    pub fn hear_head(&mut self, turn: &mut Turn, relay: RelayId, head: Head, said_at: Time) {
+        let own = self.gossip.edition(turn.charter);
+        let is_in_touch = head.is_in_touch && !turn.charter.relay(relay).is_vacant();
+        self.check.hear_head(own, relay, head.edition.beside(own), is_in_touch, said_at);
+        self.repair.hear_head(turn, &self.board, own, relay, head);
+    }
+
+    /// A check that such an answer leaves open goes on to the member's own witnesses, the cheapest first.
+    fn hear_unsure_edition(&mut self, turn: &mut Turn, relay: RelayId, edition: u32) {
+        let (own, seats) = (turn.charter.edition(), turn.charter.witnesses(self.member));
+        self.gossip.hear_edition(turn, Address::Relay(relay), edition, false);
+        self.may_be_behind &= edition > own;
+        let unheard = self.check.hear_unsure_answer(turn.now, own, (relay, edition), &seats[..]);
+        let mut unasked =
+            Vec::from_iter(unheard.filter(|&seat| !self.gossip.is_calling(Address::Relay(seat))));
+        let price = |&seat: &RelayId| turn.carrier.price_of(seat).unwrap_or(f32::INFINITY);
+        unasked.sort_by(|a, b| price(a).total_cmp(&price(b)));
+        for &seat in unasked.iter().take(SEATS_AT_ONCE) {
+            self.asked_seats.insert(seat);
+            self.gossip.call(Address::Relay(seat), turn.now);
         }
     }
 
@@ -210,7 +231,7 @@ impl Reader {
 
     /// Oldest first.
     pub fn notices(&self) -> impl Iterator<Item = &Notice> {
-        self.notices.values()
+        self.board.all()
     }
 
     /// Whether [`meet`](Self::meet) is worth calling.
@@ -234,18 +255,29 @@ impl Reader {
 
     /// A member wants today's directory. Unlike a doubt, that cannot be faked from afar, so it is always heeded.
     pub fn refresh(&mut self, turn: &mut Turn) {
-        (self.may_be_behind, self.relays_edition) = (true, None);
+        self.may_be_behind = true;
         if !self.is_asking_now() {
             self.ask(turn, Duration::ZERO);
         }
     }
 
-    /// Whether the charter is known to lack an amendment, or `None` until a relay has answered the last [refresh](Self::refresh).
-    pub fn is_behind(&self, charter: &Charter) -> Option<bool> {
-        if self.gossip.is_fetching() {
-            Some(true)
+    /// A payment may be refused. A head that is heard from now on can end the check, and so can a [refresh](Self::refresh).
+    pub fn begin_check(&mut self, now: Time) {
+        self.check.begin(now);
+    }
+
+    /// Whether the charter is known to lack an amendment, or `None` until a relay has said, since the check began.
+    pub fn is_behind(&self, now: Time, charter: &Charter) -> Option<bool> {
+        if self.gossip.is_fetching() { Some(true) } else { self.check.is_behind(now, charter.edition()) }
+    }
+
+    /// A payment waits for the check. If it `spares_relays`, it gets by on heads and broadcasts for as long as it can.
+    pub fn press_check(&mut self, turn: &mut Turn, spares_relays: bool) {
+        let own = self.gossip.edition(turn.charter);
+        if spares_relays && !self.check.is_overdue(turn.now, own) {
+            self.repair.hurry(turn, own);
         } else {
-            self.relays_edition.map(|it| it > charter.edition())
+            self.doubt(turn);
         }
     }
 
@@ -289,7 +321,7 @@ impl Reader {
 
     fn ask(&mut self, turn: &mut Turn, wait: Duration) {
         self.is_leisurely = !wait.is_zero();
-        let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
+        let home = home_of(self.member, turn.charter);
         let relay = self.unlisted(turn.charter).unwrap_or_else(|| keeper(turn.charter, home));
         self.turn_to(Address::Relay(relay), 1, turn.now + wait);
     }
@@ -304,9 +336,19 @@ impl Reader {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        let own = self.gossip.edition(turn.charter);
+        self.repair.handle_timeout(turn, &self.board, own);
+        if !self.check.is_open(turn.charter.edition()) {
+            core::mem::take(&mut self.asked_seats)
+                .into_iter()
+                .for_each(|it| self.gossip.hang_up(Address::Relay(it)));
+        }
         if self.impatient_at.is_some_and(|at| at <= turn.now) {
             self.impatient_at = Some(turn.now + PATIENCE);
             self.wonder(turn);
+            if !self.is_asking_now() {
+                self.repair.hurry(turn, own);
+            }
         }
         for (peer, tries) in self.gossip.handle_timeout(turn) {
             let own = turn.charter.member(self.member).handset;
@@ -330,6 +372,6 @@ impl Reader {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.impatient_at.into_iter().chain(self.gossip.due()).min()
+        self.impatient_at.into_iter().chain(self.gossip.due()).chain(self.repair.due()).min()
     }
 }

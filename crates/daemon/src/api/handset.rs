@@ -72,7 +72,12 @@ async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
 }
 
 async fn payments(caller: Caller) -> Reply<Vec<forms::Payment>> {
-    let payments = caller.handle.ask(|turn| turn.node.payments()).await?;
+    let unkeyed = caller.unkeyed.clone();
+    let list = move |turn: Turn<Handset>| {
+        unkeyed.key_in(turn.node, turn.now);
+        turn.node.payments()
+    };
+    let payments = caller.handle.ask(list).await?;
     let (sees, charter) = (caller.sees(), caller.charter());
     let seen = payments.into_iter().filter(|payment| sees(payment.purchase.payer));
     Ok(Json(seen.map(|payment| forms::Payment::new(&charter, payment)).collect()))
@@ -92,12 +97,19 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let paid_for = form.sale.map_or(PaidFor::Anything, |sale| PaidFor::Sale(SaleNumber(sale)));
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
     steward::await_admission(&caller, payee).await?;
-    let terms = steward::await_terms(&caller, id, &purchase).await?;
-    let ask = move |turn: Turn<Handset>| {
+    let check = move |turn: &Turn<Handset>| {
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
-        steward::check_still_named(turn.node, "payee", &form.payee, payee)?;
+        steward::check_still_named(turn.node, "payee", &form.payee, payee)
+    };
+    let first_check = check.clone();
+    caller.handle.ask(move |turn| first_check(&turn)).await??;
+    let unkeyed = caller.unkeyed.add(id, &purchase);
+    let terms = steward::await_terms(&caller, id, &purchase).await?;
+    let ask = move |turn: Turn<Handset>| {
+        drop(unkeyed);
+        check(&turn)?;
         key_in_payment(turn, id, purchase, terms)
     };
     let payment = caller.handle.ask(ask).await??;

@@ -26,6 +26,7 @@ pub struct Household {
     pub members: Mutex<Vec<MemberId>>,
     /// Each key that a member has had, if they have entered their words since the start. A backup may be sealed with any.
     pub past_seeds: Mutex<BTreeMap<MemberId, Vec<[u8; 32]>>>,
+    pub unkeyed: super::steward::Unkeyed,
     pub is_guest: bool,
     pub folder: Folder,
     pub clock: Clock,

@@ -322,6 +322,7 @@ impl Handset {
         if let Some(call) = call {
             self.await_roll(now, call);
         }
+        self.core.add_head(now, &mut draft);
         let (command, receipt) = draft.send(&mut self.core, now);
         if let (Command::Send(frame), Some(echo)) = (&command, route.echo) {
             let own_copies =

@@ -41,6 +41,7 @@ impl Core {
         if let (Speaker::Relay { id, .. }, None) = (frame.speaker, frame.copies_left) {
             self.note_if_unlisted(now, id, heard);
         }
+        self.hear_head(now, heard, &frame);
         Some(frame)
     }
 

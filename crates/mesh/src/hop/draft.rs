@@ -10,7 +10,7 @@ use super::{Core, Flight, Held, patience};
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::Route;
-use crate::wire::{self, Body, Hop, Receipt, Speaker, Takers, Who};
+use crate::wire::{self, Body, Head, Hop, Receipt, Speaker, Takers, Who};
 
 /// About what a piece's label takes.
 const LABEL_BYTES: usize = 6;
@@ -54,6 +54,11 @@ impl Draft {
     pub fn add_ack(&mut self, atlas: &Atlas, receipt: Receipt, allowed: Duration) -> bool {
         self.body.acks.push(receipt);
         self.fits(atlas, allowed) || self.body.acks.pop().is_none()
+    }
+
+    pub fn add_head(&mut self, atlas: &Atlas, head: Head, allowed: Duration) -> bool {
+        self.body.head = Some(head);
+        self.fits(atlas, allowed) || self.body.head.take().is_none()
     }
 
     /// Takes the waiting piece at `index` if it fits.

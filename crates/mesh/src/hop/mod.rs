@@ -3,6 +3,7 @@
 mod custody;
 mod dating;
 mod draft;
+mod heads;
 mod parking;
 pub mod patience;
 mod pieces;
@@ -39,6 +40,7 @@ pub struct Core {
     pub jams: Jams,
     pub neighbours: Neighbours,
     pub clock: Clock,
+    pub heads: heads::Heads,
     pub other_versions: OtherVersions,
     /// What is added to the date in its answers.
     #[cfg(feature = "lying")]
@@ -65,6 +67,7 @@ impl Core {
             jams: Jams::default(),
             neighbours: Neighbours::default(),
             clock: Clock::new(relay, start, now),
+            heads: heads::Heads::default(),
             other_versions: OtherVersions::default(),
             #[cfg(feature = "lying")]
             time_lie_s: 0,

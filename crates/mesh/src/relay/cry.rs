@@ -4,17 +4,22 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use harrow_base::Time;
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{Link, Parcel, RelayId, SiteId};
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, Link, Parcel, RelayId, SiteId};
 
 use super::Relay;
+use super::speak::FRAME_OVERHEAD_BYTES;
 use crate::Port;
 use crate::route::{GONE_PRICE, KEEPER_SILENCE_MAX, Route};
-use crate::wire::{End, Hop, Piece, Place};
+use crate::wire::{End, Hop, Piece, Place, Pocket};
 
 /// A radio that is heard this often is in earshot.
 const EARSHOT_CHANCE: f32 = 0.75;
+/// Broadcasts on request have a token bucket. It earns a second of airtime in this many, which is a twentieth of the budget,
+const REQUESTED_ONE_IN: u32 = 2000;
+/// and saves up for this long.
+const REQUESTED_SAVING: Duration = Duration::from_secs(2 * 3600);
 
 impl Relay {
     /// It also stands in for the keepers of `others`, whose handsets may have gone to any higher spreading factor.
@@ -33,6 +38,27 @@ impl Relay {
         let cut = |place| self.core.cut(now, port, End::Relay(self.id), End::Around(place), parcel);
         for held in Vec::from_iter(places.into_values().flat_map(cut)) {
             self.core.hold(now, held);
+        }
+    }
+
+    pub fn cry_around(&mut self, now: Time, port: Port, parcel: &Parcel, asker: Address) {
+        let atlas = self.core.atlas.clone();
+        let place = match asker {
+            Address::Handset(id) | Address::HandsetAt { handset: id, .. } => self
+                .whereabouts
+                .find(&atlas, now, Pocket::Handset(id))
+                .map_or(atlas.home(id), |(place, _)| place),
+            Address::Guest { near, .. } => atlas.place(near),
+            _ => return,
+        };
+        if self.cries_rested.since(now) < REQUESTED_SAVING {
+            // What is still waiting to be said there is not cut again, and so is not paid for twice.
+            for held in self.core.cut(now, port, End::Relay(self.id), End::Around(place), parcel) {
+                let airtime =
+                    atlas.charter().band.time_on_air(place.sf, held.piece.bytes.len() + FRAME_OVERHEAD_BYTES);
+                self.cries_rested = self.cries_rested.max(now) + airtime * REQUESTED_ONE_IN;
+                self.core.hold(now, held);
+            }
         }
     }
 

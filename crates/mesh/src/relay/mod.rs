@@ -92,6 +92,8 @@ pub struct Relay {
     beacons: Beacons,
     time_answers: TimeAnswers,
     inquiry: Inquiry,
+    /// When it will have all the airtime for broadcasts on request saved up again.
+    cries_rested: Time,
     links: Links,
     crowd: Crowd,
     spent: Spent,
@@ -122,6 +124,7 @@ impl Relay {
             beacons: Beacons::new(&mut core, id, start, now),
             time_answers: TimeAnswers::default(),
             inquiry: Inquiry::default(),
+            cries_rested: Time::ZERO,
             links: Links::default(),
             crowd: Crowd::default(),
             spent: Spent::default(),

@@ -26,7 +26,7 @@ const STAMPS_MAX: usize = 3;
 /// No label is shorter.
 const LABEL_BYTES_MIN: usize = 2;
 /// A label, a header and a tag.
-const FRAME_OVERHEAD_BYTES: usize = 24;
+pub const FRAME_OVERHEAD_BYTES: usize = 24;
 
 fn is_pressing(held: &Held) -> bool {
     held.urgency != Urgency::Errand
@@ -340,6 +340,7 @@ impl Relay {
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
         self.tell_of_outage(now, &mut draft);
+        self.core.add_head(now, &mut draft);
         for _ in 0..STAMPS_MAX {
             self.posers.vouch(&self.core, now, &mut draft);
             if self.receipts.is_new(draft.receipt(&self.core, now)) {

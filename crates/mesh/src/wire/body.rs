@@ -1,4 +1,4 @@
-//! The encrypted part of a frame: acks, then the label of each piece, then the pieces' bytes.
+//! The encrypted part of a frame: acks, then the label of each piece, then the pieces' bytes, then perhaps a head.
 
 use alloc::vec::Vec;
 
@@ -8,7 +8,7 @@ use harrow_charter::{RelayId, SiteId};
 
 use super::echo::{emit_spot, parse_spot};
 use super::end::{emit_sf, parse_sf};
-use super::{Echo, End, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
+use super::{Echo, End, Head, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
@@ -188,6 +188,7 @@ pub struct Body {
     pub ack_echo: Option<SiteId>,
     pub acks: Vec<Receipt>,
     pub pieces: Vec<(Hop, Piece)>,
+    pub head: Option<Head>,
 }
 
 impl Default for Body {
@@ -204,6 +205,7 @@ impl Default for Body {
             ack_echo: None,
             acks,
             pieces,
+            head: None,
         }
     }
 }
@@ -219,12 +221,15 @@ impl Body {
 
     pub fn len(&self, atlas: &Atlas, speaker: Speaker) -> usize {
         let bytes: usize = self.pieces.iter().map(|(_, piece)| piece.bytes.len()).sum();
-        self.emit_labels(atlas, speaker).len() + bytes
+        self.emit_labels(atlas, speaker).len()
+            + bytes
+            + self.head.map_or(0, |it| it.emit(atlas, speaker).len())
     }
 
     pub fn emit(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
         let mut bytes = self.emit_labels(atlas, speaker);
         bytes.extend(self.pieces.iter().flat_map(|(_, piece)| &piece.bytes));
+        bytes.extend(self.head.into_iter().flat_map(|it| it.emit(atlas, speaker)));
         bytes
     }
 
@@ -308,6 +313,7 @@ impl Body {
         for ((_, piece), length) in body.pieces.iter_mut().zip(lengths) {
             piece.bytes = rest.split_off(..length).ok_or(Malformed)?.into();
         }
-        if rest.is_empty() { Ok(body) } else { Err(Malformed) }
+        body.head = (!rest.is_empty()).then(|| Head::parse(atlas, speaker, rest)).transpose()?;
+        Ok(body)
     }
 }

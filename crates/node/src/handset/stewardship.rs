@@ -4,17 +4,22 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{RequestId, Start, Time};
+use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, MemberId};
-use harrow_payments::wallet::Purchase;
+use harrow_payments::wallet::{Payment, Purchase, Terms, Waiting};
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
 use harrow_steward::{Desk, Notice, Reader};
 
 use super::Handset;
 use crate::chassis::is_due;
+
+/// A relay that is in reach and not jammed has answered within this long.
+const ANSWER_WAIT: Duration = Duration::from_secs(8);
+/// The longest that a request waits to be keyed in, which is less than its client waits for the reply.
+const TERMS_WAIT: Duration = Duration::from_secs(20);
 
 impl Handset {
     /// With every amendment that this handset has heard of.
@@ -44,27 +49,64 @@ impl Handset {
     /// Asks a relay for any amendments that were missed.
     pub fn refresh_charter(&mut self, now: Time) {
         if let Some(reader) = &mut self.reader {
-            // The answer will do for any refusal that has been waiting to ask.
-            self.wallet.take_question_of_terms();
             self.chassis.with_turn(now, |turn| reader.refresh(turn));
         }
     }
 
-    /// A market day has hundreds of refusals, and a question for each would jam it. Nor can they wait until it eases, since they
-    /// would hold up their members' later payments. So there the handset goes by the terms that it has.
-    pub(super) fn may_ask_for_terms(&mut self, now: Time) -> bool {
-        self.reader.is_some() && self.chassis.with_turn(now, |turn| !self.wallet.is_at_busy_market(turn))
+    /// Says by what terms a new request can be keyed in, or `None` if it is worth asking again in a moment. A refusal by terms
+    /// that are known to be current is given at once, and needs no certificate. `waited` is `None` the first time.
+    pub fn check_terms(
+        &mut self,
+        now: Time,
+        request: RequestId,
+        purchase: &Purchase,
+        waited: Option<Duration>,
+    ) -> Option<Terms> {
+        let may_refuse = self.reader.is_some()
+            && self.chassis.with_turn(now, |turn| self.wallet.may_refuse(turn, request, purchase));
+        // Another client may have had it keyed in meanwhile.
+        let is_held_up = |it: &Payment| it.request == request && it.waiting == Some(Waiting::Terms);
+        if !(may_refuse || waited.is_some() && self.payments().iter().any(is_held_up)) {
+            return Some(Terms::MayBeOld);
+        }
+        if waited.is_none() {
+            self.begin_check(now);
+        }
+        let spares_relays = self.press_check(now);
+        let longest = match self.is_charter_behind(now) {
+            Some(false) => return Some(Terms::Current),
+            None if !spares_relays => ANSWER_WAIT,
+            _ => TERMS_WAIT,
+        };
+        (waited > Some(longest)).then_some(Terms::MayBeOld)
+    }
+
+    /// A market day has hundreds of refusals, and a question for each would jam it. So there the handset listens for a head.
+    fn spares_relays(&mut self, now: Time) -> bool {
+        self.chassis.with_turn(now, |turn| self.wallet.is_at_busy_market(turn))
+    }
+
+    fn begin_check(&mut self, now: Time) {
+        // It will do for any refusal that has been waiting for one.
+        self.wallet.take_question_of_terms();
+        self.reader.iter_mut().for_each(|reader| reader.begin_check(now));
+        if !self.spares_relays(now) {
+            self.refresh_charter(now);
+        }
+    }
+
+    /// Says whether it [spares the relays](Self::spares_relays).
+    fn press_check(&mut self, now: Time) -> bool {
+        let (spares_relays, is_over) = (self.spares_relays(now), self.is_charter_behind(now) == Some(false));
+        if let Some(reader) = self.reader.as_mut().filter(|_| !is_over) {
+            self.chassis.with_turn(now, |turn| reader.press_check(turn, spares_relays));
+        }
+        spares_relays
     }
 
     /// See [`Reader::is_behind`].
-    pub fn is_charter_behind(&self) -> Option<bool> {
-        self.reader.as_ref().map_or(Some(false), |reader| reader.is_behind(self.charter()))
-    }
-
-    /// Whether a new request may be refused by a charter that the steward may have amended since, and a relay may be asked.
-    pub fn may_refuse_on_old_terms(&mut self, now: Time, request: RequestId, purchase: &Purchase) -> bool {
-        self.may_ask_for_terms(now)
-            && self.chassis.with_turn(now, |turn| self.wallet.may_refuse(turn, request, purchase))
+    fn is_charter_behind(&self, now: Time) -> Option<bool> {
+        self.reader.as_ref().map_or(Some(false), |reader| reader.is_behind(now, self.charter()))
     }
 
     /// Straight after the start, where the charter's file may one day be an older one.
@@ -135,26 +177,21 @@ impl Handset {
 
     /// Tells the reader of whatever suggests that this handset, or another, lacks an amendment.
     pub(super) fn brief_reader(&mut self, now: Time) {
-        let may_ask = self.wallet.wants_terms() && self.may_ask_for_terms(now);
+        if self.wallet.awaits_terms() && self.is_charter_behind(now) == Some(false) {
+            self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
+        }
+        if self.wallet.take_question_of_terms() {
+            self.begin_check(now);
+        }
+        if self.wallet.awaits_terms() {
+            self.press_check(now);
+        }
         let Some(reader) = &mut self.reader else { return };
-        if self.wallet.wants_terms() && !may_ask {
-            self.wallet.take_question_of_terms();
-            self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
-        } else if self.wallet.awaits_terms() && reader.is_behind(self.chassis.atlas.charter()) == Some(false)
-        {
-            self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
-        }
-        if may_ask && self.wallet.take_question_of_terms() {
-            self.chassis.with_turn(now, |turn| reader.refresh(turn));
-        }
         let is_heir =
             self.desk.as_ref().is_some_and(|desk| desk.awaits_handover(self.chassis.atlas.charter()));
         reader.watch(now, is_heir || !self.wallet.is_settled());
         self.chassis.met.iter_mut().flat_map(|met| met.drain(..)).for_each(|peer| reader.meet(now, peer));
-        if self.chassis.verifier.take_failure()
-            | self.wallet.take_want_of_amendment()
-            | (may_ask && self.wallet.awaits_terms())
-        {
+        if self.chassis.verifier.take_failure() | self.wallet.take_want_of_amendment() {
             self.chassis.with_turn(now, |turn| reader.doubt(turn));
         }
     }

@@ -79,9 +79,17 @@ impl Relay {
                     Audience::Kept => Vec::new(),
                     Audience::AlsoUnkept => self.chassis.mesh.unkept_spots(now),
                     Audience::Also(spots) => spots,
+                    Audience::Around(asker) => {
+                        self.chassis.mesh.cry_around(now, Port::Ledger, &parcel, asker);
+                        continue;
+                    }
                 };
                 self.chassis.mesh.cry(now, Port::Ledger, &parcel, &others);
             }
+        }
+        if let Some(crier) = &mut self.crier {
+            let head = self.chassis.with_turn(now, |turn| crier.head(turn));
+            self.chassis.mesh.set_head(head.into());
         }
     }
 }

@@ -5,11 +5,9 @@ import { action, field, h, show, showEach, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { me, personRow, stateBadge, time } from "./me.js";
+import { newest, notice } from "./notices.js";
 
 const LATEST_LINES = 6;
-/** The steward's newest notices stay on the front page for two days. */
-const NOTICES_SHOWN = 2;
-const NOTICE_S = 2 * 86_400;
 const PAGE_LINES = 50;
 
 function line({ at_s, with: name, amount, state, note, id, seq }) {
@@ -36,18 +34,9 @@ function standing({ balance, currency, checked, credit_limit, frozen, pending, r
   ];
 }
 
-const notice = ({ body, issued_s }) => h("p.note", {}, h("small", {}, `From the steward, ${time(issued_s)}`), h("br"), theirs(body));
-
-/** A notice with no age counts as new. Those that are dated ahead are counted apart, so that they hide no later one. */
-function newest(notices) {
-  const aged = (fits) => notices.filter(({ age_s = 0 }) => fits(age_s)).slice(-NOTICES_SHOWN).reverse();
-  const shown = [...aged((age_s) => age_s >= 0 && age_s < NOTICE_S), ...aged((age_s) => age_s < 0)];
-  // An age that changes at each look would have the notice drawn, and read aloud, again.
-  return shown.map(({ body, issued_s }) => ({ body, issued_s }));
-}
-
 export function home() {
   const notices = h("div.stack", { role: "status" });
+  const toAll = h("a", { href: link("notices"), hidden: true }, "All notices");
   const top = h("div.stack");
   const lines = h("ul.rows", { "data-empty": "No payments yet." });
   const buttons = h("div.pair", {},
@@ -56,10 +45,12 @@ export function home() {
   const heading = h("div.spread", {}, h("h2", {}, "Latest"), h("a", { href: link("statement") }, "Statement"));
   return {
     title: theirs(me.name),
-    body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, notices, heading, lines)),
+    body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, notices, toAll, heading, lines)),
     async refresh() {
       show(top, { ...me.account, now_s: null }, standing);
-      showEach(notices, newest(await get("/v1/notices")), notice);
+      const all = await get("/v1/notices");
+      showEach(notices, newest(all), notice);
+      toAll.hidden = all.length === 0;
       showEach(lines, (await get("/v1/statement", { limit: LATEST_LINES })).lines, line);
     },
   };

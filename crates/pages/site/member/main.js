@@ -11,6 +11,7 @@ import { householdViews } from "./household.js";
 import { me } from "./me.js";
 import { admit, more, pin } from "./more.js";
 import { fetchNews, showNews } from "./news.js";
+import { notices } from "./notices.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
 import { invite, phones, unpair, unpaired } from "./phones.js";
@@ -64,7 +65,7 @@ async function start() {
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
   if (own.has_pin && lockWhenIdle()) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
-  const views = { home, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
+  const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
   return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 

@@ -35,7 +35,7 @@ function notices() {
   const refresh = () => showEach(list, desk.notices.toReversed(), row);
   const writing = form(send,
     choice("To", "village", [["", "Everyone"], ...desk.villages.map((village) => [village, village])]),
-    field("Notice", { name: "body", rows: 3 }, "Up to 110 letters. It is broadcast once, so a handset that is off will miss it."),
+    field("Notice", { name: "body", rows: 3 }, "Up to 110 letters. A handset that is off gets it if it is back within a week."),
     h("button", {}, "Broadcast"));
   return { title: "Notices", body: [writing, list], refresh };
 }

@@ -3,8 +3,8 @@
 use std::mem;
 
 use harrow_air::{Event, RadioId, Reception};
-use harrow_base::Start;
 use harrow_base::radio::{Frame, Purpose};
+use harrow_base::{Duration, Start};
 use harrow_node::{Notice, Outcome, Output, Request};
 use harrow_scenario::{NodeId, Seen, Sent};
 use rand::Rng;
@@ -12,6 +12,8 @@ use rand::Rng;
 use super::{Simulation, crowd};
 use crate::station::{Machine, Station};
 use crate::{Happening, Watcher};
+
+const CHECK_LOOK_GAP: Duration = Duration::from_millis(250);
 
 impl<W: Watcher> Simulation<'_, W> {
     pub(super) fn poll_medium(&mut self) {
@@ -77,15 +79,33 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
+    pub(super) fn look_at_check(&mut self) {
+        if let Some((&id, _)) = self.checking.iter().min_by_key(|(_, (at, _))| *at) {
+            self.key_in(id);
+        }
+    }
+
     /// Keys in whatever waits for this handset. A request that a trip caught is keyed in again later.
+    /// As in the API, a payment that may be refused first waits a few seconds for a check of the terms.
     pub(super) fn key_in(&mut self, id: NodeId) {
         loop {
             let station = &mut self.stations[id.index()];
+            let began = self.checking.remove(&id).map(|(_, began)| began).filter(|&it| it >= station.started);
             let (clock, request) = (station.clock(self.now), station.waiting.front().cloned());
             let (Some(Machine::Handset(handset)), Some(request)) = (station.running(), request) else {
                 return;
             };
-            if let Err(error) = handset.handle_request(clock, request.clone()) {
+            let keyed_in = if let Request::Pay(request, purchase) = &request {
+                let waited = began.map(|began| self.now.since(began));
+                let Some(terms) = handset.check_terms(clock, *request, purchase, waited) else {
+                    self.checking.insert(id, (self.now + CHECK_LOOK_GAP, began.unwrap_or(self.now)));
+                    return self.drive(id);
+                };
+                handset.pay(clock, *request, purchase.clone(), terms)
+            } else {
+                handset.handle_request(clock, request.clone())
+            };
+            if let Err(error) = keyed_in {
                 self.trouble(id, format!("a request was turned away: {error}"));
                 if let Request::Pay(request, _) = request {
                     self.carry_out(id, Output::Show(Notice::Shown { request, outcome: Outcome::Refused }));

@@ -2,6 +2,7 @@
 
 pub mod forms;
 pub mod growth;
+mod terms;
 mod welcoming;
 
 use std::collections::BTreeSet;
@@ -14,13 +15,15 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use harrow_base::{RequestId, Time};
+use harrow_base::Time;
 use harrow_charter::keys::{Application, Card};
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
 use harrow_charter::{Amount, Charter, MemberId, SiteId};
-use harrow_node::{Handset, Purchase, Terms};
+use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
+pub use terms::Unkeyed;
+pub(super) use terms::await_terms;
 
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::{Handle, Turn};
@@ -31,8 +34,6 @@ type Form<T> = Result<Json<T>, JsonRejection>;
 
 /// A request for what the desk withholds is refused after this long, before its client would give up on it.
 const RELEASE_WAIT: Duration = Duration::from_secs(20);
-/// A relay that is in reach and not jammed has answered within this long.
-const ANSWER_WAIT: Duration = Duration::from_secs(8);
 const RELEASE_LOOK_GAP: Duration = Duration::from_millis(250);
 
 pub fn routes() -> Router<Arc<Household>> {
@@ -106,34 +107,6 @@ pub(super) async fn await_admission(caller: &Caller, member: MemberId) -> Result
         let _ = await_release(&caller.handle, &charter.amendments()[..number as usize]).await;
     }
     Ok(())
-}
-
-/// A payment is refused only by terms that a relay has borne out. If one does so soon, the refusal can be given at once and
-/// needs no certificate. If not, the payment is keyed in and waits. A repeat of a request that has this `id` does not wait.
-pub(super) async fn await_terms(
-    caller: &Caller,
-    id: RequestId,
-    purchase: &Purchase,
-) -> Result<Terms, Problem> {
-    let (began, mut is_first) = (Instant::now(), true);
-    loop {
-        let purchase = purchase.clone();
-        let look = move |turn: Turn<Handset>| {
-            let may_refuse = turn.node.may_refuse_on_old_terms(turn.now, id, &purchase);
-            if may_refuse && is_first {
-                turn.node.refresh_charter(turn.now);
-            }
-            may_refuse.then(|| turn.node.is_charter_behind())
-        };
-        match caller.handle.ask(look).await? {
-            Some(Some(false)) => return Ok(Terms::Current),
-            Some(None) if began.elapsed() <= ANSWER_WAIT => {}
-            Some(Some(true)) if began.elapsed() <= RELEASE_WAIT => {}
-            _ => return Ok(Terms::MayBeOld),
-        }
-        tokio::time::sleep(RELEASE_LOOK_GAP).await;
-        is_first = false;
-    }
 }
 
 /// An admission can be taken back while a request waits, and the newcomer's number may be another's by then.
