@@ -19,7 +19,7 @@ mod turn;
 pub mod wallet;
 mod witness;
 
-use harrow_ledger::{papers, proposal, rules};
+use harrow_ledger::{papers, rules};
 
 pub use turn::{Backoff, Carrier, Effects, Turn};
 pub use witness::Witness;

@@ -98,7 +98,9 @@ impl Turn<'_> {
     /// The part of it that the ledger's rules may see.
     pub fn context(&mut self) -> Context<'_> {
         let Self { now, charter, verifier, .. } = *self;
-        Context { now, date: self.date(), charter, verifier, writes: &mut self.effects.writes }
+        let (date, has_date) = (self.date(), self.carrier.has_time());
+        let Effects { writes, notices, .. } = self.effects;
+        Context { now, date, has_date, charter, verifier, dice: self.dice, writes, notices }
     }
 
     pub(crate) fn send(&mut self, to: Address, urgency: Urgency, message: &Message) {

@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 
 use blake3::Hasher;
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,7 @@ pub struct SaleLink {
 
 impl SaleLink {
     /// `None` if the order pays nobody. The same order and memo always give the same link.
-    pub fn make(order: &Order, memo: &Memo, payers_secret: &Secret, charter: &Charter) -> Option<Self> {
+    pub fn make(order: &Order, memo: &Memo, payers_secret: &AgreementKey, charter: &Charter) -> Option<Self> {
         Self::make_chained(order, order.seq, memo, payers_secret, charter)
     }
 
@@ -86,7 +86,7 @@ impl SaleLink {
         order: &Order,
         head: Seq,
         memo: &Memo,
-        payers_secret: &Secret,
+        payers_secret: &AgreementKey,
         charter: &Charter,
     ) -> Option<Self> {
         let (payee, _) = order.payment()?;
@@ -101,7 +101,12 @@ impl SaleLink {
     }
 
     /// What it says and where its chain began, if the order's payer made it for this order and this payee.
-    pub fn check(&self, order: &Order, payees_secret: &Secret, charter: &Charter) -> Option<(Memo, Seq)> {
+    pub fn check(
+        &self,
+        order: &Order,
+        payees_secret: &AgreementKey,
+        charter: &Charter,
+    ) -> Option<(Memo, Seq)> {
         order.payment()?;
         let shared = shared_key(payees_secret, order.payer, charter);
         let place_max = if order.may_have_twin() { SignedOrder::AHEAD_MAX as Seq } else { 0 };
@@ -116,7 +121,7 @@ impl SaleLink {
     }
 }
 
-fn shared_key(secret: &Secret, other: MemberId, charter: &Charter) -> [u8; 32] {
+fn shared_key(secret: &AgreementKey, other: MemberId, charter: &Charter) -> [u8; 32] {
     secret.shared_with(&charter.member(other).key, "harrow 2027 sale link")
 }
 

@@ -1,7 +1,7 @@
 //! A payer's question to a payee about a request whose order may be in closed books.
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ impl Sought {
         &self,
         challenge: Nonce,
         (is_unpaid, sure_min): (bool, u32),
-        secret: &Secret,
+        secret: &AgreementKey,
         other: MemberId,
         charter: &Charter,
     ) -> Nonce {

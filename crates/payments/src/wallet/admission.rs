@@ -105,10 +105,11 @@ impl Purse {
     /// before it go ahead too.
     pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let (now, limits) = (turn.now, limits(turn));
-        let is_curbed = self.curbed_at == Some(self.account.next);
-        let is_release_wanted = || is_curbed || self.payments.line().any(|(_, keyed)| keyed.wants_release);
+        let is_curbed = self.payer.is_curbed();
+        let is_release_wanted =
+            || is_curbed || self.payer.payments().line().any(|(_, keyed)| keyed.wants_release);
         let visit = bustle.visit.filter(|_| !is_release_wanted());
-        let (Some((_, keyed)), Some(visit)) = (self.payments.first_in_line(), visit) else {
+        let (Some((_, keyed)), Some(visit)) = (self.payer.payments().first_in_line(), visit) else {
             self.hold = None;
             return;
         };
@@ -126,7 +127,7 @@ impl Purse {
                 && !is_market_over
                 && keyed.keyed_at < visit.at + LOOK
                 && (now < visit.at + HOME_WAIT || waits_for_jam || is_pressed && bustle.is_aftermath(turn))
-        } else if self.account.signed.is_some() {
+        } else if self.payer.account().signed.is_some() {
             false
         } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {
             bustle.line_length(turn) > limits.takings_line || turn.carrier.strain() > limits.takings_strain

@@ -5,18 +5,18 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, SEATS, Urgency};
+use harrow_ledger::wallet::{Need, Payer, Step};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
-use super::proposer::{Proposer, Step};
 use super::purse::shared_fence::Appointment;
-use super::purse::{Purse, rivals, shared_fence};
+use super::purse::{Purse, shared_fence};
 use crate::message::Message;
-use crate::papers::{Order, Reports, Stamp, Submission};
-use crate::rules::{LAST_ROUND, Objection};
+use crate::papers::{Order, Reports, Submission};
+use crate::rules::Objection;
 use crate::turn::{Backoff, Turn, rest_after};
 
 /// A clerk that has missed so many turns to say that a batch is in hand has gone.
@@ -72,14 +72,12 @@ pub struct Attempt {
     objections: u32,
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
-    is_unlocking: bool,
-    proposer: Option<Proposer>,
     /// One that has had no answer, and the last try at which it is sent again as it is.
     ballot: Option<(Submission, u32)>,
 }
 
 impl Attempt {
-    fn new(now: Time, is_unlocking: bool) -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
             due: now,
             tries: 0,
@@ -91,14 +89,8 @@ impl Attempt {
             answered_at: now,
             objections: 0,
             told_settled: 0,
-            is_unlocking,
-            proposer: None,
             ballot: None,
         }
-    }
-
-    pub fn unlocking(now: Time) -> Self {
-        Self::new(now, true)
     }
 
     pub fn due(&self) -> Time {
@@ -113,17 +105,13 @@ impl Attempt {
         self.tries > 1
     }
 
-    pub fn is_unlocking(&self) -> bool {
-        self.is_unlocking
-    }
-
     /// An order that went in a market's batch and seems lost has most likely been certified unheard, or soon will be.
     /// To order again costs many times what it does to ask. Says whether there was still anyone to ask.
     fn inquire(&mut self, turn: &mut Turn, order: &Order, is_walking: bool, bustle: &Bustle) -> bool {
         let is_thronged = bustle.is_thronged(turn);
         // What a device has forgotten paying at a market, the stalls can tell it.
         let may_be_settled = self.began.is_some() || self.told_settled > 0 || is_walking && self.tries == 0;
-        if self.is_unlocking || !may_be_settled {
+        if !may_be_settled {
             return false;
         } else if is_thronged
             && self.questions < if self.told_settled > 0 { SETTLED_QUESTIONS } else { QUESTIONS }
@@ -150,14 +138,14 @@ impl Attempt {
         true
     }
 
-    fn pause_after(&self, setbacks: u32) -> Duration {
-        let rounds = self.proposer.as_ref().map_or(0, |it| it.rounds_given_up);
-        OBJECTION_WAIT.after(setbacks).max(ROUND_WAIT * rounds)
-    }
-
     fn wait(&self, backoff: Backoff) -> Duration {
         backoff.after(self.tries.saturating_sub(1))
     }
+}
+
+fn pause_after(setbacks: u32, payer: &Payer) -> Duration {
+    let rounds = payer.proposer().map_or(0, |it| it.rounds_given_up);
+    OBJECTION_WAIT.after(setbacks).max(ROUND_WAIT * rounds)
 }
 
 /// A certificate that was called out and missed can be had from its clerk or its payee, at no cost to the relays.
@@ -167,33 +155,32 @@ pub fn ask_nearby(turn: &mut Turn, order: &Order) {
 
 impl Purse {
     pub(super) fn is_deadlocked(&self) -> bool {
-        self.attempt.as_ref().and_then(|it| it.proposer.as_ref()).is_some_and(|it| it.is_deadlocked)
+        self.payer.proposer().is_some_and(|it| it.is_deadlocked)
     }
 
     pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let Some(order) = self.account.signed else { return };
-        // A marked order needs a clearance, so it splits no votes, and draws an objection if the ward is locked on another.
-        let reads_first =
-            self.account.must_read_first && rivals::is_takeover(&order) && !self.has_taken_over();
-        let must_unlock = self.account.round > 0 || self.wish() != Some(order) || reads_first;
+        let first_round = match self.payer.poll_need() {
+            Some(Need::Certify(order)) => Some(order),
+            Some(Need::Unlock) => None,
+            None => return,
+        };
         let (is_walking, waited) = (self.is_walking(), self.waited(turn.now));
-        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until), must_unlock));
+        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until)));
         if turn.now < attempt.due {
             return;
         }
-        if attempt.inquire(turn, &order, is_walking, bustle) {
+        if first_round.is_some_and(|order| attempt.inquire(turn, &order, is_walking, bustle)) {
             return;
         }
         // A device that is behind asks only to be told a certificate, which takes no tour, and may have many to ask for.
-        let may_share = !attempt.is_unlocking && !is_walking;
+        let may_share = first_round.is_some() && !is_walking;
         let appointment = may_share.then(|| Appointment::for_left_over(turn, self.member, waited)).flatten();
         // It keeps one kind of appointment or the other, since the two need never coincide.
         if let Some(appointment) = appointment {
             if turn.now < appointment.offer_at {
                 return attempt.due = appointment.offer_at;
             }
-        } else if order.mark.is_some()
-            && !attempt.is_unlocking
+        } else if first_round.is_some_and(|order| order.mark.is_some())
             && bustle.is_thronged(turn)
             && let Some(later) = shared_fence::put_off_marked(turn, self.member)
         {
@@ -203,7 +190,7 @@ impl Purse {
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
         let Attempt { tries, objections, told_settled, .. } = *attempt;
         attempt.ballot.take_if(|(_, last_try)| tries > *last_try);
-        if attempt.is_unlocking && attempt.ballot.is_none() {
+        if first_round.is_none() && attempt.ballot.is_none() {
             return self.open_round(turn);
         }
         attempt.due = turn.now + HANDOVER_WAIT;
@@ -221,36 +208,33 @@ impl Purse {
             && !turn.is_queueing()
             && turn.dice.random_bool(WARY_CHANCE);
         let is_alone = is_wary || is_owed_haste && !bustle.is_thronged(turn) && appointment.is_none();
-        self.hand_over(turn, order, is_alone, tries == 1, appointment);
+        self.hand_over(turn, is_alone, tries == 1, appointment);
     }
 
     /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
     pub(super) fn lengthen_order(&mut self, turn: &mut Turn) {
-        let before = self.account.ahead.len();
-        let is_first_round =
-            self.attempt.as_ref().is_some_and(|it| !it.is_unlocking) && self.handover.is_none();
-        if let Some(order) = self.account.signed.filter(|_| is_first_round) {
+        let before = self.payer.account().ahead.len();
+        if self.attempt.is_some() && !self.payer.is_unlocking() && self.handover.is_none() {
             self.sign_ahead(turn);
-            if self.account.ahead.len() > before {
-                self.hand_over(turn, order, false, true, None);
+            if self.payer.account().ahead.len() > before {
+                self.hand_over(turn, false, true, None);
             }
         }
     }
 
     /// Since the first payment in line was keyed in.
     fn waited(&self, now: Time) -> Duration {
-        self.payments.first_in_line().map_or(Duration::ZERO, |(_, keyed)| now.since(keyed.keyed_at))
+        self.payer.payments().first_in_line().map_or(Duration::ZERO, |(_, keyed)| now.since(keyed.keyed_at))
     }
 
     fn hand_over(
         &mut self,
         turn: &Turn,
-        order: Order,
         is_alone: bool,
         is_first_try: bool,
         appointment: Option<Appointment>,
     ) {
-        let order = order.sign_with(&self.account.ahead, &self.secret, turn.charter);
+        let Some(order) = self.payer.offer(turn.charter) else { return };
         let waited = self.waited(turn.now);
         let for_fence =
             self.appointment.filter(|it| it.offer_at <= turn.now && order.order.payment().is_none());
@@ -292,20 +276,16 @@ impl Purse {
             is_ballot || turn.carrier.date(began) - STAMP_SLACK <= heard.certificate.batch.stamp.time()
         });
         let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
-        if !is_current || objections.is_empty() || !heard.is_genuine(turn) {
+        let Some(votes) = (is_current && !objections.is_empty()).then(|| heard.verify(turn)).flatten() else {
             return;
-        }
-        if let Some(proposer) = attempt.proposer.as_mut().filter(|_| objections.contains(&Objection::Locked))
-        {
-            proposer.hear_locked(heard.certificate.batch.round);
-        }
-        attempt.due = turn.after_about(attempt.pause_after(attempt.objections));
+        };
+        self.payer.hear_objections(votes);
+        attempt.due = turn.after_about(pause_after(attempt.objections, &self.payer));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         (attempt.answered_at, attempt.ballot) = (turn.now, None);
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
 
         let is_repeated = attempt.objections > 1;
-        attempt.is_unlocking |= objections.contains(&Objection::Locked);
         if objections.contains(&Objection::Settled) && is_repeated {
             self.ask_if_closed(turn);
         }
@@ -324,23 +304,15 @@ impl Purse {
 
     fn open_round(&mut self, turn: &mut Turn) {
         let Some(attempt) = &mut self.attempt else { return };
-        let proposer = (attempt.proposer)
-            .get_or_insert_with(|| Proposer::new(self.member, self.account.next, turn.dice.random()));
-        let opening = proposer.open(self.account.round, &self.secret, turn.charter);
+        let Some(opening) = self.payer.open_round(&mut turn.context()) else { return };
         let seats = turn.charter.ward(self.ward).seats;
-        if let Some(reports) = proposer.cause.clone() {
+        if let Some(reports) = self.payer.proposer().and_then(|it| it.cause.clone()) {
             let cause = Message::Reported { reports };
             seats.iter().for_each(|&relay| turn.send(Address::Relay(relay), Urgency::Payment, &cause));
         }
         let wait = turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
         attempt.due = turn.after_about(wait.max(rest_after(turn.now.since(attempt.answered_at))));
         let tries = attempt.tries;
-        // Nothing is signed in the last round, and after a restart the cause for it has to be found again.
-        if opening.round < LAST_ROUND {
-            self.account.round = opening.round;
-            self.save(turn);
-        }
-
         let any_seat = seats[turn.dice.random_range(0..SEATS)];
         let to = if tries % 2 == 1 { Address::Ward(self.ward) } else { Address::Relay(any_seat) };
         // Witnesses that missed the number before cannot report on this one.
@@ -352,31 +324,23 @@ impl Purse {
     }
 
     pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {
-        let proposer = self.attempt.as_mut().and_then(|it| it.proposer.as_mut());
-        if proposer.is_some_and(|it| it.hear_reports(reports, turn.charter, turn.verifier)) {
-            self.propose(turn);
+        if let Some(step) = self.payer.hear_reports(&turn.context(), reports) {
+            self.take_step(turn, step);
         }
     }
 
     /// Says whether the paper was one that this purse was waiting for.
     pub(super) fn hear_paper(&mut self, turn: &mut Turn, paper: &Submission) -> bool {
-        let last = self.account.last.as_ref();
-        let before = last.and_then(|it| Some(it.order_of(self.member, self.account.next.checked_sub(1)?)?.1));
-        let proposer = self.attempt.as_mut().and_then(|it| it.proposer.as_mut());
-        let is_evidence =
-            proposer.is_some_and(|it| it.hear_paper(paper, before, turn.charter, turn.verifier));
-        if is_evidence {
-            self.propose(turn);
-        }
-        is_evidence
+        let Some(step) = self.payer.hear_paper(&turn.context(), paper) else { return false };
+        self.take_step(turn, step);
+        true
     }
 
-    fn propose(&mut self, turn: &mut Turn) {
-        let (Some(wish), Some(attempt)) = (self.wish(), &mut self.attempt) else { return };
-        let Some(proposer) = &mut attempt.proposer else { return };
-        match proposer.step(&wish, Stamp::at(turn.date()), &self.secret, turn.charter) {
+    fn take_step(&mut self, turn: &mut Turn, step: Step) {
+        let (Some(wish), Some(attempt)) = (self.payer.wish(), &mut self.attempt) else { return };
+        match step {
             Step::Wait => {}
-            Step::Reopen => attempt.due = turn.after_about(attempt.pause_after(attempt.tries)),
+            Step::Reopen => attempt.due = turn.after_about(pause_after(attempt.tries, &self.payer)),
             Step::Fetch(votes) => {
                 for (round, seats) in votes {
                     let Some(seat) = seats.iter().choose(turn.dice) else { continue };

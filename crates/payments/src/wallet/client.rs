@@ -1,46 +1,10 @@
 //! What a member asks of their wallet, and what it shows them.
 
-use alloc::string::String;
-use alloc::vec::Vec;
-
 use harrow_base::{RequestId, Time};
-use harrow_charter::{Amount, MemberId, RelayId};
+pub use harrow_ledger::wallet::{Notice, Outcome, PaidFor, Purchase, Taking};
 use serde::{Deserialize, Serialize};
 
-use crate::papers::{Memo, NOTE_BYTES_MAX, SaleNumber};
-use crate::rules::Seq;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Purchase {
-    pub payer: MemberId,
-    pub payee: MemberId,
-    pub amount: Amount,
-    /// Kept with the payment on the payer's handset, and told to the payee alone.
-    pub note: String,
-    pub paid_for: PaidFor,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PaidFor {
-    /// Whatever the two members have agreed.
-    Anything,
-    /// A sale at the payee's till.
-    Sale(SaleNumber),
-    /// It gives back the payee's own payment at this number.
-    Refund(Seq),
-}
-
-impl Purchase {
-    pub fn sale(&self) -> Option<SaleNumber> {
-        if let PaidFor::Sale(sale) = self.paid_for { Some(sale) } else { None }
-    }
-
-    /// What the payee is to be told, if anything.
-    pub(super) fn memo(&self) -> Option<Memo> {
-        (self.sale().is_some() || !self.note.is_empty())
-            .then(|| Memo { sale: self.sale(), note: self.note.clone() })
-    }
-}
+use crate::papers::NOTE_BYTES_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PayError {
@@ -58,13 +22,6 @@ pub enum PayError {
         "this handset has lost the record of some of your payments, and one may have been this refund: ask the customer, and pay them by name if it is still owed"
     )]
     MayBeRefunded,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    Completed,
-    Refused,
-    Released,
 }
 
 /// What a pending payment is waiting for.
@@ -121,23 +78,4 @@ pub struct Payment {
     pub waiting: Option<Waiting>,
     /// It was released unasked, since the member may have made it again on another handset.
     pub is_overtaken: bool,
-}
-
-/// A payment that the payee has verified and stored.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Taking {
-    pub payer: MemberId,
-    pub seq: Seq,
-    pub payee: MemberId,
-    pub amount: Amount,
-    pub signers: Vec<RelayId>,
-    pub certificate: Vec<u8>,
-    pub received_at: Time,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Notice {
-    Signed { request: RequestId, seq: Seq },
-    Received(Taking),
-    Shown { request: RequestId, outcome: Outcome },
 }

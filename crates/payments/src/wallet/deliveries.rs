@@ -1,26 +1,20 @@
-//! Seeing a certified payment to its payee. The payer keeps the certificate, and goes on showing it,
-//! until the payee's own receipt comes. It goes on sending the sale link until a receipt covers that too.
+//! Seeing a certified payment to its payee: when, and by which way, the payer shows what the ledger says that it owes.
 
 use alloc::collections::BTreeMap;
-use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::keys::Secret;
+use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, Urgency};
+use harrow_ledger::wallet::{Delivery, Payer, Receipted};
 use rand::Rng;
 
 use super::bustle::Bustle;
 use super::narrow;
 use super::reading::Attendance;
-use super::receipts::{ReceiptTags, urgency_of_answer};
-use crate::message::{Message, Nonce};
-use crate::papers::{Certificate, Memo, Order, Record, SaleLink};
+use super::receipts::urgency_of_answer;
+use crate::message::Message;
+use crate::papers::{Order, Record, SaleLink};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, rest_after};
-
-const DELIVERIES: Table<(MemberId, Seq), Row> = Table::new(0x22);
-type Row = (Order, Certificate, Option<RequestId>, Option<Memo>);
 
 /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
 const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
@@ -64,16 +58,9 @@ const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
 /// A payee who has left the exchange is tried so many times more, which is most of a day, in case their handset is still on.
 const PARTING_TRIES: u32 = 48;
 
-struct Delivery {
-    order: Order,
-    certificate: Certificate,
-    payee: MemberId,
-    /// A payee cannot tell where a guest is, unless it is shown the certificate.
-    is_from_guest: bool,
-    /// `None` for a payment that was keyed in on another device, or forgotten, or is already shown as completed.
-    request: Option<RequestId>,
-    link: Option<(Memo, SaleLink)>,
-    receipt: ReceiptTags,
+/// The tries at one delivery since the start.
+#[derive(Default)]
+struct Tries {
     due: Time,
     tries: u32,
     /// The tries that troubled the relays.
@@ -95,11 +82,23 @@ struct Delivery {
     parting_tries: u32,
 }
 
-impl Delivery {
-    fn show(&self) -> Message {
-        Message::Show { record: Record::Certificate(self.certificate.clone()) }
-    }
+fn show(owed: &Delivery) -> Message {
+    Message::Show { record: Record::Certificate(owed.certificate.clone()) }
+}
 
+/// Whether it was paid at a market, to a payee who is most likely at another. A payee cannot tell where a guest is, unless it is
+/// shown the certificate.
+fn is_far(turn: &Turn, owed: &Delivery, bustle: &Bustle) -> bool {
+    !turn.charter.share_market(owed.order.payer, owed.payee)
+        && was_called(turn, owed, bustle)
+        && !owed.order.is_from_guest()
+}
+
+fn was_called(turn: &Turn, owed: &Delivery, bustle: &Bustle) -> bool {
+    bustle.is_at_market(turn) || owed.certificate.batch.is_from_market()
+}
+
+impl Tries {
     fn send(&mut self, turn: &mut Turn, to: Address, urgency: Urgency, message: &Message) {
         self.queued_at = (urgency == Urgency::Text).then_some(turn.now);
         turn.send(to, urgency, message);
@@ -115,30 +114,21 @@ impl Delivery {
         self.first_search_at.map_or(Duration::ZERO, |at| now.since(at))
     }
 
-    /// Whether it was paid at a market, to a payee who is most likely at another.
-    fn is_far(&self, turn: &Turn, payer: MemberId, bustle: &Bustle) -> bool {
-        !turn.charter.share_market(payer, self.payee) && self.was_called(turn, bustle) && !self.is_from_guest
-    }
-
-    fn was_called(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        bustle.is_at_market(turn) || self.certificate.batch.is_from_market()
-    }
-
     /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
-    fn try_afar(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+    fn try_afar(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
         if bustle.is_at_market(turn) && turn.is_queueing() {
             return FAR_HOLD_BACK;
         }
         let searches = self.searches;
-        self.search_as_text(turn, payer, seq, searches > 0);
+        self.search_as_text(turn, owed, searches > 0);
         FAR_AGAIN.after(searches)
     }
 
     /// After a market that was overloaded, thousands do this at once, and the relays queue for hours.
-    fn try_from_home(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+    fn try_from_home(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
         let searches = self.searches;
-        let is_likely_held = self.tries > 0 || self.was_called(turn, bustle) && bustle.has_just_left(turn);
-        self.search_as_text(turn, payer, seq, is_likely_held && !self.is_from_guest);
+        let is_likely_held = self.tries > 0 || was_called(turn, owed, bustle) && bustle.has_just_left(turn);
+        self.search_as_text(turn, owed, is_likely_held && !owed.order.is_from_guest());
         if !bustle.is_aftermath(turn) {
             // It is the jam that keeps the next try back, and a small valley's can be over long before an hour is.
             return SLOW_AGAIN;
@@ -147,38 +137,40 @@ impl Delivery {
     }
 
     /// One try by way of the relays, sharing frames with the texts.
-    fn search_as_text(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, only_asks: bool) {
+    fn search_as_text(&mut self, turn: &mut Turn, owed: &Delivery, only_asks: bool) {
         self.has_asked = only_asks;
-        let to = Address::Handset(turn.charter.member(self.payee).handset);
-        self.send(turn, to, Urgency::Text, &self.ask_or_show(payer, seq));
+        let to = Address::Handset(turn.charter.member(owed.payee).handset);
+        self.send(turn, to, Urgency::Text, &self.ask_or_show(owed));
         (self.tries, self.searches) = (self.tries + 1, self.searches + 1);
     }
 
-    fn ask_or_show(&self, payer: MemberId, seq: Seq) -> Message {
-        match &self.link {
+    fn ask_or_show(&self, owed: &Delivery) -> Message {
+        let Order { payer, seq, .. } = owed.order;
+        match &owed.link {
             Some((_, link)) if self.has_asked => {
-                Message::Link { order: self.order, link: link.clone(), wants_receipt: true }
+                Message::Link { order: owed.order, link: link.clone(), wants_receipt: true }
             }
-            _ if self.has_asked => Message::WantReceipt { payer, seq, payee: self.payee },
-            _ => self.show(),
+            _ if self.has_asked => Message::WantReceipt { payer, seq, payee: owed.payee },
+            _ => show(owed),
         }
     }
 
-    /// The link, if that is all that the payee lacks. Only a payment that was keyed in here has one.
-    fn owed_link(&self) -> Option<&SaleLink> {
-        self.link.as_ref().filter(|_| self.request.is_none()).map(|(_, link)| link)
-    }
-
     /// A restart forgets the count, so the first try since the start also goes by the certificate's age.
-    fn has_link_waited_out_jam(&self, turn: &Turn) -> bool {
-        let age = turn.date().since(self.certificate.batch.stamp.time());
+    fn has_link_waited_out_jam(&self, turn: &Turn, owed: &Delivery) -> bool {
+        let age = turn.date().since(owed.certificate.batch.stamp.time());
         self.link_put_offs >= LINK_JAM_PUT_OFFS_MAX
             || self.searches == 0 && age >= SLOW_AGAIN * LINK_JAM_PUT_OFFS_MAX * 3 / 2
     }
 
     /// No money waits for a link, but its sale does not show as paid without it. In a throng it is only said in earshot.
-    fn send_link_again(&mut self, turn: &mut Turn, link: SaleLink, bustle: &Bustle) -> Duration {
-        let (order, payee) = (self.order, turn.charter.member(self.payee).handset);
+    fn send_link_again(
+        &mut self,
+        turn: &mut Turn,
+        owed: &Delivery,
+        link: SaleLink,
+        bustle: &Bustle,
+    ) -> Duration {
+        let (order, payee) = (owed.order, turn.charter.member(owed.payee).handset);
         if bustle.is_at_market(turn) {
             let message = Message::Link { order, link, wants_receipt: false };
             turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
@@ -186,7 +178,7 @@ impl Delivery {
             let soon = if narrow::is_throng(turn) { narrow::LINK_WAIT } else { AGAIN.after(self.tries) };
             return if self.tries <= LINK_CALLS { soon } else { SLOW_AGAIN };
         } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX
-            || turn.is_any_jam_on() && !self.has_link_waited_out_jam(turn)
+            || turn.is_any_jam_on() && !self.has_link_waited_out_jam(turn, owed)
         {
             self.link_put_offs += 1;
             return SLOW_AGAIN;
@@ -198,46 +190,46 @@ impl Delivery {
             &Message::Link { order, link, wants_receipt: true },
         );
         // All the links that have waited leave together, and so may queue for as long as one to a far market.
-        let may_queue = self.link_put_offs > 0 || self.was_called(turn, bustle);
+        let may_queue = self.link_put_offs > 0 || was_called(turn, owed, bustle);
         (self.has_asked, self.searches, self.link_put_offs) = (true, self.searches + 1, 0);
         let wait = LINK_AGAIN.after(self.searches);
         if may_queue { wait.max(FAR_AGAIN.first) } else { wait }
     }
 
     /// Shows the certificate or asks for the receipt, and says how long to wait for that.
-    fn try_again(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq, bustle: &Bustle) -> Duration {
+    fn try_again(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
         if self.is_in_queue(turn) && !bustle.is_at_market(turn) {
             return SLOW_AGAIN;
         }
-        if let Some(link) = self.owed_link() {
-            return self.send_link_again(turn, link.clone(), bustle);
+        if let Some(link) = owed.owed_link() {
+            return self.send_link_again(turn, owed, link.clone(), bustle);
         }
-        let is_far = self.is_far(turn, payer, bustle);
+        let is_far = is_far(turn, owed, bustle);
         if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_at_market(turn)) {
-            return self.try_afar(turn, payer, seq, bustle);
+            return self.try_afar(turn, owed, bustle);
         }
         // A certificate that set out as a payment would starve on the way, and the next question would overtake it.
         let is_left_over =
-            turn.carrier.is_jammed() && bustle.was_thronged(turn.now) && !self.was_called(turn, bustle);
+            turn.carrier.is_jammed() && bustle.was_thronged(turn.now) && !was_called(turn, owed, bustle);
         if is_left_over || bustle.is_aftermath(turn) && !bustle.is_at_market(turn) {
-            return self.try_from_home(turn, payer, seq, bustle);
+            return self.try_from_home(turn, owed, bustle);
         }
-        let handset = turn.charter.member(self.payee).handset;
+        let handset = turn.charter.member(owed.payee).handset;
         let is_at_market = bustle.is_at_market(turn);
         let per_search = if is_at_market { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
         let is_near =
             (is_at_market || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
 
         // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
-        let was_called = self.was_called(turn, bustle);
+        let was_called = was_called(turn, owed, bustle);
         self.may_queue_afar |= turn.is_queueing() && turn.charter.wards.len() > 1;
         let is_overdue = self.tries >= PROMPT_TRIES
             || self.silence(turn.now) >= PROMPT_SPELL
             || (turn.is_backlogged() || turn.carrier.is_jammed()) && self.searches > 0 && !is_near;
         // And what was shown behind queues is most likely in one, or else its receipt is.
         let may_be_queued = self.searches > 0 && turn.is_queueing();
-        self.has_asked = (was_called || is_overdue || may_be_queued) && !self.is_from_guest;
-        let message = self.ask_or_show(payer, seq);
+        self.has_asked = (was_called || is_overdue || may_be_queued) && !owed.order.is_from_guest();
+        let message = self.ask_or_show(owed);
         let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
         // Thirty payers may be waiting for the batch that this would hold up.
         let can_wait = !is_near && (is_overdue || was_called);
@@ -269,163 +261,83 @@ impl Delivery {
     }
 }
 
-fn make_link(turn: &Turn, order: &Order, memo: Memo, secret: &Secret) -> Option<(Memo, SaleLink)> {
-    SaleLink::make(order, &memo, secret, turn.charter).map(|link| (memo, link))
-}
-
 pub struct Deliveries {
-    payer: MemberId,
-    open: BTreeMap<Seq, Delivery>,
+    /// For each of the payer's deliveries, by its number.
+    tries: BTreeMap<Seq, Tries>,
     pub attendance: Attendance,
 }
 
 impl Deliveries {
-    pub fn load(turn: &Turn, payer: MemberId, secret: &Secret, disk: &Disk) -> Result<Self, Damaged> {
-        let mut deliveries = Self { payer, open: BTreeMap::new(), attendance: Attendance::default() };
-        for (_, row) in DELIVERIES.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == payer) {
-            if !row.1.batch.orders.iter().all(|order| order.is_listed(turn.charter)) {
-                return Err(DELIVERIES.damaged());
-            }
-            deliveries.open(turn, secret, row, turn.now);
-        }
-        Ok(deliveries)
+    pub fn new(now: Time, payer: &Payer) -> Self {
+        let tries = payer.deliveries().keys().map(|&seq| (seq, Tries { due: now, ..Tries::default() }));
+        Self { tries: tries.collect(), attendance: Attendance::default() }
     }
 
-    pub fn add(
-        &mut self,
-        turn: &mut Turn,
-        secret: &Secret,
-        order: Order,
-        certificate: Certificate,
-        known: Option<(RequestId, Option<Memo>)>,
-        bustle: &Bustle,
-    ) {
-        let (request, memo) = known.unzip();
+    /// The payer has just seen the order at this number certified.
+    pub fn begin(&mut self, turn: &mut Turn, payer: &Payer, seq: Seq, bustle: &Bustle) {
+        let Some(Delivery { order, certificate, request, .. }) = payer.deliveries().get(&seq) else { return };
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
         } else if narrow::is_throng(turn) {
             turn.after_about(narrow::RECEIPT_WAIT)
-        } else if bustle.is_called_out(turn, &certificate) {
-            let place = certificate.order_of(self.payer, order.seq).map_or(0, |(place, _)| place);
+        } else if bustle.is_called_out(turn, certificate) {
+            let place = certificate.order_of(order.payer, seq).map_or(0, |(place, _)| place);
             let read_by = self.attendance.plan(turn, &certificate.batch, place, bustle.is_rush(turn.now));
             read_by + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.0..0.5))
         } else {
             turn.now
         };
-        let row = (order, certificate, request, memo.flatten());
-        DELIVERIES.put(turn.writes(), &(self.payer, order.seq), &row);
-        self.open(turn, secret, row, due);
+        self.tries.insert(seq, Tries { due, ..Tries::default() });
     }
 
-    fn open(&mut self, turn: &Turn, secret: &Secret, row: Row, due: Time) {
-        let (order, certificate, request, memo) = row;
-        if let Some((payee, _)) = order.payment() {
-            let receipt = ReceiptTags::of(&order, secret, payee, turn.charter);
-            let link = memo.and_then(|memo| make_link(turn, &order, memo, secret));
-            self.open.insert(
-                order.seq,
-                Delivery {
-                    order,
-                    certificate,
-                    link,
-                    payee,
-                    is_from_guest: order.is_from_guest(),
-                    request,
-                    receipt,
-                    due,
-                    tries: 0,
-                    searches: 0,
-                    first_search_at: None,
-                    queued_at: None,
-                    backlogged_until: Time::ZERO,
-                    may_queue_afar: false,
-                    put_offs: 0,
-                    link_put_offs: 0,
-                    has_asked: false,
-                    parting_tries: 0,
-                },
-            );
+    pub fn note_receipt(&mut self, now: Time, payer: &Payer, Receipted { seq, request }: Receipted) {
+        if !payer.deliveries().contains_key(&seq) {
+            self.tries.remove(&seq);
+        } else if let Some(tries) = self.tries.get_mut(&seq).filter(|_| request.is_some()) {
+            // The first receipt has shown that the link is missing.
+            (tries.due, tries.tries, tries.searches) = (now, 0, 0);
         }
-    }
-
-    /// Expects each receipt under the key that its payee has now.
-    pub fn rekey(&mut self, turn: &Turn, secret: &Secret) {
-        for delivery in self.open.values_mut() {
-            delivery.receipt = ReceiptTags::of(&delivery.order, secret, delivery.payee, turn.charter);
-            delivery.link =
-                delivery.link.take().and_then(|(memo, _)| make_link(turn, &delivery.order, memo, secret));
-        }
-    }
-
-    /// If the receipt is for a delivery, returns the request that it completes.
-    pub fn hear_receipt(&mut self, turn: &mut Turn, tag: Nonce) -> Option<Option<RequestId>> {
-        let (&seq, delivery) = self.open.iter_mut().find(|(_, delivery)| delivery.receipt.contains(tag))?;
-        let request = delivery.request.take();
-        if let Some((memo, _)) = delivery.link.as_ref().filter(|_| tag != delivery.receipt.with_link) {
-            if request.is_some() {
-                let row = (delivery.order, delivery.certificate.clone(), None, Some(memo.clone()));
-                DELIVERIES.put(turn.writes(), &(self.payer, seq), &row);
-                (delivery.due, delivery.tries, delivery.searches) = (turn.now, 0, 0);
-            }
-        } else {
-            self.open.remove(&seq);
-            DELIVERIES.remove(turn.writes(), &(self.payer, seq));
-        }
-        if self.are_receipted() {
+        if payer.deliveries().are_receipted() {
             self.attendance.call_off();
         }
-        Some(request)
     }
 
-    pub fn hear_missed(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
-        if let Some(delivery) = self.open.get_mut(&seq).filter(|it| payer == self.payer && it.has_asked)
-            && from.handset() == Some(turn.charter.member(delivery.payee).handset)
+    pub fn hear_missed(&mut self, turn: &mut Turn, own: &Payer, from: Address, payer: MemberId, seq: Seq) {
+        if let Some(tries) = self.tries.get_mut(&seq).filter(|it| it.has_asked)
+            && let Some(owed) = own.deliveries().get(&seq).filter(|it| it.order.payer == payer)
+            && from.handset() == Some(turn.charter.member(owed.payee).handset)
         {
-            delivery.has_asked = false;
-            delivery.due = delivery.due.max(turn.now + rest_after(delivery.silence(turn.now)));
-            let payee = Address::Handset(turn.charter.member(delivery.payee).handset);
-            let urgency = urgency_of_answer(turn, payer, delivery.payee, from);
-            delivery.send(turn, payee, urgency, &delivery.show());
+            tries.has_asked = false;
+            tries.due = tries.due.max(turn.now + rest_after(tries.silence(turn.now)));
+            let payee = Address::Handset(turn.charter.member(owed.payee).handset);
+            let urgency = urgency_of_answer(turn, payer, owed.payee, from);
+            tries.send(turn, payee, urgency, &show(owed));
         }
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, payer: &mut Payer, bustle: &Bustle) {
         let now = turn.now;
         self.attendance.handle_timeout(now);
-        for (&seq, delivery) in self.open.iter_mut().filter(|(_, delivery)| delivery.due <= now) {
-            // The last try may not have left yet.
-            if delivery.tries > 0 && turn.is_dry() && delivery.put_offs < PUT_OFFS_MAX {
-                (delivery.due, delivery.put_offs) = (now + AGAIN.first, delivery.put_offs + 1);
+        for (&seq, owed) in payer.deliveries().iter() {
+            let tries = self.tries.entry(seq).or_default();
+            if now < tries.due {
                 continue;
             }
-            let wait = delivery.try_again(turn, self.payer, seq, bustle);
-            delivery.due = turn.after_about(wait);
-            delivery.parting_tries =
-                if turn.charter.has_left(delivery.payee) { delivery.parting_tries + 1 } else { 0 };
+            // The last try may not have left yet.
+            if tries.tries > 0 && turn.is_dry() && tries.put_offs < PUT_OFFS_MAX {
+                (tries.due, tries.put_offs) = (now + AGAIN.first, tries.put_offs + 1);
+                continue;
+            }
+            let wait = tries.try_again(turn, owed, bustle);
+            tries.due = turn.after_about(wait);
+            tries.parting_tries = if turn.charter.has_left(owed.payee) { tries.parting_tries + 1 } else { 0 };
         }
-    }
-
-    /// Lets go of what is owed to members who have left and are silent, and returns its requests. A member leaves only
-    /// at a balance of zero, which counted these payments. Should they come back, the witnesses have kept the certificates.
-    pub fn give_up_on_leavers(&mut self, turn: &mut Turn) -> Vec<RequestId> {
-        let mut requests = Vec::new();
-        for (seq, delivery) in self.open.extract_if(.., |_, it| it.parting_tries > PARTING_TRIES) {
-            DELIVERIES.remove(turn.writes(), &(self.payer, seq));
-            requests.extend(delivery.request);
+        for (seq, _) in self.tries.extract_if(.., |_, it| it.parting_tries > PARTING_TRIES) {
+            payer.give_up_on_leaver(&mut turn.context(), seq);
         }
-        requests
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.open.values().map(|delivery| delivery.due).chain(self.attendance.due()).min()
-    }
-
-    /// Whether every payee holds their certificate, though some may lack the link.
-    pub fn are_receipted(&self) -> bool {
-        self.open.values().all(|delivery| delivery.owed_link().is_some())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
+        self.tries.values().map(|tries| tries.due).chain(self.attendance.due()).min()
     }
 }

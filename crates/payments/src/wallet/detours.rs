@@ -69,7 +69,7 @@ impl Drawer {
         let due = turn.after_about(wait);
         let question = Question {
             challenge,
-            held: Some(self.sum(|_| true)),
+            held: Some(self.held.sum(|_| true)),
             sought: self.sought,
             asked_at: turn.now,
             ..Question::default()

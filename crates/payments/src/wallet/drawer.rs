@@ -1,45 +1,20 @@
 //! One ward's payments to one member: the certificates held, and the bounds that statements set on the rest.
 
-use alloc::collections::BTreeMap;
-
-use harrow_base::disk::Table;
 use harrow_base::{Duration, Time};
-use harrow_charter::MemberId;
+use harrow_ledger::wallet::Takings;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
-use super::archive::Archive;
-use super::client::Taking;
 use super::detours::Detours;
 use super::lease::Lease;
 use super::open_votes::OpenVotes;
-use super::sales::Tick;
 use crate::papers::{Marks, Scope, Stamp, Statement};
-use crate::rules::Seq;
 use crate::turn::Turn;
 
-/// By payee, payer and number.
-pub const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Held {
-    pub taking: Taking,
-    pub stamp: Stamp,
-    pub arrived: Tick,
-    /// The date by radio when it came.
-    pub received_on: Time,
-    /// It may have been held once already and forgotten, and does not seem to have been made since the handset started.
-    /// That only keeps it out of the day's total.
-    pub is_recovered: bool,
-    /// By a payment that this device has no record of.
-    pub may_be_refunded: bool,
-}
-
 /// What the till knows of one ward's payments to the member.
-#[derive(Default)]
 pub struct Drawer {
-    pub held: BTreeMap<(MemberId, Seq), Held>,
-    pub archive: Archive,
+    pub held: Takings,
+    /// When old takings were last archived.
+    pub tidied_at: Option<Time>,
     pub statement: Option<Statement>,
     /// It came with a backup, so it says nothing of what was paid after that was made.
     pub is_statement_restored: bool,
@@ -80,27 +55,41 @@ pub struct Question {
 }
 
 impl Drawer {
-    /// Of the archive, and of the takings held that count.
-    pub fn sum(&self, counts: impl Fn(&Held) -> bool) -> i128 {
-        let held = self.held.values().filter(|held| counts(held));
-        self.archive.sum() + held.map(|held| i128::from(held.taking.amount)).sum::<i128>()
+    pub fn new(held: Takings, ceiling: Option<i128>) -> Self {
+        Self {
+            held,
+            tidied_at: None,
+            statement: None,
+            is_statement_restored: false,
+            ceiling,
+            seems_current: false,
+            question: None,
+            inexact: 0,
+            answered_at: Time::ZERO,
+            lease: Lease::default(),
+            asks: 0,
+            open_votes: OpenVotes::default(),
+            detours: Detours::default(),
+            sought: Marks::default(),
+        }
     }
 
     /// What a statement adds to the certificates held. Those stamped after it are surely not counted in it.
     pub fn forgotten(&self, statement: Option<&Statement>) -> i128 {
-        statement.map_or(0, |it| (it.figures.least - self.sum(|held| held.stamp <= it.figures.until)).max(0))
+        statement
+            .map_or(0, |it| (it.figures.least - self.held.sum(|held| held.stamp <= it.figures.until)).max(0))
     }
 
     /// Whether a statement has come since any restore, and left no room for a payment that is neither counted nor held.
     pub fn is_statement_whole(&self) -> bool {
         self.statement.as_ref().is_some_and(|it| {
-            let known = it.figures.least.max(self.sum(|held| held.stamp <= it.figures.until));
+            let known = it.figures.least.max(self.held.sum(|held| held.stamp <= it.figures.until));
             !self.is_statement_restored && it.scope() != Scope::Certificates && it.figures.most <= known
         })
     }
 
     pub fn at_least(&self) -> i128 {
-        self.sum(|_| true) + self.forgotten(self.statement.as_ref())
+        self.held.sum(|_| true) + self.forgotten(self.statement.as_ref())
     }
 
     pub fn at_most(&self) -> Option<i128> {
@@ -111,12 +100,12 @@ impl Drawer {
     /// What is held and so much more. A later statement may have shown more still: payments whose certificates never
     /// came were never forgotten.
     pub fn held_with(&self, unseen: i128) -> i128 {
-        (self.sum(|_| true) + unseen).max(self.at_least())
+        (self.held.sum(|_| true) + unseen).max(self.at_least())
     }
 
     /// The most that the ward has paid and the till does not hold, if that is known.
     pub fn unseen(&self) -> Option<i128> {
-        self.at_most().map(|at_most| at_most - self.sum(|_| true))
+        self.at_most().map(|at_most| at_most - self.held.sum(|_| true))
     }
 
     pub fn is_certain(&self) -> bool {

@@ -7,8 +7,9 @@ use core::cmp::Reverse;
 
 use harrow_base::Time;
 use harrow_charter::{Address, MemberId, RelayId, Urgency, WardId};
+use harrow_ledger::wallet::Held;
 
-use super::drawer::{Drawer, Held};
+use super::drawer::Drawer;
 use super::till::Till;
 use crate::message::Message;
 use crate::papers::{Certificate, Closing, Record, Stamp, Wire};

@@ -13,9 +13,10 @@ use core::cmp::Reverse;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Charter, MemberId};
+use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::sales::{SALES_KEPT, Tick};
+use super::sales::SALES_KEPT;
 use crate::papers::{Certificate, Memo, Order};
 use crate::rules::Seq;
 

@@ -20,8 +20,6 @@ mod narrow;
 mod open_votes;
 mod pace;
 pub mod pairing;
-mod payments;
-mod proposer;
 mod purse;
 mod reading;
 mod receipts;
@@ -42,21 +40,22 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
+use harrow_ledger::wallet::Held;
+pub use harrow_ledger::wallet::restoring::has_own_past;
+pub use harrow_ledger::wallet::{Tick, open_account};
 
 use self::bustle::{Bustle, MARKET_ORDERS};
 use self::clerk::Clerk;
 pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Terms, Waiting};
-use self::drawer::Held;
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
-pub use self::purse::open_account;
-pub use self::purse::restoring::{add_takings, has_own_past, mark_as_restored, owners};
-pub use self::sales::{Memory, SALES_KEPT, SaleOpening, Tick};
+pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
+pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
 pub use self::upgrade::drop_old_horizons;
 use crate::message::{Message, Ticket, return_in};
-use crate::papers::{Certificate, NOTE_BYTES_MAX, Record};
+use crate::papers::{Certificate, NOTE_BYTES_MAX, Record, Verified};
 use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
@@ -82,12 +81,16 @@ struct Heard<'a> {
     certificate: &'a Certificate,
     /// `Nearby` where it was called out.
     from: Address,
-    is_genuine: OnceCell<bool>,
+    verified: OnceCell<Option<Verified<&'a Certificate>>>,
 }
 
-impl Heard<'_> {
+impl<'a> Heard<'a> {
+    fn verify(&self, turn: &Turn) -> Option<Verified<&'a Certificate>> {
+        *self.verified.get_or_init(|| self.certificate.verify(turn.charter, turn.verifier))
+    }
+
     fn is_genuine(&self, turn: &Turn) -> bool {
-        *self.is_genuine.get_or_init(|| self.certificate.is_genuine(turn.charter, turn.verifier))
+        self.verify(turn).is_some()
     }
 }
 
@@ -131,7 +134,7 @@ impl Wallet {
         purchase: Purchase,
         terms: Terms,
     ) -> Result<(), PayError> {
-        if let Some(earlier) = self.purses.iter().find_map(|purse| purse.payments.get(request)) {
+        if let Some(earlier) = self.purses.iter().find_map(|purse| purse.payer.payments().get(request)) {
             return if earlier.purchase == purchase { Ok(()) } else { Err(PayError::NumberReused) };
         }
         let purse = self
@@ -155,7 +158,7 @@ impl Wallet {
             turn.charter.bars(purchase.payer, purchase.payee)
                 || i128::from(purchase.amount) > purse.credit_left(turn) + purse.till.at_least()
         };
-        self.purses.iter().all(|purse| purse.payments.get(request).is_none())
+        self.purses.iter().all(|purse| purse.payer.payments().get(request).is_none())
             && self.purses.iter().any(|purse| purse.member == purchase.payer && refuses(purse))
     }
 
@@ -199,7 +202,7 @@ impl Wallet {
             Message::Missed { payer, seq } => {
                 for purse in &mut self.purses {
                     purse.till.hear_missed(turn, from, *payer, *seq, &self.bustle);
-                    purse.deliveries.hear_missed(turn, from, *payer, *seq);
+                    purse.deliveries.hear_missed(turn, &purse.payer, from, *payer, *seq);
                 }
             }
             Message::WantReceipt { payer, seq, payee } => {
@@ -229,7 +232,7 @@ impl Wallet {
 
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
         let is_news = self.bustle.hear_return(turn, Ticket::of(&certificate.batch));
-        let heard = Heard { certificate, from, is_genuine: OnceCell::new() };
+        let heard = Heard { certificate, from, verified: OnceCell::new() };
         for purse in self.purses.iter().filter(|purse| !purse.is_guest) {
             self.strangers.hear(turn, &heard, purse.member);
         }
@@ -263,14 +266,13 @@ impl Wallet {
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
                 #[cfg(feature = "lying")]
                 if self.never_reads_first {
-                    purse.account.must_read_first = false;
+                    purse.payer.skip_reading();
                 }
                 purse.advance(turn, &self.bustle);
                 if clerk.is_gathering(turn.now, purse.member) {
                     purse.lengthen_order(turn);
                 }
                 if let Some(handover) = purse.handover.take() {
-                    purse.has_ordered = true;
                     clerk.take(turn, handover, is_reluctant, &mut self.bustle);
                 } else if purse.attempt.is_none() || purse.hold.is_some() {
                     clerk.withdraw(purse.member);
@@ -288,8 +290,7 @@ impl Wallet {
     /// The charter has changed, and with it perhaps a payee's key or a member's limit.
     pub fn handle_amendment(&mut self, turn: &mut Turn) {
         for purse in &mut self.purses {
-            purse.deliveries.rekey(turn, &purse.secret);
-            purse.review_key(turn);
+            purse.payer.handle_amendment(turn.charter);
             purse.review_return(turn);
         }
         self.hear_strangers_again(turn);
@@ -352,7 +353,7 @@ impl Wallet {
 
     /// That of each account's latest order, where it is known.
     pub fn last_certificates(&self) -> impl Iterator<Item = &Certificate> {
-        self.purses.iter().filter_map(|purse| purse.account.last.as_ref())
+        self.purses.iter().filter_map(|purse| purse.payer.account().last.as_ref())
     }
 
     /// The orders that payers have told of by a sale link, certified or not.

@@ -4,14 +4,15 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Urgency};
+use harrow_charter::keys::AgreementKey;
+use harrow_charter::{Address, MemberId, Urgency};
+use harrow_ledger::wallet::Counted;
 
 use super::bustle::FULL_ORDERS;
 use super::links::Links;
 use super::{narrow, reading};
-use crate::message::{Message, Nonce, Paid};
-use crate::papers::{Batch, Order};
+use crate::message::{Message, Paid};
+use crate::papers::Batch;
 use crate::turn::{Turn, earliest};
 
 /// A certificate may be shown several times over, and one receipt answers them all.
@@ -31,27 +32,6 @@ pub fn has_ample_airtime(turn: &Turn) -> bool {
     turn.carrier.reserve() >= AMPLE_RESERVE
 }
 
-/// What a payee sends to say that they hold an order's certificate. Which of the two it is acknowledges the sale link,
-/// at no cost in bytes.
-#[derive(Clone, Copy)]
-pub struct ReceiptTags {
-    pub without_link: Nonce,
-    pub with_link: Nonce,
-}
-
-impl ReceiptTags {
-    /// `secret` is either party's, and `other` the other party.
-    pub fn of(order: &Order, secret: &Secret, other: MemberId, charter: &Charter) -> Self {
-        let key = secret.shared_with(&charter.member(other).key, "harrow 2027 receipt");
-        let tag = |suffix: &[u8]| Nonce::tag(&key, &[&charter.id[..], &order.canonical(), suffix].concat());
-        Self { without_link: tag(&[]), with_link: tag(&[1]) }
-    }
-
-    pub fn contains(self, tag: Nonce) -> bool {
-        tag == self.without_link || tag == self.with_link
-    }
-}
-
 /// For what payer and payee say of a payment that is certified. Between two markets it shares frames with the texts:
 /// a frame of its own at each of twenty hops would cost as much as the certificate. So it does behind a backlog.
 pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: Address) -> Urgency {
@@ -65,21 +45,21 @@ pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: A
 #[derive(Default)]
 pub struct Receipts {
     /// When each that goes to one address was owed, and whether it has been sent.
-    addressed: BTreeMap<(Order, Address), (Time, bool)>,
+    addressed: BTreeMap<(Counted, Address), (Time, bool)>,
     /// By when, where, and whether it can be left out for want of airtime.
-    to_read_out: BTreeMap<(Time, Address, bool), Vec<Order>>,
+    to_read_out: BTreeMap<(Time, Address, bool), Vec<Counted>>,
     /// In how many round-ups each has been, and when it came.
-    of_the_rush: VecDeque<(u8, Time, Order)>,
+    of_the_rush: VecDeque<(u8, Time, Counted)>,
 }
 
 impl Receipts {
-    pub fn send(&mut self, now: Time, order: Order, to: Address) {
+    pub fn send(&mut self, now: Time, order: Counted, to: Address) {
         self.addressed.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < REPEAT_GAP);
         self.addressed.entry((order, to)).or_insert((now, false));
     }
 
     /// For a payer who has asked.
-    pub fn answer(&mut self, now: Time, order: Order, to: Address) {
+    pub fn answer(&mut self, now: Time, order: Counted, to: Address) {
         self.forget_rush(now);
         self.of_the_rush.retain(|&(.., other)| other != order);
         if self.of_the_rush.is_empty() || !matches!(to, Address::InEarshot(_)) {
@@ -99,25 +79,25 @@ impl Receipts {
     }
 
     /// For the order at this place of a batch whose certificate has just been called out.
-    pub fn read_out(&mut self, turn: &Turn, batch: &Batch, place: usize, is_rush: bool) {
-        if let Some((payee, _)) = batch.orders[place].payment().filter(|_| narrow::is_throng(turn)) {
+    pub fn read_out(&mut self, turn: &Turn, order: Counted, batch: &Batch, place: usize, is_rush: bool) {
+        if let Some((payee, _)) = order.payment().filter(|_| narrow::is_throng(turn)) {
             for at in narrow::readings(turn.now, payee) {
-                self.to_read_out.entry((at, Address::Nearby, false)).or_default().push(batch.orders[place]);
+                self.to_read_out.entry((at, Address::Nearby, false)).or_default().push(order);
             }
             return;
         }
         self.forget_rush(turn.now);
         if (is_rush || batch.orders.len() >= FULL_ORDERS) && self.of_the_rush.len() < OF_THE_RUSH_MAX {
-            self.of_the_rush.push_back((0, turn.now, batch.orders[place]));
+            self.of_the_rush.push_back((0, turn.now, order));
         }
         let room = Address::Room(reading::room_for(batch, turn.charter));
         for (at, is_again) in reading::turns(turn.now, batch, place, is_rush).zip([false, true]) {
-            self.to_read_out.entry((at, room, is_again)).or_default().push(batch.orders[place]);
+            self.to_read_out.entry((at, room, is_again)).or_default().push(order);
         }
     }
 
     /// On a narrow band a receipt costs a sixth as much in a reading as alone, and is often still due in the next ones.
-    pub fn read_out_again(&mut self, now: Time, payee: MemberId, order: Order) {
+    pub fn read_out_again(&mut self, now: Time, payee: MemberId, order: Counted) {
         for at in narrow::readings(now, payee).take(narrow::LINK_READINGS as usize) {
             let orders = self.to_read_out.entry((at, Address::Nearby, false)).or_default();
             if !orders.contains(&order) {
@@ -131,12 +111,9 @@ impl Receipts {
         earliest([unsent.map(|(at, _)| *at).min(), self.to_read_out.keys().next().map(|&(at, ..)| at)])
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret, links: &Links) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey, links: &Links) {
         let (now, charter) = (turn.now, turn.charter);
-        let tag = |order: &Order| {
-            let tags = ReceiptTags::of(order, secret, order.payer, charter);
-            if links.holds(order) { tags.with_link } else { tags.without_link }
-        };
+        let tag = |order: &Counted| order.receipt(links.holds(order), secret, charter);
         for ((order, to), (_, is_sent)) in self.addressed.iter_mut().filter(|(_, (_, is_sent))| !is_sent) {
             let payee = order.payment().map_or(order.payer, |(payee, _)| payee);
             let urgency = urgency_of_answer(turn, order.payer, payee, *to);

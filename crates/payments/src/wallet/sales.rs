@@ -19,6 +19,7 @@ use alloc::collections::BTreeMap;
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::MemberId;
+use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
 use super::links::LinkedOrder;
@@ -31,10 +32,6 @@ pub const TICKS: Table<MemberId, Tick> = Table::new(0x28);
 /// A till keeps so many sales, and at least so many of the takings that name one, however old they are.
 /// It is five market days at the busiest stall.
 pub const SALES_KEPT: usize = 10_000;
-
-/// The place of an event among those of one till.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tick(pub u64);
 
 pub struct Ticker {
     member: MemberId,

@@ -43,7 +43,7 @@ impl Strangers {
     /// Keeps the certificate if it has failed its check, and would pay `payee`.
     pub(super) fn note_failure(&mut self, heard: &Heard, payee: MemberId) {
         let mut payments = heard.certificate.certified().filter_map(|(_, order)| order.payment());
-        if heard.is_genuine.get() == Some(&false) && payments.any(|(to, _)| to == payee) {
+        if matches!(heard.verified.get(), Some(None)) && payments.any(|(to, _)| to == payee) {
             keep(&mut self.unverified, heard);
         }
     }

@@ -8,27 +8,29 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
-use harrow_charter::keys::Secret;
+use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Address, Amount, MemberId, SEATS, Urgency, WardId};
+use harrow_ledger::wallet::{
+    Arrival, Counted, Held, Labels, NewTaking, Taking, Takings, TakingsBounds, Tick,
+};
 use rand::Rng;
 
 use super::Heard;
-use super::archive::{ARCHIVES, WantsStatement};
+use super::archive::WantsStatement;
 use super::bustle::Bustle;
-use super::client::{Notice, Taking};
 use super::detours::Detours;
-use super::drawer::{Drawer, Held, Question, TAKINGS};
+use super::drawer::{Drawer, Question};
 use super::links::{LinkedOrder, Links, is_borne_out};
 use super::narrow;
 use super::open_votes::OpenVotes;
 use super::pairing::{SALES, Sale};
 use super::purse::is_idle;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
-use super::sales::{Memory, SaleOpening, Tick, Ticker};
+use super::sales::{Memory, SaleOpening, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce, reminder_tag, return_in};
-use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Wire};
+use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Verified};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -71,25 +73,13 @@ impl Till {
         is_restart: bool,
     ) -> Result<Self, Damaged> {
         let ceiling = (!is_restart).then_some(0);
-        let mut drawers: Vec<_> =
-            turn.charter.wards.iter().map(|_| Drawer { ceiling, ..Drawer::default() }).collect();
-        let ward_of = |payer| turn.charter.is_member(payer).then(|| turn.charter.member(payer).ward);
-        let is_strangers =
-            |sale: &Sale| sale.seller == member && sale.customer.is_some_and(|it| ward_of(it).is_none());
+        let takings = Takings::load(member, disk, turn.charter)?;
+        let mut drawers = Vec::from_iter(takings.into_iter().map(|held| Drawer::new(held, ceiling)));
+        let is_strangers = |sale: &Sale| {
+            sale.seller == member && sale.customer.is_some_and(|it| !turn.charter.is_member(it))
+        };
         if SALES.load::<Vec<_>>(disk)?.iter().any(|(_, sale)| is_strangers(sale)) {
             return Err(SALES.damaged());
-        }
-        for ((_, payer, seq), held) in
-            TAKINGS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == member)
-        {
-            let ward = ward_of(payer).ok_or(TAKINGS.damaged())?;
-            drawers[ward.index()].held.insert((payer, seq), held);
-        }
-        for ((_, payer), archived) in
-            ARCHIVES.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
-        {
-            let ward = ward_of(payer).ok_or(ARCHIVES.damaged())?;
-            drawers[ward.index()].archive.insert(payer, archived);
         }
         let restored = RESTORED_STATEMENTS.load::<Vec<_>>(disk)?;
         for ((_, ward), statement) in
@@ -186,6 +176,10 @@ impl Till {
         self.drawers.iter().map(Drawer::at_most).sum()
     }
 
+    pub fn bounds(&self) -> TakingsBounds {
+        TakingsBounds { at_least: self.at_least(), at_most: self.at_most() }
+    }
+
     pub fn spendable_at_most(&self) -> Option<i128> {
         self.drawers.iter().map(Drawer::spendable_at_most).sum()
     }
@@ -252,64 +246,43 @@ impl Till {
         let (certificate, member) = (heard.certificate, self.member);
         let mut is_paid = false;
         for (place, order) in certificate.batch.orders.iter().enumerate() {
-            let Some((_, amount)) = order.payment().filter(|(payee, _)| *payee == member && !self.is_guest)
-            else {
+            if self.is_guest || order.payment().is_none_or(|(payee, _)| payee != member) {
                 continue;
-            };
+            }
             // `strangers.rs` keeps a payment from a member who is not in the charter yet.
             if !certificate.certifies(place) || !turn.charter.is_member(order.payer) {
                 continue;
             }
             let drawer = &mut self.drawers[certificate.batch.ward.index()];
-            let bytes = certificate.to_bytes(turn.charter);
-            let known = drawer.held.get(&(order.payer, order.seq));
-            if known.is_none_or(|held| held.taking.certificate != bytes) && !heard.is_genuine(turn) {
-                return false;
-            }
-            // Only a ward that has lost its records certifies a second order. This one is not stored, so it gets no receipt.
-            let is_another = |held: &Held| {
-                held.taking.certificate != bytes
-                    && Certificate::from_bytes(&held.taking.certificate, turn.charter).is_ok_and(|it| {
-                        it.order_of(order.payer, order.seq).is_some_and(|(_, first)| first != order)
-                    })
+            let arrival = match drawer.held.recognise(certificate, place, turn.charter) {
+                Some(counted) => Some(Arrival::Held(counted)),
+                None => {
+                    let Some(certificate) = heard.verify(turn) else { return false };
+                    drawer.held.judge(certificate, place, &turn.context())
+                }
             };
-            if known.is_some_and(is_another) {
-                continue;
-            }
-            let is_new = known.is_none() && !drawer.archive.covers(order.payer, order.seq);
-            if known.is_none() && !is_new {
-                // Only its payer's word says that it was counted.
-                (drawer.ceiling, drawer.seems_current) = (None, false);
-                drawer.doubt(turn, FIRST_ASK);
-                // If its number was bypassed, the ward cannot state it unseen.
-                show_ward(turn, certificate.clone());
-            } else if is_new {
-                let seats = turn.charter.witnesses(order.payer);
-                let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
-                let (payer, seq, received_at) = (order.payer, order.seq, turn.now);
-                let taking =
-                    Taking { payer, seq, payee: member, amount, signers, certificate: bytes, received_at };
-                let (ward, stamp, arrived) =
-                    (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
-                self.links.certify(turn.writes(), order, certificate, arrived);
-                let held = Held {
-                    taking,
-                    stamp,
-                    arrived,
-                    received_on: if turn.carrier.has_time() { turn.date() } else { stamp.time() },
-                    is_recovered: drawer.unseen() != Some(0) && self.today.doubts(turn, order, stamp),
-                    may_be_refunded: self.suspicion.falls_on(payer, ward, amount, stamp),
-                };
-                self.store(turn, ward, held);
-            }
-            self.owe_receipt(turn, place, heard, is_new, bustle);
+            let is_new = matches!(arrival, Some(Arrival::New(_)));
+            let counted = match arrival {
+                Some(Arrival::New(taking)) => self.store(turn, taking, order, certificate),
+                Some(Arrival::Held(counted)) => counted,
+                Some(Arrival::Archived(counted)) => {
+                    // A statement counts it in any case.
+                    (drawer.ceiling, drawer.seems_current) = (None, false);
+                    drawer.doubt(turn, FIRST_ASK);
+                    // If its number was bypassed, the ward cannot state it unseen.
+                    show_ward(turn, certificate.clone());
+                    counted
+                }
+                None => continue,
+            };
+            self.owe_receipt(turn, counted, place, heard, is_new, bustle);
             is_paid = true;
         }
         is_paid
     }
 
     /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
-    pub fn hear_link(&mut self, turn: &mut Turn, secret: &Secret, order: &Order, link: &SaleLink) {
+    pub fn hear_link(&mut self, turn: &mut Turn, secret: &AgreementKey, order: &Order, link: &SaleLink) {
         let Some((mut memo, head)) = link.check(order, secret, turn.charter) else { return };
         // It may pay the sale that it was signed for at another handset with this key.
         memo.sale.take_if(|sale| !sale.is_challenge() && SaleNumber::is_any_borne_by(order));
@@ -328,23 +301,23 @@ impl Till {
 
     /// For a link that has come after its certificate. A busy stall needs its airtime for receipts, and is asked later.
     pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
-        let is_late = self.links.holds(order) && self.held(order.payer, order.seq).is_some();
-        if !is_late || !matches!(from, Address::InEarshot(_)) {
+        let is_held = self.links.holds(order) && matches!(from, Address::InEarshot(_));
+        let Some(order) = is_held.then(|| self.counted(turn, order.payer, order.seq)).flatten() else {
             return;
-        }
+        };
         if narrow::is_throng(turn) {
-            self.receipts.read_out_again(turn.now, self.member, *order);
+            self.receipts.read_out_again(turn.now, self.member, order);
         } else if has_ample_airtime(turn) {
-            self.receipts.send(turn.now, *order, from);
+            self.receipts.send(turn.now, order, from);
         }
     }
 
     fn certificate(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Certificate> {
-        Certificate::from_bytes(&self.held(payer, seq)?.taking.certificate, turn.charter).ok()
+        self.drawers.iter().find_map(|drawer| drawer.held.certificate(payer, seq, turn.charter))
     }
 
-    fn certified_order(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Order> {
-        self.certificate(turn, payer, seq)?.order_of(payer, seq).map(|(_, order)| *order)
+    fn counted(&self, turn: &Turn, payer: MemberId, seq: Seq) -> Option<Counted> {
+        self.drawers.iter().find_map(|drawer| drawer.held.counted(payer, seq, turn.charter))
     }
 
     /// Sends a receipt again, or says that the certificate never came.
@@ -352,7 +325,7 @@ impl Till {
         let member = turn.charter.member(payer);
         let home =
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
-        match self.certified_order(turn, payer, seq) {
+        match self.counted(turn, payer, seq) {
             Some(order) if matches!(from, Address::Guest { .. }) => self.receipts.send(turn.now, order, from),
             Some(order) => self.receipts.answer(turn.now, order, home),
             None => {
@@ -392,7 +365,7 @@ impl Till {
     pub fn hear_reminder(
         &self,
         turn: &mut Turn,
-        secret: &Secret,
+        secret: &AgreementKey,
         from: Address,
         ward: WardId,
         payments: &[(MemberId, Seq)],
@@ -402,37 +375,59 @@ impl Till {
         let drawer = &self.drawers[ward.index()];
         let is_lacking = |&(payer, seq): &(MemberId, Seq)| match return_in((payer, seq)) {
             Some(amendment) => amendment > turn.charter.edition(),
-            None => !drawer.held.contains_key(&(payer, seq)) && !drawer.archive.covers(payer, seq),
+            None => !drawer.held.contains_key(&(payer, seq)) && !drawer.held.has_archived(payer, seq),
         };
         let lacking: Vec<_> = payments.iter().copied().filter(is_lacking).collect();
         let tag = reminder_tag(secret, &turn.charter.relay(relay).key, payments, &lacking, turn.charter);
         turn.send(from, Urgency::Errand, &Message::Reminded { ward, payee: self.member, lacking, tag });
     }
 
-    fn store(&mut self, turn: &mut Turn, ward: WardId, held: Held) {
+    fn store(
+        &mut self,
+        turn: &mut Turn,
+        taking: NewTaking,
+        order: &Order,
+        certificate: &Certificate,
+    ) -> Counted {
+        let (ward, stamp, arrived) =
+            (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
+        self.links.certify(turn.writes(), order, certificate, arrived);
         let drawer = &mut self.drawers[ward.index()];
+        let labels = Labels {
+            arrived,
+            received_on: if turn.carrier.has_time() { turn.date() } else { stamp.time() },
+            is_recovered: drawer.unseen() != Some(0) && self.today.doubts(turn, order, stamp),
+            may_be_refunded: order
+                .payment()
+                .is_some_and(|(_, amount)| self.suspicion.falls_on(order.payer, ward, amount, stamp)),
+        };
         let statement = drawer.statement.as_ref();
         // The statement may have counted this one already, or may not. Only a new one can tell.
-        if statement.is_some_and(|it| held.stamp <= it.figures.until) && drawer.forgotten(statement) > 0 {
+        if statement.is_some_and(|it| stamp <= it.figures.until) && drawer.forgotten(statement) > 0 {
             drawer.doubt(turn, FIRST_ASK);
         }
         for question in
             drawer.question.iter_mut().chain(&mut drawer.detours.question).filter(|it| it.held.is_some())
         {
-            question.disturbed = Some(question.disturbed.map_or(held.stamp, |stamp| stamp.min(held.stamp)));
+            question.disturbed = Some(question.disturbed.map_or(stamp, |earliest| earliest.min(stamp)));
         }
-        let Taking { payer, seq, .. } = held.taking;
-        TAKINGS.put(turn.writes(), &(self.member, payer, seq), &held);
-        turn.effects.notices.push(Notice::Received(held.taking.clone()));
-        drawer.held.insert((payer, seq), held);
-        if drawer.archive_old(turn, self.member, &mut self.links) == Err(WantsStatement) {
+        let counted = drawer.held.store(&mut turn.context(), taking, labels);
+        if drawer.archive_old(turn, &mut self.links) == Err(WantsStatement) {
             drawer.doubt(turn, FIRST_ASK);
         }
         self.paid_at = Some(turn.now);
+        counted
     }
 
-    fn owe_receipt(&mut self, turn: &mut Turn, place: usize, heard: &Heard, is_new: bool, bustle: &Bustle) {
-        let order = heard.certificate.batch.orders[place];
+    fn owe_receipt(
+        &mut self,
+        turn: &mut Turn,
+        order: Counted,
+        place: usize,
+        heard: &Heard,
+        is_new: bool,
+        bustle: &Bustle,
+    ) {
         let home = Address::Handset(turn.charter.member(order.payer).handset);
         match heard.from {
             Address::Guest { .. } => self.receipts.send(turn.now, order, heard.from),
@@ -441,25 +436,30 @@ impl Till {
             // its receipt must not set all the payees of its batch sending theirs again.
             _ if order.is_from_guest() || !is_new => {}
             from if from == Address::Nearby || bustle.is_called_out(turn, heard.certificate) => {
-                self.receipts.read_out(turn, &heard.certificate.batch, place, bustle.is_rush(turn.now))
+                self.receipts.read_out(turn, order, &heard.certificate.batch, place, bustle.is_rush(turn.now))
             }
             _ => self.receipts.send(turn.now, order, home),
         }
     }
 
-    /// Says whether five witnesses have answered a question of this till's.
-    pub fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) -> bool {
+    /// Returns it if it is five witnesses' answer to a question of this till's.
+    pub fn hear_statement<'a>(
+        &mut self,
+        turn: &mut Turn,
+        statement: &'a Statement,
+    ) -> Option<Verified<&'a Statement>> {
         let drawer = &mut self.drawers[statement.ward.index()];
         let scope = statement.scope();
-        let is_answer = |question: &mut Question| {
+        let is_answer = |question: &&Question| {
             scope.put_in(question.challenge) == statement.challenge
                 && statement.sought.covers(question.sought)
                 && statement.has_quorum()
-                && statement.is_genuine(turn.charter, turn.verifier)
         };
         let asked = if scope == Scope::Detour { &mut drawer.detours.question } else { &mut drawer.question };
-        let Some(Question { held: Some(held), asked_at, disturbed, .. }) = asked.take_if(is_answer) else {
-            return false;
+        let verified =
+            asked.as_ref().filter(is_answer).and_then(|_| statement.verify(turn.charter, turn.verifier))?;
+        let Some(Question { held: Some(held), asked_at, disturbed, .. }) = asked.take() else {
+            return None;
         };
         let figures = statement.figures;
         let (unseen, claimed) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
@@ -523,13 +523,13 @@ impl Till {
             let wait = ASK_AGAIN.after(drawer.inexact - 1);
             drawer.doubt(turn, wait);
         }
-        true
+        Some(verified)
     }
 
-    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &Secret) {
+    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey) {
         let now = turn.now;
         self.receipts.handle_timeout(turn, secret, &self.links);
-        self.today.review(turn, self.member, &mut self.drawers);
+        self.today.review(turn, &mut self.drawers);
         for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
             let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
                 continue;
@@ -545,7 +545,7 @@ impl Till {
                 continue;
             }
             if question.held.is_none() {
-                (question.held, question.sought) = (Some(drawer.sum(|_| true)), drawer.sought);
+                (question.held, question.sought) = (Some(drawer.held.sum(|_| true)), drawer.sought);
                 question.asked_at = now;
             }
             let sought = drawer.sought.with(question.sought);

@@ -7,8 +7,9 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
+use harrow_ledger::wallet::Held;
 
-use super::drawer::{Drawer, TAKINGS};
+use super::drawer::Drawer;
 use crate::papers::{Order, Stamp};
 use crate::rules::Seq;
 use crate::turn::{Carrier, Turn};
@@ -54,7 +55,7 @@ impl Today {
     }
 
     /// Looks at the doubted takings again when the radio gives a new date.
-    pub fn review(&mut self, turn: &mut Turn, member: MemberId, drawers: &mut [Drawer]) {
+    pub fn review(&mut self, turn: &mut Turn, drawers: &mut [Drawer]) {
         let start = turn.carrier.date(self.started_at);
         let is_known = |known: &Time| start.abs_diff(*known) < DRIFT_MAX;
         if !turn.carrier.has_time() || self.starts.iter().any(is_known) {
@@ -63,12 +64,11 @@ impl Today {
         self.starts.insert(0, start);
         self.starts.truncate(DATES_KEPT);
         for &(payer, seq, received_at) in &self.doubted {
-            if let Some(held) = drawers.iter_mut().find_map(|drawer| drawer.held.get_mut(&(payer, seq)))
-                && held.is_recovered
-                && self.is_since_start(turn, held.stamp, received_at)
-            {
-                held.is_recovered = false;
-                TAKINGS.put(turn.writes(), &(member, payer, seq), held);
+            let takings = &mut drawers[turn.charter.member(payer).ward.index()].held;
+            let is_cleared =
+                |held: &Held| held.is_recovered && self.is_since_start(turn, held.stamp, received_at);
+            if takings.get(&(payer, seq)).is_some_and(is_cleared) {
+                takings.clear_recovered(turn.writes(), payer, seq);
             }
         }
     }

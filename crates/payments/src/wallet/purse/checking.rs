@@ -105,7 +105,8 @@ impl Check {
 
 impl Purse {
     pub(super) fn awaits_summaries(&self) -> bool {
-        !self.is_retired && self.check.as_ref().is_some_and(|check| !check.freshness.has_heard_enough())
+        !self.payer.is_retired()
+            && self.check.as_ref().is_some_and(|check| !check.freshness.has_heard_enough())
     }
 
     /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
@@ -115,8 +116,12 @@ impl Purse {
     pub(super) fn seek_takings(&mut self, turn: &mut Turn) {
         let has_cause = self.has_cause();
         let credit_left = self.credit_left(turn);
-        let holds_up_another =
-            self.payments.line().skip(1).any(|(_, keyed)| i128::from(keyed.purchase.amount) <= credit_left);
+        let holds_up_another = self
+            .payer
+            .payments()
+            .line()
+            .skip(1)
+            .any(|(_, keyed)| i128::from(keyed.purchase.amount) <= credit_left);
         let Some(check) = self.check.as_mut().filter(|_| !has_cause) else {
             return self.till.hurry_uncertain(turn);
         };
@@ -195,14 +200,14 @@ impl Purse {
         };
         let is_busy = is_busy || turn.is_any_jam_on();
         // Summaries are tagged for the account's present key.
-        if self.is_retired || is_busy && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
+        if self.payer.is_retired() || is_busy && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
             check.put_offs += u32::from(!is_in_crowd);
             check.ask_at = within(turn, spread);
             check.scrub_at = check.scrub_at.max(check.ask_at);
         } else if check.scrub_at <= turn.now {
             let is_routine = check.freshness.has_heard_enough();
             let fence_at = if is_routine { &mut self.scrub_fence_at } else { &mut self.fence_at };
-            *fence_at = fence_at.or(self.is_unfenced.then_some(turn.now));
+            *fence_at = fence_at.or(self.payer.is_unfenced().then_some(turn.now));
             self.check = None;
             self.till.scrub(turn, is_routine);
         } else {
@@ -221,7 +226,7 @@ impl Purse {
     ) -> Option<Seat> {
         let (charter, seats) = (turn.charter, turn.charter.ward(self.ward).seats);
         let seat = seats.iter().position(|&relay| from == Address::Relay(relay))?;
-        let key = Summary::key(&self.secret, &charter.relay(seats[seat]).key);
+        let key = Summary::key(self.payer.key(), &charter.relay(seats[seat]).key);
         questions.any(|question| tag == summary.tag(&key, self.member, question, charter)).then_some(seat)
     }
 
@@ -230,15 +235,16 @@ impl Purse {
         let questions = asked.unchanged_mins.iter().map(|&minutes| (asked.nonce, minutes));
         let (seat, paid) = (self.summarys_seat(turn, from, (tag, summary), questions), asked.paid.clone());
         let (Some(seat), Some(check)) = (seat, &mut self.check) else { return };
-        let signed = self.account.signed.iter().chain(&self.account.ahead).count() as Seq;
-        let own = Summary { used: self.account.next.saturating_add(signed), paid };
+        let signed = self.payer.chain().count() as Seq;
+        let own = Summary { used: self.payer.account().next.saturating_add(signed), paid };
         let doubts = check.freshness.weigh(seat, summary, &own);
         for (ward, drawer) in self.till.drawers.iter_mut().enumerate() {
             drawer.seems_current |= check.freshness.has_heard_of(WardId::at(ward));
         }
-        if doubts.is_account_behind && self.is_unfenced {
-            (self.fence_at, self.account.must_read_first) = (Some(turn.now), true);
-        } else if summary.used > self.account.next && self.is_unfenced {
+        if doubts.is_account_behind && self.payer.is_unfenced() {
+            self.fence_at = Some(turn.now);
+            self.payer.suspect_unknown_order();
+        } else if summary.used > self.payer.account().next && self.payer.is_unfenced() {
             // The order that the witness knows of may be this device's own, or a forgotten payment at the same number.
             self.fence_at = Some(turn.now);
         }

@@ -19,6 +19,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{RequestId, Time};
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, MemberId, Urgency};
+use harrow_ledger::wallet::{Keyed, Payer, Stage};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,6 @@ use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
-use crate::wallet::payments::{Keyed, Stage};
 
 const TRACES: Table<(MemberId, RequestId), Trace> = Table::new(0x29);
 
@@ -61,10 +61,26 @@ pub(super) fn load_traces(member: MemberId, disk: &Disk) -> Result<BTreeMap<Requ
     Ok(own.map(|((_, request), trace)| (request, trace)).collect())
 }
 
+/// The traced request that this order stands for.
+pub(super) fn traced_as(
+    traces: &BTreeMap<RequestId, Trace>,
+    payer: &Payer,
+    order: &Order,
+) -> Option<RequestId> {
+    let has_lapsed = |request, trace: &Trace| {
+        order.payer == trace.sought.order.payer
+            && payer.payments().get(request).is_some_and(|it| it.is_lapsed_by(order))
+    };
+    traces
+        .iter()
+        .find(|&(&request, trace)| trace.sought.is(order) || has_lapsed(request, trace))
+        .map(|(&request, _)| request)
+}
+
 impl Purse {
     /// The ward calls the open number settled, or is silent about it, and shows no certificate.
     pub(in crate::wallet) fn ask_if_closed(&mut self, turn: &mut Turn) {
-        let known_until = self.account.last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
+        let known_until = self.payer.account().last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
         let has_dragged = self.attempt.as_ref().is_some_and(|it| it.tries() >= DRAGGED_TRIES);
         if known_until < Closing::latest_at(turn.date()) || has_dragged && !turn.is_any_jam_on() {
             self.till.hurry(turn, self.ward);
@@ -73,17 +89,19 @@ impl Purse {
 
     /// The device is about to skip its open number, and others after it, which have these `takeovers` among them.
     pub(super) fn trace_line(&mut self, turn: &mut Turn, takeovers: Marks) {
-        let (payer, seq, signed) = (self.member, self.account.next, self.account.signed);
-        let is_next = !self.account.last_was_foreign && signed.is_none_or(|order| order.payment().is_some());
-        let mut line = Vec::from_iter(self.payments.line().map(|(request, keyed)| (request, keyed.clone())));
-        let signed = line.iter().take(signed.iter().chain(&self.account.ahead).count());
+        let (payer, seq, signed) = (self.member, self.payer.account().next, self.payer.account().signed);
+        let is_next =
+            !self.payer.account().last_was_foreign && signed.is_none_or(|order| order.payment().is_some());
+        let mut line =
+            Vec::from_iter(self.payer.payments().line().map(|(request, keyed)| (request, keyed.clone())));
+        let signed = line.iter().take(signed.iter().chain(&self.payer.account().ahead).count());
         let signed = Vec::from_iter(signed.map(|(request, _)| *request));
         // One may have gone out of turn here, but none that was left unmarked.
         line.sort_by_key(|(_, keyed)| keyed.place);
         for (place, (request, keyed)) in line.iter().enumerate() {
-            let (mark, is_fresh) = (self.mark_for(keyed), self.payments.is_fresh(keyed));
+            let (mark, is_fresh) = (self.payer.mark_for(keyed), self.payer.payments().is_fresh(keyed));
             // A request with no means is an earlier version's, and may be in books that were closed without their marks.
-            let is_filtered = takeovers != Marks::ANY && self.payments.means.contains_key(request);
+            let is_filtered = takeovers != Marks::ANY && self.payer.payments().means.contains_key(request);
             let may_show = is_filtered && keyed.must_mark && (mark.takes_over() || self.is_guest);
             let is_barred = may_show && keyed.marks().into_iter().any(|it| takeovers.covers(Marks::of(it)));
             // What a guest signs in the run in which it was keyed in leaves no mark in the closed books.
@@ -92,7 +110,7 @@ impl Purse {
                 // An old one may be a lost device's, and the member may have made it again. This clock can only stop it.
                 is_fresh && !self.is_guest || turn.now.since(keyed.keyed_at) <= DAY
             } else {
-                self.is_young(turn, keyed) && !(self.has_ordered && signed.contains(request))
+                self.is_young(turn, keyed) && !(self.payer.has_ordered() && signed.contains(request))
             };
             if stays && !is_barred || self.traces.contains_key(request) {
                 continue;
@@ -121,7 +139,8 @@ impl Purse {
     /// No other is signed again, since a payee that lies would be paid twice. Books are closed on nothing so young,
     /// unless the date has leapt.
     fn is_young(&self, turn: &Turn, keyed: &Keyed) -> bool {
-        keyed.must_mark && self.payments.age(turn, keyed).is_some_and(|age| age <= DAY)
+        keyed.must_mark
+            && self.payer.payments().age(keyed, turn.now, turn.date()).is_some_and(|age| age <= DAY)
     }
 
     /// After a start, any of them may have ended in a life that is forgotten.
@@ -130,7 +149,7 @@ impl Purse {
     }
 
     fn lapse(&mut self, turn: &mut Turn, request: RequestId) {
-        self.payments.move_to(turn, request, Stage::Lapsed);
+        self.payer.set_aside(&mut turn.context(), request);
         self.fence_at = self.fence_at.or(Some(turn.now));
         if let Some(trace) = self.traces.get_mut(&request) {
             (trace.challenge, trace.tries, trace.due) = (turn.dice.random(), 0, turn.now);
@@ -139,14 +158,15 @@ impl Purse {
 
     /// The requests that may yet be signed: those in line, and those that have stepped aside.
     pub(super) fn payable(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
-        let traced = self.traces.keys().filter_map(|&request| Some((request, self.payments.get(request)?)));
-        self.payments
-            .line()
-            .chain(traced.filter(|(_, keyed)| keyed.stage == Stage::Lapsed && self.payments.is_fresh(keyed)))
+        let traced =
+            self.traces.keys().filter_map(|&request| Some((request, self.payer.payments().get(request)?)));
+        self.payer.payments().line().chain(
+            traced.filter(|(_, keyed)| keyed.stage == Stage::Lapsed && self.payer.payments().is_fresh(keyed)),
+        )
     }
 
     fn is_in_line(&self, request: RequestId) -> bool {
-        self.payments.get(request).is_some_and(|keyed| keyed.stage == Stage::InLine)
+        self.payer.payments().get(request).is_some_and(|keyed| keyed.stage == Stage::InLine)
     }
 
     /// Nothing is signed while a request in line may have been paid already.
@@ -160,7 +180,7 @@ impl Purse {
         let is_fenced = self.fence_at.is_none() && !self.is_walking();
         self.traces.iter().map(|(&request, trace)| (request, trace)).filter(move |(request, trace)| {
             let may_be_undelivered =
-                trace.sought.unmarked == Unmarked::Anywhere && !self.deliveries.are_receipted();
+                trace.sought.unmarked == Unmarked::Anywhere && !self.payer.deliveries().are_receipted();
             self.is_in_line(*request) || is_fenced && !may_be_undelivered
         })
     }
@@ -199,30 +219,18 @@ impl Purse {
         }
     }
 
-    pub(super) fn traced_as(&self, order: &Order) -> Option<RequestId> {
-        let has_lapsed = |request| {
-            order.payer == self.member && self.payments.get(request).is_some_and(|it| it.is_lapsed_by(order))
-        };
-        self.traces
-            .iter()
-            .find(|&(&request, trace)| trace.sought.is(order) || has_lapsed(request))
-            .map(|(&request, _)| request)
-    }
-
     /// A certificate ends a trace, whether the payee has shown it or the walk has come to it. Says whether it did.
     pub(super) fn find_traced(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
         let mut is_found = false;
-        for (_, order) in heard.certificate.certified() {
-            let found = self.traced_as(order);
-            let Some(request) = found.filter(|_| order.seq < self.account.next && heard.is_genuine(turn))
+        for (place, order) in heard.certificate.certified() {
+            let found =
+                traced_as(&self.traces, &self.payer, order).filter(|_| order.seq < self.payer.account().next);
+            let Some((request, certificate)) = found.and_then(|request| Some((request, heard.verify(turn)?)))
             else {
                 continue;
             };
-            if order.payment().is_some() {
-                let known = self.payments.get(request).map(|keyed| (request, keyed.purchase.memo()));
-                self.deliveries.add(turn, &self.secret, *order, heard.certificate.clone(), known, bustle);
-            }
-            self.payments.end_by(turn, request, order);
+            self.payer.end_skipped(&mut turn.context(), request, certificate, place);
+            self.deliveries.begin(turn, &self.payer, order.seq, bustle);
             self.end_trace(turn, request);
             let is_next =
                 |trace: &Trace| trace.behind == Some(request) && trace.sought.unmarked == Unmarked::Anywhere;
@@ -243,7 +251,7 @@ impl Purse {
                 trace.sought.tag(
                     Nonce(trace.challenge),
                     (is_unpaid, sure_min),
-                    &self.secret,
+                    self.payer.key(),
                     payee,
                     turn.charter,
                 )
@@ -252,29 +260,33 @@ impl Purse {
         };
         let Some((request, trace)) = self.ripe_traces().find(|(_, trace)| is_answered(trace)) else { return };
         let may_learn_more = trace.behind.is_some_and(|before| self.traces.contains_key(&before));
-        let Some(keyed) = self.payments.get(request) else { return };
+        let Some(keyed) = self.payer.payments().get(request) else { return };
         let (is_young, is_in_line) =
             (!trace.is_barred && self.is_young(turn, keyed), keyed.stage == Stage::InLine);
         // Books are closed only on what was receipted, and a till holds all that it has receipted since it started.
         let is_too_young = is_young
-            && self.payments.age(turn, keyed).is_some_and(|age| age.as_secs() / 60 < sure_min.into());
+            && self
+                .payer
+                .payments()
+                .age(keyed, turn.now, turn.date())
+                .is_some_and(|age| age.as_secs() / 60 < sure_min.into());
         // All that the account has spent, less what this disk accounts for, would not cover it.
-        let is_borne_out = i128::from(keyed.purchase.amount) > self.account.spent - self.payments.paid();
+        let is_borne_out =
+            i128::from(keyed.purchase.amount) > self.payer.account().spent - self.payer.payments().paid();
         let may_rejoin = is_young || is_borne_out && self.was_never_refused(turn, request);
         match (is_unpaid || is_too_young, is_in_line) {
             (true, true) => self.end_trace(turn, request),
             // It rejoins only an empty line, since a backup knows an unmarked order by its turn.
-            (true, false) if may_rejoin && self.payments.first_in_line().is_some() => {}
+            (true, false) if may_rejoin && self.payer.payments().first_in_line().is_some() => {}
             (true, false) => {
                 // A later copy of the disk may have it in line, and only a void under its mark stops that one paying it.
                 if may_rejoin && !is_young {
-                    self.payments.ask_release(turn, request);
+                    self.payer.release(&mut turn.context(), request);
                 }
-                self.payments.move_to(
-                    turn,
-                    request,
-                    if may_rejoin { Stage::InLine } else { Stage::LapsedUnpaid },
-                );
+                match may_rejoin {
+                    true => self.payer.rejoin(&mut turn.context(), request),
+                    false => self.payer.note_unpaid(&mut turn.context(), request),
+                }
                 self.end_trace(turn, request);
             }
             (false, true) => self.lapse(turn, request),
@@ -286,7 +298,9 @@ impl Purse {
     /// Whether no forgotten life can have shown it as refused: what the member had when they keyed it in covers it beside
     /// all that they have spent since, and the steward has not stepped in. Only for a device that has caught up.
     fn was_never_refused(&self, turn: &Turn, request: RequestId) -> bool {
-        let Some((keyed, means)) = self.payments.get(request).zip(self.payments.means.get(&request)) else {
+        let Some((keyed, means)) =
+            self.payer.payments().get(request).zip(self.payer.payments().means.get(&request))
+        else {
             return false;
         };
         let is_curb = |change: &Change| match *change {
@@ -294,7 +308,7 @@ impl Purse {
             Change::Membership { member, .. } => [self.member, keyed.purchase.payee].contains(&member),
             _ => false,
         };
-        i128::from(keyed.purchase.amount) <= means.funds - self.account.spent
+        i128::from(keyed.purchase.amount) <= means.funds - self.payer.account().spent
             && !turn.charter.amendments().iter().skip(means.edition as usize).any(|it| is_curb(&it.change))
     }
 
@@ -304,7 +318,7 @@ impl Purse {
         let (ward, home) = (turn.charter.member(payer).ward, turn.charter.member(payer).handset);
         let to = if matches!(from, Address::Guest { .. }) { from } else { Address::Handset(home) };
         let Some(drawer) = self.till.drawers.get(ward.index()) else { return };
-        let mut is_in_doubt = drawer.archive.covers(sought.order.payer, sought.order.seq);
+        let mut is_in_doubt = drawer.held.has_archived(sought.order.payer, sought.order.seq);
         for (&(_, seq), held) in drawer.held.range((payer, seq)..=(payer, Seq::MAX)) {
             let Ok(certificate) = Certificate::from_bytes(&held.taking.certificate, turn.charter) else {
                 return;
@@ -324,7 +338,7 @@ impl Purse {
         };
         let is_unpaid = !is_in_doubt && amount > unseen;
         let sure_min = (turn.now.since(self.till.started_at).as_secs() / 60) as u32;
-        let tag = sought.tag(challenge, (is_unpaid, sure_min), &self.secret, payer, turn.charter);
+        let tag = sought.tag(challenge, (is_unpaid, sure_min), self.payer.key(), payer, turn.charter);
         turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, sure_min, tag });
     }
 }

@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::{Address, MemberId, Urgency};
+use harrow_charter::{Address, Charter, MemberId, Urgency};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -23,8 +23,14 @@ const PAYEES_ASKED: usize = 4;
 /// One more is drawn from up to a whole line of payments further back, and most often from the nearest.
 const FURTHER_DOUBLINGS: u32 = LINE_MAX.ilog2();
 
-pub(super) fn load_spares(member: MemberId, disk: &Disk) -> Result<Vec<Certificate>, Damaged> {
-    Ok(SPARES.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
+pub(super) fn load_spares(
+    member: MemberId,
+    disk: &Disk,
+    charter: &Charter,
+) -> Result<Vec<Certificate>, Damaged> {
+    let spares = SPARES.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
+    let is_sound = spares.iter().flat_map(|it| &it.batch.orders).all(|order| order.is_listed(charter));
+    if is_sound { Ok(spares) } else { Err(SPARES.damaged()) }
 }
 
 impl Purse {
@@ -56,8 +62,8 @@ impl Purse {
             }
         }
         // No request keeps its number, so the payee is found by counting back. That can go a little too far.
-        let back = (self.account.next.saturating_sub(seq) as usize).saturating_sub(others.len());
-        let all = self.payments.oldest_first();
+        let back = (self.payer.account().next.saturating_sub(seq) as usize).saturating_sub(others.len());
+        let all = self.payer.payments().oldest_first();
         let paid = all.iter().rev().filter(|(_, keyed)| keyed.is_paid());
         let payees = Vec::from_iter(paid.map(|(_, keyed)| turn.charter.member(keyed.purchase.payee).handset));
         let mut asked = BTreeSet::new();

@@ -62,7 +62,7 @@ impl Lookout {
 
 impl Purse {
     pub(super) fn tend_lookout(&mut self, turn: &mut Turn) {
-        if !self.rivals.may_exist || self.is_retired {
+        if !self.payer.may_have_rival() || self.payer.is_retired() {
             return self.lookout.due = None;
         }
         let gap = GAP + spread(turn, self.ward, ASK_SPREAD);
@@ -73,7 +73,7 @@ impl Purse {
             return;
         }
         let is_due = self.lookout.due.replace(turn.after_about(gap)).is_some();
-        if is_due && self.is_checked() && self.account.signed.is_none() && !turn.is_queueing() {
+        if is_due && self.is_checked() && self.payer.account().signed.is_none() && !turn.is_queueing() {
             self.ask_after_rivals(turn, gap);
         }
     }
@@ -104,7 +104,11 @@ impl Purse {
         let (member, seats) = (self.member, turn.charter.ward(self.ward).seats.map(Address::Relay));
         let next = self.lookout.asks % SEATS;
         self.lookout.asks += 1;
-        turn.send(seats[next], Urgency::Errand, &Message::Missed { payer: member, seq: self.account.next });
+        turn.send(
+            seats[next],
+            Urgency::Errand,
+            &Message::Missed { payer: member, seq: self.payer.account().next },
+        );
 
         let is_stale = |&seat: &Seat| {
             self.leases().any(|it| self.age(turn.now, it.agreed_at(seat)) >= gap * GAPS_PER_SUMMARY)
@@ -149,8 +153,8 @@ impl Purse {
             }
         }
         // An order of this device's own would be counted too, and will meet any other.
-        if self.account.signed.is_none()
-            && self.lookout.lease.weigh(seat, asked_at, summary.used <= self.account.next)
+        if self.payer.account().signed.is_none()
+            && self.lookout.lease.weigh(seat, asked_at, summary.used <= self.payer.account().next)
         {
             self.fence_at.get_or_insert(turn.now);
         }

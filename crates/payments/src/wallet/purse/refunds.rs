@@ -15,7 +15,6 @@ use super::Purse;
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::client::{PaidFor, Purchase};
-use crate::wallet::drawer::TAKINGS;
 
 impl Purse {
     /// Whether a payment that this device has no record of may have been the refund of this taking.
@@ -34,19 +33,14 @@ impl Purse {
         let asked = questions.filter(|question| question.held.is_some()).map(|question| question.challenge);
         self.till.suspicion.add(payee, asked.collect(), turn.charter);
         self.till.suspicion.save(self.member, turn.writes());
-        for (&(payer, seq), held) in self.till.drawers.iter_mut().flat_map(|drawer| &mut drawer.held) {
-            if !held.may_be_refunded && payee.is_none_or(|payee| payee == payer) {
-                held.may_be_refunded = true;
-                TAKINGS.put(turn.writes(), &(self.member, payer, seq), held);
-            }
-        }
+        self.till.drawers.iter_mut().for_each(|drawer| drawer.held.suspect_refunds(turn.writes(), payee));
         self.release_doubtful_refunds(turn);
     }
 
     pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
         let doubtful = self.payable().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
-            self.payments.ask_release(turn, request);
+            self.payer.release(&mut turn.context(), request);
         }
     }
 

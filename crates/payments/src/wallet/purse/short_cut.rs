@@ -9,20 +9,17 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::RequestId;
+use harrow_ledger::wallet::{Keyed, Resumption};
 
-use super::{Account, Purse};
-use crate::papers::{Marks, Statement};
+use super::Purse;
+use crate::papers::{Marks, Statement, Verified};
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::client::PaidFor;
-use crate::wallet::payments::Keyed;
 
 /// A device asks for a statement after so many unknown orders in a row, and skips no fewer. A short walk is better,
 /// since it shows whom the forgotten payments went to, and so which takings can still be refunded.
 const WALK_MAX: Seq = 6;
-
-/// A number to go on from, and all that was paid before it.
-type Resumption = (Seq, i128);
 
 #[derive(Default)]
 pub(super) struct ShortCut {
@@ -42,13 +39,14 @@ impl ShortCut {
 impl Purse {
     /// Those in line, those whose lapse is not yet recorded, and those that are being traced.
     fn unended(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
-        let traced = self.traces.keys().filter_map(|&request| Some((request, self.payments.get(request)?)));
-        self.payments.line().chain(self.payments.lapsing()).chain(traced)
+        let traced =
+            self.traces.keys().filter_map(|&request| Some((request, self.payer.payments().get(request)?)));
+        self.payer.payments().line().chain(self.payer.payments().lapsing()).chain(traced)
     }
 
     /// What the ward is to look for, in case a statement is asked for now.
     pub(super) fn marks_to_seek(&self) -> Marks {
-        let may_skip = self.is_blank || self.short_cut.walked >= WALK_MAX;
+        let may_skip = self.payer.is_blank() || self.short_cut.walked >= WALK_MAX;
         if may_skip {
             self.unended().flat_map(|(_, keyed)| keyed.marks()).collect()
         } else {
@@ -62,10 +60,9 @@ impl Purse {
         cleared.chain([self.short_cut.furthest]).min().flatten()
     }
 
-    /// The member's own ward has answered.
-    pub(super) fn resume_by(&mut self, turn: &mut Turn, statement: &Statement) {
-        let (offered, closed) =
-            ((statement.figures.resume_at, statement.figures.spent), statement.figures.closed);
+    /// A ward has answered, which matters here if it is the member's own.
+    pub(super) fn resume_by(&mut self, turn: &mut Turn, statement: Verified<&Statement>) {
+        let Some([closed, offered]) = self.payer.resumptions(statement, turn.charter) else { return };
         let cleared = self.unended().filter_map(|(request, keyed)| {
             let by_search = statement.sought.covers(Marks::from_iter(keyed.marks())).then_some(offered);
             Some((request, self.short_cut.cleared.get(&request).copied().max(by_search)?))
@@ -73,21 +70,21 @@ impl Purse {
         self.short_cut.cleared = Vec::from_iter(cleared).into_iter().collect();
         self.short_cut.furthest = self.short_cut.furthest.max(Some(offered));
 
-        let is_closed_out = self.account.next < closed.0;
+        let is_closed_out = self.payer.account().next < closed.next();
         if is_closed_out {
             self.trace_line(turn, statement.figures.takeovers);
         }
-        if is_closed_out && !self.is_blank {
+        if is_closed_out && !self.payer.is_blank() {
             self.attempt = None;
             self.fence_at = self.fence_at.or((!self.is_guest).then_some(turn.now));
         }
         // One that is being traced may have had no mark, and then only a walk finds it. A blank device marks them all.
-        let may_skip = self.is_blank || is_closed_out && self.traces.is_empty();
+        let may_skip = self.payer.is_blank() || is_closed_out && self.traces.is_empty();
         if let Some(resumption) = self.resumption().filter(|_| may_skip) {
-            self.skip_to(turn, resumption.max(closed).max((self.account.next, self.account.spent)));
-            self.is_blank = false;
+            self.skip_to(turn, resumption.max(closed));
         } else if is_closed_out {
-            self.skip_to(turn, closed);
+            self.note_skipped_payments(turn, closed);
+            self.payer.skip_closed(&mut turn.context(), closed);
         }
     }
 
@@ -104,7 +101,7 @@ impl Purse {
 
     /// Only while nothing is signed, so that whatever this run has sent has lost its number.
     pub(super) fn take_short_cut(&mut self, turn: &mut Turn) {
-        let is_worth_it = |(next, _): &Resumption| next.saturating_sub(self.account.next) >= WALK_MAX;
+        let is_worth_it = |to: &Resumption| to.next().saturating_sub(self.payer.account().next) >= WALK_MAX;
         let Some(resumption) = self.is_walking().then(|| self.resumption()).flatten().filter(is_worth_it)
         else {
             return;
@@ -116,20 +113,21 @@ impl Purse {
         };
         // One that is being traced is most likely among the first open numbers, if at any. Failing that its payee is asked.
         let has_searched = (self.short_cut.walked / WALK_MAX) as usize >= self.traces.len();
-        if has_searched && !self.payments.line().any(|(_, keyed)| needs_walk(keyed)) {
-            self.note_unseen_orders(turn);
+        if has_searched && !self.payer.payments().line().any(|(_, keyed)| needs_walk(keyed)) {
+            self.payer.suspect_rival(&mut turn.context());
             self.skip_to(turn, resumption);
         }
     }
 
-    fn skip_to(&mut self, turn: &mut Turn, (next, spent): Resumption) {
-        if spent > self.account.spent {
+    fn skip_to(&mut self, turn: &mut Turn, to: Resumption) {
+        self.note_skipped_payments(turn, to);
+        self.payer.skip_to(&mut turn.context(), to);
+    }
+
+    fn note_skipped_payments(&mut self, turn: &mut Turn, until: Resumption) {
+        if until.spent() > self.payer.account().spent {
             self.note_forgotten_payment(turn, None);
             self.note_spending_elsewhere(turn, false);
         }
-        self.account =
-            Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() };
-        self.is_sole_signer = false;
-        self.save(turn);
     }
 }

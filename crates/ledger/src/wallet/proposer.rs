@@ -64,7 +64,7 @@ pub struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(payer: MemberId, seq: Seq, opener: Opener) -> Self {
+    pub(super) fn new(payer: MemberId, seq: Seq, opener: Opener) -> Self {
         Self {
             payer,
             seq,
@@ -84,7 +84,7 @@ impl Proposer {
 
     /// Opens the round after `last`, or asks again about the one that is open, which voids no ballot on its way.
     /// The caller saves the opening's round, and passes it as `last` from then on.
-    pub fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
+    pub(super) fn open(&mut self, last: Round, secret: &Secret, charter: &Charter) -> Opening {
         (self.is_asking, self.has_fetched) = (true, false);
         let round = self.opened.get_or_insert(last.saturating_add(1).max(first_round(self.payer, charter)));
         if self.cause.is_none() && is_keys_own(self.payer, FINISHING_ROUND, charter) {
@@ -94,7 +94,12 @@ impl Proposer {
     }
 
     /// Says whether the reports were wanted, and are genuine.
-    pub fn hear_reports(&mut self, reports: &Reports, charter: &Charter, verifier: &dyn Verifier) -> bool {
+    pub(super) fn hear_reports(
+        &mut self,
+        reports: &Reports,
+        charter: &Charter,
+        verifier: &dyn Verifier,
+    ) -> bool {
         let is_wanted = self.is_asking && (reports.payer, reports.seq) == (self.payer, self.seq);
         if !is_wanted || !reports.are_genuine(charter, verifier) {
             return false;
@@ -108,7 +113,7 @@ impl Proposer {
 
     /// Says whether the paper was wanted, and shows that an order for this number was signed, cleared or chained.
     /// `settled_before` is the order that the number before was settled by.
-    pub fn hear_paper(
+    pub(super) fn hear_paper(
         &mut self,
         paper: &Submission,
         settled_before: Option<&Order>,
@@ -153,7 +158,7 @@ impl Proposer {
     }
 
     /// Called after anything was heard. `wish` is what the member would like the number to be settled by.
-    pub fn step(&mut self, wish: &Order, stamp: Stamp, secret: &Secret, charter: &Charter) -> Step {
+    pub(super) fn step(&mut self, wish: &Order, stamp: Stamp, secret: &Secret, charter: &Charter) -> Step {
         let (Some(round), Some(reports)) = (self.opened, &self.reports) else { return Step::Wait };
         let (is_split, may_bypass) = (self.is_split(reports), Bypass::allowance(self.payer, charter) > 0);
         // These reports are too few for a bypass, or the account may have no more under this key.
@@ -211,7 +216,7 @@ impl Proposer {
     }
 
     /// A witness has turned down a ballot of this round as locked. Reports do not show prevotes, so it may be for good.
-    pub fn hear_locked(&mut self, round: Round) {
+    pub(super) fn hear_locked(&mut self, round: Round) {
         if self.opened == Some(round) && self.signed.is_some() {
             self.give_up_for(round.saturating_add(1));
         }

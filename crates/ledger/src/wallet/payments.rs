@@ -8,17 +8,16 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::client::{Notice, Outcome, Purchase};
+use super::{Context, Notice, Outcome, Purchase};
 use crate::papers::{Deed, Mark, Order, Reason, SaleNumber};
-use crate::turn::Turn;
 
-pub const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
+pub(super) const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// Of the requests that may yet be traced, unless an earlier version keyed them in.
-pub const MEANS: Table<RequestId, Means> = Table::new(0x2a);
+pub(super) const MEANS: Table<RequestId, Means> = Table::new(0x2a);
 /// The request of each member's that last went out of turn, and how many they had keyed in by then.
 const OUT_OF_TURN: Table<MemberId, (RequestId, usize)> = Table::new(0x2d);
 /// The requests that the handset has set out to release by itself, since the member may have made them again on another.
-pub const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
+pub(super) const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -39,7 +38,7 @@ pub enum Stage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keyed {
-    /// Payments are signed in the order in which they were keyed in, but for [`Payments::move_to_front`].
+    /// Payments are signed in the order in which they were keyed in, but for [`Payer::let_pass`](super::Payer::let_pass).
     pub place: usize,
     pub purchase: Purchase,
     pub keyed_at: Time,
@@ -62,6 +61,16 @@ impl Keyed {
     /// Those under which an order can end it.
     pub fn marks(&self) -> [u32; 2] {
         [self.mark, self.lapse_mark()]
+    }
+
+    /// Whether it is in line, or has lapsed and may yet rejoin it.
+    pub fn is_open(&self) -> bool {
+        matches!(self.stage, Stage::InLine | Stage::Lapsed)
+    }
+
+    /// Whether the order pays just what was asked, or pays nothing.
+    pub(super) fn fits(&self, order: &Order) -> bool {
+        order.payment().is_none_or(|sum| sum == (self.purchase.payee, self.purchase.amount))
     }
 
     pub fn is_paid(&self) -> bool {
@@ -108,7 +117,7 @@ pub struct Payments {
 }
 
 impl Payments {
-    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+    pub(super) fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
         let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
@@ -132,69 +141,68 @@ impl Payments {
         Ok(payments)
     }
 
-    pub fn key_in(
+    pub(super) fn key_in(
         &mut self,
-        turn: &mut Turn,
+        cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
         random: u32,
         must_mark: bool,
         means: Means,
     ) {
-        let (place, keyed_at) = (self.count(), turn.now);
+        let (place, keyed_at) = (self.count(), cx.now);
         let challenge = purchase.sale().filter(|sale| sale.is_challenge());
         let (mark, must_mark) = challenge
             .map_or((SaleNumber::in_no_mark(random), must_mark), |sale| (sale.in_mark(random), true));
-        let (stage, keyed_on) = (Stage::InLine, turn.carrier.has_time().then(|| turn.date()));
+        let (stage, keyed_on) = (Stage::InLine, cx.has_date.then_some(cx.date));
         let keyed =
             Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage, keyed_on };
-        PAYMENTS.put(turn.writes(), &request, &keyed);
-        MEANS.put(turn.writes(), &request, &means);
+        PAYMENTS.put(cx.writes, &request, &keyed);
+        MEANS.put(cx.writes, &request, &means);
         self.all.insert(request, keyed);
         self.means.insert(request, means);
-        self.dates.push(turn.date());
+        self.dates.push(cx.date);
         self.line.push_back(request);
     }
 
     /// Puts the request at this place in the line, if there is one, before all others.
-    pub fn move_to_front(&mut self, turn: &mut Turn, place: usize) {
+    pub(super) fn move_to_front(&mut self, cx: &mut Context, place: usize) {
         let Some(&first) = self.line.get(place) else { return };
         self.reordered = self.count();
-        OUT_OF_TURN.put(turn.writes(), &self.all[&first].purchase.payer, &(first, self.reordered));
+        OUT_OF_TURN.put(cx.writes, &self.all[&first].purchase.payer, &(first, self.reordered));
         self.line.make_contiguous().sort_by_key(|request| (*request != first, self.all[request].place));
     }
 
     /// A backup knows an unmarked order only by its turn, so all that were in a line that has been reordered are marked.
     /// `must_mark` stays as it was, since another copy of the disk may have signed them in turn, with no mark.
-    pub fn needs_mark(&self, keyed: &Keyed) -> bool {
+    pub(super) fn needs_mark(&self, keyed: &Keyed) -> bool {
         keyed.must_mark || keyed.place < self.reordered
     }
 
     /// Notes the wish, and says whether it comes in time to be tried.
-    pub fn ask_release(&mut self, turn: &mut Turn, request: RequestId) -> bool {
-        // One that has lapsed may yet rejoin the line.
-        let is_open =
-            |keyed: &Keyed| matches!(keyed.stage, Stage::InLine | Stage::Lapsed) && !keyed.wants_release;
-        let Some(keyed) = self.all.get_mut(&request).filter(|keyed| is_open(keyed)) else { return false };
+    pub(super) fn ask_release(&mut self, cx: &mut Context, request: RequestId) -> bool {
+        let Some(keyed) = self.all.get_mut(&request).filter(|it| it.is_open() && !it.wants_release) else {
+            return false;
+        };
         keyed.wants_release = true;
-        PAYMENTS.put(turn.writes(), &request, keyed);
+        PAYMENTS.put(cx.writes, &request, keyed);
         true
     }
 
     /// A release that nobody has asked for.
-    pub fn overtake(&mut self, turn: &mut Turn, request: RequestId) {
-        if self.ask_release(turn, request) {
-            OVERTAKEN.put(turn.writes(), &request, &());
+    pub(super) fn overtake(&mut self, cx: &mut Context, request: RequestId) {
+        if self.ask_release(cx, request) {
+            OVERTAKEN.put(cx.writes, &request, &());
             self.overtaken.insert(request, ());
         }
     }
 
-    pub fn move_to(&mut self, turn: &mut Turn, request: RequestId, stage: Stage) {
+    pub(super) fn move_to(&mut self, cx: &mut Context, request: RequestId, stage: Stage) {
         let Some(keyed) = self.all.get_mut(&request) else { return };
         keyed.stage = stage;
         // No frame opens at a wrong date, so whoever has heard of a certificate knows it.
-        keyed.keyed_on = keyed.keyed_on.or((stage == Stage::Certified).then(|| turn.date()));
-        PAYMENTS.put(turn.writes(), &request, keyed);
+        keyed.keyed_on = keyed.keyed_on.or((stage == Stage::Certified).then_some(cx.date));
+        PAYMENTS.put(cx.writes, &request, keyed);
         self.line.retain(|other| *other != request);
         self.lapsing.remove(&request);
         if stage == Stage::InLine {
@@ -202,17 +210,17 @@ impl Payments {
         } else if stage == Stage::Lapsing {
             self.lapsing.insert(request);
         } else if stage != Stage::Lapsed && self.means.remove(&request).is_some() {
-            MEANS.remove(turn.writes(), &request);
+            MEANS.remove(cx.writes, &request);
         }
         if let Stage::Done(outcome) = stage {
-            turn.effects.notices.push(Notice::Shown { request, outcome });
+            cx.notices.push(Notice::Shown { request, outcome });
         }
     }
 
     /// An order that stands for the request has been certified.
-    pub fn end_by(&mut self, turn: &mut Turn, request: RequestId, order: &Order) {
+    pub(super) fn end_by(&mut self, cx: &mut Context, request: RequestId, order: &Order) {
         if let Some(stage) = self.get(request).map(|keyed| keyed.stage_after(order)) {
-            self.move_to(turn, request, stage);
+            self.move_to(cx, request, stage);
         }
     }
 
@@ -227,9 +235,9 @@ impl Payments {
 
     /// Of one that was keyed in since the start, by this device's clock or by the radio's date, whichever says more.
     /// The clock may have stood still, and a cheat can set the date.
-    pub fn age(&self, turn: &Turn, keyed: &Keyed) -> Option<Duration> {
-        let date = self.dates.get(keyed.place.checked_sub(self.loaded)?)?;
-        Some(turn.now.since(keyed.keyed_at).max(turn.date().since(*date)))
+    pub fn age(&self, keyed: &Keyed, now: Time, date: Time) -> Option<Duration> {
+        let keyed_on = self.dates.get(keyed.place.checked_sub(self.loaded)?)?;
+        Some(now.since(keyed.keyed_at).max(date.since(*keyed_on)))
     }
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {
@@ -245,7 +253,7 @@ impl Payments {
     }
 
     /// The only one that an unmarked order at the open number can stand for.
-    pub fn oldest_in_line(&self) -> Option<(RequestId, &Keyed)> {
+    pub(super) fn oldest_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().min_by_key(|(_, keyed)| keyed.place)
     }
 

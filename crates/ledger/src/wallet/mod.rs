@@ -1,0 +1,36 @@
+//! The rules that a member's device keeps: what it may sign, and what it may show as paid.
+//!
+//! A [`Payer`] holds the member's signing key and the account. [`Takings`] hold the certificates that pay the member.
+//! Their state is private, and changes only on a verified paper or at the member's wish. They say what they need
+//! ([`Payer::verdict`], [`Payer::poll_need`], [`Payer::deliveries`]), and the caller decides when to ask for it, whom, and
+//! how often. `docs/safety.md` lists the invariants.
+
+mod deliveries;
+mod payer;
+mod payments;
+mod proposer;
+mod purchase;
+mod receipts;
+pub mod restoring;
+mod takings;
+
+use harrow_base::RequestId;
+
+pub use self::deliveries::{Deliveries, Delivery, Receipted};
+pub use self::payer::{
+    Account, Bypassed, Inquiry, Need, Payer, Resumption, Rival, Settled, TakingsBounds, Verdict, open_account,
+};
+pub use self::payments::{Keyed, Means, Payments, Stage};
+pub use self::proposer::{Proposer, Step};
+pub use self::purchase::{Outcome, PaidFor, Purchase};
+pub use self::receipts::Counted;
+pub use self::takings::{Arrival, Held, Labels, NewTaking, Taking, Takings, Tick};
+use crate::Context;
+use crate::rules::Seq;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    Signed { request: RequestId, seq: Seq },
+    Received(Taking),
+    Shown { request: RequestId, outcome: Outcome },
+}

@@ -1,0 +1,281 @@
+//! One member's account, as their device walks along it one number at a time.
+//!
+//! The device may be an old backup, or one of several with the key, and cannot tell. Five rules make that harmless:
+//!
+//! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
+//!   the ward answers with the certificate, and the device moves on by one (`settling.rs`).
+//! - It leaves an order unmarked, or chains one on, only if the number before is settled by an order that it has made since its
+//!   start. So at each number one device at most does, and all others' orders need a clearance, which cannot split the votes
+//!   (`signing.rs`).
+//! - When it knows that it replaces another handset or a forgotten life, it reads before it writes: it
+//!   opens a round and hears five reports. Any other device does that only when the ward objects (`rounds.rs`).
+//! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
+//!   mark. So a backup that brings the request back also finds out what became of it.
+//! - After every start it marks its orders until one of them is settled. Nothing that it signed before and has
+//!   forgotten can be certified after that. With nothing to pay, it can sign a *fence* to that end.
+
+mod bypassing;
+mod closed;
+mod rivals;
+mod rounds;
+mod settling;
+mod signing;
+mod terms;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::RequestId;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::keys::{AgreementKey, Secret};
+use harrow_charter::{Amount, Charter, MemberId};
+use serde::{Deserialize, Serialize};
+
+pub use self::bypassing::Bypassed;
+pub use self::closed::Resumption;
+pub use self::rivals::Rival;
+pub(super) use self::rivals::Rivals;
+pub use self::rounds::Need;
+use self::rounds::Phase;
+pub use self::settling::Settled;
+pub use self::signing::Verdict;
+pub use self::terms::{Inquiry, TakingsBounds};
+use super::payments::{Means, Payments, Stage};
+use super::receipts::ReceiptTags;
+use super::{Context, Deliveries, Outcome, Purchase, Receipted};
+use crate::papers::{Bypass, Certificate, Nonce, Order, Record};
+use crate::rules::{Round, Seq};
+
+pub(super) const ACCOUNTS: Table<MemberId, Account> = Table::new(0x21);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub next: Seq,
+    /// All that was paid at the numbers before `next`.
+    pub spent: i128,
+    /// Whether some other device, or forgotten life, signed the last order.
+    pub last_was_foreign: bool,
+    /// Whether the witnesses may hold an order at `next` that this device does not know of.
+    pub must_read_first: bool,
+    /// The certificate of the number before `next`, for witnesses that missed it.
+    pub last: Option<Certificate>,
+    /// What this device signed at `next` for the first round.
+    pub signed: Option<Order>,
+    /// And at the numbers after that, for the next payments in line, to go in the same batch.
+    pub ahead: Vec<Order>,
+    /// The last round that it has opened or signed in at `next`.
+    pub round: Round,
+}
+
+impl Account {
+    /// The order that the number before `next` was settled by.
+    pub(super) fn last_order(&self, member: MemberId) -> Option<&Order> {
+        Some(self.last.as_ref()?.order_of(member, self.next.checked_sub(1)?)?.1)
+    }
+}
+
+/// Sets up the first handset of a member who has never had one. It is then like a backup from the day that the
+/// account was opened, and is trusted no further. Without this a handset is blank, and reads before it writes.
+pub fn open_account(member: MemberId, writes: &mut Writes) {
+    ACCOUNTS.put(writes, &member, &Account::default());
+}
+
+pub struct Payer {
+    member: MemberId,
+    /// It is never lent, so all that the member's key signs is signed here.
+    secret: Secret,
+    /// The device has the member's key, and is not their handset.
+    is_guest: bool,
+    account: Account,
+    payments: Payments,
+    deliveries: Deliveries,
+    /// How the signed order is being put to the witnesses. `None` until that begins.
+    phase: Option<Phase>,
+    /// The latest that this device has met.
+    bypass: Option<Bypass>,
+    /// The last amendment that the account was seen to heed, and its limit.
+    heeded: Option<(u32, Amount)>,
+    /// The number at which a curb has overtaken the payment that was signed.
+    curbed_at: Option<Seq>,
+    pub inquiry: Inquiry,
+    rivals: Rivals,
+    /// A blank device asks its ward where to resume, rather than walk from the first number. It signs nothing until then.
+    is_blank: bool,
+    /// No order that was marked since the start has been settled.
+    is_unfenced: bool,
+    /// The number before `next` was settled by an order that no other device or life can take for its own.
+    is_sole_signer: bool,
+    /// The mark of the latest order since the start that stands for no request.
+    fence_mark: Option<u32>,
+    /// Whether a signed order has been given out since the start.
+    has_ordered: bool,
+    /// The account has been moved to a key that this device does not have.
+    is_retired: bool,
+}
+
+impl Payer {
+    /// `is_restart` unless the account is known never to have been used.
+    pub fn load(
+        cx: &mut Context,
+        member: MemberId,
+        secret: Secret,
+        is_guest: bool,
+        disk: &Disk,
+        is_restart: bool,
+    ) -> Result<Self, Damaged> {
+        let saved = ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.remove(&member);
+        let payments = Payments::load(member, disk)?;
+        let bypass = bypassing::load_bypass(member, disk)?;
+        let last = saved.iter().flat_map(|it| &it.last);
+        let mut shown =
+            last.flat_map(|it| it.batch.orders.clone()).chain(bypass.iter().flat_map(Bypass::voted));
+        if payments.oldest_first().iter().any(|(_, keyed)| !cx.charter.is_member(keyed.purchase.payee))
+            || shown.any(|order| !order.is_listed(cx.charter))
+        {
+            return Err(ACCOUNTS.damaged());
+        }
+        let rivals = match is_restart && saved.is_none() && !is_guest {
+            true => Rivals::of_replacement(member, disk, cx.writes)?,
+            false => Rivals::load(member, disk)?,
+        };
+        let mut payer = Self {
+            member,
+            is_guest,
+            is_blank: is_restart && saved.is_none() && payments.first_in_line().is_none(),
+            account: saved.unwrap_or(Account { must_read_first: is_restart, ..Account::default() }),
+            payments,
+            deliveries: Deliveries::load(member, &secret, disk, cx.charter)?,
+            secret,
+            phase: None,
+            bypass,
+            heeded: terms::load_heeded(member, disk)?,
+            curbed_at: None,
+            inquiry: Inquiry::default(),
+            rivals,
+            is_unfenced: is_restart,
+            is_sole_signer: !is_restart,
+            fence_mark: None,
+            has_ordered: false,
+            is_retired: false,
+        };
+        payer.review_key(cx.charter);
+        payer.drop_baseless_heed(cx.charter);
+        Ok(payer)
+    }
+
+    /// The charter has changed, and with it perhaps the member's key or a payee's.
+    pub fn handle_amendment(&mut self, charter: &Charter) {
+        self.deliveries.rekey(&self.secret, charter);
+        self.review_key(charter);
+    }
+
+    fn review_key(&mut self, charter: &Charter) {
+        self.is_retired =
+            charter.moves(self.member) > 0 && self.secret.enrol().key != charter.member(self.member).key;
+    }
+
+    /// Puts a new request in line, or refuses it. `awaits_fence` if there is some sign that the disk is old.
+    pub fn key_in(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        purchase: Purchase,
+        takings: TakingsBounds,
+        awaits_fence: bool,
+    ) {
+        assert!(
+            purchase.payer == self.member && self.payments.get(request).is_none(),
+            "a request is keyed in once"
+        );
+        let is_refused = self.is_surely_refused(purchase.payee, purchase.amount.into(), takings, cx.charter)
+            && self.seek_terms_for(self.payments.count(), cx.charter);
+        let mark = self.draw_mark(cx);
+        let must_mark = self.is_guest || self.is_unfenced || awaits_fence;
+        let means =
+            Means { funds: self.credit_limit(cx.charter) + takings.at_least, edition: cx.charter.edition() };
+        self.payments.key_in(cx, request, purchase, mark, must_mark, means);
+        // This refusal is saved with the request itself, so no backup can hold one without the other.
+        if is_refused {
+            self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));
+        }
+    }
+
+    /// Notes the wish to cancel a request. Says whether the open number now has to be unlocked afresh.
+    pub fn release(&mut self, cx: &mut Context, request: RequestId) -> bool {
+        let must_unlock = self.payments.ask_release(cx, request) && self.wish() != self.account.signed;
+        if must_unlock {
+            self.phase = Some(Phase::Unlocking(None));
+        }
+        must_unlock
+    }
+
+    /// Only a payee's true receipt completes a payment. `None` if the tag is no receipt for anything that is owed.
+    pub fn hear_receipt(&mut self, cx: &mut Context, tag: Nonce) -> Option<Receipted> {
+        let receipted = self.deliveries.hear_receipt(cx, tag)?;
+        if let Some(request) = receipted.request {
+            self.payments.move_to(cx, request, Stage::Done(Outcome::Completed));
+        }
+        Some(receipted)
+    }
+
+    /// The signed order, if this is its receipt: the payee has heard the certificate, and this device has missed it.
+    pub fn receipted_unseen(&self, tag: Nonce, charter: &Charter) -> Option<Order> {
+        let order = self.account.signed?;
+        ReceiptTags::of(&order, &self.secret, order.payment()?.0, charter).contains(tag).then_some(order)
+    }
+
+    /// Lets go of a delivery, if its payee has left. A member leaves only at a balance of zero, which counted the payment.
+    /// Should they come back, the witnesses have kept the certificate.
+    pub fn give_up_on_leaver(&mut self, cx: &mut Context, seq: Seq) {
+        if self.deliveries.get(&seq).is_some_and(|it| cx.charter.has_left(it.payee))
+            && let Some(request) = self.deliveries.remove(cx, seq).and_then(|it| it.request)
+        {
+            self.payments.move_to(cx, request, Stage::PayeeLeft);
+        }
+    }
+
+    fn save(&self, cx: &mut Context) {
+        ACCOUNTS.put(cx.writes, &self.member, &self.account);
+    }
+
+    /// The half of the member's key that makes tags, and cannot sign.
+    pub fn key(&self) -> &AgreementKey {
+        &self.secret
+    }
+
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
+    pub fn payments(&self) -> &Payments {
+        &self.payments
+    }
+
+    /// The certificates and links that payees have yet to acknowledge.
+    pub fn deliveries(&self) -> &Deliveries {
+        &self.deliveries
+    }
+
+    /// What shows a witness that the number before the open one is over.
+    pub fn last_record(&self) -> Option<Record> {
+        let bypass =
+            || self.bypass.clone().filter(|it| it.0.seq + 1 == self.account.next).map(Record::Bypass);
+        self.account.last.clone().map(Record::Certificate).or_else(bypass)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.is_blank
+    }
+
+    pub fn is_unfenced(&self) -> bool {
+        self.is_unfenced
+    }
+
+    pub fn has_ordered(&self) -> bool {
+        self.has_ordered
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
+    }
+}

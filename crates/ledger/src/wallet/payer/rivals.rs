@@ -1,0 +1,117 @@
+//! Whether the device knows that it is behind the account, as every replacement does. It then says so in its marks, which
+//! make its orders *takeovers*, and it reads before it writes.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::RequestId;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::MemberId;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Payer;
+use crate::papers::{Mark, Order};
+use crate::rules::Round;
+use crate::wallet::{Context, Keyed, Payments};
+
+const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(in crate::wallet) struct Rivals {
+    /// From this place in line on, requests were keyed in on a disk that is known to be behind the account.
+    behind_from: Option<usize>,
+    /// This handset has replaced another, or has met another's order.
+    may_exist: bool,
+}
+
+impl Rivals {
+    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+        Ok(RIVALS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
+    }
+
+    /// For a disk that is blank or is being restored. The requests that it holds were keyed in before that.
+    pub fn of_replacement(member: MemberId, disk: &Disk, writes: &mut Writes) -> Result<Self, Damaged> {
+        let behind_from =
+            Self::load(member, disk)?.behind_from.or(Some(Payments::load(member, disk)?.count()));
+        let rivals = Self { behind_from, may_exist: true };
+        RIVALS.put(writes, &member, &rivals);
+        Ok(rivals)
+    }
+}
+
+/// An order that one of the member's own handsets made, and this one does not know.
+#[derive(Clone, Copy)]
+pub struct Rival {
+    /// It is a replacement's first.
+    pub takes_over: bool,
+    /// The requests before this place in line were keyed in before the device knew that it was behind.
+    pub behind_from: usize,
+}
+
+/// Whether the member's own handset signed the order while it knew that it was behind.
+pub(super) fn is_takeover(order: &Order) -> bool {
+    order.mark.is_some_and(Mark::takes_over)
+}
+
+impl Payer {
+    pub(super) fn draw_mark(&self, cx: &mut Context) -> u32 {
+        let random: u32 = cx.dice.random();
+        if self.rivals.behind_from.is_some() { random | Mark::KEPT } else { random & !Mark::KEPT }
+    }
+
+    /// Whether the number before was settled by a takeover of this device's own. A lost handset meets that one first.
+    pub(super) fn has_taken_over(&self) -> bool {
+        self.has_ordered
+            && !self.account.last_was_foreign
+            && self.account.last_order(self.member).is_some_and(is_takeover)
+    }
+
+    /// An order that was marked since the start has been settled.
+    pub(super) fn note_caught_up(&mut self, cx: &mut Context) {
+        self.is_unfenced = false;
+        if self.rivals.behind_from.take().is_some() {
+            RIVALS.put(cx.writes, &self.member, &self.rivals);
+        }
+    }
+
+    /// The open number has been settled in this round by an order that this device does not know.
+    pub(super) fn meet_foreign_order(
+        &mut self,
+        cx: &mut Context,
+        order: &Order,
+        round: Round,
+    ) -> Option<Rival> {
+        // A guest works beside the member's own handset, and replaces nothing.
+        if self.is_guest || order.is_from_guest() {
+            return None;
+        }
+        let behind_from = self.rivals.behind_from.replace(0).unwrap_or(usize::MAX);
+        // A replacement reads before it writes, so its first order is in a later round.
+        let takes_over = round > 0 && is_takeover(order);
+        self.rivals.may_exist |= takes_over;
+        RIVALS.put(cx.writes, &self.member, &self.rivals);
+        Some(Rival { takes_over, behind_from })
+    }
+
+    /// There is some other sign that another of the member's handsets is in use.
+    pub fn suspect_rival(&mut self, cx: &mut Context) {
+        if !self.is_guest {
+            self.rivals.may_exist = true;
+            RIVALS.put(cx.writes, &self.member, &self.rivals);
+        }
+    }
+
+    pub fn may_have_rival(&self) -> bool {
+        self.rivals.may_exist
+    }
+
+    /// Whether the request was keyed in while the device knew that it was behind.
+    pub fn was_keyed_in_behind(&self, keyed: &Keyed) -> bool {
+        self.rivals.behind_from.is_some_and(|place| place <= keyed.place)
+    }
+
+    /// Sets out to release a request unasked, since the member may have made it again on a rival.
+    pub fn overtake(&mut self, cx: &mut Context, request: RequestId) {
+        self.payments.overtake(cx, request);
+    }
+}

@@ -1,0 +1,109 @@
+//! What a device makes of a certificate for its open number, whoever signed the order.
+
+use harrow_base::RequestId;
+
+use super::{Account, Payer, Rival};
+use crate::papers::{Certificate, Deed, Order, Reason, Verified};
+use crate::wallet::{Context, Keyed};
+
+/// How a number was settled.
+#[derive(Clone, Copy)]
+pub struct Settled {
+    pub order: Order,
+    /// The request that the order has ended, if this device knows it.
+    pub request: Option<RequestId>,
+    /// It was made on this device since the start.
+    pub is_fresh: bool,
+    /// Another device made it, or a life that this one has forgotten.
+    pub is_foreign: bool,
+    /// If that was one of the member's own handsets, and this is another.
+    pub rival: Option<Rival>,
+}
+
+impl Payer {
+    /// Moves on by one number, if the certificate settles the open one.
+    pub fn settle(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) -> Option<Settled> {
+        let (place, &order) = certificate.order_of(self.member, self.account.next)?;
+        if self.is_blank || !certificate.certifies(place) {
+            return None;
+        }
+        let known = self.request_for(&order).map(|(request, keyed)| (request, self.payments.is_fresh(keyed)));
+        let request = known.map(|(request, _)| request);
+        let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
+            && self.account.signed == Some(order);
+        let bears_fence_mark = order.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
+        let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
+        let is_foreign = known.is_none() && !is_own_fence;
+        // Another copy may have let it pass an older request. To a backup that holds only that one, it is foreign.
+        let is_in_turn = request.is_none() || self.payments.oldest_in_line().unzip().0 == request;
+        self.is_sole_signer = is_fresh && is_in_turn && (order.mark.is_some() || self.is_sole_signer);
+
+        self.note_heeded(cx, &order);
+        if is_foreign && certificate.batch.round > 0 {
+            self.lapse_look_alikes(cx, &order);
+        }
+        let rival =
+            if is_foreign { self.meet_foreign_order(cx, &order, certificate.batch.round) } else { None };
+        if !is_foreign && is_fresh && order.mark.is_some() {
+            self.note_caught_up(cx);
+        }
+        self.conclude(cx, request, order, &certificate);
+
+        // What was signed ahead was signed on condition of this order, and lapses if another took its number.
+        let mut ahead = core::mem::take(&mut self.account.ahead);
+        ahead.truncate(if self.account.signed == Some(order) { ahead.len() } else { 0 });
+        let account = Account {
+            next: order.seq + 1,
+            spent: self.account.spent + order.amount(),
+            last_was_foreign: is_foreign,
+            must_read_first: is_foreign || self.account.must_read_first && !is_fresh,
+            last: Some(Certificate::clone(&certificate)),
+            signed: (!ahead.is_empty()).then(|| ahead.remove(0)),
+            ahead,
+            round: 0,
+        };
+        self.move_on(cx, account);
+        Some(Settled { order, request, is_fresh, is_foreign, rival })
+    }
+
+    /// The request that a certified order stands for, if it is one that this device knows.
+    pub(super) fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
+        match order.mark {
+            Some(mark) => {
+                let mut pending = self.payments.line().chain(self.payments.lapsing());
+                pending.find(|(_, it)| mark.names(it.mark) && it.fits(order) || it.is_lapsed_by(order))
+            }
+            // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
+            None => self.payments.oldest_in_line().filter(|(_, keyed)| {
+                order.payment().is_some()
+                    && keyed.fits(order)
+                    && !keyed.must_mark
+                    && !self.account.last_was_foreign
+            }),
+        }
+    }
+
+    /// Ends the request by this certified order, and owes a payment's certificate to its payee.
+    pub(super) fn conclude(
+        &mut self,
+        cx: &mut Context,
+        request: Option<RequestId>,
+        order: Order,
+        certificate: &Certificate,
+    ) {
+        // Whoever signed it may be gone, so any device with the key sees every payment to its payee.
+        if order.payment().is_some() {
+            let memo = request.and_then(|request| self.payments.get(request)?.purchase.memo());
+            self.deliveries.add(cx, (order, certificate.clone(), request, memo), &self.secret);
+        }
+        if let Some(request) = request {
+            self.payments.end_by(cx, request, &order);
+        }
+    }
+
+    /// Leaves the open number behind.
+    pub(super) fn move_on(&mut self, cx: &mut Context, account: Account) {
+        (self.account, self.phase) = (account, None);
+        self.save(cx);
+    }
+}

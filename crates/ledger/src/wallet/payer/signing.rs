@@ -1,0 +1,165 @@
+//! Which order goes at the open number, and at those that follow. An order is saved as it is chosen, and stays until its
+//! number is over, so a device never chooses two for one number.
+
+use harrow_base::RequestId;
+use harrow_charter::Charter;
+
+use super::{Payer, TakingsBounds};
+use crate::papers::{Deed, Mark, Order, Reason, SignedOrder};
+use crate::rules::Seq;
+use crate::wallet::{Context, Keyed, Notice, Purchase};
+
+/// What is to become of a request, or what must be learnt first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The witnesses will vote for it once they have seen so much of the member's takings.
+    Pay {
+        from_takings: i128,
+    },
+    Void(Reason),
+    /// It would be refused, but a relay must first say that the terms are current.
+    AwaitTerms,
+    /// It needs takings that are neither proven nor ruled out.
+    AwaitTakings,
+}
+
+impl Payer {
+    /// The request whose turn it is, at the open number or chained on behind what is signed there.
+    pub fn next_to_sign(&self) -> Option<(RequestId, &Keyed)> {
+        let may_chain = |first: Order| {
+            // A request from before the start may be on another copy of this disk, which would chain other orders to it.
+            let is_fresh = self.payments.first_in_line().is_some_and(|(_, it)| self.payments.is_fresh(it));
+            first.is_for_request() && is_fresh && self.account.ahead.len() < SignedOrder::AHEAD_MAX
+        };
+        let may_sign = !self.is_blank
+            && self.payments.lapsing().next().is_none()
+            && self.account.signed.is_none_or(may_chain);
+        self.payments.line().nth(self.chain().count()).filter(|_| may_sign)
+    }
+
+    /// For a request that would follow all that is signed.
+    pub fn verdict(&self, keyed: &Keyed, takings: TakingsBounds, charter: &Charter) -> Verdict {
+        let Purchase { payee, amount, .. } = keyed.purchase;
+        let cost = self.signed_cost(charter) + i128::from(amount);
+        let from_takings = cost - self.credit_left(charter);
+        if keyed.wants_release {
+            Verdict::Void(Reason::Released)
+        } else if !self.is_surely_refused(payee, cost - self.signed_to_self(), takings, charter) {
+            if from_takings <= takings.at_least {
+                Verdict::Pay { from_takings }
+            } else {
+                Verdict::AwaitTakings
+            }
+        } else if self.knows_terms_for(keyed.place, charter) {
+            Verdict::Void(Reason::Refused)
+        } else {
+            Verdict::AwaitTerms
+        }
+    }
+
+    /// Chooses the order for the [next request](Self::next_to_sign), if it has a verdict.
+    pub fn sign_request(&mut self, cx: &mut Context, takings: TakingsBounds) -> Option<Order> {
+        let (request, keyed) = self.next_to_sign()?;
+        let deed = match self.verdict(keyed, takings, cx.charter) {
+            Verdict::Pay { .. } => Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount },
+            Verdict::Void(reason) => Deed::Void(reason),
+            Verdict::AwaitTerms | Verdict::AwaitTakings => return None,
+        };
+        let is_payment = matches!(deed, Deed::Pay { .. });
+        let may_have_rival = self.account.signed.map_or(!self.is_sole_signer, |first| first.mark.is_some());
+        let is_marked = !is_payment || self.payments.needs_mark(keyed) || may_have_rival;
+        let order = self.append(cx, deed, is_marked.then_some(self.mark_for(keyed).random));
+        cx.notices.extend(is_payment.then_some(Notice::Signed { request, seq: order.seq }));
+        Some(order)
+    }
+
+    /// Chooses the void that records a request's lapse, if one is owed. No request is signed before it.
+    pub fn sign_lapse(&mut self, cx: &mut Context) -> Option<Order> {
+        let (_, keyed) = self.payments.lapsing().next().filter(|_| self.is_open_number_free())?;
+        let mark = keyed.lapse_mark() | self.mark_for(keyed).random & Mark::KEPT;
+        Some(self.append(cx, Deed::Void(Reason::Released), Some(mark)))
+    }
+
+    /// Chooses a fence, if the open number is free and no request waits for it.
+    pub fn sign_fence(&mut self, cx: &mut Context) -> Option<Order> {
+        self.sign_upkeep(cx, Deed::Void(Reason::Fence))
+    }
+
+    /// The same for the deed that heeds a [lowered limit](Self::limit_to_heed).
+    pub fn sign_heed(&mut self, cx: &mut Context) -> Option<Order> {
+        let (amendment, limit) = self.limit_to_heed(cx.charter)?;
+        self.sign_upkeep(cx, Deed::Heed { amendment, limit })
+    }
+
+    fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
+        (self.is_open_number_free() && self.payments.first_in_line().is_none()).then(|| {
+            self.fence_mark = Some(self.draw_mark(cx));
+            self.append(cx, deed, self.fence_mark)
+        })
+    }
+
+    fn append(&mut self, cx: &mut Context, deed: Deed, mark: Option<u32>) -> Order {
+        let place = self.chain().count();
+        let order = Order {
+            payer: self.member,
+            seq: self.account.next + place as Seq,
+            deed,
+            mark: mark.map(|random| Mark { random, is_guest: self.is_guest }),
+            all_receipted: place == 0 && !self.is_guest && self.deliveries.are_receipted(),
+        };
+        match self.account.signed {
+            None => self.account.signed = Some(order),
+            Some(_) => self.account.ahead.push(order),
+        }
+        self.save(cx);
+        order
+    }
+
+    /// Lets the request at this place in the line go before all others, unless something is signed.
+    pub fn let_pass(&mut self, cx: &mut Context, place: usize) {
+        if self.is_open_number_free() {
+            self.payments.move_to_front(cx, place);
+        }
+    }
+
+    pub fn is_open_number_free(&self) -> bool {
+        !self.is_blank && self.account.signed.is_none()
+    }
+
+    /// The run in which a guest's request was keyed in may still be going on another device, and must be able to tell
+    /// from the closed books that this one has ended it.
+    pub fn mark_for(&self, keyed: &Keyed) -> Mark {
+        let is_inherited = self.is_guest && !self.payments.is_fresh(keyed);
+        Mark {
+            random: if is_inherited { keyed.mark | Mark::KEPT } else { keyed.mark },
+            is_guest: self.is_guest,
+        }
+    }
+
+    /// The orders that are signed, from the open number on.
+    pub fn chain(&self) -> impl Iterator<Item = &Order> {
+        self.account.signed.iter().chain(&self.account.ahead)
+    }
+
+    pub fn signed_cost(&self, charter: &Charter) -> i128 {
+        self.chain().map(|&order| self.cost_of(order, charter)).sum()
+    }
+
+    /// That comes back as takings once it is settled.
+    fn signed_to_self(&self) -> i128 {
+        let payments = self.chain().filter_map(Order::payment);
+        payments.filter(|(payee, _)| *payee == self.member).map(|(_, amount)| i128::from(amount)).sum()
+    }
+
+    /// What the member would like the open number to be settled by.
+    pub fn wish(&self) -> Option<Order> {
+        let signed = self.account.signed?;
+        let stopped = (self.payments.first_in_line())
+            .filter(|(_, keyed)| (keyed.wants_release || self.is_curbed()) && signed.payment().is_some());
+        Some(stopped.map_or(signed, |(_, keyed)| {
+            let mark = Some(self.mark_for(keyed));
+            let reason = if keyed.wants_release { Reason::Released } else { Reason::Refused };
+            Order { deed: Deed::Void(reason), mark, ..signed }
+        }))
+    }
+}

@@ -1,0 +1,142 @@
+//! When a device may refuse a request, and how it heeds a lowered limit.
+//!
+//! A refusal is final, and the device may have missed a higher limit, a thaw or a member's return. So it refuses a request
+//! only once a relay has said, since that request was made, that it lacks no amendment. Until then the request is pending.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::{Amount, Charter, MemberId};
+
+use super::{Payer, Phase};
+use crate::papers::{Deed, Order};
+use crate::wallet::Context;
+
+/// The last amendment that each account was seen to heed, and its limit.
+const HEEDED: Table<MemberId, (u32, Amount)> = Table::new(0x2f);
+
+pub(super) fn load_heeded(member: MemberId, disk: &Disk) -> Result<Option<(u32, Amount)>, Damaged> {
+    Ok(HEEDED.load::<BTreeMap<_, _>>(disk)?.remove(&member))
+}
+
+/// All that the member has been paid, as far as the device knows. It spends by the lower bound, and refuses by the upper.
+#[derive(Clone, Copy, Debug)]
+pub struct TakingsBounds {
+    pub at_least: i128,
+    pub at_most: Option<i128>,
+}
+
+/// Which requests a relay has confirmed the terms for. Each field is a count of requests, in the order in which they were
+/// keyed in.
+#[derive(Default)]
+pub struct Inquiry {
+    /// The last of these would be refused.
+    pub wanted: usize,
+    /// These were made before a relay was last asked,
+    pub asked: usize,
+    /// and these before it was asked and answered.
+    pub answered: usize,
+}
+
+impl Inquiry {
+    /// Whether the request at this place waits for the answer.
+    pub fn holds_up(&self, place: usize) -> bool {
+        (self.answered..self.wanted).contains(&place)
+    }
+
+    pub fn want(&mut self, place: usize) {
+        self.wanted = self.wanted.max(place + 1);
+    }
+
+    pub fn vouch_for(&mut self, place: usize) {
+        self.answered = self.answered.max(place + 1);
+    }
+}
+
+impl Payer {
+    pub(super) fn credit_limit(&self, charter: &Charter) -> i128 {
+        charter.member(self.member).credit_limit.into()
+    }
+
+    /// What may be spent without any takings.
+    pub fn credit_left(&self, charter: &Charter) -> i128 {
+        self.credit_limit(charter) - self.account.spent
+    }
+
+    /// Whether this charter bars the payment, or no takings that the member can have would cover it.
+    pub fn is_surely_refused(
+        &self,
+        payee: MemberId,
+        amount: i128,
+        takings: TakingsBounds,
+        charter: &Charter,
+    ) -> bool {
+        charter.bars(self.member, payee)
+            || takings.at_most.is_some_and(|most| amount > self.credit_left(charter) + most)
+    }
+
+    /// Whether the request at this place may be refused by this charter. No amendment brings a retired key back.
+    pub fn knows_terms_for(&self, place: usize, charter: &Charter) -> bool {
+        charter.steward().is_none() || self.is_retired || place < self.inquiry.answered
+    }
+
+    /// The same, and if not it wants a relay asked.
+    pub(super) fn seek_terms_for(&mut self, place: usize, charter: &Charter) -> bool {
+        let is_known = self.knows_terms_for(place, charter);
+        if !is_known {
+            self.inquiry.want(place);
+        }
+        is_known
+    }
+
+    /// A payment that was signed before a curb was heard of, or under a higher limit that has been taken back, is refused
+    /// if the witnesses still allow that. Says whether the open number now has to be unlocked for it.
+    pub fn refuse_if_curbed(&mut self, takings: TakingsBounds, charter: &Charter) -> bool {
+        let Some((payee, amount)) = self.account.signed.and_then(|order| order.payment()) else {
+            return false;
+        };
+        let place = self.payments.first_in_line().map(|(_, keyed)| keyed.place);
+        let is_refused = self.wish() == self.account.signed
+            && self.is_surely_refused(payee, amount.into(), takings, charter)
+            && place.is_none_or(|place| self.seek_terms_for(place, charter));
+        if is_refused {
+            (self.curbed_at, self.phase) = (Some(self.account.next), Some(Phase::Unlocking(None)));
+        }
+        is_refused
+    }
+
+    pub fn is_curbed(&self) -> bool {
+        self.curbed_at == Some(self.account.next)
+    }
+
+    /// A lowered limit that does not bind yet, and its amendment. The witnesses vote to heed it once the balance is within it.
+    pub fn limit_to_heed(&self, charter: &Charter) -> Option<(u32, Amount)> {
+        charter.limits(self.member).last().copied().filter(|&(amendment, limit)| {
+            !self.is_guest
+                && charter.binding_limit(self.member, self.heeded) > limit
+                && self.heeded.is_none_or(|(heeded, _)| heeded < amendment)
+        })
+    }
+
+    pub(super) fn note_heeded(&mut self, cx: &mut Context, order: &Order) {
+        if let Some(heeded) = order.heeded().filter(|&heeded| Some(heeded) > self.heeded) {
+            self.heeded = Some(heeded);
+            HEEDED.put(cx.writes, &self.member, &heeded);
+        }
+    }
+
+    /// How much more than the charter's limit asks the witnesses must see, to vote for this order.
+    pub fn cost_of(&self, order: Order, charter: &Charter) -> i128 {
+        match order.deed {
+            Deed::Heed { limit, .. } => self.credit_limit(charter) - i128::from(limit),
+            _ => order.amount(),
+        }
+    }
+
+    /// A desk can take back an amendment that never left it, and no witness would vote to heed that one. The deed moves
+    /// nothing, is never chained and is marked, so another order may take its place. Only at a start.
+    pub(super) fn drop_baseless_heed(&mut self, charter: &Charter) {
+        let limits = charter.limits(self.member);
+        self.account.signed.take_if(|order| order.heeded().is_some_and(|it| !limits.contains(&it)));
+    }
+}

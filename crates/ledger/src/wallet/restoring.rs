@@ -1,0 +1,77 @@
+//! What is done to a backup's rows as it is put back. A handset cannot tell that its disk is old unless they say so.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_charter::MemberId;
+
+use super::payer::{ACCOUNTS, Account, Rivals};
+use super::payments::{MEANS, OVERTAKEN, PAYMENTS, Payments};
+use super::takings::{ARCHIVES, Held, Labels, TAKINGS};
+use crate::rules::Seq;
+
+/// The tables whose keys are requests. In all others the key begins with the member who owns the row.
+pub const TABLES_BY_REQUEST: [u8; 3] = [PAYMENTS.prefix, MEANS.prefix, OVERTAKEN.prefix];
+
+/// Has every account read before it writes, since the witnesses may hold half-done orders that were signed after the backup
+/// was made. Returns the members who may have refunded anyone.
+pub fn mark_accounts(disk: &Disk, writes: &mut Writes) -> Result<Vec<MemberId>, Damaged> {
+    let mut suspects = Vec::new();
+    for (member, account) in ACCOUNTS.load::<Vec<_>>(disk)? {
+        if may_hide_refunds(member, &account, disk)? {
+            suspects.push(member);
+            for held in takings(disk)?.into_values().filter(|held| held.taking.payee == member) {
+                Held { may_be_refunded: true, ..held }.save(writes);
+            }
+        }
+        ACCOUNTS.put(writes, &member, &Account { must_read_first: true, ..account });
+        Rivals::of_replacement(member, disk, writes)?;
+    }
+    Ok(suspects)
+}
+
+/// An earlier version's guest passed the member's own payments without noting them, so its disk does not say whom they
+/// may have refunded. A guest's disk ends with a guest's order that it knows, or with another that it does not.
+fn may_hide_refunds(member: MemberId, account: &Account, disk: &Disk) -> Result<bool, Damaged> {
+    let may_be_guests =
+        account.last_order(member).is_some_and(|it| it.is_from_guest()) != account.last_was_foreign;
+    Ok(may_be_guests && account.spent > Payments::load(member, disk)?.paid())
+}
+
+/// Whether a backup's wallet cannot take the place of this disk's, since [`carry_takings`] would not keep all that matters.
+/// It counts the members whose keys are not on the handset, too.
+pub fn has_own_past(disk: &Disk) -> Result<bool, Damaged> {
+    Ok(!payers(disk)?.is_empty() || !ARCHIVES.load::<Vec<_>>(disk)?.is_empty())
+}
+
+/// The payer of each request on the disk.
+pub fn payers(disk: &Disk) -> Result<Vec<MemberId>, Damaged> {
+    Ok(PAYMENTS.load::<Vec<_>>(disk)?.iter().map(|(_, keyed)| keyed.purchase.payer).collect())
+}
+
+/// By payee, payer and number.
+pub fn takings(disk: &Disk) -> Result<BTreeMap<(MemberId, MemberId, Seq), Held>, Damaged> {
+    TAKINGS.load(disk)
+}
+
+/// The writes that give a backup the takings that only the disk which it replaces has counted. Their payers have had
+/// receipts, and will not show them again. `label` is given each, oldest first.
+pub fn carry_takings(
+    backup: &Disk,
+    disk: &Disk,
+    mut label: impl FnMut(&Held) -> Result<Labels, Damaged>,
+) -> Result<Writes, Damaged> {
+    let (known, archives) = (takings(backup)?, ARCHIVES.load::<BTreeMap<_, _>>(backup)?);
+    let mut lacking = Vec::from_iter(takings(disk)?);
+    lacking.retain(|(key @ (payee, payer, seq), _)| {
+        !known.contains_key(key) && archives.get(&(*payee, *payer)).is_none_or(|it| !it.covers(*seq))
+    });
+    lacking.sort_by_key(|(_, held)| held.arrived);
+    let mut writes = Writes::default();
+    for (_, held) in lacking {
+        let Labels { arrived, received_on, is_recovered, may_be_refunded } = label(&held)?;
+        Held { arrived, received_on, is_recovered, may_be_refunded, ..held }.save(&mut writes);
+    }
+    Ok(writes)
+}
