@@ -2,6 +2,7 @@
 
 mod audits;
 mod charters;
+mod exchanges;
 mod forged_backups;
 mod old_backups;
 mod recovery;

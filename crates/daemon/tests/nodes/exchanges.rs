@@ -1,0 +1,131 @@
+//! Whole exchanges that a release left in mid-trade, as `tests/outside/keep_exchange.py` keeps them. Each handset must
+//! show all that the release showed. `crates/cli/tests/real_processes/upgrades.rs` has them carry on.
+
+use std::fs;
+
+use harrow_charter::MemberId;
+use harrow_charter::signature::Pairings;
+use harrow_daemon::{Client, Clock, Folder, Visit, run_handset, run_relay};
+use harrow_radio::kiss::Port;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{rows_of, start, unpack};
+
+/// Fields that tell of the running process, and not of what was saved.
+const VOLATILE: [&str; 5] = ["now_s", "clock", "awaited", "outdated", "on_its_way"];
+
+pub struct Exchange {
+    files: TempDir,
+    /// The archive's `shown.json`.
+    pub shown: Value,
+}
+
+impl Exchange {
+    pub fn unpack(name: &str) -> Self {
+        let files = unpack(name);
+        let shown = serde_json::from_slice(&fs::read(files.path().join("shown.json")).unwrap()).unwrap();
+        Self { files, shown }
+    }
+
+    /// With no radio, and its clock where the exchange stopped.
+    pub fn folder(&self, name: &str) -> Folder {
+        let folder = Folder::at(self.files.path().join("nodes").join(name));
+        let mut settings = folder.settings().unwrap();
+        let start_reading_s = self.shown["stopped_s"].as_f64().unwrap();
+        settings.clock = Clock { start_unix_s: Clock::unix_now().as_secs(), start_reading_s, speed: 1.0 };
+        settings.handset.iter_mut().for_each(|own| own.modem = Port::Serial("no-modem".into()));
+        settings.relay.iter_mut().for_each(|own| own.listen.set_port(0));
+        folder.set_settings(&settings).unwrap();
+        folder
+    }
+
+    pub async fn unlock(&self, handset: &Client, member: &str) -> Visit {
+        let knock = json!({ "member": member, "pin": self.shown["pin"] });
+        let unlocked: Value = handset.post("/v1/unlock", &knock).await.unwrap();
+        Visit { session: unlocked["session"].as_str().map(String::from), ..handset.visit() }
+    }
+
+    /// Where the handset's answers to the wanted requests fall short of the release's.
+    async fn losses(&self, name: &str, handset: &Client, is_wanted: fn(&str) -> bool) -> Vec<String> {
+        let mut found = Vec::new();
+        for (member, answers) in self.shown["handsets"][name].as_object().unwrap() {
+            let visit = self.unlock(handset, member).await;
+            for (path, then) in answers.as_object().unwrap().iter().filter(|(path, _)| is_wanted(path)) {
+                let now = visit.get(&format!("/v1/{path}")).await.unwrap();
+                found.extend(differences(&format!("{member}: {path}"), then, &now));
+            }
+        }
+        found
+    }
+}
+
+/// A field that is new is no difference.
+fn differences(place: &str, then: &Value, now: &Value) -> Vec<String> {
+    match (then, now) {
+        (Value::Object(fields), Value::Object(_)) => (fields.iter())
+            .filter(|(name, _)| !VOLATILE.contains(&name.as_str()))
+            .flat_map(|(name, then)| differences(&format!("{place}.{name}"), then, &now[name]))
+            .collect(),
+        (Value::Array(then), Value::Array(now)) if then.len() == now.len() => (0..then.len())
+            .flat_map(|at| differences(&format!("{place}[{at}]"), &then[at], &now[at]))
+            .collect(),
+        _ if then == now => Vec::new(),
+        _ => vec![format!("{place} was {then}, and is {now}")],
+    }
+}
+
+async fn assert_it_opens_whole(archive: &str) {
+    let (exchange, mut losses) = (Exchange::unpack(archive), Vec::new());
+    for name in exchange.shown["handsets"].as_object().unwrap().keys() {
+        let handset = start(exchange.folder(name), run_handset).await;
+        losses.extend(exchange.losses(name, &handset, |_| true).await);
+    }
+    assert!(losses.is_empty(), "{losses:#?}");
+
+    let (charter, mut disks) = (exchange.folder("r0").charter().unwrap(), Vec::new());
+    for &relay in charter.witnesses(MemberId(0)) {
+        disks.push((relay, rows_of(&start(exchange.folder(charter.relay_name(relay)), run_relay).await.0)));
+    }
+    let charter = harrow_node::latest_charter(&charter, &Pairings, [&disks[0].1]).unwrap_or(charter);
+    let audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(relay, disk)| (*relay, disk)));
+    assert_eq!((audit.findings, &json!(audit.payments)), (vec![], &exchange.shown["audit"]["payments"]));
+    for (name, balance) in exchange.shown["audit"]["balances"].as_object().unwrap() {
+        assert_eq!(&json!(audit.balances[&charter.named(name).unwrap()]), balance, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_market_of_format_12_opens_whole() {
+    assert_it_opens_whole("12-market").await;
+}
+
+#[tokio::test]
+async fn a_market_of_format_2_opens_whole() {
+    assert_it_opens_whole("2-market").await;
+}
+
+#[tokio::test]
+async fn books_that_format_12_closed_under_a_false_date_open_whole() {
+    assert_it_opens_whole("12-closings").await;
+}
+
+/// A backup has no feed, and the account counts the feed's notices. An open sale may have been paid since.
+#[tokio::test]
+async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
+    let mut losses = Vec::new();
+    for exchange in ["2-market", "12-market"].map(Exchange::unpack) {
+        for (name, member) in [("bob", "bob"), ("farm", "eve")] {
+            let folder = exchange.folder(name);
+            let file = fs::read(folder.path().join("backup.harrow")).unwrap();
+            fs::remove_file(folder.database()).unwrap();
+            let handset = start(folder, run_handset).await;
+            let answer: Value =
+                exchange.unlock(&handset, member).await.upload("/v1/backup", file).await.unwrap();
+            assert_eq!(answer["loss"], Value::Null);
+            losses.extend(exchange.losses(name, &handset, |path| !["feed", "account"].contains(&path)).await);
+        }
+    }
+    losses.retain(|it| !it.ends_with("may_be_paid was false, and is true"));
+    assert!(losses.is_empty(), "{losses:#?}");
+}
