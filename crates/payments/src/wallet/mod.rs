@@ -30,7 +30,6 @@ mod suspicion;
 mod terms;
 mod till;
 mod today;
-mod upgrade;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -53,7 +52,6 @@ pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
-pub use self::upgrade::drop_old_horizons;
 use crate::message::{Message, Ticket, return_in};
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record, Verified};
 use crate::turn::Turn;

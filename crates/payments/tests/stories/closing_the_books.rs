@@ -4,12 +4,11 @@ use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
-    Certificate, ClosedBooks, Closing, Deed, Figures, Marks, Order, Record, SignedOrder, Stamp, Statement,
-    Submission,
+    ClosedBooks, Closing, Deed, Figures, Order, Record, SignedOrder, Stamp, Statement, Submission,
 };
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
-use harrow_payments::wallet::{PaidFor, Waiting, drop_old_horizons, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, Waiting, mark_as_restored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -319,29 +318,6 @@ fn closed_takings_count_once_though_the_false_midnight_is_forgotten() {
     assert_cat_has_700(&mut exchange);
 }
 
-/// To a till that lacks the taking, its certificate looks like a new one's.
-#[test]
-#[should_panic(expected = "closed takings were counted twice")]
-fn so_they_do_at_a_replaced_till_though_the_false_midnight_is_forgotten() {
-    let mut exchange = with_the_false_midnight_forgotten();
-    let certificate =
-        Certificate::from_stored(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
-    exchange.restart_from(handset(CAT), Disk::new());
-    exchange.wait_s(DAY_S);
-    exchange.say(handset(ANN), handset(CAT), Message::Show { record: Record::Certificate(certificate) });
-    exchange.wait_s(600);
-    let is_checked = exchange.is_balance_checked(handset(CAT), CAT);
-    assert!(!is_checked || exchange.balance(CAT) == 700, "closed takings were counted twice");
-}
-
-#[test]
-#[should_panic(expected = "it was refunded twice")]
-fn a_taking_is_refunded_once_though_the_false_midnight_is_forgotten() {
-    let mut exchange = with_the_false_midnight_forgotten();
-    let show = refund_and_replace_cats_handset(&mut exchange);
-    assert_cat_refunds_no_more(&mut exchange, show);
-}
-
 fn with_totals_of_an_earlier_version() -> Exchange {
     let mut exchange = with_a_taking_stamped_after_the_last_closing();
     let seats = exchange.charter.witnesses(ANN);
@@ -410,25 +386,6 @@ fn a_taking_that_is_stamped_after_the_last_closing_may_have_been_refunded() {
     let mut exchange = with_a_taking_stamped_after_the_last_closing();
     let show = refund_and_replace_cats_handset(&mut exchange);
     assert_cat_refunds_no_more(&mut exchange, show);
-}
-
-/// The certificate comes before the upgrade, just after it, or a day after.
-#[test]
-fn so_it_may_at_a_till_that_an_earlier_version_gave_too_early_a_stamp() {
-    for (comes_before, wait_s) in [(true, 0), (false, 0), (false, DAY_S)] {
-        let mut exchange = with_a_taking_stamped_after_the_last_closing();
-        let show = refund_and_replace_cats_handset(&mut exchange);
-        let horizons = vec![(exchange.charter.member(ANN).ward, (700_i128, 0_i128, Stamp::default()))];
-        put_row(&mut exchange, handset(CAT), Table::new(0x27), &CAT, &(false, vec![ANN], horizons));
-        if comes_before {
-            exchange.say(handset(ANN), handset(CAT), show.clone());
-            exchange.wait_s(60);
-        }
-        drop_old_horizons(exchange.disks.get_mut(&handset(CAT)).unwrap()).unwrap();
-        exchange.switch_on(handset(CAT));
-        exchange.wait_s(wait_s);
-        assert_cat_refunds_no_more(&mut exchange, show);
-    }
 }
 
 /// Nothing more is paid. The witness that holds the false closing shows it to a peer, and withholds its totals.
@@ -1386,11 +1343,11 @@ fn a_closing_from_before_takeovers_were_kept_still_verifies() {
     );
 }
 
-/// The witnesses' totals have this in place of the marks of takeovers. Only an audit would see that it is not signed.
-fn set_takeovers(exchange: &mut Exchange, takeovers: Option<Marks>) {
+/// The witnesses' totals have no marks of takeovers, as in format 2. Only an audit would see that this is not signed.
+fn forget_takeovers(exchange: &mut Exchange) {
     for witness in exchange.witnesses(ANN) {
         let (mut books, mut writes) = (closed(exchange, witness).unwrap(), Writes::default());
-        books.totals.takeovers = takeovers.map(|marks| [(ANN, marks)].into());
+        books.totals.takeovers = None;
         Table::new(0x13).put(&mut writes, &books.closing.ward, &books);
         writes.apply_to(exchange.disks.get_mut(&witness).unwrap());
         exchange.switch_on(witness);
@@ -1398,28 +1355,17 @@ fn set_takeovers(exchange: &mut Exchange, takeovers: Option<Marks>) {
     exchange.wait_s(3600);
 }
 
-fn a_blank_handset_pays_and_restarts(takeovers: Option<Marks>) {
+#[test]
+fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_the_books() {
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
-    set_takeovers(&mut exchange, takeovers);
+    forget_takeovers(&mut exchange);
     exchange.restart_from(handset(ANN), Disk::new());
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     exchange.restart_from(handset(ANN), disk);
     exchange.wait_s(4 * 3600);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it is not paid");
-}
-
-#[test]
-fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_the_books() {
-    a_blank_handset_pays_and_restarts(None);
-}
-
-/// The versions in between filled the filter of such an account, so the marks that they closed are not known.
-#[test]
-#[should_panic(expected = "it is not paid")]
-fn and_though_a_later_version_has_filled_the_filter() {
-    a_blank_handset_pays_and_restarts(Some(Marks::ANY));
 }
 
 /// Its mark may have the top bit, and the handset's clock makes it young. The upgrade leaves such a request no means.
@@ -1433,7 +1379,7 @@ fn an_earlier_versions_request_is_not_paid_again_though_the_closed_books_lack_it
     exchange.settle();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
-    set_takeovers(&mut exchange, None);
+    forget_takeovers(&mut exchange);
     exchange.clock_lags.insert(handset(ANN), exchange.now.since(backed_up_at));
     exchange.restart_from(handset(ANN), backup);
     exchange.wait_s(4 * 3600);

@@ -6,7 +6,7 @@ use harrow_charter::{Address, MemberId};
 use harrow_ledger::papers::{Certificate, Deed, Order, Record, Stamp};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
-use harrow_payments::wallet::{PaidFor, PayError, drop_old_horizons, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, PayError, mark_as_restored};
 
 use crate::exchange::*;
 
@@ -208,17 +208,6 @@ fn a_replaced_till_refunds_new_takings_after_one_under_a_false_date() {
         assert_eq!(exchange.outcome(request), Some(Completed));
     }
     assert!(exchange.wallet(BEN).takings().iter().all(|it| it.seq > 0), "it still lacks the old one");
-    assert_anns_450_is_refunded(&mut exchange);
-}
-
-#[test]
-fn a_replaced_till_refunds_new_takings_after_an_upgrade() {
-    let mut exchange = with_a_till_that_lacks_a_taking(|_| ());
-    drop_old_horizons(exchange.disks.get_mut(&handset(BEN)).unwrap()).unwrap();
-    exchange.switch_on(handset(BEN));
-    exchange.wait_s(600);
-    exchange.pay(ANN, BEN, 450);
-    exchange.wait_s(60);
     assert_anns_450_is_refunded(&mut exchange);
 }
 

@@ -1,9 +1,9 @@
 //! A payer ties an order to a sale, and the till learns of it whatever is lost on the way.
 
-use harrow_base::disk::{Disk, Table, Writes};
+use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::{Address, MemberId, WardId};
-use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Scope, Stamp, Statement, Wire};
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Scope, Stamp, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{Memory, PaidFor, Purchase, SaleOpening, mark_as_restored};
@@ -579,35 +579,6 @@ fn and_takes_no_payment_that_the_lost_handset_took_whatever_its_stamp() {
         let (mut exchange, show, sale) = replace_a_market_stall(ahead_s, restarts);
         assert_ne!(verdict_on_anns(&mut exchange, 0, show, sale), Some(true), "{ahead_s} s, {restarts}");
     }
-}
-
-/// An earlier version's witnesses gave the replacement a statement that counts Ann's payment, and is stamped before it.
-/// The true one comes while the sale is open.
-#[test]
-#[should_panic(expected = "an old payment paid the sale")]
-fn nor_for_a_sale_that_was_opened_under_a_statement_with_too_early_a_stamp() {
-    const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
-    let mut exchange = Exchange::with_market(150);
-    exchange.switch_off(handset(ANN));
-    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(8000)));
-    let is_reminder = |it: &Message| matches!(it, Message::Reminded { .. });
-    exchange.lose(move |_, _, it| is_reminder(it));
-    exchange.restart_from(handset(VENDOR), Disk::new());
-    exchange.wait_s(7200);
-    let (disk, mut writes) = (exchange.disks.get_mut(&handset(VENDOR)).unwrap(), Writes::default());
-    for (key, mut statement) in STATEMENTS.load::<Vec<_>>(disk).unwrap() {
-        statement.figures.until = Stamp::default();
-        STATEMENTS.put(&mut writes, &key, &statement);
-    }
-    writes.apply_to(disk);
-    exchange.lose(|_, to, _| to == handset(VENDOR));
-    exchange.switch_on(handset(VENDOR));
-    exchange.wait_s(600);
-    exchange.heal();
-    exchange.lose(move |_, _, it| is_reminder(it));
-    let sale = open_sale_among(&mut exchange, VENDOR, true);
-    exchange.wait_s(3600);
-    assert_ne!(verdict_on_anns(&mut exchange, 0, show, sale), Some(true), "an old payment paid the sale");
 }
 
 /// The vendor's handset is lost with Ann's payment, which is stamped ahead. The replacement starts from `disk`, has its fence
