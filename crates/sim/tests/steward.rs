@@ -2,6 +2,8 @@
 
 #[path = "steward/bypass.rs"]
 mod bypass;
+#[path = "steward/curbs.rs"]
+mod curbs;
 #[path = "steward/fetching.rs"]
 mod fetching;
 #[path = "steward/reach.rs"]
@@ -40,12 +42,16 @@ fn scenario(events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
 }
 
 fn scenario_in(valley: Draft, events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
+    with_vacancies(valley, 0, events)
+}
+
+fn with_vacancies(valley: Draft, per_spot: usize, events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
     let events = events.into_iter().map(|(t, verb)| Line { t: t as f64, verb }).collect();
     let mut draft = Draft { events, ..valley };
     draft.sort_events();
     draft.settings.end_s = (10 * DAY) as f64;
     let mut scenario = Scenario::found(&draft).unwrap();
-    scenario.appoint_steward(HandsetId(0), 0);
+    scenario.appoint_steward(HandsetId(0), per_spot);
     scenario
 }
 

@@ -12,6 +12,7 @@ use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
 use harrow_payments::{Turn, Witness};
 use serde::{Deserialize, Serialize};
 
+use crate::curbs::Coverage;
 use crate::message::{
     Answer, LogHead, Message, Page, Promise, Question, Report, SERIAL_COUNT_BITS, Summary, short,
 };
@@ -53,13 +54,21 @@ pub struct Answerer {
     reserved_by: Option<u64>,
     /// It reserves nothing for an earlier one.
     promised: Ballot,
+    coverage: Coverage,
 }
 
 impl Answerer {
     pub fn new(secret: Secret, disk: &Disk) -> Result<Self, Damaged> {
         let reserved = RESERVED.load::<Vec<_>>(disk)?.pop().map(|((), head)| head);
         let promised = PROMISED.load::<Vec<_>>(disk)?.pop().map(|((), ballot)| ballot).unwrap_or_default();
-        Ok(Self { secret, serials: VecDeque::new(), reserved, reserved_by: None, promised })
+        Ok(Self {
+            secret,
+            serials: VecDeque::new(),
+            reserved,
+            reserved_by: None,
+            promised,
+            coverage: Coverage::load(disk)?,
+        })
     }
 
     /// Whether the question is the steward's and new.
@@ -76,6 +85,7 @@ impl Answerer {
         admits
     }
 
+    /// Returns the charter if the question brought curbs.
     pub fn answer(
         &mut self,
         turn: &mut Turn,
@@ -83,7 +93,7 @@ impl Answerer {
         question: &Question,
         witnesses: &[Witness],
         load: Load,
-    ) {
+    ) -> Option<Charter> {
         let (known, session) = (self.head(turn.charter), serial >> SERIAL_COUNT_BITS);
         let promise = match *question {
             Question::Promise { term } | Question::Reserve { term, .. } => {
@@ -99,10 +109,16 @@ impl Answerer {
             RESERVED.put(turn.writes(), &(), &head);
             (self.reserved, self.reserved_by) = (Some(head), Some(session));
         }
+        let curbed = match question {
+            Question::Reserve { curbs: Some(page), .. } if promise == Some(Promise::Given) => {
+                self.coverage.accept(turn, page)
+            }
+            _ => None,
+        };
         let (Some(steward), Some(answer)) =
             (turn.charter.steward(), self.look_up(turn, question, promise, witnesses, load))
         else {
-            return;
+            return curbed;
         };
         let urgency = match question {
             // A freeze may be waiting for it.
@@ -112,6 +128,7 @@ impl Answerer {
         };
         let tag = answer.tag(&self.secret, &steward.key, serial);
         Message::Answer { serial, answer, tag }.send(turn, Address::Handset(steward.handset), urgency);
+        curbed
     }
 
     fn promise(&mut self, turn: &mut Turn, term: u32, session: u64) -> Promise {
@@ -142,7 +159,14 @@ impl Answerer {
         Some(match *question {
             Question::Report | Question::Promise { .. } | Question::Reserve { .. } => {
                 let vitals = Vitals::own(turn.now, load.battery_percent);
-                Answer::Report(report(charter, witnesses, load), self.head(charter), promise, vitals)
+                let coverage = self.coverage.beyond(charter.edition());
+                Answer::Report(
+                    report(charter, witnesses, load),
+                    self.head(charter),
+                    promise,
+                    vitals,
+                    coverage,
+                )
             }
             Question::Books { ward, from, until, ref held } => {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)

@@ -184,7 +184,7 @@ impl Crier {
             Message::StandIn { notice, keeper } => self.stand_in(turn, from, notice, keeper),
             Message::Question { serial, question, tag } => {
                 if self.answerer.admits(turn.charter, serial, &question, tag) {
-                    self.answerer.answer(turn, serial, &question, witnesses, load)
+                    return self.answerer.answer(turn, serial, &question, witnesses, load);
                 }
             }
             Message::Pull(pull) => self.hear_pull(turn, from, &pull),
@@ -253,6 +253,11 @@ impl Crier {
             _ => return,
         };
         let mut unknown = turn.charter.amendments().iter().skip(edition as usize);
+        // A relay that does not know of this one may have no other neighbour, and may not hear its beacons.
+        let adds_this = |it: &Amendment| matches!(&it.change, Change::AddRelay(new) if new.relay == self.id);
+        if !is_device(from) && unknown.clone().any(adds_this) {
+            return self.doubt(turn, Some(from));
+        }
         let shuts_out = |change: &Change| match change {
             Change::Replace { relay, .. } => *relay == self.id,
             Change::Move(moved) => from.handset() == Some(turn.charter.member(moved.member).handset),

@@ -14,8 +14,9 @@ use harrow_payments::message::is_device;
 use harrow_payments::{Allowances, Backoff, Turn};
 use rand::Rng;
 
+use crate::curbs::standing_on;
 use crate::message::Message;
-use crate::pace::{Bucket, after_patience};
+use crate::pace::{Bucket, RoutineBudget, after_patience};
 
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 const WITHHELD: Table<(), u32> = Table::new(0x77);
@@ -29,6 +30,8 @@ const DEVICE_TRIES_MAX: u32 = 8;
 /// Payments may be failing for want of an amendment, and their retries would starve anything less urgent.
 const URGENT_TRIES: u32 = 2;
 const DEVICES_MAX: usize = 64;
+/// A call in its frame, and the ack of its answer.
+const CALL_BYTES: usize = 40;
 /// In a jam an amendment often loses a piece, and backing off at each loss left it hours on one hop.
 const WANTS_IN_A_ROW: u32 = 6;
 const SOURCES_MAX: usize = 4;
@@ -170,6 +173,12 @@ pub struct Gossip {
     /// Sources that have sent nothing since the last amendment came.
     misses: u32,
     allowances: Allowances,
+    pub(crate) budget: RoutineBudget,
+    /// The amendment that each peer has asked for and the budget has yet to allow, oldest first, and when to look again.
+    owed: VecDeque<(Address, u32)>,
+    owed_due: Option<Time>,
+    /// The latest amendment that has been sent to a relay.
+    sent_furthest: u32,
     /// On a relay: its number, and the key that signs its requests.
     relay: Option<(RelayId, Secret)>,
     /// When the bucket for unsigned requests will be full again.
@@ -261,6 +270,7 @@ impl Gossip {
 
     pub fn hear_edition(&mut self, turn: &mut Turn, from: Address, edition: u32, is_question: bool) {
         let own = self.edition(turn.charter);
+        self.owed.retain(|&(peer, number)| peer != from || number > edition);
         if edition >= own {
             self.hang_up(from);
         }
@@ -362,16 +372,56 @@ impl Gossip {
             return;
         }
         let wanted = self.released(turn.charter).get((number as usize).wrapping_sub(1));
-        if let Some(amendment) = wanted.filter(|_| admits(self, turn)) {
-            let urgency = if is_device(from) {
-                urgency_for_handsets(turn.charter, number - 1, from)
-            } else {
-                Urgency::Payment
-            };
-            Message::Amendment(amendment.clone()).send(turn, from, urgency);
+        if wanted.is_some() && admits(self, turn) {
+            self.owe(turn, from, number);
         }
         if let Some(call) = self.calls.get_mut(&from) {
             call.due = call.due.max(after_patience(turn, AGAIN.after(1)));
+        }
+    }
+
+    /// Sends the amendment as soon as the budget allows. A peer is owed one at a time, however often it asks.
+    pub(crate) fn owe(&mut self, turn: &mut Turn, to: Address, number: u32) {
+        if let Some((_, owed)) = self.owed.iter_mut().find(|(peer, _)| *peer == to) {
+            *owed = number;
+        } else if !is_device(to) || self.owed.len() < DEVICES_MAX {
+            self.owed.push_back((to, number));
+            self.send_curbs(turn, to, number);
+        }
+        self.send_owed(turn);
+    }
+
+    fn send_owed(&mut self, turn: &mut Turn) {
+        let urgency = |to, number: u32| match is_device(to) {
+            true => urgency_for_handsets(turn.charter, number - 1, to),
+            false => Urgency::Payment,
+        };
+        // Relays pass on among themselves what one of them has been sent, so a second copy is the less useful.
+        let rank = |&(to, number): &(Address, u32)| {
+            (is_device(to) || number <= self.sent_furthest, urgency(to, number))
+        };
+        if self.budget.allows(turn)
+            && let Some(place) = (0..self.owed.len()).min_by_key(|&place| rank(&self.owed[place]))
+            && let Some((to, number)) = self.owed.remove(place)
+            && let Some(amendment) = self.released(turn.charter).get(number as usize - 1)
+        {
+            if !is_device(to) {
+                self.sent_furthest = number.max(self.sent_furthest);
+            }
+            let parcel = Message::Amendment(amendment.clone()).to_parcel(to, urgency(to, number));
+            self.budget.charge(turn.now, parcel.bytes.len());
+            turn.effects.parcels.push(parcel);
+        }
+        self.owed_due = (!self.owed.is_empty()).then_some(self.budget.retry_at(turn.now));
+    }
+
+    /// Tells a handset of the curbs on its household that lie beyond the amendment that it wants.
+    fn send_curbs(&self, turn: &mut Turn, to: Address, wanted: u32) {
+        let (charter, Some(household)) = (turn.charter, to.handset()) else { return };
+        for curb in standing_on(household, wanted, self.released(charter), charter) {
+            if !matches!(curb.change, Change::Limit { .. }) || self.budget.allows(turn) {
+                Message::Amendment(curb.clone()).send(turn, to, Urgency::Payment);
+            }
         }
     }
 
@@ -413,6 +463,9 @@ impl Gossip {
     /// Returns those that were called just now, with how often each has been.
     pub fn handle_timeout(&mut self, turn: &mut Turn) -> Vec<(Address, u32)> {
         let (now, mut called) = (turn.now, Vec::new());
+        if self.owed_due.is_some_and(|due| due <= now) {
+            self.send_owed(turn);
+        }
         if self.wanted_by.is_some_and(|by| by <= now) {
             self.misses += 1;
             match self.sources.pop_front() {
@@ -429,6 +482,14 @@ impl Gossip {
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
         let edition = self.edition(turn.charter);
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
+            // After a sheet of changes the desk has dozens of handsets to call.
+            if is_device(peer) {
+                if !self.budget.allows(turn) {
+                    call.due = self.budget.retry_at(now);
+                    continue;
+                }
+                self.budget.charge(now, CALL_BYTES);
+            }
             let urgency =
                 if call.tries < URGENT_TRIES || !is_device(peer) { Urgency::Payment } else { Urgency::Text };
             Message::Edition { edition, is_question: true }.send(turn, peer, urgency);
@@ -439,7 +500,7 @@ impl Gossip {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.calls.values().map(|call| call.due).chain(self.wanted_by).min()
+        self.calls.values().map(|call| call.due).chain(self.wanted_by).chain(self.owed_due).min()
     }
 }
 

@@ -15,6 +15,7 @@ mod answers;
 mod board;
 mod check;
 mod crier;
+mod curbs;
 pub mod desk;
 mod gossip;
 mod head;
@@ -29,6 +30,7 @@ pub mod vitals;
 pub use answers::Load;
 pub use board::keep_genuine_notices;
 pub use crier::{Audience, Crier};
+pub use curbs::restore_curbs;
 pub use desk::Desk;
 pub use gossip::{
     doubt_withheld, drop_rivals, drop_withheld, drop_withheld_rekeying, has_foreign_amendments,

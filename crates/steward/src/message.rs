@@ -15,6 +15,7 @@ use harrow_payments::message::Nonce;
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;
+pub use crate::curbs::{Coverage, CurbPage};
 use crate::notice::ShortId;
 use crate::vitals::Vitals;
 
@@ -118,11 +119,12 @@ pub enum Question {
         ward: WardId,
     },
     /// To promise, and to remember that the numbers up to `head` are taken, unless another desk has one past `after`.
-    /// Then to report.
+    /// Then to heed these curbs, and to report.
     Reserve {
         term: u32,
         after: u32,
         head: LogHead,
+        curbs: Option<CurbPage>,
     },
     /// To take no more reservations from a desk of an earlier term. Then to report.
     Promise {
@@ -139,7 +141,7 @@ impl Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
-    Report(Report, LogHead, Option<Promise>, Vitals),
+    Report(Report, LogHead, Option<Promise>, Vitals, Coverage),
     Books(Page),
     Totals {
         ward: WardId,
@@ -216,6 +218,11 @@ impl LogHead {
     pub fn of(charter: &Charter) -> Self {
         let edition = charter.edition();
         Self { edition, check: log_check(charter, edition).unwrap_or_default() }
+    }
+
+    /// `None` if the charter has fewer amendments.
+    pub(crate) fn at(charter: &Charter, edition: u32) -> Option<Self> {
+        Some(Self { edition, check: log_check(charter, edition)? })
     }
 
     /// Whether those amendments are the first of this charter's.

@@ -40,6 +40,42 @@ pub fn if_idle(turn: &Turn) -> Urgency {
     if is_idle(turn) { Urgency::Text } else { Urgency::Errand }
 }
 
+/// The airtime that routine changes leave in hand, so that a curb can be sent and passed on at once. It is half of what a
+/// radio can save up at a duty cycle of 1%, and pays for a question to each of seven witnesses at the slowest rate, twice.
+const KEPT_FOR_CURBS: Duration = Duration::from_secs(7);
+/// What routine changes may send all the same, in bytes. A radio that is busy with payments never has airtime in hand,
+/// and the payments may be failing for want of an amendment. The rate is about a third of what it earns at SF7.
+const ROUTINE_BYTES: Bucket = Bucket { gap: Duration::from_secs(1), saved_max: 2000 };
+/// The time on air of a byte at SF10, with its share of a frame.
+const BYTE_SENT_IN: Duration = Duration::from_millis(10);
+
+/// One node's budget for routine changes: spare airtime, or else a small token bucket.
+#[derive(Default)]
+pub struct RoutineBudget {
+    /// When the bucket will be full again.
+    rested: Time,
+    /// Until then the last message may still be queued, and the airtime in hand does not show its cost.
+    sent_by: Time,
+}
+
+impl RoutineBudget {
+    pub fn allows(&self, turn: &Turn) -> bool {
+        let has_tokens = self.rested.since(turn.now) < ROUTINE_BYTES.span();
+        turn.now >= self.sent_by && (turn.carrier.reserve() >= KEPT_FOR_CURBS || has_tokens)
+    }
+
+    /// Curbs and spare airtime empty the bucket too, or routine changes would go on to spend the reserve.
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        self.rested = self.rested.clamp(now, now + ROUTINE_BYTES.span()) + ROUTINE_BYTES.gap * bytes as u32;
+        self.sent_by = now + BYTE_SENT_IN * bytes as u32;
+    }
+
+    /// When to try again with what it does not allow now.
+    pub fn retry_at(&self, now: Time) -> Time {
+        if self.sent_by > now { self.sent_by } else { now + EARNING }
+    }
+}
+
 /// A token bucket that earns one token in each `gap`.
 pub struct Bucket {
     pub gap: Duration,
@@ -47,9 +83,14 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    /// How long it takes to fill.
+    fn span(&self) -> Duration {
+        self.gap * self.saved_max
+    }
+
     /// Takes a token, if there is one. `rested` is when the bucket will be full again.
     pub fn draw(&self, rested: &mut Time, now: Time) -> bool {
-        let has_token = rested.since(now) < self.gap * self.saved_max;
+        let has_token = rested.since(now) < self.span();
         if has_token {
             *rested = now.max(*rested) + self.gap;
         }

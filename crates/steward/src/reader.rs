@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::board::Board;
 use crate::check::Check;
+use crate::curbs::heed_early;
 use crate::gossip::{Doubts, Gossip, MARK_LOST};
 use crate::message::Message;
 use crate::pace::is_idle;
@@ -165,6 +166,9 @@ impl Reader {
                 let Address::Relay(relay) = from else { return None };
                 self.repair.hear_list(turn.now, relay, list);
                 None
+            }
+            Message::Amendment(ref amendment) if amendment.number > turn.charter.edition() + 1 => {
+                heed_early(turn, turn.charter.member(self.member).handset, amendment)
             }
             Message::Amendment(ref amendment) => self.gossip.hear_amendment(turn, amendment),
             Message::Cried(ref notice) => {

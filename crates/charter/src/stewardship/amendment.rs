@@ -185,7 +185,7 @@ impl Charter {
         self.steward().is_some_and(|steward| steward.key.signing.has_signed(message, signature, verifier))
     }
 
-    /// Whether the steward of the time signed it. Its number must be at most the next.
+    /// Whether the steward of the time signed it. For a number beyond the log, that is today's steward.
     pub fn was_signed(&self, amendment: &Amendment, verifier: &dyn Verifier) -> bool {
         let Amendment { number, change, signature } = amendment;
         let earlier = self.amendments().iter().take_while(|it| it.number < *number);

@@ -5,6 +5,7 @@
 
 mod amendment;
 pub(crate) mod cards;
+mod curb;
 mod growth;
 mod leaving;
 mod slips;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::amendment::{Amendment, AmendmentError, Change, Move, NAME_BYTES_MAX, is_fit_name};
 use self::cards::{Fingerprint, Words};
+pub use self::curb::Curb;
 pub use self::growth::{HOUSEHOLD_MAX, NewRelay};
 pub use self::leaving::Membership;
 pub use self::slips::{BadSlip, Slip};
@@ -48,6 +50,9 @@ pub struct Stewardship {
     frozen: BTreeSet<MemberId>,
     /// Oldest first.
     retired: Vec<Retired>,
+    /// A node's own knowledge, which no file carries.
+    #[serde(skip)]
+    curbs_ahead: Vec<Curb>,
 }
 
 /// Who has come and gone.
@@ -127,10 +132,6 @@ impl Charter {
     pub fn vacancies(&self) -> impl Iterator<Item = (MemberId, SiteId)> {
         let vacant = (0..).map(MemberId).zip(&self.members).filter(|(_, member)| member.is_vacant());
         vacant.map(|(id, member)| (id, self.handset(member.handset).home))
-    }
-
-    pub fn is_frozen(&self, member: MemberId) -> bool {
-        self.stewardship.frozen.contains(&member)
     }
 
     /// Each limit that the member has had, with the amendment that set it. Empty if it never changed.

@@ -37,7 +37,7 @@ impl Books {
     pub fn is_curbed(&self, order: &Order, charter: &Charter) -> bool {
         let binding = charter.binding_limit(order.payer, self.account(order.payer).heeded);
         order.payment().is_some_and(|(payee, _)| {
-            charter.bars(order.payer, payee) || charter.member(order.payer).credit_limit < binding
+            charter.bars(order.payer, payee) || charter.credit_limit(order.payer) < binding
         })
     }
 
@@ -73,7 +73,7 @@ impl Books {
             Deed::Pay { payee, .. } if charter.bars(payer, payee) => {
                 Standing { room: -1, ..standing_under(binding) }
             }
-            Deed::Pay { .. } => standing_under(binding.min(charter.member(payer).credit_limit)),
+            Deed::Pay { .. } => standing_under(binding.min(charter.credit_limit(payer))),
             // Several bypasses can hold back more than the account has, and it must still be able to refuse a request.
             Deed::Void(_) => {
                 let (standing, held) = (standing_under(binding), self.bypassed(payer).map(|(_, it)| it.held));

@@ -201,7 +201,7 @@ impl Handset {
             self.chassis.with_turn(now, |turn| reader.handle_timeout(turn));
         }
         if let Some(desk) = self.desk.as_mut().filter(|desk| is_due(desk.poll_timeout(), now))
-            && let Some(reader) = &self.reader
+            && let Some(reader) = &mut self.reader
         {
             self.chassis.with_turn(now, |turn| desk.handle_timeout(turn, reader));
         }

@@ -41,7 +41,7 @@ fn audit_of(scenario: &Scenario, records: &[Record]) -> Audit {
     turn(dice, 600, charter, |turn| desk.handle_task(turn, &mut reader, Task::Audit)).0.unwrap();
     let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
     for now in (600..HOUR).step_by(30) {
-        for (to, question) in turn(dice, now, charter, |turn| desk.handle_timeout(turn, &reader)).1 {
+        for (to, question) in turn(dice, now, charter, |turn| desk.handle_timeout(turn, &mut reader)).1 {
             let Some((_, (crier, witnesses))) = relays.iter_mut().find(|it| Address::Relay(it.0) == to)
             else {
                 continue;

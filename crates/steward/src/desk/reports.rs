@@ -13,16 +13,18 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::stewardship::{Amendment, Change};
+use harrow_charter::stewardship::{Amendment, Change, Curb};
 use harrow_charter::{Charter, QUORUM, RelayId, SEATS, Urgency, Ward};
 use harrow_payments::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 
-use super::{Asker, own_ward, wards_concerned};
-use crate::message::{LogHead, Promise, Question, Report};
-use crate::pace::{EARNING, affordable, after_patience};
+use super::progress::wards_concerned;
+use super::{Asker, own_ward};
+use crate::message::{Coverage, CurbPage, LogHead, Promise, Question, Report};
+use crate::pace::{Bucket, RoutineBudget, affordable, after_patience};
 
 const HEARD: Table<RelayId, Heard> = Table::new(0x73);
+const COVERAGE: Table<RelayId, Coverage> = Table::new(0x81);
 /// Only a first bid: a desk that has lost it is told of a higher one.
 const TERM: Table<(), u32> = Table::new(0x79);
 
@@ -38,6 +40,10 @@ const AGAIN: Backoff = Backoff::secs(40, 3600);
 const OVERDUE_TRIES: u32 = 4;
 /// The radio gives up an urgent message that it has had no airtime for in this long.
 const QUEUE_LIFE: Duration = Duration::from_secs(600);
+/// Limits that are lowered more often are routine, or a sheet of them would spend the airtime that a freeze needs.
+const URGENT_LIMITS: Bucket = Bucket { gap: Duration::from_secs(900), saved_max: 2 };
+/// A question with its share of a frame, and the ack of its answer.
+const QUESTION_BYTES: usize = 50;
 /// An answer to a question before the last so many is dropped.
 const OPEN_MAX: usize = 8;
 /// A ward with fewer relays left can never vote again, even with new ones.
@@ -62,6 +68,8 @@ struct Round {
     is_awaited: bool,
     /// Until when an unanswered question that could not wait for airtime may still be waiting for the radio.
     queued_until: Time,
+    /// Why that was asked.
+    queued_for: Need,
     /// From its last answer since the desk started.
     head: Option<LogHead>,
     /// From its last answer to a question of this term.
@@ -87,14 +95,41 @@ impl Round {
     }
 }
 
+/// Why a relay is asked, the most pressing first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Curb,
+    /// The desk can sign nothing without it, not even a freeze.
+    Promise,
+    Reservation,
+    #[default]
+    Report,
+}
+
+impl Need {
+    fn ask_again_at(self, turn: &mut Turn, tries: u32) -> Time {
+        match self {
+            Self::Curb if tries < OVERDUE_TRIES => turn.after_about(AGAIN.after(tries)),
+            // The longest waits are for relays that no amendment is waiting on.
+            Self::Curb | Self::Reservation => after_patience(turn, AGAIN.after(tries.min(OVERDUE_TRIES))),
+            Self::Promise | Self::Report => after_patience(turn, AGAIN.after(tries)),
+        }
+    }
+}
+
 pub struct Reports {
     heard: BTreeMap<RelayId, Heard>,
+    /// Of each relay that last reported curbs ahead of its log.
+    coverage: BTreeMap<RelayId, Coverage>,
     rounds: Vec<Round>,
     /// The desk may be an old backup, and must not use an amendment's number twice.
     may_lag: bool,
     term: u32,
     /// While it is short of airtime.
     rests_until: Time,
+    /// The last lower limit that may use the airtime kept for curbs, and when their bucket will be full again.
+    urgent_limits_until: u32,
+    urgent_limits_rested: Time,
 }
 
 impl Reports {
@@ -102,10 +137,13 @@ impl Reports {
         let term = TERM.load::<Vec<_>>(disk)?.pop().map_or(0, |((), term)| term);
         let mut reports = Self {
             heard: HEARD.load(disk)?,
+            coverage: COVERAGE.load(disk)?,
             rounds: Vec::new(),
             may_lag: false,
             term,
             rests_until: Time::ZERO,
+            urgent_limits_until: 0,
+            urgent_limits_rested: Time::ZERO,
         };
         reports.begin(turn, start);
         Ok(reports)
@@ -156,6 +194,21 @@ impl Reports {
         seats.for_each(|seat| self.ask_by(seat, at));
     }
 
+    /// Asks the witnesses whom a new curb concerns at once.
+    pub fn expedite(&mut self, turn: &Turn, curb: Curb) {
+        if curb.limit.is_some() && URGENT_LIMITS.draw(&mut self.urgent_limits_rested, turn.now) {
+            self.urgent_limits_until = curb.number;
+        }
+        if self.is_expedited(curb) {
+            self.rests_until = turn.now;
+            turn.charter.witnesses(curb.member).iter().for_each(|&seat| self.ask_by(seat, turn.now));
+        }
+    }
+
+    pub fn is_expedited(&self, curb: Curb) -> bool {
+        curb.limit.is_none() || curb.number == self.urgent_limits_until
+    }
+
     /// Gives a round to each relay in service that has none.
     pub fn enrol_relays(&mut self, turn: &Turn) {
         let first = |place| Round { due: turn.now + FIRST_PACE * place, ..Round::default() };
@@ -189,8 +242,18 @@ impl Reports {
     pub fn forget(&mut self, turn: &mut Turn, relay: RelayId) {
         HEARD.remove(turn.writes(), &relay);
         self.heard.remove(&relay);
+        self.note_coverage(turn, relay, Coverage::default());
         let round = &mut self.rounds[relay.index()];
         (round.head, round.promise) = (None, None);
+    }
+
+    fn note_coverage(&mut self, turn: &mut Turn, relay: RelayId, coverage: Coverage) {
+        if coverage != Coverage::default() {
+            COVERAGE.put(turn.writes(), &relay, &coverage);
+            self.coverage.insert(relay, coverage);
+        } else if self.coverage.remove(&relay).is_some() {
+            COVERAGE.remove(turn.writes(), &relay);
+        }
     }
 
     /// If the report answers an open question, returns the date at which that was asked.
@@ -199,7 +262,7 @@ impl Reports {
         turn: &mut Turn,
         relay: RelayId,
         serial: u64,
-        report: Report,
+        (report, coverage): (Report, Coverage),
         (head, promise): (LogHead, Option<Promise>),
     ) -> Option<Time> {
         let round = self.rounds.get_mut(relay.index())?;
@@ -223,52 +286,85 @@ impl Reports {
         };
         HEARD.put(turn.writes(), &relay, &heard);
         self.heard.insert(relay, heard);
+        self.note_coverage(turn, relay, coverage);
         self.may_lag = !self.is_level(turn.charter);
         Some(asked_at)
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker, withheld_from: Option<u32>) {
+    pub fn handle_timeout(
+        &mut self,
+        turn: &mut Turn,
+        asker: &mut Asker,
+        budget: &mut RoutineBudget,
+        withheld_from: Option<u32>,
+    ) {
         if self.due().is_none_or(|due| turn.now < due) {
             return;
         }
-        let (now, to_reserve) = (turn.now, withheld_from.filter(|_| self.is_level(turn.charter)));
+        let (now, charter, is_level) = (turn.now, turn.charter, self.is_level(turn.charter));
+        let to_reserve = withheld_from.filter(|_| is_level);
         if let Some(first) = to_reserve {
             self.spare_those_that_have_reserved(turn, first - 1);
         }
-        // A freeze may be waiting, and a handset that is busy with payments never has airtime in hand. So the seats that
-        // an amendment waits for are asked in any case, but with only one such question queued for each.
-        let awaited = match (to_reserve, own_ward(turn.charter)) {
-            (Some(_), Some(ward)) => turn.charter.ward(ward).seats.into(),
-            _ => self.holding_up(turn.charter),
+        let awaited = match (to_reserve, own_ward(charter)) {
+            (Some(_), Some(ward)) => charter.ward(ward).seats.into(),
+            _ => self.holding_up(charter),
         };
-        let due = (0..).map(RelayId).zip(&mut self.rounds).filter(|(_, it)| it.due <= now);
-        let (pressing, mut due): (Vec<_>, Vec<_>) =
-            due.partition(|(relay, it)| it.queued_until <= now && awaited.contains(relay));
-        due.sort_by_key(|(relay, round)| (!awaited.contains(relay), round.tries, round.due));
-        let (count, urgency) = affordable(turn);
-        let count = count.saturating_sub(pressing.len());
-        self.rests_until = if due.len() > count { now + EARNING } else { now };
-        for (relay, round) in pressing.into_iter().chain(due.into_iter().take(count)) {
-            let serial = if let Some(first) = to_reserve {
-                // Whatever else the seat knows of is another desk's, and a longer log must not cover it up.
-                let known = round.head.filter(|head| head.agrees_with(turn.charter));
-                let after = known.map_or(0, |head| head.edition).max(first - 1);
-                let question = Question::Reserve { term: self.term, after, head: LogHead::of(turn.charter) };
-                round.queued_until = now + QUEUE_LIFE;
-                asker.ask(turn, relay, question, Urgency::Payment)
-            } else if awaited.contains(&relay) {
-                round.queued_until = now + QUEUE_LIFE;
-                asker.ask(turn, relay, Question::Promise { term: self.term }, Urgency::Payment)
-            } else {
-                asker.ask(turn, relay, Question::Report, urgency)
+        let mut due = Vec::new();
+        for (relay, round) in (0..).map(RelayId).zip(&self.rounds).filter(|(_, it)| it.due <= now) {
+            let (edition, coverage) = self.holding(relay, charter);
+            let curbs = CurbPage::next(charter, relay, edition, coverage).filter(|_| is_level);
+            let need = match &curbs {
+                Some(page) if page.is_urgent(self.urgent_limits_until) => Need::Curb,
+                Some(_) => Need::Reservation,
+                _ if !awaited.contains(&relay) => Need::Report,
+                _ if is_level => Need::Reservation,
+                _ => Need::Promise,
             };
-            round.open.push_back((serial, turn.date()));
+            // A handset that is busy with payments never has airtime in hand. So the seats that an amendment waits for
+            // are asked in any case, but with only one such question queued for each.
+            let can_wait = need == Need::Report || round.queued_until > now && round.queued_for <= need;
+            due.push(((can_wait, need, round.tries, round.due), relay, curbs));
+        }
+        due.sort_by_key(|&(rank, ..)| rank);
+
+        let ((count, urgency), has_budget) = (affordable(turn), budget.allows(turn));
+        let (mut asked, mut bytes) = (0, 0);
+        self.rests_until = now;
+        for ((can_wait, need, tries, _), relay, curbs) in due {
+            let is_routine = need >= Need::Reservation;
+            if can_wait && asked >= count || is_routine && !has_budget {
+                self.rests_until = budget.retry_at(now);
+                continue;
+            }
+            asked += 1;
+            if need != Need::Promise {
+                bytes += QUESTION_BYTES + curbs.as_ref().map_or(0, CurbPage::bytes);
+            }
+            let round = &mut self.rounds[relay.index()];
+            let question = if to_reserve.is_some() || curbs.is_some() {
+                // Whatever else the seat knows of is another desk's, and a longer log must not cover it up.
+                let known =
+                    round.head.filter(|head| head.agrees_with(charter)).map_or(0, |head| head.edition);
+                let after = known.max(to_reserve.map_or(charter.edition(), |first| first - 1));
+                Question::Reserve { term: self.term, after, head: LogHead::of(charter), curbs }
+            } else if need == Need::Promise {
+                Question::Promise { term: self.term }
+            } else {
+                Question::Report
+            };
+            let urgency = if question == Question::Report {
+                urgency
+            } else {
+                (round.queued_until, round.queued_for) = (now + QUEUE_LIFE, need);
+                Urgency::Payment
+            };
+            round.open.push_back((asker.ask(turn, relay, question, urgency), turn.date()));
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
-            round.is_awaited = true;
-            // The longest waits are for relays that no amendment is waiting on.
-            let is_reserving = to_reserve.is_some() && awaited.contains(&relay);
-            let wait = AGAIN.after(if is_reserving { round.tries.min(OVERDUE_TRIES) } else { round.tries });
-            (round.due, round.tries) = (after_patience(turn, wait), round.tries + 1);
+            (round.is_awaited, round.due, round.tries) = (true, need.ask_again_at(turn, tries), tries + 1);
+        }
+        if bytes > 0 {
+            budget.charge(now, bytes);
         }
     }
 
@@ -331,8 +427,12 @@ impl Reports {
         self.may_lag = false;
     }
 
-    pub fn holds(&self, relay: RelayId, amendment: u32, charter: &Charter) -> bool {
-        self.last(relay).is_some_and(|(_, report)| report.edition >= amendment && report.agrees_with(charter))
+    /// How many of this charter's amendments the relay has said that it holds, and which curbs beyond them.
+    pub fn holding(&self, relay: RelayId, charter: &Charter) -> (u32, Coverage) {
+        let report = self.last(relay).map(|(_, report)| report).filter(|it| it.agrees_with(charter));
+        report
+            .map(|it| (it.edition, self.coverage.get(&relay).copied().unwrap_or_default()))
+            .unwrap_or_default()
     }
 
     pub fn is_overdue(&self, relay: RelayId) -> bool {

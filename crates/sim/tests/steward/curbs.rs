@@ -1,0 +1,218 @@
+//! Curbs that are signed while the relays are hours behind with the log.
+
+use harrow_steward::desk::{Progress, Wait};
+
+use super::*;
+
+/// By then the desk's first round of reports is over.
+const SIGN_UP_AT: u64 = 2 * HOUR;
+const FIVE_MINUTES: u64 = 300;
+
+/// The steward admits so many members, one a minute, and a minute later curbs the member who lives furthest away.
+struct SignUpDay {
+    valley: Draft,
+    founded: Scenario,
+    admissions: u64,
+    far: MemberId,
+    curbed_at: u64,
+}
+
+impl SignUpDay {
+    fn new(relays: usize, admissions: u64) -> Self {
+        Self::in_valley(Recipe { relays, members: relays, handsets: relays, ..QUIET }, admissions)
+    }
+
+    fn in_valley(recipe: Recipe, admissions: u64) -> Self {
+        let mut valley = recipe.draw(1);
+        valley.members.iter_mut().for_each(|member| member.credit_limit = 5000);
+        let founded = scenario_in(valley.clone(), []);
+        let charter = &founded.charter;
+        let home = |member| charter.handset(charter.member(member).handset).home;
+        let km = |member| charter.survey.km(home(member), home(STEWARD));
+        let far = charter.directory().map(|(id, _)| id).max_by(|&a, &b| km(a).total_cmp(&km(b))).unwrap();
+        Self { valley, founded, admissions, far, curbed_at: SIGN_UP_AT + 60 * admissions }
+    }
+
+    fn scenario(&self, events: impl IntoIterator<Item = (u64, Verb)>) -> Scenario {
+        with_vacancies(self.valley.clone(), self.admissions.div_ceil(4) as usize, events)
+    }
+
+    fn tasks(
+        &self,
+        scenario: &Scenario,
+        changes: impl IntoIterator<Item = (u64, Change)>,
+    ) -> Vec<(u64, Task)> {
+        let mut vacancies = scenario.charter.vacancies();
+        let admissions = (0..self.admissions).map(|n| {
+            let (member, application) = (vacancies.next().unwrap().0, Words([n as u8; 32]).apply());
+            let admission =
+                Change::Admit { member, name: format!("New {n}"), limit: Amount::ZERO, application };
+            (SIGN_UP_AT + 60 * n, admission)
+        });
+        let mut tasks = Vec::from_iter(admissions.chain(changes).map(|(at, it)| (at, Task::Amend(it))));
+        tasks.sort_by_key(|&(at, _)| at);
+        tasks
+    }
+
+    fn freeze(&self, is_frozen: bool) -> Change {
+        Change::Freeze { member: self.far, is_frozen }
+    }
+
+    fn limit(&self, hundredths: u64) -> Change {
+        Change::Limit { member: self.far, limit: hundredths.try_into().unwrap() }
+    }
+
+    fn seats(&self) -> [RelayId; 7] {
+        *self.founded.charter.witnesses(self.far)
+    }
+
+    fn seat_name(&self, seat: usize) -> String {
+        self.founded.charter.relay_name(self.seats()[seat]).into()
+    }
+
+    fn charters<'a>(&self, simulation: &'a Simulation<()>) -> [&'a Charter; 7] {
+        self.seats().map(|seat| &**simulation.relay(seat.into()).unwrap().charter())
+    }
+
+    /// A copy of the member's key, which the desk cannot tell of any curb, pays 10.00 before the admissions and again five
+    /// minutes after the curb. Returns the curb's progress at that time.
+    fn stops_a_thief(&self, curb: Change) -> Progress {
+        let (charter, deadline) = (&self.founded.charter, self.curbed_at + FIVE_MINUTES);
+        let member = charter.member(self.far);
+        let spot = charter.survey.site(charter.handset(member.handset).home).name.clone();
+        let steal = |id: &str| {
+            let (payer, handset) = (member.name.clone(), Some("thief".into()));
+            Verb::Pay { id: id.into(), payer, payee: "m0".into(), amount: 1000, handset }
+        };
+        let copy = Verb::Clone { member: member.name.clone(), handset: "thief".into(), spot };
+        let scenario = self.scenario([(10, copy), (20, steal("before")), (deadline, steal("after"))]);
+        let mut simulation = play(&scenario, &self.tasks(&scenario, [(self.curbed_at, curb)]), deadline);
+        let progress = last_progress(&scenario, &simulation);
+        play_on(&mut simulation, deadline + HOUR);
+        let editions = self.charters(&simulation).map(|it| u64::from(it.edition()));
+        assert!(editions.iter().all(|&it| it < self.admissions), "no admission is waiting: {editions:?}");
+        let run = simulation.take_stock();
+        let paid =
+            Vec::from_iter(Fates::of(&scenario, &run.record).payments.iter().map(|it| it.arrived.is_some()));
+        assert_eq!((paid, run.troubles), (vec![true, false], vec![]));
+        progress
+    }
+}
+
+fn last_progress(scenario: &Scenario, simulation: &Simulation<()>) -> Progress {
+    let steward = handset(scenario, simulation, STEWARD);
+    steward.desk().unwrap().progress(steward.charter().amendments().last().unwrap(), steward.charter())
+}
+
+#[test]
+fn a_freeze_stops_payments_within_five_minutes_behind_a_hundred_admissions() {
+    [18, 70].into_par_iter().for_each(|relays| {
+        let day = SignUpDay::new(relays, 100);
+        assert_eq!(day.stops_a_thief(day.freeze(true)).wait, None, "with {relays} relays");
+    });
+}
+
+#[test]
+fn a_lower_limit_holds_within_five_minutes_behind_admissions() {
+    let day = SignUpDay::new(18, 40);
+    assert_eq!(day.stops_a_thief(day.limit(1500)).wait, None);
+}
+
+#[test]
+fn a_move_stops_the_old_key_within_five_minutes_and_is_in_force_only_once_the_new_one_can_pay() {
+    let day = SignUpDay::new(18, 40);
+    let proof = Move::sign(day.far, 1, &day.founded.member_words(day.far), &day.founded.charter);
+    let Progress { witnesses, wait, .. } = day.stops_a_thief(Change::Move(proof));
+    assert!(
+        witnesses == 7 && matches!(wait, Some(Wait::NewKey { earlier: 20..=40 })),
+        "{witnesses}, {wait:?}"
+    );
+}
+
+#[test]
+fn a_freeze_does_not_wait_behind_three_hundred_lower_limits() {
+    let day = SignUpDay::in_valley(Recipe { members: 100, handsets: 100, ..QUIET }, 0);
+    let (scenario, frozen_at) = (day.scenario([]), SIGN_UP_AT + 310);
+    let limits = (0..300).map(|n| {
+        let (member, limit) = (MemberId::at(n as usize % 100), (4000 - n / 100).try_into().unwrap());
+        (SIGN_UP_AT + n, Change::Limit { member, limit })
+    });
+    let tasks = day.tasks(&scenario, limits.chain([(frozen_at, day.freeze(true))]));
+    let mut simulation = play(&scenario, &tasks, frozen_at + FIVE_MINUTES);
+    assert_eq!(last_progress(&scenario, &simulation).wait, None);
+    play_on(&mut simulation, frozen_at + 10 * HOUR);
+    assert_eq!(day.charters(&simulation).map(|it| it.credit_limit(day.far).hundredths()), [3998; 7]);
+}
+
+#[test]
+fn a_thaw_that_arrives_late_does_not_undo_the_freeze_after_it_and_a_later_thaw_does() {
+    let day = SignUpDay::new(18, 20);
+    let (scenario, at) = (day.scenario([]), day.curbed_at);
+    let changes = [(10, true), (at - 330, false), (at, true), (at + 12 * HOUR, false)];
+    let tasks = day.tasks(&scenario, changes.map(|(at, is_frozen)| (at, day.freeze(is_frozen))));
+    let mut simulation = play(&scenario, &tasks, at + FIVE_MINUTES);
+    assert!(day.charters(&simulation).iter().all(|it| it.edition() < 16), "the thaw has arrived already");
+    while simulation.now() < Time::from_secs(at + 12 * HOUR - 1) {
+        assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [true; 7]);
+        simulation.advance();
+    }
+    play_on(&mut simulation, at + 13 * HOUR);
+    assert_eq!(day.charters(&simulation).map(|it| (it.edition(), it.is_frozen(day.far))), [(24, false); 7]);
+}
+
+#[test]
+fn a_witness_keeps_an_early_freeze_through_a_restart_and_is_told_again_after_losing_its_disk() {
+    let day = SignUpDay::new(18, 40);
+    let (at, name) = (day.curbed_at + 600, |seat| day.seat_name(seat));
+    let scenario = day.scenario([
+        (at, Verb::Off { node: name(0) }),
+        (at, Verb::Destroy { node: name(1) }),
+        (at + 10, Verb::On { node: name(0) }),
+        (at + 10, Verb::On { node: name(1) }),
+    ]);
+    let mut simulation = play(&scenario, &day.tasks(&scenario, [(day.curbed_at, day.freeze(true))]), at + 11);
+    assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far))[..2], [true, false]);
+    play_on(&mut simulation, at + HOUR);
+    assert_eq!(day.charters(&simulation).map(|it| it.curbs_ahead().count()), [1; 7]);
+}
+
+/// The desk is lost with most of its log, and the steward proceeds without that. No later amendment could thaw the account.
+#[test]
+fn an_early_freeze_is_lifted_if_its_amendment_is_given_up() {
+    let day = SignUpDay::new(18, 40);
+    let (scenario, at) = (day.scenario(lose_desk(day.curbed_at + 600)), day.curbed_at + 6 * HOUR);
+    let mut tasks = day.tasks(&scenario, [(day.curbed_at, day.freeze(true))]);
+    tasks.push((at, Task::Proceed));
+    let mut simulation = play(&scenario, &tasks, at - 1);
+    assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [true; 7]);
+    play_on(&mut simulation, at + 2 * HOUR);
+    assert!(!handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
+    assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [false; 7]);
+}
+
+#[test]
+fn the_members_own_handset_hears_of_a_curb_ahead_of_the_admissions_and_refuses_the_payment() {
+    let day = SignUpDay::new(18, 40);
+    for curb in [day.freeze(true), day.limit(500)] {
+        let scenario = day.scenario([(day.curbed_at + FIVE_MINUTES, pay(1, day.far, STEWARD, 1000))]);
+        let tasks = day.tasks(&scenario, [(day.curbed_at, curb)]);
+        let run = play(&scenario, &tasks, day.curbed_at + 2 * FIVE_MINUTES).take_stock();
+        assert_eq!(Fates::of(&scenario, &run.record).payments[0].told.map(|it| it.1), Some(Outcome::Refused));
+    }
+}
+
+#[test]
+fn a_freeze_says_that_it_waits_for_its_number_and_then_for_the_witness_that_is_off() {
+    let charter = scenario([]).charter;
+    let (desk, off) = (charter.handset(HandsetId(0)).home, charter.witnesses(BEN)[6]);
+    let cut = [(1, Verb::Cut { sites: vec![charter.survey.site(desk).name.clone()] }), (HOUR, Verb::Heal)];
+    let scenario = scenario(cut.into_iter().chain(deaths(1, &[off], &charter)));
+    let mut simulation = play(&scenario, &[(10, freeze(BEN))], HOUR - 1);
+    let waiting = |witnesses, wait| Progress { witnesses, is_in_force: false, wait: Some(wait) };
+    assert_eq!(last_progress(&scenario, &simulation), waiting(0, Wait::Reservation));
+    play_on(&mut simulation, 2 * HOUR);
+    assert_eq!(
+        last_progress(&scenario, &simulation),
+        waiting(6, Wait::Witnesses { relays: vec![off], earlier: 0 })
+    );
+}

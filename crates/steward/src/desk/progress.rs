@@ -1,0 +1,120 @@
+//! Whether an amendment is in force, by what the relays have told the desk, and if not what it waits for.
+
+use alloc::vec::Vec;
+
+use harrow_charter::stewardship::{Amendment, Change, Membership, NewRelay};
+use harrow_charter::{Charter, QUORUM, RelayId, SEATS, WardId};
+
+use super::departures::AGREEING_MIN;
+use super::own_ward;
+use super::reports::Reports;
+use crate::curbs::Class;
+
+/// How far an amendment has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// How many of the seven witnesses have said that they heed it, in the ward where fewest have.
+    pub witnesses: usize,
+    pub is_in_force: bool,
+    /// `None` once it is in force.
+    pub wait: Option<Wait>,
+}
+
+/// What keeps an amendment from being in force.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// Four seats of a ward have yet to reserve its number, so it may still be taken back.
+    Reservation,
+    /// These witnesses have not said that they hold it. The furthest behind must first fetch so many `earlier` amendments.
+    Witnesses { relays: Vec<RelayId>, earlier: u32 },
+    /// A move has stopped the old key. The new one pays once the witnesses have fetched so many `earlier` amendments, and the move.
+    NewKey { earlier: u32 },
+    /// The new relay has not reported that it has caught up.
+    NewRelay(RelayId),
+}
+
+/// How much of this charter's log each relay is known to hold.
+pub struct Holdings<'a> {
+    charter: &'a Charter,
+    reports: &'a Reports,
+    withheld_from: Option<u32>,
+    /// By relay: its edition, and the number up to which it heeds each class of curb.
+    held: Vec<(u32, [u32; 2])>,
+}
+
+impl<'a> Holdings<'a> {
+    pub(super) fn new(reports: &'a Reports, withheld_from: Option<u32>, charter: &'a Charter) -> Self {
+        let held = charter.relays_in_service().map(|relay| {
+            let (edition, coverage) = reports.holding(relay, charter);
+            (edition, Class::ALL.map(|class| coverage.of(class, charter).map_or(edition, |it| it.edition)))
+        });
+        Self { charter, reports, withheld_from, held: held.collect() }
+    }
+
+    pub fn progress(&self, amendment: &Amendment) -> Progress {
+        let (charter, number) = (self.charter, amendment.number);
+        let class = charter.curb_of(amendment).as_ref().map(Class::of);
+        let edition = |seat: RelayId| self.held[seat.index()].0;
+        let heeds = |seat: RelayId| {
+            number <= class.map_or(edition(seat), |it| self.held[seat.index()].1[it as usize])
+        };
+        let wards = wards_concerned(&amendment.change, charter).into_iter();
+        let wards = Vec::from_iter(wards.map(|ward| charter.ward(ward).seats));
+        let count = |seats: &[RelayId; SEATS]| seats.iter().filter(|&&seat| heeds(seat)).count();
+        let earlier = |seats: &[RelayId]| {
+            seats.iter().map(|&seat| (number - 1).saturating_sub(edition(seat))).max().unwrap_or(0)
+        };
+
+        let short = wards.iter().filter(|seats| count(seats) < holders_needed(amendment, charter));
+        let mut relays = Vec::from_iter(short.flatten().copied().filter(|&seat| !heeds(seat)));
+        relays.sort();
+        relays.dedup();
+        let wait = match amendment.change {
+            _ if self.withheld_from.is_some_and(|first| first <= number) => Some(Wait::Reservation),
+            _ if !relays.is_empty() => {
+                Some(Wait::Witnesses { earlier: if class.is_some() { 0 } else { earlier(&relays) }, relays })
+            }
+            Change::Move(_) if wards[0].iter().any(|&seat| edition(seat) < number) => {
+                Some(Wait::NewKey { earlier: earlier(&wards[0]) })
+            }
+            Change::Replace { relay, .. } | Change::AddRelay(NewRelay { relay, .. }) => {
+                (!self.reports.has_woken(relay, number)).then_some(Wait::NewRelay(relay))
+            }
+            _ => None,
+        };
+        Progress { witnesses: wards.iter().map(count).min().unwrap_or(0), is_in_force: wait.is_none(), wait }
+    }
+}
+
+/// A payment that three witnesses report having voted for may be finished in spite of a freeze, a lower limit or a
+/// move. Two liars and one witness that has not heard are three, so these are in force only once all seven hold them.
+/// A leaving takes as many as the check that ends it, so that one dead relay in the valley holds up neither.
+fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
+    match amendment.change {
+        Change::Membership { membership: Membership::Leaving, .. } => AGREEING_MIN,
+        _ if charter.curb_of(amendment).is_some() => SEATS,
+        _ => QUORUM,
+    }
+}
+
+/// The wards whose witnesses must know of a change for it to take effect.
+pub(super) fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId> {
+    match *change {
+        // It is the payer's ward that refuses a payment to the member.
+        Change::Membership { membership: Membership::Leaving | Membership::Staying, .. } => {
+            (0..charter.wards.len()).map(WardId::at).collect()
+        }
+        Change::Admit { member, .. }
+        | Change::Limit { member, .. }
+        | Change::Freeze { member, .. }
+        | Change::Join { member, .. }
+        | Change::Membership { member, .. } => [charter.member(member).ward].into(),
+        Change::MakeRoom { ward, .. } => [ward].into(),
+        Change::AddRelay(_) | Change::HandOver(_) => own_ward(charter).into_iter().collect(),
+        Change::Move(ref it) => [charter.member(it.member).ward].into(),
+        Change::Replace { relay, .. } => (0..charter.wards.len())
+            .map(WardId::at)
+            .filter(|&ward| charter.ward(ward).seats.contains(&relay))
+            .collect(),
+    }
+}
