@@ -31,7 +31,7 @@ A saved sale has one more kind of opening, and old ones read as before. A restor
 ## What is left
 In that crowd a cheat can pay a sale at the replacement with a payment that the lost handset took since the replacement's last statement. It takes a stallholder who is still serving from both. The money is theirs all the same.
 The replacement hears the same whether or not the other is in use, so only a challenge in every sale can tell, and the table shows what that costs. Run one till for each account.
-`nor_one_that_the_lost_handset_is_taking_at_the_same_market` is expected to fail.
+The replacement now calls such a sale [received, and not paid](../till-answers.md): `a_lost_till_and_its_replacement_at_one_market…`.
 
 A busy stall that is in one of the cases above, where it still asks for challenges, slows that day's market as in the table. So set its replacement up the day before, and wait until its balance is checked.
 

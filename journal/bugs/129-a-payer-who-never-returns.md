@@ -1,5 +1,5 @@
 # 129. A payee never got the certificate if the payer's handset died for good
-**State:** fixed, but for the wait until a reminder comes.
+**State:** fixed. A balance can still be behind, but it [says as of when it is true](../till-answers.md), and the member can have it checked.
 
 ## How it showed
 A tester of the clients found it, on real processes. Bob was out of range, and Ann paid him. The quorum signed, her handset died, and she did not recover the account.
@@ -72,7 +72,7 @@ That costs one question at each start until the member has answered. `witnesses_
 ## What is left
 Until the first reminder comes, the payee's balance lacks the payment and still shows as checked, and every node may call itself settled. That is half an hour in a small ward and 4.7 hours in one of 1,000, or three times that with two seats dead.
 Further payments to that payee can make it four times as long, and busy relays add a day. After a long absence it can take as long as the absence did, up to a day.
-No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_is_not_called_checked_before_the_first_reminder` is expected to fail.
+No rule can do better than a bound, since the payee hears nothing, exactly as if nobody had paid. A shorter one costs airtime while a market trades. `a_balance_that_lacks_a_dead_payers_payment_is_dated_before_it…` holds the balance to its date.
 
 While a jam lasts, true or falsely claimed, a witness with many payees to ask gets through 24 a day. One that restarts asks again from the start those who have not answered, so with short runs and many payees who are gone, it may not reach the last. The other two seats are not held up by that.
 

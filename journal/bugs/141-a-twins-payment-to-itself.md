@@ -1,5 +1,5 @@
 # 141. With two handsets on one key, one showed a checked balance that the account had never had
-**State:** fixed where the handset hears of the other's order. The rest is [bug 33](33-stale-balances.md).
+**State:** fixed. A balance can still be behind, but it [says as of when it is true](../till-answers.md), and the member can have it checked.
 
 ## How it showed
 The tester who checks the clients' record saw it once in 41 storms on real processes: 107.39 was shown as checked, and the truth was 2.79. That run was not traced, and its timing cannot be repeated.
@@ -20,4 +20,4 @@ One fence, only where another device has paid. It was not measured.
 ## What is left
 A tester showed another way to it, on real processes. The other handset pays someone out of this one's earshot, and a third member then pays this one. It adds the taking to its old balance, and shows as checked a sum that the account never had.
 That lasts until it next asks its witnesses. It hears exactly what it would if the other had paid nothing, so bug 33's argument and bound apply. This may be what the storm showed.
-`a_replacements_balance_is_not_called_checked_with_a_new_taking…` is expected to fail.
+`a_new_taking_does_not_date_a_replacements_balance…` holds the balance to its date.

@@ -1,5 +1,5 @@
 # 146. A sale ten minutes old was shown as cancelled once the till's clock was put right
-**State:** fixed, except while the till has no date.
+**State:** fixed.
 
 ## How it showed
 A tester who was trying to break other fixes found it on real processes. After a night in which the clock stood still, yesterday's sale was also still waiting.
@@ -21,5 +21,5 @@ The fix at first kept every sale open while the till had no date. Another tester
 That rule is gone, and a cancellation is saved whether or not the sale has lapsed. The test's line that demanded the first rule now demands this one, and the tester's case passes.
 
 ## What is left
-A till that restarts out of reach with a wrong clock shows a new sale as cancelled, or an old one as waiting, until a relay gives the date. A payment still turns either green.
-With no date it cannot tell a wrong clock from time that has passed, and the opposite rule failed as above. `nor_by_a_wrong_clock_while_the_till_has_no_date` is expected to fail.
+Nothing. A lapse is now saved, and the till's clock counts only since its start: see [till-answers](../till-answers.md).
+`with_no_date_a_sale_lapses_only_by_the_time_that_the_till_has_run` has taken the place of the expected failure.

@@ -1,5 +1,5 @@
 # 30. A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale
-**State:** fixed as far as it can be. A cheat can still fool a till whose disk was copied by hand, and no rule can prevent that without a challenge in every sale, which jams a market.
+**State:** fixed as far as it can be. A cheat can still fool a till whose disk was copied by hand, and no rule can prevent that without a challenge in every sale, which jams a market. A busy unchecked till now calls such a sale [received, and not paid](../till-answers.md).
 
 ## How it showed
 With its clock ten minutes ahead, or set back, a till left paid sales unpaid and their money out of the day's total. With a lost date, or a stamp that a cheat had set ahead,
@@ -42,7 +42,7 @@ In the other the disk was copied back by hand and lacks just that certificate, w
 A later check does not part them, since the till then holds all that the witnesses count. Only a challenge does, or a question to the witnesses at each sale, and a market has airtime for neither.
 
 - If T is since the start, the till takes it, so a cheat who had foreseen the time pays a new sale with a forgotten payment. A restore through Harrow is safe, so never copy a disk back.
-  `nor_does_a_busy_unchecked_till_take_one…` is expected to fail.
+  It shows the sale as received: `a_busy_unchecked_till_does_not_call_a_sale_paid…`.
 - If it is not, an honest customer's sale stays at "Cannot tell if it is paid", and the payment is listed as an *earlier payment*. The money is there. The swarm met this in 3 of 800 seeds.
   `a_busy_unchecked_till_shows_such_a_sale_as_paid_in_the_end` is expected to fail.
 - A cheat can tie a payment that *another copy* of the till took to a sale on this one, if a disk was copied by hand and both are in use at once, or if the sale came back unpaid with a backup. The money is the stallholder's all the same.

@@ -1,5 +1,5 @@
 # 33. A stale balance was shown as checked
-**State:** fixed as far as it can be. While two handsets hold one key, each is behind until it next asks, and no message can prevent that.
+**State:** fixed. A balance can still be behind, but it [says as of when it is true](../till-answers.md), and the member can have it checked.
 ## How it showed
 1. An old backup, with a new payment pending that could not reach the ward.
 2. An old backup that asked one liar and two witnesses that lagged.
@@ -44,7 +44,7 @@ A second handset with the same key is found out only at the next question. Until
 No rule can do better than a bound. A replacement hears exactly the same, which is nothing, whether the lost handset lies in a river or has just been paid out of its earshot. The first must show *checked*, or no replacement ever could.
 Nor can the taking be steered to the newer handset: a payer knows a payee only by their key, and both hold it. And a lost handset that was never switched off, and signs nothing, has no sign that it was replaced, and asks nothing.
 Moving the account to a new key tells the two apart, so the steward should do that for any lost handset.
-`a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_paid` is expected to fail.
+`a_replacements_balance_is_dated_before_the_lost_handset_was_paid…` holds the balance to its date.
 ## Review
 A second reader found that anyone who overheard a question could answer it, and so renew the lease or pass an old backup as current. That is [bug 90](90-forged-summaries.md), and is mended.
 The tests of the moved key and of the quicker questions were each seen to fail without their fix.

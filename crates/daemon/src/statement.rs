@@ -1,12 +1,27 @@
 //! A member's payments in and out, for the page and for a spreadsheet.
 
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use crate::api::forms::State;
 use crate::{Clock, money};
 
-const COLUMNS: [&str; 8] =
-    ["time", "member", "note", "state", "paid in", "paid out", "not paid", "not known"];
+const COLUMNS: [&str; 11] = [
+    "time",
+    "member",
+    "note",
+    "state",
+    "paid in",
+    "paid out",
+    "not paid",
+    "not known",
+    "local time",
+    "kind",
+    "sale",
+];
+/// Without it, a spreadsheet takes UTF-8 for an older encoding.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Statement {
@@ -25,6 +40,11 @@ pub struct Line {
     /// Below zero for a payment out.
     pub amount: i128,
     pub state: State,
+    /// It is in the balance. So is a pending payment that lacks only its payee's receipt.
+    pub moved: bool,
+    pub kind: Kind,
+    /// The number of the sale that it was made for.
+    pub sale: Option<u16>,
     pub note: String,
     /// Of a payment out.
     pub id: Option<u64>,
@@ -32,13 +52,25 @@ pub struct Line {
     pub seq: Option<u32>,
 }
 
+/// A till's total is its takings, less the refunds that it has given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Taking,
+    /// An earlier day may have counted it.
+    EarlierTaking,
+    RefundGiven,
+    RefundReceived,
+    Payment,
+}
+
 impl Statement {
     /// Oldest first. Whatever has not been paid has a column of its own, so that no sum can take it for paid.
     /// So has a lapsed payment, which may well have been.
-    pub fn to_csv(&self, clock: &Clock) -> String {
-        let sums = |amount: i128, state| {
+    pub fn to_csv(&self, clock: &Clock, zone: &TimeZone) -> String {
+        let sums = |amount: i128, moved, state| {
             let column = match state {
-                State::Completed | State::Unreceipted => usize::from(amount < 0),
+                _ if moved => usize::from(amount < 0),
                 State::Lapsed => 3,
                 _ => 2,
             };
@@ -46,18 +78,24 @@ impl Statement {
         };
         let unlisted = (self.unlisted != 0).then(|| {
             let words = ["", "", "payments that this handset has no record of", "completed"];
-            (words.map(String::from), sums(self.unlisted, State::Completed))
+            (words.map(String::from), sums(self.unlisted, true, State::Completed), None, None, None)
         });
         let lines = self.lines.iter().rev().map(|line| {
-            let time = humantime::format_rfc3339_seconds(clock.date(line.at_s)).to_string();
+            let date = clock.date(line.at_s);
+            let time = humantime::format_rfc3339_seconds(date).to_string();
+            let local =
+                Timestamp::try_from(date).ok().map(|it| zone.to_datetime(it).strftime("%F %T").to_string());
             let state = format!("{:?}", line.state).to_lowercase();
-            ([time, inert(&line.with), inert(&line.note), state], sums(line.amount, line.state))
+            let words = [time, inert(&line.with), inert(&line.note), state];
+            (words, sums(line.amount, line.moved, line.state), local, Some(line.kind), line.sale)
         });
-        let mut table =
-            csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(Vec::new());
+        let mut table = csv::WriterBuilder::new()
+            .quote_style(csv::QuoteStyle::NonNumeric)
+            .has_headers(false)
+            .from_writer(Vec::from(BYTE_ORDER_MARK));
         table.write_record(COLUMNS).expect("memory takes any write");
-        for (words, sums) in unlisted.into_iter().chain(lines) {
-            table.write_record(words.iter().chain(&sums)).expect("memory takes any write");
+        for row in unlisted.into_iter().chain(lines) {
+            table.serialize(row).expect("memory takes any write");
         }
         String::from_utf8_lossy(&table.into_inner().expect("memory takes any write")).into()
     }

@@ -4,8 +4,9 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::Clock;
 use harrow_daemon::api::forms::State;
-use harrow_daemon::statement::{Line, Statement, newest_first};
+use harrow_daemon::statement::{Kind, Line, Statement, newest_first};
 use harrow_node::{Outcome, PaidFor, Payment, Purchase, Waiting};
+use jiff::tz::TimeZone;
 
 fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
     let amount = 100u64.try_into().unwrap();
@@ -24,6 +25,8 @@ fn state(outcome: Option<Outcome>, waiting: Option<Waiting>) -> String {
         outcome,
         waiting,
         is_overtaken: false,
+        is_release_asked: false,
+        obstacle: None,
     };
     serde_json::to_string(&State::of(&payment)).unwrap()
 }
@@ -78,7 +81,18 @@ fn a_payment_whose_payee_left_without_a_receipt_counts_as_paid_and_is_not_called
 
 fn line(at_s: f64, amount: i128) -> Line {
     let (with, note) = ("Ben".into(), String::new());
-    Line { at_s, with, amount, state: State::Completed, note, id: None, seq: None }
+    Line {
+        at_s,
+        with,
+        amount,
+        state: State::Completed,
+        moved: true,
+        kind: Kind::Taking,
+        sale: None,
+        note,
+        id: None,
+        seq: None,
+    }
 }
 
 #[test]
@@ -90,13 +104,30 @@ fn a_statement_keeps_the_order_of_payments_in_and_of_payments_out_after_the_cloc
     assert_eq!((amounts(1), amounts(-1), lines[1].amount), (vec![3, 2, 1], vec![2, 1], -2));
 }
 
+fn export(line: Line) -> String {
+    let clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
+    Statement { lines: vec![line], count: 1, unlisted: 0 }
+        .to_csv(&clock, &TimeZone::get("Asia/Tokyo").unwrap())
+}
+
+#[test]
+fn an_export_has_a_byte_order_mark_local_times_and_the_sales_number() {
+    let table = export(Line { note: "comté".into(), sale: Some(4711), ..line(60.0, 450) });
+    assert!(table.starts_with("\u{feff}\"time\","));
+    let row = r#""1970-01-01T00:01:00Z","Ben","comté","completed",4.50,"","","","1970-01-01 09:01:00","taking",4711"#;
+    assert_eq!(table.lines().nth(1), Some(row));
+}
+
 /// Most lapsed payments were made before the backup came back, and their money has gone.
 #[test]
-fn a_lapsed_payment_is_not_exported_as_not_paid() {
-    for (state, column) in [(State::Released, "not paid"), (State::Lapsed, "not known")] {
-        let clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
-        let table = Statement { lines: vec![Line { state, ..line(0.0, -500) }], count: 1, unlisted: 0 }
-            .to_csv(&clock);
+fn a_payment_is_exported_as_not_paid_only_if_its_money_has_not_moved() {
+    for (state, moved, column) in [
+        (State::Released, false, "not paid"),
+        (State::Lapsed, false, "not known"),
+        (State::Pending, false, "not paid"),
+        (State::Pending, true, "paid out"),
+    ] {
+        let table = export(Line { state, moved, ..line(0.0, -500) });
         let rows: Vec<Vec<_>> = table.lines().map(|row| row.split(',').collect()).collect();
         let filled = rows[0].iter().zip(&rows[1]).filter(|(_, cell)| **cell == "5.00");
         assert_eq!(filled.map(|(name, _)| name.trim_matches('"')).collect::<Vec<_>>(), [column]);

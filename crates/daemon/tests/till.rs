@@ -7,10 +7,10 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::format::{STEPS, upgrade};
 use harrow_ledger::papers::{Deed, Mark, Order};
-use harrow_node::pairing::{SALES, Sale, Till, free_number, refund_of};
+use harrow_node::pairing::{Run, SALES, Sale, Till, free_number};
 use harrow_node::{
-    LinkedOrder, Memo, Memory, Outcome, PaidFor, Payment, Purchase, SALES_KEPT, SaleNumber, SaleOpening,
-    Taking, Tick,
+    LinkedOrder, Memo, Memory, Outcome, PaidFor, Payment, Purchase, Refunds, SALES_KEPT, SaleNumber,
+    SaleOpening, Taking, Tick,
 };
 
 const STALL: MemberId = MemberId(0);
@@ -51,7 +51,7 @@ fn link(Taking { payer, seq, payee, amount, received_at, .. }: &Taking, sale: u1
     let deed = Deed::Pay { payee: *payee, amount: *amount };
     LinkedOrder {
         order: Order { payer: *payer, seq: *seq, deed, mark: None, all_receipted: true },
-        memo: Memo { sale: Some(SaleNumber(sale)), note: String::new() },
+        memo: Memo { paid_for: PaidFor::Sale(SaleNumber(sale)), note: String::new() },
         heard: Tick(received_at.as_secs()),
         certified: Some(Tick(received_at.as_secs())),
     }
@@ -165,22 +165,40 @@ fn an_upgrade_leaves_each_sale_as_paid_or_unpaid_as_the_clock_had_it() {
     assert_eq!(Table::new(0x28).load::<Vec<_>>(&disk), Ok(vec![(STALL, Tick(at(40).as_micros() + 1))]));
 }
 
-#[test]
-fn a_sale_lapses_by_the_relays_date_whatever_the_tills_clock_has_done() {
-    let hour = |count: u64| Time::from_secs(count * 3600);
-    let dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
-    assert!(dated.is_open(hour(24), Some(hour(101))), "the clock was set forward");
-    assert!(!dated.is_open(hour(1), Some(hour(113))), "the clock stood still");
-    assert_eq!([11, 13].map(|at| dated.is_open(hour(at), None)), [true, false], "just after a restart");
-    assert_eq!([11, 13].map(|at| sale(20).is_open(hour(at), Some(hour(100)))), [true, false]);
+fn hour(count: u64) -> Time {
+    Time::from_secs(count * 3600)
+}
+
+/// At a till that has just restarted.
+fn is_open(sale: &Sale, now: Time, date: Option<Time>) -> bool {
+    let mut sale = sale.clone();
+    sale.review(Run { first_tick: Tick(21), started_at: now }, now, date);
+    sale.is_open()
 }
 
 #[test]
-#[should_panic(expected = "a new sale is shown as cancelled")]
-fn nor_by_a_wrong_clock_while_the_till_has_no_date() {
-    let hour = |count: u64| Time::from_secs(count * 3600);
+fn a_sale_lapses_by_the_relays_date_whatever_the_tills_clock_has_done() {
     let dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
-    assert!(dated.is_open(hour(24), None), "a new sale is shown as cancelled");
+    assert!(is_open(&dated, hour(24), Some(hour(101))), "the clock was set forward");
+    assert!(!is_open(&dated, hour(1), Some(hour(113))), "the clock stood still");
+    assert_eq!([11, 13].map(|at| is_open(&sale(20), hour(at), Some(hour(100)))), [true, false]);
+}
+
+#[test]
+fn with_no_date_a_sale_lapses_only_by_the_time_that_the_till_has_run() {
+    let mut dated = Sale { opened_on: Some(hour(100)), ..sale(20) };
+    assert!(is_open(&dated, hour(24), None), "a new sale is shown as cancelled");
+    let run = Run { first_tick: Tick(21), started_at: hour(24) };
+    assert_eq!([35, 37].map(|at| dated.review(run, hour(at), None)), [false, true]);
+    assert!(!is_open(&dated, hour(1), Some(hour(101))), "a lapse has been undone");
+}
+
+#[test]
+fn no_date_lapses_a_sale_that_was_opened_since_the_start() {
+    let (mut sale, run) = (sale(20), Run { first_tick: Tick(20), started_at: Time::ZERO });
+    assert!(sale.review(run, sale.opened_at, Some(hour(100))));
+    assert!(!sale.review(run, hour(1), Some(hour(200))));
+    assert_eq!((sale.is_open(), sale.opened_on), (true, Some(hour(100))));
 }
 
 #[test]
@@ -191,31 +209,24 @@ fn no_two_sales_on_the_disk_have_one_number() {
 
 #[test]
 fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
-    let (paid, mut payments) = (taking(1, 450, ADA), BTreeMap::new());
-    for outcome in [Some(Outcome::Refused), Some(Outcome::Released), None] {
-        let request = refund_of(&paid, &payments).unwrap_err();
-        let purchase = Purchase {
-            payer: STALL,
-            payee: ADA,
-            amount: paid.amount,
-            note: String::new(),
-            paid_for: PaidFor::Anything,
-        };
+    let paid = taking(1, 450, ADA);
+    let left_after = |payer, seq, outcome| {
+        let (note, paid_for) = (String::new(), PaidFor::Refund(seq));
         let refund = Payment {
-            request,
-            purchase,
+            request: RequestId(1),
+            purchase: Purchase { payer, payee: ADA, amount: paid.amount, note, paid_for },
             keyed_at: Time::ZERO,
             keyed_on: None,
             outcome,
             waiting: None,
             is_overtaken: false,
+            is_release_asked: false,
+            obstacle: None,
         };
-        assert!(payments.insert(request, refund).is_none());
-    }
-    assert_eq!(refund_of(&paid, &payments).unwrap().outcome, None);
-    assert!(refund_of(&taking(2, 450, ADA), &payments).is_err());
-
-    payments.values_mut().for_each(|it| it.purchase.payer = MemberId(99));
-    let next = refund_of(&paid, &payments).expect_err("a housemate's payment is taken for the refund");
-    assert!(!payments.contains_key(&next));
+        Refunds::among(vec![refund]).left_of(&paid).hundredths()
+    };
+    let outcomes = [Some(Outcome::Refused), Some(Outcome::Released), None, Some(Outcome::Completed)];
+    assert_eq!(outcomes.map(|outcome| left_after(STALL, 1, outcome)), [450, 450, 0, 0]);
+    assert_eq!(left_after(STALL, 2, None), 450, "another taking's refund is counted");
+    assert_eq!(left_after(MemberId(99), 1, None), 450, "a housemate's payment is taken for the refund");
 }

@@ -77,6 +77,10 @@ impl Carrier for MeshAt<'_> {
         self.0.locate(self.1, device)
     }
 
+    fn knows_date(&self) -> bool {
+        self.0.known_date(self.1).is_some()
+    }
+
     fn date(&self, reading: Time) -> Time {
         self.0.date(reading)
     }

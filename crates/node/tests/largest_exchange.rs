@@ -154,7 +154,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         tally: tally.clone(),
         prevotes: Some(tally.clone()),
     };
-    let memo = Memo { sale: Some(SaleNumber(u16::MAX)), note: "x".repeat(NOTE_BYTES_MAX) };
+    let memo =
+        Memo { paid_for: harrow_node::PaidFor::Sale(SaleNumber(u16::MAX)), note: "x".repeat(NOTE_BYTES_MAX) };
     let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![

@@ -76,6 +76,10 @@ pub trait Carrier {
     fn has_time(&self) -> bool {
         true
     }
+    /// The same, by a relay that has not lost the date itself.
+    fn knows_date(&self) -> bool {
+        self.has_time()
+    }
     /// The airtime that this node could spend on payments at once.
     fn reserve(&self) -> Duration;
     /// An address by which any relay can answer a device that this one has just heard from.

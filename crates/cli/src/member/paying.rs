@@ -1,6 +1,6 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_daemon::api::account::Account;
-use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, State, Status, Taking};
+use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, RefusedFor, State, Status, Taking};
 use harrow_daemon::statement::{Line, Statement};
 use harrow_daemon::{ClientError, Visit, money};
 use harrow_node::Waiting;
@@ -56,7 +56,13 @@ pub enum Command {
     /// Show the household's balances
     Balance(Handset),
     /// Show one member's balance, what is pending and the room left to spend
-    Account(Handset),
+    Account {
+        /// Have the witnesses check the balance afresh. That takes some minutes, and waits for a market to end
+        #[arg(long)]
+        check: bool,
+        #[command(flatten)]
+        handset: Handset,
+    },
     /// List one member's payments in and out
     Statement {
         /// Print it for a spreadsheet
@@ -90,8 +96,14 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Payments(handset) => handset.list("/v1/payments", payment).await,
         Command::Takings(handset) => handset.list("/v1/takings", taking).await,
-        Command::Balance(handset) => handset.list("/v1/balances", balance).await,
-        Command::Account(handset) => handset.get("/v1/account", account).await,
+        Command::Balance(handset) => {
+            let now_s = handset.door().get::<Status>("/v1/status").await?.now_s;
+            let words =
+                |all: &Vec<Balance>| Vec::from_iter(all.iter().map(|it| balance(it, now_s))).join("\n");
+            handset.get("/v1/balances", words).await
+        }
+        Command::Account { check: false, handset } => handset.get("/v1/account", account).await,
+        Command::Account { check: true, handset } => handset.post("/v1/account/check", &(), account).await,
         Command::Statement { csv: false, since, handset } => {
             let path = with_query("/v1/statement", [("since_s", since)]);
             handset.get(&path, |statement: &Statement| lines(&statement.lines, line)).await
@@ -144,13 +156,12 @@ async fn outcome(visit: &Visit, id: u64) -> Result<Payment> {
     }
 }
 
-fn state(state: State) -> &'static str {
+fn state(state: State, has_moved: bool) -> &'static str {
     match state {
+        State::Pending if has_moved => "pending, and the money has moved",
         State::Pending => "pending, not yet paid",
         State::Completed => "completed",
-        State::Refused => {
-            "refused, since there was not that much left to spend, the key was frozen, or one of the two is leaving the exchange or has left: `harrow account` shows the first two, and the steward knows the last"
-        }
+        State::Refused => "refused",
         State::Released => "released",
         State::Unreceipted => "paid, but the payee left the exchange without confirming it",
         State::Lapsed => {
@@ -170,7 +181,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Steward => " (the account is deadlocked until the steward moves it to a new key)",
-        Waiting::Receipt => " (signed, and waiting for the payee's receipt)",
+        Waiting::Receipt => " (signed, and waiting for the payee's receipt: their handset has not answered)",
     });
     let why = match payment {
         Payment { said_unpaid: true, .. } => " (their handset says that it was not)",
@@ -179,7 +190,24 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         }
         _ => why,
     };
-    format!("payment {id}: {} from {payer} to {payee}: {}{why}", money::show(*amount), state(payment.state))
+    let has_moved = payment.state.is_paid() || payment.waiting == Some(Waiting::Receipt);
+    let remark = match payment.state {
+        State::Refused => format!(", since {}", obstacle(payment)),
+        _ if payment.release_asked && has_moved => ". The request to cancel it came too late".into(),
+        State::Pending if payment.release_asked => ". Its release has been asked for".into(),
+        _ => String::new(),
+    };
+    let state = state(payment.state, has_moved);
+    format!("payment {id}: {} from {payer} to {payee}: {state}{why}{remark}", money::show(*amount))
+}
+
+fn obstacle(payment: &Payment) -> String {
+    match payment.refused_for {
+        Some(RefusedFor::Funds) => format!("only {} was left to spend then", money::show(payment.left_then.unwrap_or_default())),
+        Some(RefusedFor::Frozen) => "the key was frozen".into(),
+        Some(RefusedFor::Leaving) => "one of the two was leaving the exchange or had left".into(),
+        None => "there was not that much left to spend, the key was frozen, or one of the two was leaving the exchange or had left".into(),
+    }
 }
 
 fn taking(Taking { payer, seq, payee, amount, signers, .. }: &Taking) -> String {
@@ -187,14 +215,26 @@ fn taking(Taking { payer, seq, payee, amount, signers, .. }: &Taking) -> String 
     format!("{amount} from {payer} (number {seq}) to {payee}, signed by {signers}")
 }
 
-fn balance(Balance { member, amount, credit_limit }: &Balance) -> String {
+fn as_of(checked_s: f64, now_s: f64) -> String {
+    match ((now_s - checked_s) / 60.0) as u64 {
+        0 => "checked just now".into(),
+        minutes @ ..120 => format!("checked {minutes} min ago"),
+        minutes @ ..2880 => format!("checked {} hours ago", minutes / 60),
+        minutes => format!("checked {} days ago", minutes / 1440),
+    }
+}
+
+fn balance(Balance { member, amount, checked_s, credit_limit }: &Balance, now_s: f64) -> String {
     let amount = amount.map_or("not yet checked with the witnesses".into(), money::show);
-    format!("{member}: {amount} (may go down to {})", money::show(-i128::from(*credit_limit)))
+    let age = checked_s.map_or(String::new(), |checked_s| format!(", {}", as_of(checked_s, now_s)));
+    format!("{member}: {amount} (may go down to {}){age}", money::show(-i128::from(*credit_limit)))
 }
 
 fn account(account: &Account) -> String {
     let [balance, pending, room] = [account.balance, account.pending, account.room].map(money::show);
-    let doubt = if account.checked { "" } else { " (not checked with the witnesses)" };
+    let doubt =
+        account.checked_s.map_or("not checked with the witnesses".into(), |at_s| as_of(at_s, account.now_s));
+    let doubt = format!(" ({doubt}{})", if account.checking { ": a check is on its way" } else { "" });
     let warning = match (account.frozen, account.near_limit) {
         (true, _) => ", since the steward has frozen the key",
         (false, true) => ", which is close to the limit",
@@ -206,5 +246,5 @@ fn account(account: &Account) -> String {
 }
 
 fn line(line @ Line { with, note, .. }: &Line) -> String {
-    format!("{:>10}  {with}: {}  {note}", money::show(line.amount), state(line.state))
+    format!("{:>10}  {with}: {}  {note}", money::show(line.amount), state(line.state, line.moved))
 }

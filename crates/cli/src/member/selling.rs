@@ -1,6 +1,6 @@
 use anyhow::Result;
-use harrow_daemon::api::forms::{Code, NewRefund, NewSale, Receipt, Sale, SaleState, Till};
-use harrow_daemon::money;
+use harrow_daemon::api::forms::{Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleState, Till};
+use harrow_daemon::{Client, money};
 
 use super::handset::{Handset, Request, json, lines, with_query};
 use super::paying::payment;
@@ -42,13 +42,18 @@ pub enum Command {
     },
     /// Show the day's total, and its sales
     Till(Handset),
-    /// Pay a taking back, once
+    /// Show the same, and begin a new day
+    EndDay(Handset),
+    /// Pay a taking back. Its refunds can add up to its sum
     Refund {
         #[command(flatten)]
         taking: Taking,
-        /// If not all of it
+        /// If not all that is left of it
         #[arg(long, value_parser = money::parse, allow_negative_numbers = true)]
         amount: Option<u64>,
+        /// The request's number. Asking twice under one number does it once
+        #[arg(long)]
+        id: Option<u64>,
     },
     /// Print a taking's receipt, to save in a file for `harrow verify`
     Receipt(Taking),
@@ -81,8 +86,14 @@ pub async fn run(command: Command) -> Result<()> {
             handset.get(&with_query("/v1/code", price), code).await
         }
         Command::Till(handset) => handset.get("/v1/till", till).await,
-        Command::Refund { taking: Taking { payer, seq, handset }, amount } => {
-            handset.post("/v1/refunds", &NewRefund { payer, seq, amount }, payment).await
+        Command::EndDay(handset) => handset.post("/v1/till/end-day", &(), till).await,
+        Command::Refund { taking: Taking { payer, seq, handset }, amount, id } => {
+            // A refund of all that is left is safe to repeat without an id.
+            let form = NewRefund { payer, seq, amount, id: id.or(amount.map(|_| Client::fresh_id())) };
+            match form.id {
+                Some(id) => Request { id, handset }.post("/v1/refunds", &form, refund).await,
+                None => handset.post("/v1/refunds", &form, refund).await,
+            }
         }
         Command::Receipt(Taking { payer, seq, handset }) => {
             let path = with_query("/v1/receipt", [("payer", Some(payer)), ("seq", Some(seq.to_string()))]);
@@ -92,29 +103,66 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-fn sale(
-    Sale { id, number, amount, customer, note, state, order_from, may_be_paid, recovered, seq, .. }: &Sale,
-) -> String {
-    let (customer, id, seq) =
-        (customer.as_deref().unwrap_or("anyone"), id.unwrap_or_default(), seq.unwrap_or_default());
-    let name = number.map_or("no sale".into(), |number| format!("sale {number}"));
-    let state = match (state, order_from) {
-        _ if *may_be_paid => format!("may have been paid: check before asking again (id {id})"),
+fn refund(refund: &Refund) -> String {
+    let remark = if refund.repeated {
+        "\nthis refund had been asked for already, so nothing more is paid"
+    } else {
+        ""
+    };
+    payment(&refund.payment) + remark
+}
+
+fn sale(sale: &Sale) -> String {
+    let (customer, id, seq) = (
+        sale.customer.as_deref().unwrap_or("anyone"),
+        sale.id.unwrap_or_default(),
+        sale.seq.unwrap_or_default(),
+    );
+    let name = sale.number.or(sale.for_sale).map_or("no sale".into(), |number| format!("sale {number}"));
+    let state = match (sale.state, &sale.order_from) {
+        (SaleState::Received, _) => {
+            format!("received from {customer} (number {seq}), though the till cannot prove that it is new")
+        }
+        _ if sale.may_be_paid => format!("may have been paid: check before asking again (id {id})"),
         (SaleState::Waiting, Some(payer)) => format!("order in hand from {payer}, not yet paid (id {id})"),
         (SaleState::Waiting, None) => format!("not paid, waiting for {customer} (id {id})"),
-        (SaleState::Paid, _) if *recovered => {
+        (SaleState::Paid, _) if sale.recovered => {
             format!("an earlier payment by {customer}, recovered (number {seq})")
+        }
+        (SaleState::Paid, _) if sale.made_s.is_some() => {
+            format!("paid earlier today by {customer} (number {seq})")
         }
         (SaleState::Paid, _) => format!("paid by {customer} (number {seq})"),
         (SaleState::Cancelled, _) => "cancelled, not paid".into(),
     };
-    format!("{:>10}  {name}: {state}  {note}", money::show(*amount))
+    format!("{:>10}  {name}: {state}{}  {}", money::show(sale.amount), remarks(sale), sale.note)
 }
 
-fn till(Till { count, total, refunded, waiting, paid, .. }: &Till) -> String {
+/// Whatever makes it other than one payment of the price, which stands.
+fn remarks(sale: &Sale) -> String {
+    let come: u64 = sale.payments.iter().map(|payment| payment.amount).sum();
+    let is_odd = !sale.payments.is_empty() && (sale.payments.len() > 1 || sale.price != Some(come));
+    let (refunded, is_payment) = (sale.refunding.refunded, sale.seq.is_some());
+    let asked: u64 = sale.refunding.refunds.iter().map(|refund| refund.amount).sum();
+    let price = sale.price.map_or(String::new(), |price| format!(" of {}", money::show(price)));
+    let remarks = [
+        is_odd.then(|| format!(", {} has come for this sale{price}", money::show(come))),
+        (is_payment && sale.was_cancelled).then(|| ", after the sale was cancelled or had lapsed".into()),
+        (refunded > 0).then(|| format!(", {} refunded", money::show(refunded))),
+        (asked > refunded).then(|| format!(", a refund of {} not confirmed", money::show(asked - refunded))),
+    ];
+    remarks.into_iter().flatten().collect()
+}
+
+fn till(Till { count, total, refunded, may_be_incomplete, waiting, paid, .. }: &Till) -> String {
     let (sales, total, refunded) =
         ([&waiting[..], paid].concat(), money::show(*total), money::show(*refunded));
-    format!("{}\ntoday: {total} from {count} payments, {refunded} refunded", lines(&sales, sale))
+    let doubt = if *may_be_incomplete {
+        "\nthis may be short: the handset may lack some of today's payments or refunds"
+    } else {
+        ""
+    };
+    format!("{}\ntoday: {total} from {count} payments, {refunded} refunded{doubt}", lines(&sales, sale))
 }
 
 /// The light squares are the ones drawn, for a dark terminal.

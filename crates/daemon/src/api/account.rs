@@ -5,18 +5,19 @@ use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::Duration;
 use harrow_charter::MemberId;
 use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::forms::State;
-use super::till::{Listing, Today, load_till};
+use super::till::{Listing, day_of, load_till};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::statement::{Line, Statement, newest_first};
+use crate::statement::{Kind, Line, Statement, newest_first};
 
 /// With less than one part in this many of the credit limit left, the member is warned.
 const NEAR_LIMIT_PARTS: i128 = 5;
@@ -32,6 +33,10 @@ pub struct Account {
     pub balance: i128,
     /// After a start the handset checks its balance with the witnesses. Until then it may be wrong either way.
     pub checked: bool,
+    /// If it is checked, it has every payment that was final by then, and those since that the handset has heard of.
+    pub checked_s: Option<f64>,
+    /// A check is under way, or waits for the air to be quiet.
+    pub checking: bool,
     /// What the money is called. It may be empty.
     pub currency: String,
     pub credit_limit: u64,
@@ -52,14 +57,22 @@ pub struct Account {
 
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
-        .route("/v1/account", get(account))
+        .route("/v1/account", get(async |caller, listing| account(caller, listing, false).await))
+        .route("/v1/account/check", post(async |caller, listing| account(caller, listing, true).await))
         .route("/v1/statement", get(async |caller, listing| statement(&caller, listing).await.map(Json)))
         .route("/v1/statement.csv", get(csv))
 }
 
-async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Account> {
+async fn account(
+    caller: Caller,
+    listing: Result<Query<Listing>, QueryRejection>,
+    checks: bool,
+) -> Reply<Account> {
     let own = caller.own("member", listing?.member.as_deref())?;
     let ask = move |turn: Turn<Handset>| {
+        if checks {
+            turn.node.check_balance(own, turn.now);
+        }
         let charter = turn.node.charter();
         let (limit, frozen) = (charter.member(own).credit_limit, charter.is_frozen(own));
         let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
@@ -72,6 +85,8 @@ async fn account(caller: Caller, listing: Result<Query<Listing>, QueryRejection>
             frozen,
             balance,
             checked: turn.node.is_balance_checked(own),
+            checked_s: turn.node.balance_checked_at(own).map(|at| at.as_secs_f64()),
+            checking: turn.node.is_checking_balance(own),
             credit_limit: limit.hundredths(),
             pending,
             room,
@@ -107,13 +122,13 @@ async fn statement(
 ) -> Result<Statement, Problem> {
     let Query(listing) = listing?;
     let own = caller.own("member", listing.member.as_deref())?;
-    let ask = move |turn: Turn<Handset>| {
-        let balance = turn.node.balance(own).filter(|_| turn.node.is_balance_checked(own));
+    let ask = move |mut turn: Turn<Handset>| {
+        let balance = turn.node.balance(own);
         let (mut till, mut payments) = (load_till(&turn, own)?, payments_of(turn.node, own));
         if listing.today {
-            let today = Today::new(turn.node, turn.now);
-            till.paid.retain(|paid| today.has_taking(&paid.taking));
-            payments.retain(|payment| today.has_payment(payment));
+            let day = day_of(&mut turn, own)?;
+            till.paid.retain(|paid| turn.node.arrival(&paid.taking).0 >= day.first_tick);
+            payments.drain(..day.payments_before.min(payments.len()));
         }
         Ok::<_, Problem>((till, payments, balance))
     };
@@ -126,6 +141,14 @@ async fn statement(
         with: caller.name(paid.taking.payer),
         amount: paid.taking.amount.into(),
         state: State::Completed,
+        moved: true,
+        kind: match paid.refund_of {
+            Some(_) => Kind::RefundReceived,
+            None if !paid.is_trade() => Kind::Payment,
+            None if paid.is_recovered => Kind::EarlierTaking,
+            None => Kind::Taking,
+        },
+        sale: paid.for_sale.map(|number| number.0),
         note: if paid.is_recovered {
             format!("(earlier payment) {}", paid.note()).trim_end().into()
         } else {
@@ -139,6 +162,9 @@ async fn statement(
         with: caller.name(payment.purchase.payee),
         amount: -i128::from(payment.purchase.amount),
         state: State::of(&payment),
+        moved: is_spent(&payment),
+        kind: payment.purchase.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
+        sale: payment.purchase.sale().map(|number| number.0),
         note: payment.purchase.note,
         id: Some(payment.request.0),
         seq: None,
@@ -155,19 +181,23 @@ async fn statement(
 }
 
 async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {
-    Ok(statement(&caller, listing).await?.to_csv(&caller.clock))
+    let listing = listing?;
+    let zone = listing.zone.as_deref().map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
+    let zone = zone
+        .map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))?;
+    Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone))
 }
 
 pub(super) fn payments_of(handset: &Handset, member: MemberId) -> Vec<Payment> {
     handset.payments().into_iter().filter(|payment| payment.purchase.payer == member).collect()
 }
 
-/// The balance falls when the witnesses sign, which is a little before the payee's receipt comes.
-fn is_spent(payment: &Payment) -> bool {
+/// The balance falls when the witnesses sign, which is before the payee's receipt comes.
+pub(super) fn is_spent(payment: &Payment) -> bool {
     payment.outcome == Some(Outcome::Completed)
         || matches!(payment.waiting, Some(Waiting::Receipt | Waiting::PayeeLeft))
 }
 
-fn sum<'a>(payments: impl Iterator<Item = &'a Payment>) -> i128 {
+pub(super) fn sum<'a>(payments: impl Iterator<Item = &'a Payment>) -> i128 {
     payments.map(|payment| i128::from(payment.purchase.amount)).sum()
 }

@@ -3,10 +3,11 @@
 
 mod till;
 
+use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
-use harrow_node::{InboxEntry, OutboxEntry, Outcome, PaidFor, Waiting};
+use harrow_node::{InboxEntry, Obstacle, OutboxEntry, Outcome, PaidFor, Waiting};
 use serde::{Deserialize, Serialize};
-pub use till::{Code, NewRefund, NewSale, Receipt, Sale, SaleState, Till};
+pub use till::{Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, Till};
 
 use crate::{Dated, Lag};
 
@@ -62,13 +63,16 @@ pub struct Balance {
     pub member: String,
     /// `None` while the handset does not know it.
     pub amount: Option<i128>,
+    /// It has every payment that was final by then.
+    pub checked_s: Option<f64>,
     pub credit_limit: u64,
 }
 
 impl Balance {
-    pub fn new(charter: &Charter, member: MemberId, amount: Option<i128>) -> Self {
+    pub fn new(charter: &Charter, member: MemberId, checked: Option<(i128, Time)>) -> Self {
+        let (amount, checked_s) = checked.map(|(amount, at)| (amount, at.as_secs_f64())).unzip();
         let credit_limit = charter.member(member).credit_limit.hundredths();
-        Self { member: name(charter, member), amount, credit_limit }
+        Self { member: name(charter, member), amount, checked_s, credit_limit }
     }
 }
 
@@ -195,11 +199,32 @@ pub struct Payment {
     /// It was released unasked, since the member may have made it again on another handset.
     #[serde(default)]
     pub taken_over: bool,
+    /// Its release has been asked for. If it is paid, that came too late.
+    #[serde(default)]
+    pub release_asked: bool,
+    /// Why it was refused, if the handset knew that then.
+    pub refused_for: Option<RefusedFor>,
+    /// What was left to spend when it was refused for want of funds.
+    pub left_then: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RefusedFor {
+    Funds,
+    Frozen,
+    Leaving,
 }
 
 impl Payment {
     pub fn new(charter: &Charter, payment: harrow_node::Payment) -> Self {
         let state = State::of(&payment);
+        let (refused_for, left_then) = match payment.obstacle {
+            Some(Obstacle::Funds { left }) => (Some(RefusedFor::Funds), left.try_into().ok()),
+            Some(Obstacle::Frozen) => (Some(RefusedFor::Frozen), None),
+            Some(Obstacle::Leaving) => (Some(RefusedFor::Leaving), None),
+            None => (None, None),
+        };
         Self {
             id: payment.request.0,
             payer: name(charter, payment.purchase.payer),
@@ -213,6 +238,9 @@ impl Payment {
             waiting: payment.waiting.filter(|_| state == State::Pending),
             said_unpaid: payment.waiting == Some(Waiting::LapsedUnpaid),
             taken_over: payment.is_overtaken,
+            release_asked: payment.is_release_asked,
+            refused_for,
+            left_then,
         }
     }
 }

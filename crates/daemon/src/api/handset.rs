@@ -65,7 +65,7 @@ async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
     let ask = move |turn: Turn<Handset>| {
         let seen = members.into_iter().filter(|&own| sees(own));
         // After a start the disk may be old or empty, and this form has no room for "not yet checked".
-        let checked = |own| turn.node.balance(own).filter(|_| turn.node.is_balance_checked(own));
+        let checked = |own| turn.node.balance(own).zip(turn.node.balance_checked_at(own));
         seen.map(|own| forms::Balance::new(&charter, own, checked(own))).collect()
     };
     Ok(Json(caller.handle.ask(ask).await?))

@@ -33,7 +33,7 @@ pub use nonce::Nonce;
 pub use order::{Deed, Mark, Order, Reason, SignedOrder};
 pub use pledge::Pledge;
 pub use record::{Record, RecordKey};
-pub use sale_link::{Memo, NOTE_BYTES_MAX, SaleLink, SaleNumber};
+pub use sale_link::{Memo, NOTE_BYTES_MAX, PaidFor, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
 pub use statement::{Figures, Scope, Statement};
 pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round, is_keys_own};

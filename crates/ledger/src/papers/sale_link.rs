@@ -56,10 +56,64 @@ impl SaleNumber {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PaidFor {
+    /// Whatever the two members have agreed.
+    Anything,
+    /// A sale at the payee's till.
+    Sale(SaleNumber),
+    /// It gives back the payee's own payment at this number, or a part of it.
+    Refund(Seq),
+}
+
+impl PaidFor {
+    pub fn sale(self) -> Option<SaleNumber> {
+        if let Self::Sale(sale) = self { Some(sale) } else { None }
+    }
+
+    pub fn refund_of(self) -> Option<Seq> {
+        if let Self::Refund(seq) = self { Some(seq) } else { None }
+    }
+
+    fn encode(self) -> (Subject, Vec<u8>) {
+        match self {
+            Self::Anything => (Subject::Nothing, Vec::new()),
+            Self::Sale(sale) => (Subject::Sale, sale.0.to_be_bytes().into()),
+            Self::Refund(seq) => (Subject::Refund, seq.to_be_bytes().into()),
+        }
+    }
+}
+
+/// Which kind of number a link's plaintext begins with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Subject {
+    Nothing,
+    Sale,
+    Refund,
+}
+
+impl Subject {
+    fn number_bytes(self) -> usize {
+        match self {
+            Self::Nothing => 0,
+            Self::Sale => size_of::<SaleNumber>(),
+            Self::Refund => size_of::<Seq>(),
+        }
+    }
+
+    fn decode(self, number: &[u8]) -> Option<PaidFor> {
+        Some(match self {
+            Self::Nothing => PaidFor::Anything,
+            Self::Sale => PaidFor::Sale(SaleNumber(u16::from_be_bytes(number.try_into().ok()?))),
+            Self::Refund => PaidFor::Refund(Seq::from_be_bytes(number.try_into().ok()?)),
+        })
+    }
+}
+
 /// What a link says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
-    pub sale: Option<SaleNumber>,
+    pub paid_for: PaidFor,
     /// Up to [`NOTE_BYTES_MAX`].
     pub note: String,
 }
@@ -67,10 +121,10 @@ pub struct Memo {
 /// With a sale and no note it is 50 bits on the air.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SaleLink {
-    names_sale: bool,
+    subject: Subject,
     /// A forger gets at most one guess in a thousand million for each frame that it can send.
     tag: u32,
-    /// The sale's number, if any, and then the note.
+    /// The number of the sale or of the refunded payment, if any, and then the note.
     ciphertext: Vec<u8>,
 }
 
@@ -90,14 +144,12 @@ impl SaleLink {
         charter: &Charter,
     ) -> Option<Self> {
         let (payee, _) = order.payment()?;
-        let names_sale = memo.sale.is_some();
+        let (subject, mut plaintext) = memo.paid_for.encode();
         let head = if order.may_have_twin() { head } else { order.seq };
-        let cipher =
-            Cipher::new(order, head, names_sale, &shared_key(payers_secret, payee, charter), charter);
-        let number = memo.sale.into_iter().flat_map(|sale| sale.0.to_be_bytes());
-        let plaintext: Vec<_> = number.chain(memo.note.bytes()).collect();
+        let cipher = Cipher::new(order, head, subject, &shared_key(payers_secret, payee, charter), charter);
+        plaintext.extend(memo.note.bytes());
         let tag = cipher.tag(&plaintext);
-        Some(Self { names_sale, tag, ciphertext: cipher.apply_keystream(tag, &plaintext) })
+        Some(Self { subject, tag, ciphertext: cipher.apply_keystream(tag, &plaintext) })
     }
 
     /// What it says and where its chain began, if the order's payer made it for this order and this payee.
@@ -111,13 +163,12 @@ impl SaleLink {
         let shared = shared_key(payees_secret, order.payer, charter);
         let place_max = if order.may_have_twin() { SignedOrder::AHEAD_MAX as Seq } else { 0 };
         let (plaintext, head) = (order.seq.saturating_sub(place_max)..=order.seq).rev().find_map(|head| {
-            let cipher = Cipher::new(order, head, self.names_sale, &shared, charter);
+            let cipher = Cipher::new(order, head, self.subject, &shared, charter);
             let plaintext = cipher.apply_keystream(self.tag, &self.ciphertext);
             (cipher.tag(&plaintext) == self.tag).then_some((plaintext, head))
         })?;
-        let (number, note) = plaintext.split_at(number_bytes(self.names_sale));
-        let sale = number.try_into().ok().map(u16::from_be_bytes).map(SaleNumber);
-        Some((Memo { sale, note: str::from_utf8(note).ok()?.into() }, head))
+        let (number, note) = plaintext.split_at(self.subject.number_bytes());
+        Some((Memo { paid_for: self.subject.decode(number)?, note: str::from_utf8(note).ok()?.into() }, head))
     }
 }
 
@@ -125,25 +176,31 @@ fn shared_key(secret: &AgreementKey, other: MemberId, charter: &Charter) -> [u8;
     secret.shared_with(&charter.member(other).key, "harrow 2027 sale link")
 }
 
-fn number_bytes(names_sale: bool) -> usize {
-    if names_sale { size_of::<SaleNumber>() } else { 0 }
-}
-
 impl Wire for SaleLink {
     fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.flag(self.names_sale);
-        to.number((self.ciphertext.len() - number_bytes(self.names_sale)) as u64, 0);
+        to.flag(self.subject == Subject::Sale);
+        if self.subject != Subject::Sale {
+            to.flag(self.subject == Subject::Refund);
+        }
+        to.number((self.ciphertext.len() - self.subject.number_bytes()) as u64, 0);
         to.fixed(self.tag.into(), 32);
         to.bytes(&self.ciphertext);
     }
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        let (names_sale, note_bytes) = (from.flag()?, from.small::<usize>(0)?);
+        let subject = if from.flag()? {
+            Subject::Sale
+        } else if from.flag()? {
+            Subject::Refund
+        } else {
+            Subject::Nothing
+        };
+        let note_bytes = from.small::<usize>(0)?;
         if note_bytes > NOTE_BYTES_MAX {
             return Err(Malformed);
         }
         let tag = from.fixed(32)? as u32;
-        Ok(Self { names_sale, tag, ciphertext: from.bytes(number_bytes(names_sale) + note_bytes)? })
+        Ok(Self { subject, tag, ciphertext: from.bytes(subject.number_bytes() + note_bytes)? })
     }
 }
 
@@ -154,8 +211,9 @@ struct Cipher {
 }
 
 impl Cipher {
-    fn new(order: &Order, head: Seq, names_sale: bool, shared: &[u8; 32], charter: &Charter) -> Self {
-        let context = ((order.seq - head) as u8) << 1 | u8::from(names_sale);
+    fn new(order: &Order, head: Seq, subject: Subject, shared: &[u8; 32], charter: &Charter) -> Self {
+        let [is_sale, is_refund] = [Subject::Sale, Subject::Refund].map(|it| u8::from(it == subject));
+        let context = is_refund << 3 | ((order.seq - head) as u8) << 1 | is_sale;
         let [mac, stream] = [0, 1].map(|job| {
             let mut hasher = Hasher::new_keyed(blake3::keyed_hash(shared, &[job]).as_bytes());
             hasher.update(&charter.id).update(&order.canonical()).update(&[context]);

@@ -22,7 +22,7 @@ pub use self::payer::{
 };
 pub use self::payments::{Keyed, Means, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
-pub use self::purchase::{Outcome, PaidFor, Purchase};
+pub use self::purchase::{Outcome, Purchase};
 pub use self::receipts::Counted;
 pub use self::takings::{Arrival, Held, Labels, NewTaking, Taking, Takings, Tick};
 use crate::Context;

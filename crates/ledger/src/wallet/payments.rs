@@ -181,12 +181,11 @@ impl Payments {
 
     /// Notes the wish, and says whether it comes in time to be tried.
     pub(super) fn ask_release(&mut self, cx: &mut Context, request: RequestId) -> bool {
-        let Some(keyed) = self.all.get_mut(&request).filter(|it| it.is_open() && !it.wants_release) else {
-            return false;
-        };
+        let is_news = |keyed: &&mut Keyed| !keyed.wants_release && (keyed.is_open() || keyed.is_paid());
+        let Some(keyed) = self.all.get_mut(&request).filter(is_news) else { return false };
         keyed.wants_release = true;
         PAYMENTS.put(cx.writes, &request, keyed);
-        true
+        keyed.is_open()
     }
 
     /// A release that nobody has asked for.
@@ -264,6 +263,10 @@ impl Payments {
 
     pub fn count(&self) -> usize {
         self.all.len()
+    }
+
+    pub fn count_at_start(&self) -> usize {
+        self.loaded
     }
 
     pub fn oldest_first(&self) -> Vec<(RequestId, &Keyed)> {

@@ -5,8 +5,7 @@ use alloc::string::String;
 use harrow_charter::{Amount, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::papers::{Memo, SaleNumber};
-use crate::rules::Seq;
+use crate::papers::{Memo, PaidFor, SaleNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purchase {
@@ -18,25 +17,15 @@ pub struct Purchase {
     pub paid_for: PaidFor,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PaidFor {
-    /// Whatever the two members have agreed.
-    Anything,
-    /// A sale at the payee's till.
-    Sale(SaleNumber),
-    /// It gives back the payee's own payment at this number.
-    Refund(Seq),
-}
-
 impl Purchase {
     pub fn sale(&self) -> Option<SaleNumber> {
-        if let PaidFor::Sale(sale) = self.paid_for { Some(sale) } else { None }
+        self.paid_for.sale()
     }
 
     /// What the payee is to be told, if anything.
     pub fn memo(&self) -> Option<Memo> {
-        (self.sale().is_some() || !self.note.is_empty())
-            .then(|| Memo { sale: self.sale(), note: self.note.clone() })
+        (self.paid_for != PaidFor::Anything || !self.note.is_empty())
+            .then(|| Memo { paid_for: self.paid_for, note: self.note.clone() })
     }
 }
 

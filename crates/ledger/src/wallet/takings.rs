@@ -15,7 +15,7 @@ use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Counted, Notice};
-use crate::papers::{Certificate, Order, Stamp, Verified, Wire};
+use crate::papers::{Certificate, Order, Stamp, Verified};
 use crate::rules::Seq;
 
 /// By payee, payer and number.
@@ -128,7 +128,7 @@ impl Takings {
     pub fn recognise(&self, certificate: &Certificate, place: usize, charter: &Charter) -> Option<Counted> {
         let order = certificate.batch.orders.get(place)?;
         let held = self.held.get(&(order.payer, order.seq))?;
-        (held.taking.certificate == certificate.to_bytes(charter)).then_some(Counted(*order))
+        (held.taking.certificate == certificate.to_stored(charter)).then_some(Counted(*order))
     }
 
     /// `None` unless the order at this place is a certified payment to the member, from a known member of the ward.
@@ -149,7 +149,7 @@ impl Takings {
         } else {
             let seats = cx.charter.witnesses(payer);
             let signers = certificate.tally.backers(place).iter().map(|seat| seats[seat]).collect();
-            let (stamp, certificate) = (certificate.batch.stamp, certificate.to_bytes(cx.charter));
+            let (stamp, certificate) = (certificate.batch.stamp, certificate.to_stored(cx.charter));
             let taking = Taking { payer, seq, payee, amount, signers, certificate, received_at: cx.now };
             Some(Arrival::New(NewTaking { order, taking, stamp }))
         }
@@ -170,7 +170,7 @@ impl Takings {
     }
 
     pub fn certificate(&self, payer: MemberId, seq: Seq, charter: &Charter) -> Option<Certificate> {
-        Certificate::from_bytes(&self.held.get(&(payer, seq))?.taking.certificate, charter).ok()
+        Certificate::from_stored(&self.held.get(&(payer, seq))?.taking.certificate, charter).ok()
     }
 
     /// The payment that is held under this number.

@@ -1,34 +1,39 @@
 // The balance, and the statement behind it.
 
-import { download, get, post } from "../shared/api.js";
-import { action, field, h, show, showEach, theirs } from "../shared/dom.js";
+import { get, post } from "../shared/api.js";
+import { action, badge, field, h, show, showEach, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
-import { me, personRow, stateBadge, time } from "./me.js";
+import { exportStatement, me, personRow, stateBadge, time } from "./me.js";
 import { newest, notice } from "./notices.js";
 
 const LATEST_LINES = 6;
 const PAGE_LINES = 50;
 
-function line({ at_s, with: name, amount, state, note, id, seq }) {
+function line({ at_s, with: name, amount, state, moved, note, id, seq }) {
   const href = id == null ? link("receipt", { payer: name, seq }) : link("payment", { id });
   const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", money(amount));
-  return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, stateBadge(state));
+  return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state));
 }
 
-function standing({ balance, currency, checked, credit_limit, frozen, pending, room, near_limit, radio_answering, troubles, loss }) {
+const asOf = (checked_s, checking) => h("div.spread", {},
+  h("small", {}, `The witnesses confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
+  checking ? h("small", {}, "A check will follow when the air is quiet.") : action("Check now", () => post("/v1/account/check").then(wake), ".plain.small"));
+
+function standing({ balance, currency, checked, checked_s, checking, credit_limit, frozen, pending, room, near_limit, radio_answering, troubles, loss }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
     h("section.card", { "aria-label": "Balance" },
       h("span.soft", {}, checked ? "Balance" : "Balance, not yet checked"),
       h("p.figure", {}, money(balance), " ", h("small", {}, theirs(currency))),
       h("p.spread", {}, h("span", {}, "Left to spend"), h("span.sum", {}, money(room))),
-      h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", pending > 0 && ` ${money(pending)} is set aside for pending payments.`)),
+      h("small", {}, credit_limit ? `Your balance may go down to ${money(-credit_limit)}.` : "Your balance may not go below zero.", pending > 0 && ` ${money(pending)} is set aside for pending payments.`),
+      checked && asOf(checked_s, checking)),
     !radio_answering && h("p.note.bad", {}, "The radio is not answering, so nothing can be sent or received. Check that it is plugged in. If it is, the handset’s log says what else to check."),
     loss && h("div.stack", {}, h("p.note.bad", {}, loss),
       h("a.button.plain", { href: link("restore") }, "Restore a backup"), action("I have read this", () => post("/v1/loss/dismiss"), ".plain")),
     ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, words)),
-    !checked && h("p.note", {}, "Each time the handset starts, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
+    !checked && h("p.note", {}, "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
     frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
     checked && near_limit && !frozen && h("p.note.waiting", {}, warning),
   ];
@@ -70,7 +75,7 @@ export function statement() {
     back: link("home"),
     tab: "home",
     body: [
-      action("Export as CSV", () => download("statement.csv", "/v1/statement.csv"), ".plain"),
+      action("Export as CSV", () => exportStatement("statement.csv"), ".plain"),
       field("Find a name", { type: "search", oninput: (event) => want({ search: event.target.value }) }),
       lines,
       older,

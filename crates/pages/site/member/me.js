@@ -1,5 +1,6 @@
 // The member who has unlocked the handset, and the small parts that several views draw.
 
+import { download } from "../shared/api.js";
 import { badge, h, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 
@@ -9,6 +10,10 @@ const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 export const me = { name: null, hasPin: false, clock: null, account: null, inbox: [] };
 
 export const time = (seconds) => when(seconds, me.clock);
+
+/** Saves the statement for a spreadsheet, with the times as this phone shows them. */
+export const exportStatement = (name, query) =>
+  download(name, "/v1/statement.csv", { ...query, zone: Intl.DateTimeFormat().resolvedOptions().timeZone });
 
 export function avatar(name) {
   const letters = [...name];

@@ -41,7 +41,8 @@ let unseen = null;
 export async function fetchNews() {
   const [textsBefore, before] = [nextNumber(), unseen];
   const since_tick = localStorage[seenKey()] ?? Number.MAX_SAFE_INTEGER;
-  const { count, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
+  const { count: takings, not_trade, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
+  const count = takings + not_trade;
   // This browser is new to the handset, or the handset is blank or restored.
   if (since_tick > next_tick) localStorage[seenKey()] = next_tick;
   await fetchInbox();

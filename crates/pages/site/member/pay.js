@@ -39,7 +39,7 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
     back: link("pay"),
     body: [greet(payee), form((typed) => toConfirm({ payee, sale, ...typed }),
       field("Amount", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
-        `You have ${money(me.account.room)} left to spend.${sale ? " Any other amount leaves the sale unpaid." : ""}`),
+        `You have ${money(me.account.room)} left to spend.${sale ? " A smaller amount leaves the rest of the sale unpaid." : ""}`),
       field("Note", { name: "note", value: note, maxlength: NOTE_LETTERS_MAX }, "Optional. You and they see it, and nobody else."),
       h("button", {}, "Continue"))],
   };

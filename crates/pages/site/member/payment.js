@@ -14,7 +14,7 @@ const WHY = {
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
   steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward moves your account to a new key.",
-  receipt: "The witnesses have signed, and it can no longer be cancelled. It is waiting for the payee to confirm.",
+  receipt: "The witnesses have signed, so the money is theirs and it can no longer be cancelled. It is waiting for the payee to confirm.",
   payee: "It may have been paid already, longer ago than the witnesses remember. The handset is asking the payee’s, so do not pay again.",
 };
 
@@ -27,7 +27,11 @@ const VERDICTS = {
   unreceipted: ["quiet", "Paid, not confirmed", "The witnesses signed it and the money has moved, but they left the exchange without confirming it."],
 };
 
+const SIGNED = ["waiting", "Pending, not confirmed yet"];
 const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";
+const WAS_FROZEN = "Your key was frozen then, and no longer is. No money has moved.";
+const LEAVING = "One of you was leaving the exchange, or had left. No money has moved.";
+const TOO_LATE = "The request to cancel came too late: the witnesses had signed the payment. Only the payee can give it back.";
 const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either, but nothing else can show that: look at your balance before you pay again.";
 const TAKEN_OVER = "Another handset of yours was used while this was pending, and you may have paid from that. So this handset stopped it, and no money has moved. Pay again if it is still owed.";
 const REFUND_RELEASED = "It was cancelled, by you or because the handset found that it may have made this refund before. No money has moved.";
@@ -36,36 +40,33 @@ const REFUND_RELEASED = "It was cancelled, by you or because the handset found t
 const OVERDUE_S = 120;
 const OVERDUE_TIMES = 3;
 
-function outlook(keyed_s) {
+function outlook({ keyed_s, waiting }) {
   const { now_s, usual_wait_s, radio_answering } = me.account;
   const waited = now_s - keyed_s;
   const usual = usual_wait_s == null ? "It usually takes under two minutes." : `Lately it has taken about ${duration(usual_wait_s)}.`;
   if (!radio_answering) return "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.";
   if (waited < Math.max(OVERDUE_S, OVERDUE_TIMES * usual_wait_s)) return `${duration(waited)} so far. ${usual}`;
-  return `${duration(waited)} so far. ${usual} Part of the network may be out of reach. The handset keeps trying, so do not pay again.`;
+  const cause = ["receipt", "payee"].includes(waiting) ? "Their handset is not answering: it may be off, or out of reach." : "Part of the network may be out of reach.";
+  return `${duration(waited)} so far. ${usual} ${cause} The handset keeps trying, so do not pay again.`;
 }
 
-/** A refusal does not record its reason, so this names what would refuse the same payment now, if the account shows it. */
-function obstacle(amount) {
-  const { frozen, room } = me.account;
-  if (frozen) return FROZEN;
-  if (amount > room) return `That is more than the ${money(room)} that you have left to spend. No money has moved. Pay less, or ask the steward for a higher limit.`;
+/** Why it was refused, as things stood then. */
+function obstacle({ refused_for, left_then }) {
+  if (refused_for !== "funds") return { frozen: me.account.frozen ? FROZEN : WAS_FROZEN, leaving: LEAVING }[refused_for];
+  return `That was more than the ${money(left_then)} that you had left to spend. No money has moved. Pay less, or ask the steward for a higher limit.`;
 }
 
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
-  let isReleasing = false;
-  const release = async () => {
-    await post(`/v1/payments/${id}/release`);
-    isReleasing = true;
-    wake();
-  };
-  const drawSign = ({ payee, amount, note, state, waiting, refund_of, said_unpaid, taken_over }) => {
-    const [tone, heading, usual = WHY[waiting]] = VERDICTS[state];
-    const why = state === "refused" ? obstacle(amount) ?? usual : taken_over ? TAKEN_OVER : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
+  const release = () => post(`/v1/payments/${id}/release`).then(wake);
+  const drawSign = (made) => {
+    const { payee, amount, note, state, waiting, refund_of, said_unpaid, taken_over } = made;
+    const [tone, heading, usual = WHY[waiting]] = waiting === "receipt" ? SIGNED : VERDICTS[state];
+    const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
-  const drawChoices = ([mayRelease]) => [
+  const drawChoices = ([mayRelease, isReleasing, isFinal]) => [
+    isReleasing && isFinal && h("p.note", {}, TOO_LATE),
     mayRelease && (isReleasing
       ? h("p.note", {}, "You have asked to cancel. It stays pending until the witnesses answer, and may still be paid.")
       : action("Try to cancel", release, ".danger")),
@@ -80,8 +81,9 @@ export function payment({ id }) {
       const made = (await get("/v1/payments")).find((one) => String(one.id) === id);
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
-      clock.textContent = made.waiting && made.waiting !== "steward" ? outlook(made.keyed_s) : `Made at ${time(made.keyed_s)}`;
-      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), isReleasing], drawChoices);
+      clock.textContent = made.waiting && made.waiting !== "steward" ? outlook(made) : `Made at ${time(made.keyed_s)}`;
+      const isFinal = made.waiting === "receipt" || ["completed", "unreceipted"].includes(made.state);
+      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), made.release_asked, isFinal], drawChoices);
     },
   };
 }

@@ -6,7 +6,12 @@ import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
-import { me, verdict } from "./me.js";
+import { me, personRow, verdict } from "./me.js";
+
+/** The status of a refusal for a sale that the till does not have. */
+const UNKNOWN = 404;
+const SETTLED = ["paid", "received"];
+const ONLY_RECEIVED = "The money is yours, but the air was too busy for the till to prove that this payment is new. It is, unless another handset takes payments for you, or this one’s memory card was put back from a copy.";
 
 async function drawCode(price) {
   const made = await get("/v1/code", price);
@@ -22,14 +27,28 @@ export const code = async () => ({
   body: h("div.card.centred", {}, h("h2", {}, "Pay ", theirs(me.name)), await drawCode({}), h("p", {}, "Scan it, and type the amount yourself.")),
 });
 
-export function ask({ id, amount, customer }) {
+export const sumOf = (payments) => payments.reduce((sum, { amount }) => sum + amount, 0);
+
+/**
+ * Going back to correct a request leads here with the id of a sale that is open already. Each correction takes the next
+ * id. This gives the first that is free, and the sale before it.
+ */
+async function nextRequest(id, earlier) {
+  const found = await get(`/v1/sales/${id}`).catch((refusal) => (refusal.status === UNKNOWN ? null : Promise.reject(refusal)));
+  return found ? nextRequest(id + 1, found) : { id, earlier };
+}
+
+export async function ask({ id, amount, customer }) {
   const price = money(Number(amount));
   if (!customer) {
     const names = directory("Who is the customer?", ["customers", "texted"], (name) => link("ask", { id, amount, customer: name }));
     return { title: `Ask for ${price}`, back: link("till"), tab: "till", ...names };
   }
+  const next = await nextRequest(Number(id));
+  const replaced = next.earlier?.state === "waiting" && next.earlier;
   const send = async ({ note }) => {
-    await post("/v1/sales", { id: Number(id), amount: Number(amount), customer, note });
+    await post("/v1/sales", { id: next.id, amount: Number(amount), customer, note });
+    if (replaced) await post(`/v1/sales/${replaced.id}/cancel`);
     go("till");
   };
   return {
@@ -38,18 +57,37 @@ export function ask({ id, amount, customer }) {
     tab: "till",
     body: form(send,
       h("p", {}, h("strong", {}, theirs(customer)), ` will get a text with a button to pay ${price}.`),
+      replaced && h("p.note", {}, "This takes the place of your request to ", theirs(replaced.customer), ", which will be cancelled."),
       field("What is it for?", { name: "note", maxlength: 100, autofocus: true }, "Optional."),
       h("button.large", {}, "Send the request")),
   };
 }
 
+/** Whatever makes a sale other than one payment of its price. */
+function remarks({ amount, state, customer, payments, refunded, was_cancelled }) {
+  const [come, isSettled] = [sumOf(payments), SETTLED.includes(state)];
+  const line = (made) => personRow(link("receipt", { payer: made.customer, seq: made.seq }), made.customer,
+    made.refunded > 0 && `${money(made.refunded)} refunded`, h("span.sum", {}, money(made.amount)));
+  return [
+    come > amount && h("p.note", {}, `${money(come)} has come for this sale, which is ${money(come - amount)} over its price.`),
+    come > 0 && come < amount && h("p.note.waiting", {}, `Only ${money(come)} has come, so ${money(amount - come)} is not paid.`),
+    (payments.length > 1 || (come > 0 && come !== amount)) && h("ul.rows", { "aria-label": "Payments for this sale" }, payments.map(line)),
+    refunded > 0 && h("p.note", {}, `${money(refunded)} refunded to `, theirs(customer), "."),
+    isSettled && was_cancelled && h("p.note.waiting", {}, "The payment came after the sale was cancelled or had lapsed."),
+    state === "cancelled" && customer && h("p.note", {}, theirs(customer), " can still pay until their handset hears of a cancellation. If they do, it shows among today’s payments."),
+  ];
+}
+
 export async function sale({ id }) {
   const { amount, note, number } = await get(`/v1/sales/${id}`);
   const picture = await drawCode({ amount, note, sale: number });
-  const [sign, choices] = [h("div", { role: "status" }), h("div.stack")];
+  const [sign, notes, choices] = [h("div", { role: "status" }), h("div.stack"), h("div.stack")];
   const figure = () => h("p.figure", {}, money(amount));
-  const draw = ({ state, customer, order_from, may_be_paid }) => {
-    if (state === "paid") return verdict("good", "Paid", figure(), h("p", {}, "by ", h("strong", {}, theirs(customer))));
+  const draw = ({ state, customer, order_from, may_be_paid, payments }) => {
+    const who = (word) => h("p", {}, `${word} `, h("strong", {}, theirs(customer)));
+    if (SETTLED.includes(state) && payments.every((made) => made.refunded === made.amount)) return verdict("quiet", "Refunded", figure(), who("to"));
+    if (state === "paid") return verdict("good", "Paid", figure(), who("by"));
+    if (state === "received") return verdict("quiet", "Received", figure(), who("from"), h("p", {}, ONLY_RECEIVED));
     if (may_be_paid) {
       // At a busy stall with one price this comes within seconds, while the customer is still scanning.
       return verdict("waiting", "Cannot tell if it is paid", figure(), state === "waiting" && !order_from && picture,
@@ -58,7 +96,7 @@ export async function sale({ id }) {
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
     if (order_from) {
       return verdict("waiting", "Order in hand, not\u00a0yet\u00a0paid", figure(), h("p", {}, "from ", h("strong", {}, theirs(order_from))),
-        h("p", {}, "It is paid once the witnesses have signed. Until then it can still be refused or cancelled."));
+        h("p", {}, "It is paid only if the witnesses sign. Until then it can still be refused or cancelled."));
     }
     return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), picture,
       h("p", {}, customer ? ["Asked of ", theirs(customer), " by radio."] : "Scan this to pay."));
@@ -67,16 +105,18 @@ export async function sale({ id }) {
   const drawChoices = ({ state, customer, seq, order_from }) => [
     state === "waiting" && order_from && h("details.centred", {}, h("summary", {}, "Show the code again"), picture),
     state === "waiting" && action("Cancel this sale", cancel, ".danger"),
-    state === "paid" && h("a.button.plain", { href: link("receipt", { payer: customer, seq }) }, "Receipt"),
+    SETTLED.includes(state) && h("a.button.plain", { href: link("receipt", { payer: customer, seq }) }, "Receipt"),
   ];
   return {
     title: "Sale",
     back: link("till"),
     tab: "till",
-    body: [sign, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"), choices],
+    body: [sign, notes, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"), choices],
     async refresh() {
       const now = await get(`/v1/sales/${id}`);
       show(sign, now, draw);
+      show(notes, now, remarks);
+      notes.hidden = !notes.childElementCount;
       show(choices, now, drawChoices);
     },
   };

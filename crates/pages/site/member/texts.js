@@ -76,19 +76,21 @@ export const write = () => ({
 /** Gives each request a payment that names its sale and is of its amount. The oldest request has first call. */
 function markRequests(conversation, payments) {
   const unclaimed = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
+  const heard = new Set(conversation.filter(({ progress }) => !progress).map(({ body }) => body));
   for (const text of conversation) {
     const [, price, note, sale] = (!text.progress && text.body.match(REQUEST)) || [];
     if (!price) continue;
     const amount = readMoney(price);
     const answers = (made) => made.payee === text.name && made.amount === amount && made.sale === Number(sale);
     const place = unclaimed.findIndex(answers);
-    text.request = { amount, note, sale, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
+    const isCancelled = heard.has(`Cancelled: do not pay ${price} (sale ${sale})`);
+    text.request = { amount, note, sale, isCancelled, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
   }
 }
 
 function bubble({ name, body, at_s, progress, request }) {
-  const answer = ({ amount, note, sale, state }) =>
-    state ? stateBadge(state) : h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`);
+  const answer = ({ amount, note, sale, isCancelled, state }) =>
+    state ? stateBadge(state) : !isCancelled && h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`);
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),

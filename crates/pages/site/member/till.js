@@ -1,10 +1,11 @@
 // The till: key in a price and serve the next customer, while earlier sales turn green.
 
-import { download, freshId, get, post } from "../shared/api.js";
+import { freshId, get, post } from "../shared/api.js";
 import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
-import { personRow, time } from "./me.js";
+import { exportStatement, personRow, time } from "./me.js";
+import { sumOf } from "./sale.js";
 
 /** The page stays this size however long the day has been. The search finds the rest. */
 const PAID_SHOWN = 20;
@@ -32,17 +33,35 @@ function keypad() {
     h("button", { name: "how", value: "radio" }, "Ask by radio")));
 }
 
-const REFUND_BADGES = { completed: ["quiet", "Refunded"], pending: ["waiting", "Refund pending"], unreceipted: ["quiet", "Refunded"], lapsed: ["quiet", "Refund too old to trace"] };
+const MAY_BE_INCOMPLETE = "This total may be short: the handset may have no record of some of today’s payments or refunds. Your balance has them all once it is checked.";
 
-function waitingSale({ id, amount, customer, order_from, may_be_paid, at_s }) {
+function waitingSale({ id, amount, customer, order_from, may_be_paid, payments, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand")));
+    (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand"),
+    payments.length > 0 && h("small.ordered", {}, `Only ${money(sumOf(payments))} paid`)));
 }
 
-function paidSale({ id, amount, customer, note, at_s, seq, refund, recovered }) {
-  const state = badge(...(refund ? REFUND_BADGES[refund.state] : recovered ? ["quiet", "Earlier payment"] : ["good", "Paid"]));
-  return personRow(link("receipt", { payer: customer, seq }), customer, [time(at_s), id == null && " · no sale", note && [" · ", theirs(note)]], h("span.sum", {}, money(amount)), state);
+function standing({ amount, state, refunds, refunded, recovered, made_s }) {
+  if (refunds.some((made) => made.state === "lapsed")) return ["quiet", "Refund too old to trace"];
+  if (sumOf(refunds) > refunded) return ["waiting", `Refund of ${money(sumOf(refunds) - refunded)} pending`];
+  if (refunds.length) return ["quiet", refunded === amount ? "Refunded" : `${money(refunded)} refunded`];
+  if (recovered) return ["quiet", "Earlier payment"];
+  if (state === "received") return ["quiet", "Received"];
+  return made_s == null ? ["good", "Paid"] : ["quiet", "Paid earlier today"];
+}
+
+function purpose({ id, amount, price, for_sale, payments }) {
+  if (for_sale == null) return " · no sale";
+  if (payments.length > 1) return ` · one of ${payments.length} payments for sale ${for_sale}`;
+  if (id == null) return ` · part of sale ${for_sale}`;
+  return amount > price && ` · ${money(amount - price)} over the price`;
+}
+
+function paidSale(paid) {
+  const { amount, customer, note, at_s, made_s, seq } = paid;
+  return personRow(link("receipt", { payer: customer, seq }), customer, [time(made_s ?? at_s), purpose(paid), note && [" · ", theirs(note)]],
+    h("span.sum", {}, money(amount)), badge(...standing(paid)));
 }
 
 export function till() {
@@ -62,17 +81,26 @@ export function till() {
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    action("Export", () => download("takings.csv", "/v1/statement.csv", { today: true }), ".plain"),
+    action("Export", () => exportStatement("takings.csv", { today: true }), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
+  const [doubt, since] = [h("p.note.waiting"), h("p")];
+  const endDay = async () => {
+    await post("/v1/till/end-day?limit=0");
+    ending.open = false;
+    wake();
+  };
+  const ending = h("details", {}, h("summary", {}, "End the day"), since, action("Begin a new day", endDay, ".danger"));
   return {
     title: "Till",
-    body: h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), h("section.stack", { "aria-label": "Today" }, total, finder, paid, chores)),
+    body: h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), h("section.stack", { "aria-label": "Today" }, total, doubt, finder, paid, chores, ending)),
     async refresh() {
       const day = await get("/v1/till", { limit: PAID_SHOWN, search });
       const newest = day.paid.find(({ recovered }) => !recovered);
       if (last && newest && day.count > last.count && !search) announce(`${newest.customer} has paid ${money(newest.amount)}.`);
       last = day;
       show(total, [day.count, day.total, day.refunded], drawTotal);
+      show(doubt, day.may_be_incomplete, (isInDoubt) => isInDoubt && MAY_BE_INCOMPLETE);
+      show(since, time(day.since_s), (began) => `This day began at ${began}. Export it first: a new day starts from nothing, and the old one’s payments are then only in the statement.`);
       show(waitingHeading, day.waiting.length, (count) => `${count} not paid yet`);
       unpaid.hidden = !day.waiting.length;
       finder.hidden = day.count <= PAID_SHOWN;

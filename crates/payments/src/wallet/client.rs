@@ -1,7 +1,7 @@
 //! What a member asks of their wallet, and what it shows them.
 
 use harrow_base::{RequestId, Time};
-pub use harrow_ledger::wallet::{Notice, Outcome, PaidFor, Purchase, Taking};
+pub use harrow_ledger::wallet::{Notice, Outcome, Purchase, Taking};
 use serde::{Deserialize, Serialize};
 
 use crate::papers::NOTE_BYTES_MAX;
@@ -22,6 +22,20 @@ pub enum PayError {
         "this handset has lost the record of some of your payments, and one may have been this refund: ask the customer, and pay them by name if it is still owed"
     )]
     MayBeRefunded,
+    #[error("that is more than is left of the payment: refund less")]
+    RefundTooLarge,
+}
+
+/// Why a payment was refused, as things stood then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// The payer had only so much left to spend.
+    Funds {
+        left: i128,
+    },
+    Frozen,
+    /// The payer or the payee was leaving the exchange, or had left.
+    Leaving,
 }
 
 /// What a pending payment is waiting for.
@@ -78,4 +92,8 @@ pub struct Payment {
     pub waiting: Option<Waiting>,
     /// It was released unasked, since the member may have made it again on another handset.
     pub is_overtaken: bool,
+    /// The member or the handset has asked to release it, in time or not.
+    pub is_release_asked: bool,
+    /// Of one that was refused, if this device knew the reason then.
+    pub obstacle: Option<Obstacle>,
 }

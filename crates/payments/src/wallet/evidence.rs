@@ -12,7 +12,7 @@ use harrow_ledger::wallet::Held;
 use super::drawer::Drawer;
 use super::till::Till;
 use crate::message::Message;
-use crate::papers::{Certificate, Closing, Record, Stamp, Wire};
+use crate::papers::{Certificate, Closing, Record, Stamp};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 
@@ -54,7 +54,7 @@ impl Shown {
             |takings: &[&Held]| takings.iter().map(|held| i128::from(held.taking.amount)).sum::<i128>();
         let by_certificate =
             unshown.iter().max_by_key(|(_, takings)| worth(takings)).and_then(|(bytes, takings)| {
-                let certificate = Certificate::from_bytes(bytes, turn.charter).ok()?;
+                let certificate = Certificate::from_stored(bytes, turn.charter).ok()?;
                 let (mut after, stamp) = (self.clone(), certificate.batch.stamp);
                 after.payments.extend(takings.iter().map(|held| (held.taking.payer, held.taking.seq)));
                 after.oldest = Some(after.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
@@ -157,7 +157,8 @@ impl Evidence {
         let mut latest = Vec::from_iter(latest.into_values());
         latest.sort_by_key(|held| Reverse(held.stamp));
         let held = latest.iter().cycle().nth(place);
-        if let Some(Ok(it)) = held.map(|held| Certificate::from_bytes(&held.taking.certificate, turn.charter))
+        if let Some(Ok(it)) =
+            held.map(|held| Certificate::from_stored(&held.taking.certificate, turn.charter))
         {
             self.show(turn, home, Record::Certificate(it));
         }

@@ -15,6 +15,8 @@ pub struct Lease {
     agreed_at: [Time; SEATS],
     /// The seats whose latest summary differed.
     dissenters: Seats,
+    /// When the latest proof was asked for. A summary is none, since a witness may answer from a cache.
+    pub proven_at: Time,
 }
 
 impl Lease {
@@ -35,7 +37,8 @@ impl Lease {
 
     /// On proof, which five have signed.
     pub fn renew(&mut self, asked_at: Time) {
-        *self = Self { agreed_at: self.agreed_at.map(|at| at.max(asked_at)), dissenters: Seats::default() };
+        self.agreed_at = self.agreed_at.map(|at| at.max(asked_at));
+        (self.dissenters, self.proven_at) = (Seats::default(), self.proven_at.max(asked_at));
     }
 
     /// Takes one witness's summary, and says whether to fetch proof. Two witnesses may lie for good, so it takes a third.

@@ -17,7 +17,7 @@ use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
 use super::sales::SALES_KEPT;
-use crate::papers::{Certificate, Memo, Order};
+use crate::papers::{Certificate, Memo, Order, SaleNumber};
 use crate::rules::Seq;
 
 /// By payee, payer and number.
@@ -37,9 +37,13 @@ pub struct LinkedOrder {
 }
 
 impl LinkedOrder {
+    pub fn sale(&self) -> Option<SaleNumber> {
+        self.memo.paid_for.sale()
+    }
+
     /// The last [`SALES_KEPT`] that name a sale and are certified, newest first. A till drops none of these.
     pub fn latest_for_sales<'a>(all: impl Iterator<Item = &'a Self>) -> Vec<&'a Self> {
-        let mut latest: Vec<_> = all.filter(|it| it.memo.sale.is_some() && it.certified.is_some()).collect();
+        let mut latest: Vec<_> = all.filter(|it| it.sale().is_some() && it.certified.is_some()).collect();
         latest.sort_by_key(|it| Reverse(it.certified));
         latest.truncate(SALES_KEPT);
         latest
@@ -76,6 +80,11 @@ impl Links {
 
     pub fn holds(&self, order: &Order) -> bool {
         self.all.get(&(order.payer, order.seq)).is_some_and(|linked| linked.order == *order)
+    }
+
+    /// Whether another order is in hand at this one's number. It can never be paid if this one is certified.
+    pub fn holds_rival_of(&self, order: &Order) -> bool {
+        self.all.get(&(order.payer, order.seq)).is_some_and(|it| it.certified.is_none() && it.order != *order)
     }
 
     /// The payments that may be all that shows a sale as paid.

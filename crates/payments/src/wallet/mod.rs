@@ -3,6 +3,7 @@
 mod admission;
 mod archive;
 mod attempt;
+mod bookkeeping;
 mod bustle;
 mod clerk;
 mod client;
@@ -45,14 +46,17 @@ pub use harrow_ledger::wallet::{Tick, open_account};
 
 use self::bustle::{Bustle, MARKET_ORDERS};
 use self::clerk::Clerk;
-pub use self::client::{Notice, Outcome, PaidFor, PayError, Payment, Purchase, Taking, Terms, Waiting};
+pub use self::client::{Notice, Obstacle, Outcome, PayError, Payment, Purchase, Taking, Terms, Waiting};
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
+pub use self::purse::day::{Day, midnight_before};
+pub use self::purse::refunds::Refunds;
 pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
 use crate::message::{Message, Ticket, return_in};
+pub use crate::papers::PaidFor;
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record, Verified};
 use crate::turn::Turn;
 

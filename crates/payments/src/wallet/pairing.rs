@@ -13,8 +13,9 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{LinkedOrder, Outcome, Payment, SALES_KEPT, SaleOpening, Taking, Wallet};
-use crate::papers::{Certificate, SaleNumber, Stamp, Wire};
+use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
+use crate::papers::{Certificate, SaleNumber, Stamp};
+use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
@@ -33,21 +34,48 @@ pub struct Sale {
     pub note: String,
     pub opening: SaleOpening,
     pub opened_at: Time,
+    /// When it was cancelled, or found to have lapsed.
     pub cancelled_at: Option<Time>,
     /// The date by radio at which it was opened, if a relay had given that.
     pub opened_on: Option<Time>,
 }
 
+/// The time since a till's start, in which its clock has only run forward.
+#[derive(Clone, Copy)]
+pub struct Run {
+    pub first_tick: Tick,
+    pub started_at: Time,
+}
+
 impl Sale {
-    /// It lapses by the `date` that the relays give, and by the till's own clock if there is none, now or from its opening.
-    pub fn is_open(&self, now: Time, date: Option<Time>) -> bool {
-        let (opened, now) = self.opened_on.zip(date).unwrap_or((self.opened_at, now));
-        self.cancelled_at.is_none() && now < opened + LAPSE
+    pub fn is_open(&self) -> bool {
+        self.cancelled_at.is_none()
     }
 
-    /// A link can name only a sale that was open to be named, and only its whole price pays it.
+    /// For an unpaid sale: lapses it if it is known to be old enough, and dates it if it has no date yet. Says whether it
+    /// has changed, and must be saved. `date` is one that a relay has given.
+    pub fn review(&mut self, run: Run, now: Time, date: Option<Time>) -> bool {
+        let before = (self.opened_on, self.cancelled_at);
+        let age_min = if self.opening.tick >= run.first_tick {
+            let age = now.since(self.opened_at);
+            self.opened_on = self.opened_on.or(date.map(|date| date - age));
+            age
+        } else {
+            // The till's clock may have been set since, so it never decides alone.
+            let by_date = date.map(|date| match self.opened_on {
+                Some(opened_on) => date.since(opened_on),
+                None => date.min(now).since(self.opened_at),
+            });
+            now.since(run.started_at).max(by_date.unwrap_or_default())
+        };
+        self.cancelled_at = self.cancelled_at.or((age_min >= LAPSE).then_some(now));
+        before != (self.opened_on, self.cancelled_at)
+    }
+
+    /// A link can name only a sale that was open to be named.
     fn is_named_by(&self, linked: &LinkedOrder) -> bool {
-        linked.order.payment() == Some((self.seller, self.amount)) && self.opening.tick <= linked.heard
+        linked.order.payment().is_some_and(|(payee, _)| payee == self.seller)
+            && self.opening.tick <= linked.heard
     }
 
     /// Sorts the oldest first. The clock only parts those between which the till heard nothing.
@@ -73,13 +101,27 @@ pub fn free_number<'a>(
 
 pub struct Paid {
     pub taking: Taking,
+    /// The sale whose price it has paid, or has made up with earlier parts.
     pub sale: Option<Sale>,
+    /// The sale that it was made for, even if it was too little or the sale was paid already.
+    pub for_sale: Option<SaleNumber>,
+    /// Only its stamp says that it is newer than that sale, so the till must not call the sale paid.
+    pub is_only_received: bool,
+    /// It gives back the member's own payment at this number.
+    pub refund_of: Option<Seq>,
     pub payers_note: String,
-    /// It pays no sale, and may be an old payment that the handset had forgotten.
+    /// It is for no sale, and may be an old payment that the handset had forgotten and an earlier day has counted.
     pub is_recovered: bool,
+    /// The date on its certificate, if it is for no sale and was made before the handset started.
+    pub made_on: Option<Time>,
 }
 
 impl Paid {
+    /// A refund to the member is none, nor is a payment to themselves.
+    pub fn is_trade(&self) -> bool {
+        self.for_sale.is_some() || self.refund_of.is_none() && self.taking.payer != self.taking.payee
+    }
+
     /// The stallholder's note, and the payer's if that says something else.
     pub fn note(&self) -> String {
         match (self.sale.as_ref().map_or("", |sale| &sale.note), self.payers_note.as_str()) {
@@ -112,11 +154,18 @@ impl Till {
         let links = wallet.linked_orders(seller);
         // The till keeps no sale for an order that seems to bear another's challenge, as half of the marks that
         // were drawn before an upgrade do.
-        let is_clear = |it: &&LinkedOrder| it.memo.sale.is_some() || !SaleNumber::is_any_borne_by(&it.order);
+        let is_clear = |it: &&LinkedOrder| it.sale().is_some() || !SaleNumber::is_any_borne_by(&it.order);
         let linked: BTreeSet<_> =
             links.iter().filter(is_clear).map(|it| (it.order.payer, it.order.seq)).collect();
         let stamp_of = |taking: &Taking| wallet.held(taking).map(|held| held.stamp).unwrap_or_default();
         let mut till = Self::pair(sales, takings, links, |taking| wallet.recovered_from(taking), stamp_of);
+
+        let own = wallet.purse_of(seller);
+        for paid in till.paid.iter_mut().filter(|paid| paid.is_recovered) {
+            paid.made_on = wallet.recovered_from(&paid.taking).filter(|&date| date > Time::ZERO);
+            paid.is_recovered =
+                !own.zip(wallet.held(&paid.taking)).is_some_and(|(it, held)| it.counts_late_taking(held));
+        }
 
         // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.
         let mut unlinked = BTreeMap::<_, Vec<_>>::new();
@@ -126,11 +175,10 @@ impl Till {
             unlinked.entry(taking.amount).or_default().push(taking);
         }
         let bears = |taking: &Taking, number: SaleNumber| {
-            Certificate::from_bytes(&taking.certificate, charter).is_ok_and(|it| {
+            Certificate::from_stored(&taking.certificate, charter).is_ok_and(|it| {
                 it.order_of(taking.payer, taking.seq).is_some_and(|(_, order)| number.is_borne_by(order))
             })
         };
-        let own = wallet.purses.iter().find(|purse| purse.member == seller);
         for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
             let newest_first = unlinked.get(&sale.amount).into_iter().flatten().rev();
             let mut since = newest_first.take_while(|taking| sale.opening.tick <= wallet.arrival(taking).0);
@@ -171,54 +219,49 @@ impl Till {
             is_recovered: recovered_from(&taking).is_some(),
             taking,
             sale: None,
+            for_sale: None,
+            is_only_received: false,
+            refund_of: None,
+            made_on: None,
             payers_note: String::new(),
         };
         let mut paid: Vec<_> = takings.into_iter().map(unlinked).collect();
+        // What has come for each sale that any payment was made for.
+        let mut sums = BTreeMap::<SaleNumber, i128>::new();
+        let is_paid =
+            |sums: &BTreeMap<_, _>, sale: &Sale| sums.get(&sale.number) >= Some(&i128::from(sale.amount));
+        let mut in_hand = Vec::new();
         for linked in links {
-            let named = linked.memo.sale.and_then(|number| unpaid.get_mut(&number));
+            let named = linked.sale().and_then(|number| unpaid.get_mut(&number));
             let named = named.filter(|it| it.sale.is_named_by(&linked));
             if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
                 let (date, stamp) = (recovered_from(&paid.taking), stamp_of(&paid.taking));
                 match named {
-                    Some(it) if it.sale.opening.is_paid_by(&linked, date, stamp) => {
-                        let number = it.sale.number;
-                        (paid.sale, paid.is_recovered) = (unpaid.remove(&number).map(|it| it.sale), false);
+                    Some(Unpaid { sale, .. }) if sale.opening.is_paid_by(&linked, date, stamp) => {
+                        let was_paid = is_paid(&sums, sale);
+                        *sums.entry(sale.number).or_default() += linked.order.amount();
+                        paid.sale = (!was_paid && is_paid(&sums, sale)).then(|| sale.clone());
+                        (paid.for_sale, paid.is_recovered) = (Some(sale.number), false);
+                        paid.is_only_received = sale.opening.goes_by_stamps();
                     }
                     Some(it) => it.may_be_paid |= it.sale.opening.may_be_paid_by(&linked),
                     None => {}
                 }
-                paid.payers_note = linked.memo.note;
+                (paid.refund_of, paid.payers_note) = (linked.memo.paid_for.refund_of(), linked.memo.note);
             } else if let Some(waiting) = named {
-                waiting.order_from = Some(linked.order.payer);
+                in_hand.push((waiting.sale.number, linked.order));
+            }
+        }
+        // An order that would leave some of the price unpaid must not look like one that settles it.
+        for (number, order) in in_hand {
+            let sum = sums.get(&number).unwrap_or(&0) + order.amount();
+            if let Some(waiting) = unpaid.get_mut(&number).filter(|it| sum >= it.sale.amount.into()) {
+                waiting.order_from = Some(order.payer);
             }
         }
         let mut unpaid: Vec<_> = unpaid.into_values().collect();
-        unpaid.retain(|it| whole_from <= Some(it.sale.opening.tick));
+        unpaid.retain(|it| !is_paid(&sums, &it.sale) && whole_from <= Some(it.sale.opening.tick));
         unpaid.sort_by_key(|it| it.sale.age());
         Self { paid, unpaid }
-    }
-}
-
-/// A refund is an ordinary payment whose id follows from the taking, so that it can be made only once.
-/// Returns the refund that is pending or completed, or else the id for the next try. `payments` are the household's.
-pub fn refund_of<'a>(
-    taking: &Taking,
-    payments: &'a BTreeMap<RequestId, Payment>,
-) -> Result<&'a Payment, RequestId> {
-    let mut tries = blake3::Hasher::new_derive_key("harrow 2027 refund")
-        .update(&taking.payer.0.to_le_bytes())
-        .update(&taking.seq.to_le_bytes())
-        .finalize_xof();
-    loop {
-        let mut bytes = [0; 8];
-        tries.fill(&mut bytes);
-        let id = RequestId(u64::from_le_bytes(bytes) >> 11);
-        let payment = payments.get(&id).ok_or(id)?;
-        // A housemate can work the id out, and use it first.
-        if payment.purchase.payer == taking.payee
-            && matches!(payment.outcome, None | Some(Outcome::Completed))
-        {
-            return Ok(payment);
-        }
     }
 }

@@ -7,12 +7,9 @@
 //! So it is at a till that may share its key with a lost handset, which holds takings of its own. That one may know of no
 //! other, so an order that bears a challenge pays no sale that is not one.
 //!
-//! There are two exceptions. So many stalls are switched on just before a market that their marks would jam it. So while
-//! the air is busy, a disk that is only unchecked, with no sign of being old, goes by the certificate's stamp. Of one whose
-//! stamp does not fit, it says that it cannot tell.
-//!
-//! One busy stall's marks would jam a large market too. So there a replacement also goes by stamps, and takes none that is as
-//! early as a certificate which its statements counted. It then has no guard against a lost handset that is still a till.
+//! Challenges at many stalls, or at one busy stall, would jam a market. So while the air is busy, a till that is only
+//! unchecked asks for none, and at a large market nor does a replacement. They go by the certificate's stamp, which a
+//! cheat can set ahead. Such a sale is never called paid: its payment is only *received*. See [`SaleOpening::goes_by_stamps`].
 
 use alloc::collections::BTreeMap;
 
@@ -90,7 +87,7 @@ impl SaleOpening {
         let is_since = |started_on| recovered_from.is_none_or(|date| started_on <= date);
         let is_unseen = match self.memory {
             Memory::Whole => true,
-            Memory::InDoubt => linked.memo.sale.is_some_and(|number| number.is_borne_by(&linked.order)),
+            Memory::InDoubt => linked.sale().is_some_and(|number| number.is_borne_by(&linked.order)),
             Memory::Unchecked(started_on) => is_since(started_on),
             Memory::Lacking { started_on, until } => is_since(started_on) && until < stamp,
         };
@@ -102,6 +99,7 @@ impl SaleOpening {
         self.goes_by_stamps() && self.precedes(linked)
     }
 
+    /// If so, the till cannot prove that a payment is new to the account, and must not call the sale paid.
     pub fn goes_by_stamps(self) -> bool {
         matches!(self.memory, Memory::Unchecked(_) | Memory::Lacking { .. })
     }

@@ -30,7 +30,9 @@ use super::sales::{Memory, SaleOpening, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
 use crate::message::{Message, Nonce, reminder_tag, return_in};
-use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Verified};
+use crate::papers::{
+    Certificate, Order, PaidFor, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Verified,
+};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn, earliest};
 
@@ -117,6 +119,11 @@ impl Till {
         self.ticker.next
     }
 
+    /// The first since the start.
+    pub fn first_tick(&self) -> Tick {
+        self.ticker.first
+    }
+
     /// `spares_marks` if so many would jam the market that even a replacement asks for none.
     pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool, spares_marks: bool) -> SaleOpening {
         let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
@@ -126,7 +133,7 @@ impl Till {
         let started_on = self.today.started_on(turn.now, turn.carrier);
         let memory = if may_have_rival && !spares_marks {
             Memory::InDoubt
-        } else if self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
+        } else if !may_have_rival && self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
             Memory::Whole
         } else if may_lack_takings || can_afford_marks {
             // A stamp that a cheat has set ahead would rule out every honest one.
@@ -246,6 +253,9 @@ impl Till {
         let (certificate, member) = (heard.certificate, self.member);
         let mut is_paid = false;
         for (place, order) in certificate.batch.orders.iter().enumerate() {
+            if self.links.holds_rival_of(order) && certificate.certifies(place) && heard.is_genuine(turn) {
+                self.links.remove(turn.writes(), order.payer, order.seq);
+            }
             if self.is_guest || order.payment().is_none_or(|(payee, _)| payee != member) {
                 continue;
             }
@@ -285,7 +295,10 @@ impl Till {
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &AgreementKey, order: &Order, link: &SaleLink) {
         let Some((mut memo, head)) = link.check(order, secret, turn.charter) else { return };
         // It may pay the sale that it was signed for at another handset with this key.
-        memo.sale.take_if(|sale| !sale.is_challenge() && SaleNumber::is_any_borne_by(order));
+        if memo.paid_for.sale().is_some_and(|sale| !sale.is_challenge()) && SaleNumber::is_any_borne_by(order)
+        {
+            memo.paid_for = PaidFor::Anything;
+        }
         let is_true = |it: Certificate| {
             it.order_of(order.payer, order.seq).is_some_and(|(_, it)| it == order)
                 && is_borne_out(&it, order, head)

@@ -1,4 +1,4 @@
-//! Which takings count in the day's total, at a till that may be shown old ones again.
+//! Which takings were made since the start, at a till that may be shown old ones again.
 //!
 //! It holds the stamp against the date by radio, which the clerk took it from, and never against its own clock.
 //! No refund rests on that, and no sale but those that `sales.rs` excepts.
@@ -19,7 +19,7 @@ pub const STAMP_LEAD_MAX: Duration = Duration::from_secs(300);
 /// The date has not moved if it is this close to what it was.
 const DRIFT_MAX: Duration = Duration::from_secs(30);
 /// Relays that are coming to one date pass through a few others.
-const DATES_KEPT: usize = 4;
+pub const DATES_KEPT: usize = 4;
 
 pub struct Today {
     started_at: Time,

@@ -4,7 +4,8 @@ use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
-    ClosedBooks, Closing, Deed, Figures, Order, Record, SignedOrder, Stamp, Statement, Submission,
+    Certificate, ClosedBooks, Closing, Deed, Figures, Order, Record, SignedOrder, Stamp, Statement,
+    Submission,
 };
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};

@@ -119,6 +119,7 @@ struct Network {
     piece_bytes: usize,
     clock_lag: Duration,
     date_set_back: Duration,
+    is_date_known: bool,
 }
 
 impl Carrier for Network {
@@ -144,6 +145,10 @@ impl Carrier for Network {
 
     fn date(&self, reading: Time) -> Time {
         reading + self.clock_lag - self.date_set_back
+    }
+
+    fn knows_date(&self) -> bool {
+        self.is_date_known
     }
 
     fn reserve(&self) -> Duration {
@@ -192,6 +197,8 @@ pub struct Exchange {
     pub clock_lags: BTreeMap<Address, Duration>,
     /// How far a cheat has set the date by radio back, for everyone.
     pub date_set_back: Duration,
+    /// Whether a relay has borne the date out.
+    pub is_date_known: bool,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -235,6 +242,7 @@ impl Exchange {
             piece_bytes: 180,
             clock_lags: BTreeMap::new(),
             date_set_back: Duration::ZERO,
+            is_date_known: true,
             disks: BTreeMap::new(),
             said: Vec::new(),
             notices: Vec::new(),
@@ -338,6 +346,7 @@ impl Exchange {
                 piece_bytes: self.piece_bytes,
                 clock_lag,
                 date_set_back: self.date_set_back,
+                is_date_known: self.is_date_known,
             },
             dice,
             effects: &mut effects,
@@ -395,23 +404,58 @@ impl Exchange {
         answer.map(|()| request)
     }
 
+    pub fn with_wallet<T>(&mut self, member: MemberId, act: impl FnOnce(&mut Wallet, &mut Turn) -> T) -> T {
+        let mut answer = None;
+        self.with_machine(handset(member), |machine, turn| answer = Some(act(machine.wallet(), turn)));
+        answer.unwrap()
+    }
+
+    /// The balance lacks a payment that became final after `paid_from`. It must say that it is older than that, and a
+    /// check must bring it up to the `truth`.
+    pub fn assert_balance_is_dated(&mut self, member: MemberId, paid_from: Time, truth: i128) {
+        assert_ne!(self.balance(member), truth);
+        assert!(
+            self.wallet(member).balance_checked_at(member) <= Some(paid_from),
+            "a stale balance is called current"
+        );
+        let asked_at = self.now;
+        self.with_wallet(member, |wallet, turn| wallet.check_balance(turn, member));
+        self.wait_s(600);
+        assert_eq!(self.balance(member), truth);
+        assert!(self.wallet(member).balance_checked_at(member) >= Some(asked_at));
+    }
+
     /// As a till would, with a number whose random part is 7.
     pub fn open_sale(&mut self, seller: MemberId) -> (SaleOpening, SaleNumber) {
-        let mut opening = None;
-        self.with_machine(handset(seller), |machine, turn| {
-            opening = machine.wallet().open_sale(turn, seller);
-        });
-        let opening = opening.unwrap();
+        let opening = self.with_wallet(seller, |wallet, turn| wallet.open_sale(turn, seller)).unwrap();
         (opening, opening.number(7))
     }
 
-    /// Whether the till shows a sale of this price as paid, or `None` where it says that it cannot tell.
+    /// Whether the till shows a sale of this price as paid or received, or `None` where it says that it cannot tell.
     pub fn verdict_on(
+        &mut self,
+        seller: MemberId,
+        sale: (SaleOpening, SaleNumber),
+        price: u64,
+    ) -> Option<bool> {
+        match self.till_with(seller, sale, price).unpaid.first() {
+            Some(unpaid) => (!unpaid.may_be_paid).then_some(false),
+            None => Some(true),
+        }
+    }
+
+    /// Whether it shows it as paid, and not merely as received.
+    pub fn is_sale_proven(&mut self, seller: MemberId, sale: (SaleOpening, SaleNumber), price: u64) -> bool {
+        self.till_with(seller, sale, price).paid.iter().any(|it| it.sale.is_some() && !it.is_only_received)
+    }
+
+    /// The till, if this is its only sale.
+    pub fn till_with(
         &mut self,
         seller: MemberId,
         (opening, number): (SaleOpening, SaleNumber),
         price: u64,
-    ) -> Option<bool> {
+    ) -> Till {
         let sale = Sale {
             id: RequestId(0),
             number,
@@ -425,10 +469,7 @@ impl Exchange {
             cancelled_at: None,
         };
         let charter = self.charter.clone();
-        match Till::of(self.wallet(seller), seller, vec![sale], &charter).unpaid.first() {
-            Some(unpaid) => (!unpaid.may_be_paid).then_some(false),
-            None => Some(true),
-        }
+        Till::of(self.wallet(seller), seller, vec![sale], &charter)
     }
 
     /// At any price.

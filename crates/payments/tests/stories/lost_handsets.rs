@@ -408,22 +408,19 @@ fn after_the_lost_handset_was_paid() -> Exchange {
 }
 
 #[test]
-#[should_panic(expected = "a stale balance is called checked")]
-fn a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_paid() {
+fn a_replacements_balance_is_dated_before_the_lost_handset_was_paid_and_a_check_finds_the_payment() {
     let mut exchange = after_the_lost_handset_was_paid();
-    let is_stale = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) != -950;
-    assert!(!is_stale, "a stale balance is called checked");
+    exchange.assert_balance_is_dated(ANN, exchange.now - Duration::from_secs(300), -950);
 }
 
 /// The replacement hears exactly the same as if the lost handset had paid nothing.
 #[test]
-#[should_panic(expected = "a stale balance is called checked")]
-fn a_replacements_balance_is_not_called_checked_with_a_new_taking_and_without_the_lost_handsets_payment() {
+fn a_new_taking_does_not_date_a_replacements_balance_after_the_lost_handsets_payment() {
     let mut exchange = after_the_lost_handset_paid_its_own_member();
+    let paid_from = exchange.now - Duration::from_secs(1200);
     exchange.pay(CAT, ANN, 50);
     exchange.wait_s(60);
-    let is_false = exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 50;
-    assert!(!is_false, "a stale balance is called checked");
+    exchange.assert_balance_is_dated(ANN, paid_from, 30);
 }
 
 /// Ann's replacement is back in reach. Meanwhile the lost handset has paid Ben 20, and then herself 5,000.

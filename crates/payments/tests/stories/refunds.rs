@@ -333,3 +333,51 @@ fn nor_if_an_earlier_version_was_that_guest() {
     let new = exchange.key_in(handset(ANN), purchase(ANN, BEN, 450, PaidFor::Refund(1)));
     assert!(new.is_ok(), "a new taking cannot be refunded");
 }
+
+fn refund_part(exchange: &mut Exchange, sum: u64) -> Result<RequestId, PayError> {
+    exchange.key_in(handset(BEN), purchase(BEN, ANN, sum, PaidFor::Refund(0)))
+}
+
+#[test]
+fn the_refunds_of_a_payment_add_up_to_its_sum_and_no_more() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 1200);
+    exchange.wait_s(60);
+    for _ in 0..2 {
+        refund_part(&mut exchange, 200).unwrap();
+        exchange.wait_s(60);
+    }
+    assert_eq!(exchange.balance(ANN), -800);
+    assert_eq!(refund_part(&mut exchange, 801), Err(PayError::RefundTooLarge));
+
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    let pending = refund_part(&mut exchange, 800).unwrap();
+    assert_eq!(refund_part(&mut exchange, 1), Err(PayError::RefundTooLarge));
+    exchange.wait_s(60);
+    exchange.release(BEN, pending);
+    exchange.settle();
+    assert_eq!(exchange.outcome(pending), Some(Released));
+    refund_part(&mut exchange, 800).unwrap();
+    exchange.settle();
+    assert_eq!(exchange.balance(ANN), 0);
+}
+
+#[test]
+fn part_refunds_do_not_pass_the_sum_though_the_till_has_forgotten_one() {
+    for (is_marked, sum) in [(false, 600), (true, 600), (false, 1000), (true, 1000)] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, BEN, 1200);
+        exchange.wait_s(60);
+        refund_part(&mut exchange, 200).unwrap();
+        let mut backup = exchange.disks[&handset(BEN)].clone();
+        refund_part(&mut exchange, 600).unwrap();
+        exchange.settle();
+        if is_marked {
+            mark_as_restored(&mut backup).unwrap();
+        }
+        exchange.restart_from(handset(BEN), backup);
+        let third = refund_part(&mut exchange, sum).unwrap();
+        exchange.settle();
+        assert_eq!((exchange.outcome(third), exchange.balance(ANN)), (Some(Released), -400));
+    }
+}

@@ -380,15 +380,25 @@ fn copies_of_another_wards_payments_do_not_crowd_out_a_reminder() {
 
 /// The payee hears nothing until then, exactly as if nobody had paid.
 #[test]
-#[should_panic(expected = "a stale balance is called checked")]
-fn a_balance_is_not_called_checked_before_the_first_reminder() {
+fn a_balance_that_lacks_a_dead_payers_payment_is_dated_before_it_and_a_check_finds_it() {
     let mut exchange = Exchange::new();
+    let paid_from = exchange.now;
     orphan_payment(&mut exchange, BEN);
-    exchange.heal();
+    exchange.lose(|_, _, message| matches!(message, Message::Remind { .. }));
     exchange.wait_s(600);
-    let is_stale = exchange.balance(BEN) != 1100;
-    assert!(
-        !(is_stale && exchange.is_balance_checked(handset(BEN), BEN)),
-        "a stale balance is called checked"
-    );
+    exchange.assert_balance_is_dated(BEN, paid_from, 1100);
+}
+
+#[test]
+fn a_check_that_is_asked_for_in_a_crowd_waits_for_it_to_go() {
+    let mut exchange = Exchange::new();
+    exchange.market = Some(0.0);
+    exchange.with_wallet(BEN, |wallet, turn| wallet.check_balance(turn, BEN));
+    exchange.wait_s(3600);
+    assert!(exchange.said.iter().all(|(from, ..)| *from != handset(BEN)));
+    assert!(exchange.wallet(BEN).is_checking_balance(BEN));
+    let quiet_from = exchange.now;
+    exchange.market = None;
+    exchange.wait_s(900);
+    assert!(exchange.wallet(BEN).balance_checked_at(BEN) >= Some(quiet_from));
 }

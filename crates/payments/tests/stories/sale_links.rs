@@ -18,7 +18,7 @@ fn anns_order(seq: u32) -> Order {
 }
 
 fn memo(sale: u16, note: &str) -> Memo {
-    Memo { sale: Some(SaleNumber(sale)), note: note.into() }
+    Memo { paid_for: PaidFor::Sale(SaleNumber(sale)), note: note.into() }
 }
 
 fn buy(exchange: &mut Exchange, device: Address, sale: u16) -> RequestId {
@@ -35,7 +35,7 @@ fn tell(exchange: &mut Exchange, order: Order, sale: u16) {
 /// Of each link at the vendor's till: the order's number, the sale, and whether the order is certified.
 fn links(exchange: &mut Exchange) -> Vec<(u32, u16, bool)> {
     let linked = exchange.wallet(VENDOR).linked_orders(VENDOR).into_iter();
-    linked.map(|it| (it.order.seq, it.memo.sale.unwrap().0, it.certified.is_some())).collect()
+    linked.map(|it| (it.order.seq, it.sale().unwrap().0, it.certified.is_some())).collect()
 }
 
 fn is_link(message: &Message) -> bool {
@@ -132,7 +132,7 @@ fn a_note_reaches_the_payee_and_a_payment_with_nothing_to_say_sends_no_link() {
     exchange.key_in(handset(ANN), noted).unwrap();
     exchange.settle();
     let linked = exchange.wallet(VENDOR).linked_orders(VENDOR);
-    assert_eq!(linked[0].memo, Memo { sale: None, note: "for the eggs".into() });
+    assert_eq!(linked[0].memo, Memo { paid_for: PaidFor::Anything, note: "for the eggs".into() });
 }
 
 #[test]
@@ -217,7 +217,7 @@ fn open_sale_among(exchange: &mut Exchange, seller: MemberId, is_busy: bool) -> 
 }
 
 /// The till's disk is put back to before Ann's payment, and nobody tells it. She then ties that payment to a new sale.
-fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64, is_busy: bool) -> bool {
+fn cheat_an_unchecked_old_disk(stamp_ahead_s: u64, is_busy: bool) -> (Exchange, (SaleOpening, SaleNumber)) {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     exchange.pay(BEN, VENDOR, 1);
@@ -241,6 +241,11 @@ fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64, is_busy: b
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(60);
     assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    (exchange, sale)
+}
+
+fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64, is_busy: bool) -> bool {
+    let (mut exchange, sale) = cheat_an_unchecked_old_disk(stamp_ahead_s, is_busy);
     exchange.is_sale_paid(VENDOR, sale)
 }
 
@@ -256,9 +261,9 @@ fn while_the_air_is_quiet_an_unchecked_till_takes_no_old_payment_whatever_its_st
 }
 
 #[test]
-#[should_panic(expected = "an old payment paid a new sale")]
-fn nor_does_a_busy_unchecked_till_take_one_whose_stamp_was_set_ahead_to_just_after_its_start() {
-    assert!(!does_an_unchecked_old_disk_take_an_old_payment(300, true), "an old payment paid a new sale");
+fn a_busy_unchecked_till_does_not_call_a_sale_paid_by_an_old_payment_stamped_just_after_its_start() {
+    let (mut exchange, sale) = cheat_an_unchecked_old_disk(300, true);
+    assert!(!exchange.is_sale_proven(VENDOR, sale, 450), "an old payment paid a new sale");
 }
 
 /// Ben's till has been on for ten minutes, and is not checked. Ann pays its sale, and the certificate is held up while
@@ -653,8 +658,7 @@ fn nor_if_it_was_restarted_while_its_statement_had_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "one payment paid a sale at each")]
-fn nor_one_that_the_lost_handset_is_taking_at_the_same_market() {
+fn a_lost_till_and_its_replacement_at_one_market_do_not_both_call_a_sale_paid_by_one_payment() {
     let (mut exchange, till) = (Exchange::with_market(150), handset(VENDOR));
     exchange.switch_off(handset(ANN));
     let lost = exchange.pause(till);
@@ -664,9 +668,10 @@ fn nor_one_that_the_lost_handset_is_taking_at_the_same_market() {
     let verdicts = [exchange.pause(till), lost].map(|handset_in_use| {
         exchange.resume(handset_in_use);
         let sale = open_sale_among(&mut exchange, VENDOR, true);
-        verdict_on_anns(&mut exchange, 0, show.clone(), sale)
+        verdict_on_anns(&mut exchange, 0, show.clone(), sale);
+        exchange.is_sale_proven(VENDOR, sale, 450)
     });
-    assert_ne!(verdicts, [Some(true); 2], "one payment paid a sale at each");
+    assert_eq!(verdicts, [false, true], "one payment paid a sale at each");
 }
 
 #[test]

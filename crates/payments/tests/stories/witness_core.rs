@@ -1,13 +1,15 @@
 //! The core alone, called as a careless transport might call it.
 
 use harrow_base::disk::{Disk, Writes};
-use harrow_base::{Duration, Start, Time};
+use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::Context;
-use harrow_ledger::papers::{Closing, DAY, Marks, Opening, Order, Seats, Stamp, Submission, Tally, Verified};
+use harrow_ledger::papers::{DAY, Marks, Opening, Order, Seats, Stamp, Submission, Tally, Verified};
+use harrow_ledger::wallet::Notice;
 use harrow_ledger::witness::{LOG_END, WitnessCore};
+use rand::SeedableRng;
 
 use crate::cheats::order;
 use crate::exchange::*;
@@ -16,8 +18,20 @@ use crate::stewards_word::{WORDS, amend, exchange};
 /// Late enough for a closing.
 const NOW: Time = Time::from_secs(10 * DAY.as_secs());
 
-fn context<'a>(charter: &'a Charter, writes: &'a mut Writes) -> Context<'a> {
-    Context { now: NOW, date: NOW, charter, verifier: &Pairings, writes }
+struct Scratch {
+    dice: Dice,
+    writes: Writes,
+    notices: Vec<Notice>,
+}
+
+impl Scratch {
+    fn new() -> Self {
+        Self { dice: Dice::seed_from_u64(1), writes: Writes::default(), notices: Vec::new() }
+    }
+}
+
+fn context<'a>(charter: &'a Charter, Scratch { dice, writes, notices }: &'a mut Scratch) -> Context<'a> {
+    Context { now: NOW, date: NOW, has_date: true, charter, verifier: &Pairings, dice, writes, notices }
 }
 
 fn first_witness(context: &mut Context, of: MemberId, disk: &Disk, start: Start) -> WitnessCore {
@@ -43,8 +57,8 @@ fn votes(core: &mut WitnessCore, context: &mut Context, submission: &Verified<Su
 
 /// Whether it signs a vote, a report, a statement and a closing that are for Ann's ward.
 fn what_it_signs(of: MemberId, start: Start) -> [bool; 4] {
-    let (charter, writes) = (&charter(), &mut Writes::default());
-    let context = &mut context(charter, writes);
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
+    let context = &mut context(charter, scratch);
     let drafter = first_witness(context, ANN, &Disk::new(), Start::Founding);
     let mut statement = drafter.draft_statement(ANN, 0, Marks::default(), charter);
     let mut closing = drafter.draft_closing(context, true).unwrap().closing;
@@ -73,9 +87,9 @@ fn a_witness_signs_nothing_for_another_ward() {
 
 #[test]
 fn a_waking_witness_gives_no_figure_to_a_handset_or_an_auditor() {
-    let (charter, writes) = (&charter(), &mut Writes::default());
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
     for (start, is_awake) in [(Start::Founding, true), (Start::Restart, false)] {
-        let core = first_witness(&mut context(charter, writes), ANN, &Disk::new(), start);
+        let core = first_witness(&mut context(charter, scratch), ANN, &Disk::new(), start);
         let given = [
             core.paid_or_voted(ANN).is_some(),
             core.numbers_used(ANN).is_some(),
@@ -88,8 +102,8 @@ fn a_waking_witness_gives_no_figure_to_a_handset_or_an_auditor() {
 
 #[test]
 fn giving_up_on_every_peer_does_not_wake_a_witness() {
-    let (charter, writes) = (&charter(), &mut Writes::default());
-    let context = &mut context(charter, writes);
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
+    let context = &mut context(charter, scratch);
     let mut core = first_witness(context, ANN, &Disk::new(), Start::Restart);
     for wait in [Duration::ZERO, DAY * 1000] {
         context.now = NOW + wait;
@@ -101,11 +115,11 @@ fn giving_up_on_every_peer_does_not_wake_a_witness() {
 fn the_writes_of_a_vote_hold_the_lock_that_turns_down_a_rival() {
     let (charter, mut disk) = (&charter(), Disk::new());
     let voted = [BEN, CAT, BEN].map(|payee| {
-        let mut writes = Writes::default();
-        let context = &mut context(charter, &mut writes);
+        let mut scratch = Scratch::new();
+        let context = &mut context(charter, &mut scratch);
         let mut core = first_witness(context, ANN, &disk, Start::Founding);
         let has_voted = votes(&mut core, context, &submission(order(ANN, 0, payee, 100), charter));
-        writes.apply_to(&mut disk);
+        scratch.writes.apply_to(&mut disk);
         has_voted
     });
     assert_eq!(voted, [true, false, true]);
@@ -119,8 +133,8 @@ fn a_paper_that_was_verified_before_its_key_was_moved_gets_no_signature() {
     let proof = Move::sign(ANN, 1, &WORDS, &exchange.charter);
     amend(&mut exchange, Change::Move(proof), &[]);
 
-    let writes = &mut Writes::default();
-    let context = &mut context(&exchange.charter, writes);
+    let scratch = &mut Scratch::new();
+    let context = &mut context(&exchange.charter, scratch);
     let mut core = first_witness(context, ANN, &Disk::new(), Start::Founding);
     assert!(!votes(&mut core, context, &submission));
     assert!(!core.promise(context, opening.as_ref(), &mut None));

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use harrow_base::RequestId;
 use harrow_base::disk::Writes;
 use harrow_charter::MemberId;
-use harrow_node::pairing::{SALES, Sale, Till, free_number, refund_of};
-use harrow_node::{PaidFor, Purchase, Request};
+use harrow_node::pairing::{SALES, Sale, Till, free_number};
+use harrow_node::{PaidFor, Purchase, Refunds, Request};
 use harrow_scenario::{Action, Event, NodeId};
 use rand::Rng;
 
@@ -24,8 +24,6 @@ pub struct Trade {
     pub purchases: Vec<RequestId>,
     /// The refunds that were keyed in.
     pub refunds: Vec<Event>,
-    /// A till that has forgotten a refund gives the next the same id, and a record needs a new one. This leads back.
-    tills_ids: BTreeMap<RequestId, RequestId>,
 }
 
 impl<W: Watcher> Simulation<'_, W> {
@@ -88,17 +86,14 @@ impl<W: Watcher> Simulation<'_, W> {
         let takings = self.handset(node).map(|handset| handset.takings()).unwrap_or_default();
         for taking in takings.iter().filter(|it| (it.payee, it.payer) == (seller, customer)) {
             let Some(Machine::Handset(handset)) = self.stations[node.index()].running() else { return };
-            let ids = &self.trade.tills_ids;
-            let payments = handset.payments().into_iter().filter_map(|it| Some((*ids.get(&it.request)?, it)));
-            let Err(tills_id) = refund_of(taking, &payments.collect()) else { continue };
-            if handset.may_have_refunded(taking) {
+            if !Refunds::among(handset.payments()).of(taking).is_empty() || handset.may_have_refunded(taking)
+            {
                 continue;
             }
             let (id, paid_for) = (RequestId(self.trade.refunds.len() as u64), PaidFor::Refund(taking.seq));
             let (amount, note) = (taking.amount, "Refund".into());
             let request =
                 Request::Pay(id, Purchase { payer: seller, payee: customer, amount, note, paid_for });
-            self.trade.tills_ids.insert(id, tills_id);
             self.trade.refunds.push(Event { at: self.now, action: Action::Request(node, request.clone()) });
             self.stations[node.index()].waiting.push_back(request);
             self.key_in(node);

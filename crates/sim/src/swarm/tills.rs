@@ -92,12 +92,12 @@ fn has_odd_stamp(simulation: &Simulation<impl Watcher>, till: NodeId, sale: &Sal
     let links = handset.map(|it| it.linked_orders(sale.seller)).unwrap_or_default();
     let names_it = |taking: &Taking| {
         links.iter().any(|it| {
-            (it.order.payer, it.order.seq, it.memo.sale) == (taking.payer, taking.seq, Some(sale.number))
+            (it.order.payer, it.order.seq, it.sale()) == (taking.payer, taking.seq, Some(sale.number))
         })
     };
-    simulation
-        .till(sale.seller)
-        .is_some_and(|till| till.paid.iter().any(|it| it.is_recovered && names_it(&it.taking)))
+    simulation.till(sale.seller).is_some_and(|till| {
+        till.paid.iter().any(|it| (it.is_recovered || it.made_on.is_some()) && names_it(&it.taking))
+    })
 }
 
 /// How a till showed a sale.

@@ -1,10 +1,14 @@
 //! The JSON of the till.
 
+use std::collections::BTreeMap;
+
 use harrow_charter::Charter;
 use harrow_node::pairing::{Paid, Unpaid};
+use harrow_node::{Handset, Refunds, SaleNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{Payment, Taking, name};
+use crate::api::account::{is_spent, sum};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,8 +27,18 @@ pub struct NewSale {
 pub struct NewRefund {
     pub payer: String,
     pub seq: u32,
-    /// All of it, unless this says less.
+    /// All that is left of it, unless this says less.
     pub amount: Option<u64>,
+    /// Tells a further refund from a repeat of an earlier one.
+    pub id: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refund {
+    #[serde(flatten)]
+    pub payment: Payment,
+    /// It had been asked for before, and nothing more is paid.
+    pub repeated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +46,18 @@ pub struct NewRefund {
 pub enum SaleState {
     Waiting,
     Paid,
+    /// The till holds a final payment for it, and cannot prove that the account had not had that payment before.
+    Received,
     Cancelled,
+}
+
+/// One of the payments that were made for a sale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SalePayment {
+    pub customer: String,
+    pub seq: u32,
+    pub amount: u64,
+    pub refunded: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,7 +66,15 @@ pub struct Sale {
     pub id: Option<u64>,
     /// What the payer gives as `sale`.
     pub number: Option<u16>,
+    /// The price, but in the till's list of payments the sum of that payment.
     pub amount: u64,
+    pub price: Option<u64>,
+    /// The number of the sale that this payment was made for, even if it was too little or came second.
+    pub for_sale: Option<u16>,
+    /// All that were made for that sale, oldest first.
+    pub payments: Vec<SalePayment>,
+    /// It was cancelled or had lapsed, whether or not it has been paid since.
+    pub was_cancelled: bool,
     /// Who paid, or else who was asked.
     pub customer: Option<String>,
     pub note: String,
@@ -55,47 +88,117 @@ pub struct Sale {
     pub may_be_paid: bool,
     /// It was made before the handset started and pays no sale, so it may be an old payment that was forgotten.
     pub recovered: bool,
+    /// When it was made, if that was before the handset started and it is for no sale.
+    pub made_s: Option<f64>,
     pub seq: Option<u32>,
-    pub refund: Option<Payment>,
+    #[serde(flatten)]
+    pub refunding: Refunding,
 }
 
-impl Sale {
-    pub fn unpaid(
-        charter: &Charter,
-        Unpaid { sale, order_from, may_be_paid }: &Unpaid,
-        is_open: bool,
-    ) -> Self {
+/// How much of a taking has been given back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Refunding {
+    /// Those that were not refused or released, oldest first.
+    pub refunds: Vec<Payment>,
+    /// The latest of them.
+    pub refund: Option<Payment>,
+    /// The sum of those whose money has moved.
+    pub refunded: u64,
+    /// What none of them covers.
+    pub refundable: u64,
+}
+
+impl Refunding {
+    fn new(charter: &Charter, refunds: &Refunds, paid: &Paid) -> Self {
+        let made = refunds.of(&paid.taking);
+        let forms = Vec::from_iter(made.iter().map(|refund| Payment::new(charter, refund.clone())));
         Self {
+            refund: forms.last().cloned(),
+            refunds: forms,
+            refunded: moved_by(made),
+            refundable: if paid.is_trade() { refunds.left_of(&paid.taking).hundredths() } else { 0 },
+        }
+    }
+}
+
+fn moved_by(refunds: &[harrow_node::Payment]) -> u64 {
+    sum(refunds.iter().filter(|refund| is_spent(refund))) as u64
+}
+
+fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
+    let received_on = handset.arrival(&paid.taking).1;
+    paid.made_on.map(|date| (paid.taking.received_at - received_on.since(date)).as_secs_f64())
+}
+
+/// Makes the forms of one till's sales and payments.
+pub struct SaleForms<'a> {
+    charter: &'a Charter,
+    by_sale: BTreeMap<SaleNumber, Vec<&'a Paid>>,
+    refunds: Refunds,
+}
+
+impl<'a> SaleForms<'a> {
+    pub fn new(charter: &'a Charter, paid: &'a [Paid], handset: &Handset) -> Self {
+        let mut by_sale = BTreeMap::<_, Vec<_>>::new();
+        for (number, paid) in paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))) {
+            by_sale.entry(number).or_default().push(paid);
+        }
+        Self { charter, by_sale, refunds: Refunds::among(handset.payments()) }
+    }
+
+    fn payments_for(&self, sale: SaleNumber) -> Vec<SalePayment> {
+        let form = |Paid { taking, .. }: &Paid| SalePayment {
+            customer: name(self.charter, taking.payer),
+            seq: taking.seq,
+            amount: taking.amount.hundredths(),
+            refunded: moved_by(self.refunds.of(taking)),
+        };
+        self.by_sale.get(&sale).into_iter().flatten().copied().map(form).collect()
+    }
+
+    pub fn unpaid(&self, Unpaid { sale, order_from, may_be_paid }: &Unpaid) -> Sale {
+        Sale {
             id: Some(sale.id.0),
             number: Some(sale.number.0),
             amount: sale.amount.hundredths(),
-            customer: sale.customer.map(|customer| name(charter, customer)),
+            price: Some(sale.amount.hundredths()),
+            for_sale: None,
+            payments: self.payments_for(sale.number),
+            was_cancelled: !sale.is_open(),
+            customer: sale.customer.map(|customer| name(self.charter, customer)),
             note: sale.note.clone(),
             at_s: sale.opened_at.as_secs_f64(),
-            state: if is_open { SaleState::Waiting } else { SaleState::Cancelled },
-            order_from: order_from.map(|payer| name(charter, payer)),
+            state: if sale.is_open() { SaleState::Waiting } else { SaleState::Cancelled },
+            order_from: order_from.map(|payer| name(self.charter, payer)),
             may_be_paid: *may_be_paid,
             recovered: false,
+            made_s: None,
             seq: None,
-            refund: None,
+            refunding: Refunding::default(),
         }
     }
 
-    pub fn paid(charter: &Charter, paid: &Paid, refund: Option<&harrow_node::Payment>) -> Self {
+    pub fn paid(&self, handset: &Handset, paid: &Paid) -> Sale {
         let (taking, sale) = (&paid.taking, paid.sale.as_ref());
-        Self {
+        Sale {
             id: sale.map(|sale| sale.id.0),
             number: sale.map(|sale| sale.number.0),
             amount: taking.amount.hundredths(),
-            customer: Some(name(charter, taking.payer)),
+            price: sale.map(|sale| sale.amount.hundredths()),
+            for_sale: paid.for_sale.map(|number| number.0),
+            payments: paid.for_sale.map(|number| self.payments_for(number)).unwrap_or_default(),
+            was_cancelled: sale.is_some_and(|sale| !sale.is_open()),
+            customer: Some(name(self.charter, taking.payer)),
             note: paid.note(),
             at_s: taking.received_at.as_secs_f64(),
-            state: SaleState::Paid,
+            state: if paid.is_only_received { SaleState::Received } else { SaleState::Paid },
             order_from: None,
-            may_be_paid: false,
+            may_be_paid: paid.is_only_received,
             recovered: paid.is_recovered,
+            made_s: made_s(handset, paid),
             seq: Some(taking.seq),
-            refund: refund.map(|refund| Payment::new(charter, refund.clone())),
+            refunding: Refunding::new(self.charter, &self.refunds, paid),
         }
     }
 }
@@ -110,6 +213,10 @@ pub struct Till {
     pub count: usize,
     pub total: i128,
     pub refunded: i128,
+    /// The handset may have no record of some of the day's takings or refunds.
+    pub may_be_incomplete: bool,
+    /// How many payments have come that are neither counted nor listed: refunds to the member, and their own.
+    pub not_trade: usize,
     pub waiting: Vec<Sale>,
     pub paid: Vec<Sale>,
 }
@@ -133,5 +240,25 @@ pub struct Receipt {
     /// The handset has forgotten some of its payments, and one may have been the refund.
     #[serde(default)]
     pub may_be_refunded: bool,
-    pub refund: Option<Payment>,
+    pub made_s: Option<f64>,
+    /// It is itself a refund, of the member's own payment at this number.
+    pub refund_of: Option<u32>,
+    #[serde(flatten)]
+    pub refunding: Refunding,
+}
+
+impl Receipt {
+    pub fn new(handset: &Handset, paid: Paid) -> Self {
+        let charter = handset.charter();
+        let refunding = Refunding::new(charter, &Refunds::among(handset.payments()), &paid);
+        Self {
+            exchange: charter.name.clone(),
+            recovered: paid.is_recovered,
+            may_be_refunded: refunding.refundable > 0 && handset.may_have_refunded(&paid.taking),
+            made_s: made_s(handset, &paid),
+            refund_of: paid.refund_of,
+            refunding,
+            taking: Taking::new(charter, paid.taking),
+        }
+    }
 }

@@ -169,7 +169,7 @@ impl Entry {
             Change::HandOver(ref to) => ("hand-over", name(charter.first_member(to.handset)), None),
         };
         let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };
-        let desk::Progress { witnesses, is_in_force: in_force } = desk.progress(amendment, charter);
+        let desk::Progress { witnesses, is_in_force: in_force, .. } = desk.progress(amendment, charter);
         let limit = limit.map(|limit| limit.hundredths());
         Self {
             number: amendment.number,

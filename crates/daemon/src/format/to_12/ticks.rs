@@ -56,7 +56,7 @@ pub fn rewrite(disk: &mut Disk) -> Result<(), Damaged> {
     for (key, mut linked) in LINKS.load::<Vec<_>>(disk)? {
         tick(key.0, linked.heard.0);
         // One that was dated before its sale's till had started keeps that date, and so still does not pay it.
-        let start = linked.memo.sale.and_then(|number| starts.get(&number).copied());
+        let start = linked.memo.paid_for.sale().and_then(|number| starts.get(&number).copied());
         if linked.certified.is_some() && linked.certified >= start {
             linked.certified = arrivals.get(&key).copied();
             LINKS.put(&mut writes, &key, &linked);

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Purse;
 use crate::message::{Message, Nonce, Sought, Unmarked};
-use crate::papers::{Certificate, Closing, DAY, Deed, Marks, Order, Record, Wire};
+use crate::papers::{Certificate, Closing, DAY, Deed, Marks, Order, Record};
 use crate::rules::Seq;
 use crate::turn::{Backoff, Turn};
 use crate::wallet::Heard;
@@ -320,7 +320,7 @@ impl Purse {
         let Some(drawer) = self.till.drawers.get(ward.index()) else { return };
         let mut is_in_doubt = drawer.held.has_archived(sought.order.payer, sought.order.seq);
         for (&(_, seq), held) in drawer.held.range((payer, seq)..=(payer, Seq::MAX)) {
-            let Ok(certificate) = Certificate::from_bytes(&held.taking.certificate, turn.charter) else {
+            let Ok(certificate) = Certificate::from_stored(&held.taking.certificate, turn.charter) else {
                 return;
             };
             let Some((_, &order)) = certificate.order_of(payer, seq) else { return };

@@ -83,7 +83,7 @@ impl Purse {
         now.since(borne_out_at.max(self.till.started_at))
     }
 
-    fn leases(&self) -> impl Iterator<Item = &Lease> {
+    pub(super) fn leases(&self) -> impl Iterator<Item = &Lease> {
         self.till.drawers.iter().map(|drawer| &drawer.lease).chain([&self.lookout.lease])
     }
 

@@ -3,9 +3,12 @@
 
 mod checking;
 mod closed;
+pub(super) mod day;
 mod gaps;
 mod lookout;
-mod refunds;
+mod recheck;
+pub(super) mod refunds;
+mod refusals;
 pub(super) mod restoring;
 mod rivals;
 mod settling;
@@ -31,7 +34,7 @@ use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::clerk::Handover;
-use super::client::{Outcome, PayError, Payment, Purchase, Terms, Waiting};
+use super::client::{Obstacle, Outcome, PayError, Payment, Purchase, Terms, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::till::Till;
@@ -70,6 +73,10 @@ pub struct Purse {
     telling: telling::Telling,
     pub(super) deliveries: Deliveries,
     pub till: Till,
+    days: day::Days,
+    obstacles: BTreeMap<RequestId, Obstacle>,
+    /// When to begin a check that the member has asked for.
+    recheck_at: Option<Time>,
     pub(super) evidence: Evidence,
     /// A guest has paid since the till's upper bounds were last forgotten.
     has_guest_paid: bool,
@@ -125,6 +132,9 @@ impl Purse {
             traces: closed::load_traces(member, disk)?,
             deliveries: Deliveries::new(turn.now, &payer),
             till,
+            days: day::Days::load(member, disk)?,
+            obstacles: refusals::load(member, disk)?,
+            recheck_at: None,
             evidence: Evidence::default(),
             payer,
             has_guest_paid: false,
@@ -176,7 +186,10 @@ impl Purse {
             return Err(PayError::TooManyPending);
         } else if self.may_refund_twice(&purchase) {
             return Err(PayError::MayBeRefunded);
+        } else if self.refunds_too_much(&purchase) {
+            return Err(PayError::RefundTooLarge);
         }
+        self.tend_day(turn);
         if self.is_guest {
             self.till.forget_ceilings();
         }
@@ -191,6 +204,7 @@ impl Purse {
             self.till.bounds(),
             self.fence_at.is_some(),
         );
+        self.note_obstacle(turn, request);
         self.short_cut.note_keyed_in(request);
         Ok(())
     }
@@ -203,6 +217,8 @@ impl Purse {
 
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        self.tend_day(turn);
+        self.tend_recheck(turn);
         self.tend_traces(turn);
         self.review_hold(turn, bustle);
         if self.payer.is_blank() {
@@ -234,6 +250,7 @@ impl Purse {
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.check.as_ref().map(Check::due),
             self.lookout.due,
+            self.recheck_at,
             attempt,
             self.trace_due(),
             self.telling.due(),
@@ -389,7 +406,18 @@ impl Purse {
             let is_overtaken =
                 outcome == Some(Outcome::Released) && self.payer.payments().overtaken.contains_key(&request);
             let (purchase, keyed_at, keyed_on) = (keyed.purchase.clone(), keyed.keyed_at, keyed.keyed_on);
-            Payment { request, purchase, keyed_at, keyed_on, outcome, waiting, is_overtaken }
+            let (is_release_asked, obstacle) = (keyed.wants_release, self.obstacles.get(&request).copied());
+            Payment {
+                request,
+                purchase,
+                keyed_at,
+                keyed_on,
+                outcome,
+                waiting,
+                is_overtaken,
+                is_release_asked,
+                obstacle,
+            }
         };
         self.payer.payments().oldest_first().into_iter().map(describe).collect()
     }

@@ -1,4 +1,4 @@
-//! A taking is refunded once, even by a handset that is blank, was restored from a backup, or shares its key with another.
+//! The refunds of a taking never pass its sum, even on a handset that is blank, was restored from a backup, or shares its key with another.
 //!
 //! On the air a refund is a payment like any other, so a handset that finds a payment which it did not make cannot tell
 //! whether that gave a taking back. It then refunds its payee only what `suspicion.rs` proves new. It need not know of
@@ -6,15 +6,44 @@
 //!
 //! A till does not suspect a guest's orders, so a guest makes no refund, whatever takings a backup has given it.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::{MemberId, WardId};
+use harrow_charter::{Amount, MemberId, WardId};
 
 use super::Purse;
+use crate::papers::PaidFor;
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::client::{PaidFor, Purchase};
+use crate::wallet::client::{Outcome, Payment, Purchase, Taking};
+
+/// The refunds that have moved money or still may, by the payee, payer and number of the taking that they give back.
+pub struct Refunds(BTreeMap<(MemberId, MemberId, Seq), Vec<Payment>>);
+
+impl Refunds {
+    pub fn among(payments: Vec<Payment>) -> Self {
+        let mut refunds = BTreeMap::<_, Vec<_>>::new();
+        for payment in payments.into_iter().filter(|it| matches!(it.outcome, None | Some(Outcome::Completed)))
+        {
+            if let Purchase { payer, payee, paid_for: PaidFor::Refund(seq), .. } = payment.purchase {
+                refunds.entry((payer, payee, seq)).or_default().push(payment);
+            }
+        }
+        Self(refunds)
+    }
+
+    /// Oldest first.
+    pub fn of(&self, taking: &Taking) -> &[Payment] {
+        self.0.get(&(taking.payee, taking.payer, taking.seq)).map_or(&[], Vec::as_slice)
+    }
+
+    /// What can still be refunded.
+    pub fn left_of(&self, taking: &Taking) -> Amount {
+        let given: u64 = self.of(taking).iter().map(|refund| refund.purchase.amount.hundredths()).sum();
+        taking.amount.hundredths().saturating_sub(given).try_into().unwrap_or(Amount::ZERO)
+    }
+}
 
 impl Purse {
     /// Whether a payment that this device has no record of may have been the refund of this taking.
@@ -24,6 +53,13 @@ impl Purse {
 
     pub(super) fn may_refund_twice(&self, purchase: &Purchase) -> bool {
         matches!(purchase.paid_for, PaidFor::Refund(seq) if self.may_have_refunded(purchase.payee, seq))
+    }
+
+    /// Whether it is a refund that would, with those that this device knows of, give back more than was paid.
+    pub(super) fn refunds_too_much(&self, purchase: &Purchase) -> bool {
+        let PaidFor::Refund(seq) = purchase.paid_for else { return false };
+        let refunds = Refunds::among(self.list_payments());
+        self.till.held(purchase.payee, seq).is_none_or(|held| purchase.amount > refunds.left_of(&held.taking))
     }
 
     /// The account has made a payment that was keyed in on a handset of the member's own, and is not on this disk.

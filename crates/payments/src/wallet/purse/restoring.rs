@@ -8,6 +8,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::wallet::restoring::{self, TABLES_BY_REQUEST};
 use harrow_ledger::wallet::{Labels, Taking, Tick};
 
+use super::day::DAYS;
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
 use crate::wallet::sales::TICKS;
@@ -52,6 +53,8 @@ pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
         let arrived = held.arrived.max(*next);
         *next = Tick(arrived.0 + 1);
         TICKS.put(&mut writes, &payee, next);
+        // The backup's ranges of ticks say nothing of another disk's takings.
+        DAYS.remove(&mut writes, &payee);
         match links.remove(&key) {
             Some(linked) => LINKS.put(
                 &mut writes,

@@ -18,6 +18,7 @@ impl Purse {
         heard: &Heard,
         bustle: &Bustle,
     ) -> bool {
+        self.tend_day(turn);
         // A receipt under a key that has been moved could only stop its payer from finding the member's new handset.
         let is_paid = !self.payer.is_retired() && self.till.hear_certificate(turn, heard, bustle);
         let (certificate, mut is_payer) = (heard.certificate, false);
@@ -47,12 +48,16 @@ impl Purse {
     /// Says whether the certificate settled the open number.
     fn settle(&mut self, turn: &mut Turn, certificate: Verified<&Certificate>, bustle: &Bustle) -> bool {
         let was_current = !self.payer.is_unfenced() || self.is_checked();
+        let (signed, first) = (self.payer.account().signed, self.payer.payments().first_in_line().unzip().0);
         let Some(Settled { order, request, is_fresh, is_foreign, rival }) =
             self.payer.settle(&mut turn.context(), certificate)
         else {
             return false;
         };
         self.attempt = None;
+        let voided = request.filter(|_| order.payment().is_none());
+        let displaced = first.filter(|_| signed.is_some_and(|it| it.payment().is_some() && it != order));
+        voided.into_iter().chain(displaced).for_each(|it| self.retract_link(turn, it, &certificate));
         if let Some(rival) = rival {
             self.meet_rival(turn, &order, rival, was_current);
         }
@@ -74,6 +79,7 @@ impl Purse {
             self.keep_spare(turn, &certificate);
         }
         if let Some(request) = request {
+            self.note_obstacle(turn, request);
             self.end_trace(turn, request);
         }
         if is_foreign && order.payment().is_some() {

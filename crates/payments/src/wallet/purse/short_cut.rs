@@ -15,7 +15,7 @@ use super::Purse;
 use crate::papers::{Marks, Statement, Verified};
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::client::PaidFor;
+use crate::wallet::PaidFor;
 
 /// A device asks for a statement after so many unknown orders in a row, and skips no fewer. A short walk is better,
 /// since it shows whom the forgotten payments went to, and so which takings can still be refunded.

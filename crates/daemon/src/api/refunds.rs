@@ -1,0 +1,125 @@
+//! A taking's receipt, and giving it back in whole or in parts.
+
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_base::RequestId;
+use harrow_charter::Amount;
+use harrow_node::pairing::Paid;
+use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
+use serde::Deserialize;
+
+use super::forms::{self, NewRefund};
+use super::handset::{amount, key_in_payment, taken};
+use super::till::load_till;
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::{Client, money};
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new().route("/v1/refunds", post(refund)).route("/v1/receipt", get(receipt))
+}
+
+/// What a request for a refund comes to.
+enum Plan {
+    Repeat(Payment),
+    New(Purchase),
+}
+
+/// A request with an `id` repeats only the refund with that id. One with none repeats any refund of the same sum.
+fn plan(
+    taking: &Taking,
+    id: Option<RequestId>,
+    wanted: Option<Amount>,
+    payments: Vec<Payment>,
+) -> Result<Plan, Problem> {
+    let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
+    let purchase = |amount| Purchase { payer, payee, amount, note: "Refund".into(), paid_for };
+    if let Some(made) = payments.iter().find(|payment| Some(payment.request) == id) {
+        let is_same = made.purchase == purchase(wanted.unwrap_or(made.purchase.amount));
+        return if is_same { Ok(Plan::Repeat(made.clone())) } else { Err(taken(made.request)) };
+    }
+    let refunds = Refunds::among(payments);
+    let (made, left) = (refunds.of(taking), refunds.left_of(taking));
+    let is_repeated = |it: &&Payment| wanted.map_or(left == Amount::ZERO, |sum| sum == it.purchase.amount);
+    if let Some(refund) = made.iter().rfind(is_repeated).filter(|_| id.is_none()) {
+        return Ok(Plan::Repeat(refund.clone()));
+    }
+    let (sum, paid) = (wanted.unwrap_or(left), money::show(taking.amount));
+    let refusal = if left == Amount::ZERO && !made.is_empty() {
+        format!("all of the {paid} has been refunded already: pay any more by name")
+    } else if sum > left && made.is_empty() {
+        format!("amount: they paid {paid}: refund that much or less")
+    } else if sum > left {
+        format!(
+            "amount: only {} of the {paid} is left to refund: refund that much or less",
+            money::show(left)
+        )
+    } else if sum == Amount::ZERO && left > sum {
+        "amount: give a sum above nothing".into()
+    } else if id.is_none() && wanted.is_some() && !made.is_empty() {
+        "id: that has a refund already: give a further one an id of its own".into()
+    } else {
+        return Ok(Plan::New(purchase(sum)));
+    };
+    Err(Problem::invalid(refusal))
+}
+
+async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) -> Reply<forms::Refund> {
+    let Json(form) = form?;
+    let paid = find_taking(&caller, &form.payer, form.seq).await?;
+    if !paid.is_trade() {
+        return Err(Problem::invalid(
+            "that is a refund to you, or a payment to yourself: pay by name instead",
+        ));
+    }
+    let (taking, given_id, wanted) =
+        (paid.taking, form.id.map(RequestId), form.amount.map(amount).transpose()?);
+    let (payment, repeated) =
+        match plan(&taking, given_id, wanted, caller.handle.ask(|turn| turn.node.payments()).await?)? {
+            Plan::Repeat(payment) => (payment, true),
+            Plan::New(purchase) => {
+                let id = given_id.unwrap_or_else(|| RequestId(Client::fresh_id()));
+                let terms = super::steward::await_terms(&caller, id, &purchase).await?;
+                // Another refund may have been keyed in meanwhile.
+                let ask =
+                    move |turn: Turn<Handset>| match plan(&taking, given_id, wanted, turn.node.payments())? {
+                        Plan::Repeat(payment) => Ok((payment, true)),
+                        Plan::New(purchase) => {
+                            key_in_payment(turn, id, purchase, terms).map(|payment| (payment, false))
+                        }
+                    };
+                caller.handle.ask(ask).await??
+            }
+        };
+    Ok(Json(forms::Refund { payment: forms::Payment::new(&caller.charter(), payment), repeated }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Which {
+    payer: String,
+    seq: u32,
+}
+
+async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) -> Reply<forms::Receipt> {
+    let Query(Which { payer, seq }) = which?;
+    let paid = find_taking(&caller, &payer, seq).await?;
+    Ok(Json(caller.handle.ask(move |turn| forms::Receipt::new(turn.node, paid)).await?))
+}
+
+async fn find_taking(caller: &Caller, payer: &str, seq: u32) -> Result<Paid, Problem> {
+    let (from, sees) = (caller.anyone("payer", payer)?, caller.sees());
+    let ask = move |turn: Turn<Handset>| {
+        let is_it = |taking: &Taking| (taking.payer, taking.seq) == (from, seq) && sees(taking.payee);
+        let Some(taking) = turn.node.takings().into_iter().find(is_it) else { return Ok(None) };
+        load_till(&turn, taking.payee).map(|till| till.paid.into_iter().find(|paid| is_it(&paid.taking)))
+    };
+    let sentence =
+        format!("no payment number {seq} of {payer} came here: look its number up among the takings");
+    caller.handle.ask(ask).await??.ok_or(Problem(StatusCode::NOT_FOUND, sentence))
+}

@@ -1,0 +1,179 @@
+//! Opening a sale, asking for it by code or by radio, and cancelling it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use harrow_base::RequestId;
+use harrow_base::disk::Writes;
+use harrow_charter::Amount;
+use harrow_node::pairing::{SALES, Sale, free_number};
+use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
+use serde::Deserialize;
+
+use super::forms::{self, NewSale, SaleForms};
+use super::handset::{amount, taken};
+use super::texts::key_in_text;
+use super::till::{key_is_gone, load_sales, load_till};
+use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::{Client, money};
+
+/// The text that withdraws a request has the sale's id with these bits flipped, so that it is sent only once.
+const WITHDRAWAL_BITS: u64 = 0x000a_5a5a_5a5a_5a5a;
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/sales", post(sell))
+        .route("/v1/sales/{id}", get(async |caller, id| look_up(caller, id, false).await))
+        .route("/v1/sales/{id}/cancel", post(async |caller, id| look_up(caller, id, true).await))
+        .route("/v1/code", get(code))
+}
+
+async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Reply<forms::Sale> {
+    let Json(form) = form?;
+    let (id, seller) = (RequestId(form.id), caller.own("seller", form.seller.as_deref())?);
+    let customer = form.customer.map(|name| caller.anyone("customer", &name)).transpose()?;
+    let (amount, note) = (amount(form.amount)?, form.note);
+    if caller.is_guest {
+        return Err(Problem::invalid("a guest can only pay: open the sale on the member's own handset"));
+    } else if amount == Amount::ZERO {
+        return Err(Problem::invalid("amount: key in the price first"));
+    } else if customer == Some(seller) {
+        return Err(Problem::invalid("customer: members cannot pay themselves: pick another"));
+    } else if note.len() > NOTE_BYTES_MAX {
+        return Err(Problem::invalid(format!("note: a note holds up to {NOTE_BYTES_MAX} bytes: shorten it")));
+    }
+    let ask = move |turn: Turn<Handset>| {
+        let mut sales = load_sales(&turn)?;
+        // Each member has a till of their own, whose ticks say nothing of a housemate's. Only ids are shared.
+        sales.retain(|&other, sale| sale.seller == seller || other == id);
+        let sale = match sales.get(&id) {
+            Some(it)
+                if (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note) =>
+            {
+                it.clone()
+            }
+            Some(_) => return Err(taken(id)),
+            None => {
+                let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
+                let number = free_number(sales.values(), || opening.number(Client::fresh_id() as u16));
+                let (opened_at, opened_on, cancelled_at) = (turn.now, turn.node.known_date(turn.now), None);
+                Sale {
+                    id,
+                    number,
+                    seller,
+                    amount,
+                    customer,
+                    note,
+                    opening,
+                    opened_at,
+                    cancelled_at,
+                    opened_on,
+                }
+            }
+        };
+        if sales.contains_key(&id) { ask_customer(turn, &sale) } else { open(turn, &sales, &sale) }
+    };
+    caller.handle.ask(ask).await??;
+    look_up(caller, Ok(Path(id.0)), false).await
+}
+
+/// A request by radio is a text that anyone can read, and that a page knows to put a button on.
+fn request(Sale { amount, note, number, .. }: &Sale) -> String {
+    let joint = if note.is_empty() { "" } else { " for " };
+    format!("Please pay {}{joint}{note} (sale {})", money::show(*amount), number.0)
+}
+
+/// Asks the customer, if the sale has one, to pay it. Once it is cancelled, asks them not to.
+fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
+    let Some(recipient) = sale.customer else { return Ok(()) };
+    let (id, body) = if sale.is_open() {
+        (sale.id, request(sale))
+    } else {
+        let words = format!("Cancelled: do not pay {} (sale {})", money::show(sale.amount), sale.number.0);
+        (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), words)
+    };
+    let sent = key_in_text(turn, id, Text { sender: sale.seller, recipient, body });
+    // A cancellation stands even if the customer cannot be told, as when they have left the exchange.
+    if sale.is_open() { sent.map(drop) } else { Ok(()) }
+}
+
+/// The sale is on the disk before its number can reach a customer, and is taken off again if its request is refused.
+fn open(turn: Turn<Handset>, sales: &BTreeMap<RequestId, Sale>, sale: &Sale) -> Result<(), Problem> {
+    let (store, mut writes) = (turn.store, Writes::default());
+    SALES.put(&mut writes, &sale.id, sale);
+    store.keep(&writes)?;
+    let asked = ask_customer(turn, sale);
+    // Forgetting the oldest loses its note, and never its payment.
+    let oldest = sales.values().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
+    if let Some(dropped) = if asked.is_ok() { oldest } else { Some(sale) } {
+        let mut writes = Writes::default();
+        SALES.remove(&mut writes, &dropped.id);
+        store.keep(&writes)?;
+    }
+    asked
+}
+
+async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: bool) -> Reply<forms::Sale> {
+    let (id, sees, charter) = (RequestId(id?.0), caller.sees(), caller.charter());
+    let ask = move |turn: Turn<Handset>| {
+        let sale = load_sales(&turn)?.remove(&id).filter(|sale| sees(sale.seller));
+        let unknown = || {
+            Problem(
+                StatusCode::NOT_FOUND,
+                format!(
+                    "the till has no sale with the id {}: pick one from the till's list of sales. Its id is not its number",
+                    id.0
+                ),
+            )
+        };
+        let till = load_till(&turn, sale.ok_or_else(unknown)?.seller)?;
+        let forms = SaleForms::new(&charter, &till.paid, turn.node);
+        if let Some(paid) = till.paid.iter().find(|paid| paid.sale.as_ref().is_some_and(|sale| sale.id == id))
+        {
+            let form = forms.paid(turn.node, paid);
+            return Ok(forms::Sale { amount: form.price.unwrap_or(form.amount), ..form });
+        }
+        let mut unpaid = till.unpaid.into_iter().find(|unpaid| unpaid.sale.id == id).ok_or_else(unknown)?;
+        if cancels {
+            let mut writes = Writes::default();
+            unpaid.sale.cancelled_at.get_or_insert(turn.now);
+            SALES.put(&mut writes, &id, &unpaid.sale);
+            turn.store.keep(&writes)?;
+            ask_customer(turn, &unpaid.sale)?;
+        }
+        Ok(forms.unpaid(&unpaid))
+    };
+    caller.handle.ask(ask).await?.map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Price {
+    member: Option<String>,
+    amount: Option<u64>,
+    note: Option<String>,
+    sale: Option<u16>,
+}
+
+/// The link opens the payer's own pages, since every handset has the same address on its own Wi-Fi.
+async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Reply<forms::Code> {
+    let Query(Price { member, amount, note, sale }) = price?;
+    let payee = Some(caller.name(caller.own("member", member.as_deref())?));
+    let values = [
+        ("payee", payee),
+        ("amount", amount.map(money::show)),
+        ("note", note),
+        ("sale", sale.map(|sale| sale.to_string())),
+    ];
+    let given =
+        values.into_iter().filter_map(|(name, value)| Some((name, value.filter(|it| !it.is_empty())?)));
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
+    let code = super::code::code(&format!("/#/pay?{query}"));
+    code.map(Json).ok_or_else(|| Problem::invalid("note: it does not fit a code: shorten it"))
+}

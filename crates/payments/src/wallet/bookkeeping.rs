@@ -1,0 +1,58 @@
+//! What a member asks of the wallet about their till's day, and about the age of their balance.
+
+use harrow_base::Time;
+use harrow_charter::MemberId;
+
+use super::pairing::Run;
+use super::{Day, Purse, Wallet};
+use crate::turn::Turn;
+
+impl Wallet {
+    pub(super) fn purse_of(&self, member: MemberId) -> Option<&Purse> {
+        self.purses.iter().find(|purse| purse.member == member)
+    }
+
+    fn purse_of_mut(&mut self, member: MemberId) -> Option<&mut Purse> {
+        self.purses.iter_mut().find(|purse| purse.member == member)
+    }
+
+    /// `None` for another handset's member.
+    pub fn day(&mut self, turn: &mut Turn, member: MemberId) -> Option<Day> {
+        self.purse_of_mut(member).map(|purse| purse.day(turn))
+    }
+
+    pub fn end_day(&mut self, turn: &mut Turn, member: MemberId) {
+        self.purse_of_mut(member).into_iter().for_each(|purse| purse.end_day(turn));
+    }
+
+    /// The date by radio has become another day's.
+    pub fn handle_new_day(&mut self, turn: &mut Turn) {
+        self.purses.iter_mut().for_each(|purse| purse.tend_day(turn));
+    }
+
+    /// Whether the day may have takings or refunds that this handset has no record of.
+    pub fn may_be_incomplete(&self, member: MemberId, day: Day) -> bool {
+        self.purse_of(member).is_some_and(|purse| purse.may_be_incomplete(day))
+    }
+
+    pub fn run(&self, member: MemberId) -> Option<Run> {
+        self.purse_of(member)
+            .map(|it| Run { first_tick: it.till.first_tick(), started_at: it.till.started_at })
+    }
+
+    /// The balance has every payment that was final by this reading of the handset's clock. `None` while it is unchecked.
+    pub fn balance_checked_at(&self, member: MemberId) -> Option<Time> {
+        self.purse_of(member)?.checked_at().filter(|_| self.is_balance_checked(member))
+    }
+
+    /// Has the witnesses prove the balance afresh. It is unchecked while they are being asked.
+    pub fn check_balance(&mut self, turn: &mut Turn, member: MemberId) {
+        self.purse_of_mut(member).into_iter().for_each(|purse| purse.ask_recheck(turn.now));
+        self.handle_timeout(turn);
+    }
+
+    /// Whether a check is under way, or waits for the air to be quiet.
+    pub fn is_checking_balance(&self, member: MemberId) -> bool {
+        self.purse_of(member).is_some_and(Purse::is_checking)
+    }
+}

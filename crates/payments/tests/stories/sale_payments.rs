@@ -1,0 +1,74 @@
+//! A sale shows every payment that was made for it, and no order that has come to nothing.
+
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::papers::SaleNumber;
+use harrow_payments::wallet::{Outcome, PaidFor};
+
+use crate::exchange::*;
+
+fn buy(exchange: &mut Exchange, customer: MemberId, sum: u64, sale: SaleNumber) -> harrow_base::RequestId {
+    let request = exchange.key_in(handset(customer), purchase(customer, VENDOR, sum, PaidFor::Sale(sale)));
+    exchange.wait_s(120);
+    request.unwrap()
+}
+
+#[test]
+fn a_sale_is_paid_by_the_payment_that_makes_up_its_price_and_shows_all_the_others() {
+    for (sums, settles) in [
+        (vec![650, 650], vec![true, false]),
+        (vec![700], vec![true]),
+        (vec![649], vec![false]),
+        (vec![400, 250], vec![false, true]),
+    ] {
+        let mut exchange = Exchange::new();
+        let sale = exchange.open_sale(VENDOR);
+        for (customer, &sum) in [ANN, BEN].into_iter().zip(&sums) {
+            buy(&mut exchange, customer, sum, sale.1);
+        }
+        let till = exchange.till_with(VENDOR, sale, 650);
+        assert_eq!(Vec::from_iter(till.paid.iter().map(|it| it.sale.is_some())), settles, "{sums:?}");
+        assert!(till.paid.iter().all(|it| it.for_sale == Some(sale.1)), "{sums:?}");
+        assert_eq!(till.unpaid.is_empty(), settles.contains(&true), "{sums:?}");
+    }
+}
+
+#[test]
+fn an_order_that_was_released_is_no_longer_in_hand() {
+    for is_till_off in [false, true] {
+        let mut exchange = Exchange::new();
+        let sale = exchange.open_sale(VENDOR);
+        let order_from = |exchange: &mut Exchange| exchange.till_with(VENDOR, sale, 450).unpaid[0].order_from;
+        exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+        let request = buy(&mut exchange, ANN, 450, sale.1);
+        assert_eq!(order_from(&mut exchange), Some(ANN));
+
+        exchange.release(ANN, request);
+        exchange.lose(move |_, to, _| is_till_off && to == handset(VENDOR));
+        exchange.wait_s(600);
+        assert_eq!(exchange.outcome(request), Some(Outcome::Released));
+        if is_till_off {
+            exchange.heal();
+            exchange.wait_s(1800);
+        }
+        assert_eq!(order_from(&mut exchange), None);
+    }
+}
+
+#[test]
+fn in_a_crowd_a_checked_till_calls_an_honest_sale_paid_and_an_unchecked_one_received() {
+    for is_checked in [true, false] {
+        let mut exchange = Exchange::with_market(150);
+        exchange.pay(VENDOR, BEN, 0);
+        exchange.wait_s(60);
+        exchange.market = Some(0.0);
+        if !is_checked {
+            exchange.switch_on(handset(VENDOR));
+        }
+        exchange.wait_s(600);
+        let sale = exchange.open_sale(VENDOR);
+        buy(&mut exchange, ANN, 450, sale.1);
+        assert!(!sale.1.is_challenge(), "the order is longer than a market can carry");
+        assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
+        assert_eq!(exchange.is_sale_proven(VENDOR, sale, 450), is_checked);
+    }
+}

@@ -1,0 +1,134 @@
+//! What a till counts as today's trade. Ben keeps it.
+
+use harrow_base::Duration;
+use harrow_charter::MemberId;
+use harrow_payments::wallet::pairing::{Paid, Till};
+use harrow_payments::wallet::{PaidFor, add_takings, mark_as_restored};
+
+use crate::exchange::*;
+
+const DAY_S: u64 = 86_400;
+
+/// Early on the fifth day. Ben has paid before, so his disk is not taken for a blank one.
+fn stall() -> Exchange {
+    let mut exchange = Exchange::with_neighbours(150);
+    exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(4 * DAY_S);
+    exchange
+}
+
+fn take(exchange: &mut Exchange, payer: MemberId, sum: u64) {
+    exchange.pay(payer, BEN, sum);
+    exchange.wait_s(120);
+}
+
+/// The day's total, and whether the till says that it may be short.
+fn today(exchange: &mut Exchange) -> (u64, bool) {
+    let (day, charter) =
+        (exchange.with_wallet(BEN, |wallet, turn| wallet.day(turn, BEN)).unwrap(), exchange.charter.clone());
+    let wallet = exchange.wallet(BEN);
+    let counts =
+        |it: &Paid| it.is_trade() && !it.is_recovered && wallet.arrival(&it.taking).0 >= day.first_tick;
+    let paid = Till::of(wallet, BEN, Vec::new(), &charter).paid.into_iter().filter(counts);
+    (paid.map(|it| it.taking.amount.hundredths()).sum(), wallet.may_be_incomplete(BEN, day))
+}
+
+#[test]
+fn payments_that_were_made_while_the_till_was_off_count_today() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 100);
+    exchange.switch_off(handset(BEN));
+    take(&mut exchange, ANN, 2000);
+    take(&mut exchange, CAT, 3000);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(4 * 3600);
+    assert_eq!(today(&mut exchange), (5100, false));
+}
+
+#[test]
+fn a_refund_to_the_stallholder_and_a_payment_to_themselves_are_no_trade() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 3111);
+    exchange.pay(BEN, CAT, 2000);
+    exchange.wait_s(120);
+    exchange.key_in(handset(CAT), purchase(CAT, BEN, 2000, PaidFor::Refund(1))).unwrap();
+    take(&mut exchange, BEN, 500);
+    assert_eq!((exchange.balance(BEN), today(&mut exchange)), (3110, (3111, false)));
+}
+
+#[test]
+fn a_restored_till_that_lacks_a_taking_says_that_the_day_may_be_short_until_the_next() {
+    for lacks_one in [false, true] {
+        let mut exchange = stall();
+        take(&mut exchange, ANN, 100);
+        let mut backup = exchange.disks[&handset(BEN)].clone();
+        if lacks_one {
+            take(&mut exchange, CAT, 700);
+        }
+        mark_as_restored(&mut backup).unwrap();
+        exchange.restart_from(handset(BEN), backup);
+        assert_eq!(today(&mut exchange), (100, true));
+        exchange.wait_s(900);
+        assert_eq!(today(&mut exchange), (100, lacks_one));
+        exchange.wait_s(DAY_S);
+        assert_eq!(today(&mut exchange), (0, false));
+    }
+}
+
+#[test]
+fn a_backup_from_last_week_does_not_empty_the_day_of_the_till_that_it_is_added_to() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 100);
+    let mut backup = exchange.disks[&handset(BEN)].clone();
+    exchange.wait_s(7 * DAY_S);
+    take(&mut exchange, CAT, 700);
+    add_takings(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
+    exchange.restart_from(handset(BEN), backup);
+    assert_eq!(today(&mut exchange).0, 700);
+}
+
+/// The true date is three days behind the story's clock, so that a false one can be ahead of it.
+#[test]
+fn a_taking_under_a_false_date_counts_on_the_day_when_it_came_and_on_no_later_one() {
+    for days_behind in [0, 2, 4] {
+        let mut exchange = stall();
+        let true_date = Duration::from_secs(3 * DAY_S);
+        exchange.date_set_back = true_date;
+        take(&mut exchange, ANN, 7);
+        exchange.wait_s(DAY_S);
+        take(&mut exchange, ANN, 100);
+        exchange.date_set_back = Duration::from_secs(days_behind * DAY_S);
+        take(&mut exchange, CAT, 4000);
+        exchange.date_set_back = true_date;
+        assert_eq!(today(&mut exchange).0, 4100, "{days_behind}");
+        for _ in 0..4 {
+            exchange.wait_s(DAY_S);
+            assert_eq!(today(&mut exchange).0, 0, "an old taking is counted again");
+        }
+    }
+}
+
+#[test]
+fn a_till_with_no_date_keeps_its_day_and_gives_what_came_meanwhile_to_the_new_one() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 100);
+    exchange.switch_off(handset(BEN));
+    exchange.wait_s(DAY_S);
+    exchange.is_date_known = false;
+    exchange.switch_on(handset(BEN));
+    take(&mut exchange, CAT, 20);
+    assert_eq!(today(&mut exchange).0, 120);
+    exchange.is_date_known = true;
+    assert_eq!(today(&mut exchange).0, 20);
+}
+
+#[test]
+fn a_day_that_was_ended_by_hand_stays_ended_after_a_restart() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 100);
+    exchange.with_wallet(BEN, |wallet, turn| wallet.end_day(turn, BEN));
+    take(&mut exchange, CAT, 20);
+    exchange.switch_on(handset(BEN));
+    assert_eq!(today(&mut exchange), (20, false));
+}
