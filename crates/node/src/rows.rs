@@ -73,7 +73,8 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
 /// The rows that a member can have without their housemates: their own texts, and what the steward has signed.
 pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
     let mut rows = post::of_member(disk, member)?;
-    rows.extend(disk.clone().into_iter().filter(|(key, _)| Unit::Signed.holds(key)));
+    let signed = disk.iter().filter(|(key, _)| Unit::Signed.holds(key));
+    rows.extend(signed.map(|(key, value)| (key.clone(), value.clone())));
     Ok(rows)
 }
 

@@ -79,8 +79,9 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let (mut writes, own, backed_up) = (Writes::default(), outboxes(disk)?, outboxes(backup)?);
     let own_outbox = |pair: &Pair| own.get(pair).map_or(&[][..], Vec::as_slice);
-    let fits =
-        |pair: &Pair| backed_up.get(pair).is_some_and(|it| own_outbox(pair).iter().zip(it).all(is_same));
+    let fitting = backed_up.iter().filter(|(pair, outbox)| own_outbox(pair).iter().zip(*outbox).all(is_same));
+    let fitting = BTreeSet::from_iter(fitting.map(|(pair, _)| pair));
+    let fits = |pair: &Pair| fitting.contains(pair);
     let continues = |pair: &Pair| fits(pair) && own_outbox(pair).len() < backed_up[pair].len();
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
@@ -133,7 +134,7 @@ fn add_inbox(
     counted: Vec<(RequestId, u64)>,
     writes: &mut Writes,
 ) -> Result<(), Damaged> {
-    let (own, backed_up) = (INBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(backup)?);
+    let (own, backed_up) = (inbox(disk)?, inbox(backup)?);
     let own_copies = BTreeMap::from_iter(own.iter().map(|(number, it)| (gist(it), (*number, it.folder))));
     let shared = backed_up.iter().map(|(number, stored)| Some((*number, own_copies.get(&gist(stored))?.0)));
     let own_counts = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
@@ -208,18 +209,26 @@ fn lacked_by(
     let rank_in = |record: &BTreeMap<Pair, Reached>, it: &Stored| record.get(&it.pair)?.rank(it.origin?);
     // The texts of older versions have no origin. They come first, and only the clock can order them.
     let rank = |stored: &Stored| (rank_in(merged, stored), stored.at);
-    let ranks = Vec::from_iter(backed_up.iter().map(|(number, it)| (it.pair, rank(it), *number)));
+    // Each conversation's numbers with the highest rank so far. Both ascend, so both can be searched.
+    let mut conversations = BTreeMap::<Pair, Vec<_>>::new();
+    for (number, stored) in backed_up {
+        let texts = conversations.entry(stored.pair).or_default();
+        let highest = texts.last().map_or(rank(stored), |&(_, before)| rank(stored).max(before));
+        texts.push((*number, highest));
+    }
     let (mut lacked, mut previous) = (Vec::new(), 0);
     for (number, stored) in own {
         if let Some(shared) = numbers.get(&gist(&stored)) {
             previous = shared.saturating_add(1);
             continue;
         }
-        let (own_rank, mut peers) = (rank(&stored), ranks.iter().filter(|(pair, ..)| *pair == stored.pair));
-        let later = peers.clone().find(|(_, rank, _)| *rank > own_rank).map(|it| it.2);
+        let (own_rank, peers) =
+            (rank(&stored), conversations.get(&stored.pair).map_or(&[][..], Vec::as_slice));
+        let (before, after) = peers.split_at(peers.partition_point(|&(_, highest)| highest <= own_rank));
+        let later = after.first().map(|&(number, _)| number);
         if later.is_some() || rank_in(heard, &stored).is_some() {
             let later = later.unwrap_or(u64::MAX);
-            let earlier = peers.rfind(|(.., number)| *number < later).map_or(0, |it| it.2.saturating_add(1));
+            let earlier = before.last().map_or(0, |(number, _)| number.saturating_add(1));
             previous = previous.clamp(earlier, later);
             lacked.push((previous, number, stored));
         } else {
@@ -254,6 +263,11 @@ fn copy<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
     Ok(())
 }
 
+/// In order of arrival, which the keys on the disk are not.
+fn inbox(disk: &Disk) -> Result<Vec<(u64, Stored)>, Damaged> {
+    Ok(INBOX.load::<BTreeMap<_, _>>(disk)?.into_iter().collect())
+}
+
 /// Each as far as its first missing text.
 fn outboxes(disk: &Disk) -> Result<BTreeMap<Pair, Vec<Written>>, Damaged> {
     let mut outboxes = BTreeMap::<_, Vec<_>>::new();
@@ -264,4 +278,45 @@ fn outboxes(disk: &Disk) -> Result<BTreeMap<Pair, Vec<Written>>, Damaged> {
         }
     }
     Ok(outboxes)
+}
+
+#[cfg(test)]
+mod tests {
+    use alloc::string::ToString;
+
+    use super::*;
+    use crate::lineage::Life;
+
+    /// So many that work in their square would take minutes.
+    const TEXTS: u64 = 120_000;
+
+    /// One conversation, in which each text's body is its position.
+    fn disk_with(written: u64, stored: impl Iterator<Item = u64>) -> Disk {
+        let (mut disk, mut writes) = (Disk::new(), Writes::default());
+        let pair = Pair { own: MemberId(0), peer: MemberId(1) };
+        let (life, at, folder) = (Life::FOUNDING, Time::ZERO, Folder::Current);
+        for position in 0..written {
+            let (request, body) = (RequestId(position), position.to_string());
+            let text = Written { request, life, at, folder, body, is_overtaken: false };
+            OUTBOX.put(&mut writes, &(pair, position), &text);
+        }
+        for position in stored {
+            let (origin, body) = (Some(Origin { author: life, position }), position.to_string());
+            INBOX.put(&mut writes, &position, &Stored { pair, at, folder, body, origin });
+        }
+        writes.apply_to(&mut disk);
+        trim(&mut disk).unwrap();
+        disk
+    }
+
+    #[test]
+    fn a_long_conversation_comes_back_whole_and_in_order() {
+        let backup = disk_with(TEXTS, (0..TEXTS).step_by(2));
+        for (mut disk, step) in [(Disk::new(), 2), (disk_with(TEXTS - 1, (1..TEXTS).step_by(2)), 1)] {
+            assert_eq!(add_backup(&mut disk, &backup), Ok(true));
+            assert_eq!(outboxes(&disk).unwrap().values().flatten().count() as u64, TEXTS);
+            let bodies = inbox(&disk).unwrap().into_iter().map(|(_, stored)| stored.body);
+            assert!(bodies.eq((0..TEXTS).step_by(step).map(|it| it.to_string())));
+        }
+    }
 }
