@@ -111,8 +111,8 @@ impl Stage {
         let key = |&member| (scenario.charter.member(member).name.clone(), scenario.member_seed(member));
         let keys: Keys = match scenario.node(node).part {
             Part::Relay(relay) => {
-                let (listen, tx_delay_ms) =
-                    (layout.listen_at(layout.machine_of(node), node), TURNAROUND.as_millis() as u64);
+                let listen = layout.listen_at(layout.machine_of(node), node);
+                let tx_delay_ms = TURNAROUND.as_millis() as u64 + u64::from(scenario.hardware.relay_lag_ms);
                 settings.relay = Some(RelaySettings { listen, tx_delay_ms, fault_tests: true });
                 [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
             }

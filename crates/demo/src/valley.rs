@@ -79,6 +79,7 @@ pub fn draft(visitors: &[String]) -> Draft {
             end_s: 365.0 * 86_400.0,
             nearby_km: 8.0,
             clock_drift_ppm: 0.0,
+            hardware: Default::default(),
             radio,
         },
         survey: None,

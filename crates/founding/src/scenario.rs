@@ -94,6 +94,7 @@ impl Proposal {
             end_s: ARRIVING_S + HOUR_S + CATCH_UP_S,
             nearby_km: self.terms.nearby_km,
             clock_drift_ppm: 0.0,
+            hardware: Default::default(),
             radio: self.terms.radio,
         };
         Draft {

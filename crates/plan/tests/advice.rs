@@ -38,6 +38,7 @@ fn two_towns() -> Draft {
             end_s: 36_000.0,
             nearby_km: 6.0,
             clock_drift_ppm: 0.0,
+            hardware: Default::default(),
             radio,
         },
         survey: None,

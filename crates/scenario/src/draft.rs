@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use harrow_air::Hardware;
 use harrow_base::radio::Band;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct Settings {
     #[serde(default)]
     pub clock_drift_ppm: f64,
     pub radio: Band,
+    #[serde(default)]
+    pub hardware: Hardware,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

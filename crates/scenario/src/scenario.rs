@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use harrow_air::Hardware;
 use harrow_base::disk::Writes;
 use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{Secret, Words};
@@ -63,6 +64,7 @@ pub struct Scenario {
     pub clock_drift_ppm: f64,
     /// The links as they truly are. They are for the medium alone: a node gets the charter's survey.
     pub terrain: Survey,
+    pub hardware: Hardware,
     pub charter: Arc<Charter>,
     pub nodes: Vec<Node>,
     pub events: Vec<Event>,
@@ -117,6 +119,7 @@ impl Scenario {
             end: Time::from_secs_f64(settings.end_s),
             clock_drift_ppm: settings.clock_drift_ppm,
             terrain,
+            hardware: settings.hardware,
             charter,
             nodes,
             events: Vec::new(),
@@ -195,12 +198,14 @@ pub(crate) fn derive(seed: u64, purpose: &str, name: &str) -> [u8; 32] {
 
 /// The error says which setting to mend, and leaves naming the file to the caller.
 pub fn check_settings(
-    Settings { start_hour, end_s, nearby_km, clock_drift_ppm, radio, .. }: &Settings,
+    Settings { start_hour, end_s, nearby_km, clock_drift_ppm, radio, hardware, .. }: &Settings,
 ) -> Result<(), String> {
     demand((0.0..=24.0).contains(start_hour), "set `start_hour` from 0 to 24")?;
     demand((0.0..1e10).contains(end_s), "set `end_s` to the seconds that the run lasts")?;
     demand(*nearby_km >= 0.0, "set `nearby_km` to 0 or more")?;
     demand((0.0..=100_000.0).contains(clock_drift_ppm), "set `clock_drift_ppm` from 0 to 100000")?;
+    demand((0.0..=1.0).contains(&hardware.shared_fading), "set `shared_fading` from 0 to 1")?;
+    demand(hardware.snr_ceiling_db.is_none_or(f32::is_finite), "give `snr_ceiling_db` as a number")?;
     demand(radio.channels >= 1, "set `channels` to 1 or more")?;
     demand(
         (1..=255).contains(&radio.max_frame_bytes),

@@ -27,6 +27,7 @@ fn valley() -> Draft {
             end_s: 3600.0,
             nearby_km: 6.0,
             clock_drift_ppm: 0.0,
+            hardware: Default::default(),
             radio,
         },
         survey: None,

@@ -16,7 +16,7 @@ pub struct Args {
     /// Draw this day of the benchmark, at full size
     #[arg(long, value_parser = day_parser(), conflicts_with = "Small")]
     day: Option<Day>,
-    /// The lie of that day's valley: the market in the middle, the market near one end, or a round bowl
+    /// The lie of that day's valley: the market in the middle or near one end, a round bowl, a fork, or side dales
     #[arg(long, value_parser = shape_parser(), requires = "day")]
     shape: Option<Shape>,
     /// A file of texts, one to a line, for that day's members to send in place of made-up ones

@@ -35,6 +35,7 @@ impl<'a> Ether<'a> {
         onlooker: Option<Onlooker>,
     ) -> Self {
         let mut medium = Medium::new(&scenario.terrain, scenario.charter.band, scenario.seed);
+        medium.set_hardware(scenario.hardware);
         for node in &scenario.nodes {
             let kind = if matches!(node.part, Part::Relay(_)) { Kind::Relay } else { Kind::Handset };
             let radio = medium.add_radio(kind, node.site);

@@ -14,12 +14,14 @@ use crate::scenario::derive;
 use crate::{Figures, Record, Scenario, ScenarioError};
 
 /// A steward does not measure how many frames a link loses, and writes this for all.
-const SURVEYED_LOSS: f32 = 0.06;
-const UNHEARD_DB: f32 = -30.0;
+pub(super) const SURVEYED_LOSS: f32 = 0.06;
+pub(super) const UNHEARD_DB: f32 = -30.0;
 const ROUGH_SURVEY_DB: f32 = 3.0;
-const ROUGH_DRIFT_PPM: f64 = 30.0;
+pub(super) const ROUGH_DRIFT_PPM: f64 = 30.0;
 /// The deviation of a handset's clock.
 const ROUGH_CLOCK_S: f64 = 60.0;
+/// An error that puts any clock back to its epoch.
+pub(super) const LOST_DATE_S: f64 = -1e9;
 const LOST_DATE_CHANCE: f64 = 0.02;
 const OFF_OVERNIGHT_CHANCE: f64 = 0.5;
 /// Handsets are switched on between these hours, and so before the first shopper sets out.
@@ -49,7 +51,7 @@ impl Draft {
         let (mut dice, mut lines) = (self.dice("clocks"), Vec::new());
         for node in self.handsets.iter().map(|row| &row.handset) {
             let error_s = (ROUGH_CLOCK_S * dice.sample::<f64, _>(StandardNormal)).round();
-            let error_s = if dice.random_bool(LOST_DATE_CHANCE) { -1e9 } else { error_s };
+            let error_s = if dice.random_bool(LOST_DATE_CHANCE) { LOST_DATE_S } else { error_s };
             lines.push(Line { t: 0.0, verb: Verb::Clock { node: node.clone(), error_s } });
             let morning = self.morning(0.0, &mut dice);
             lines.extend(

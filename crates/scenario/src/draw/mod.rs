@@ -7,6 +7,7 @@ mod small;
 mod storm;
 
 pub use full::{Day, Shape};
+use harrow_air::Hardware;
 use harrow_base::Dice;
 use harrow_base::radio::Band;
 use rand::{Rng, SeedableRng};
@@ -23,7 +24,15 @@ impl Drawer {
     fn blank(seed: u64, start_hour: f64, channels: u8) -> Self {
         let radio = Band { channels, ..Band::EU868 };
         let draft = Draft {
-            settings: Settings { seed, start_hour, end_s: 0.0, nearby_km: 6.0, clock_drift_ppm: 0.0, radio },
+            settings: Settings {
+                seed,
+                start_hour,
+                end_s: 0.0,
+                nearby_km: 6.0,
+                clock_drift_ppm: 0.0,
+                radio,
+                hardware: Hardware::PLAIN,
+            },
             survey: None,
             sites: Vec::new(),
             links: Vec::new(),
@@ -35,7 +44,7 @@ impl Drawer {
     }
 
     fn add(&mut self, t: f64, verb: Verb) {
-        self.draft.events.push(Line { t: (t * 1000.0).round() / 1000.0, verb });
+        self.draft.events.push(Line { t: to_the_millisecond(t), verb });
     }
 
     fn any_member_but(&mut self, member: usize) -> usize {
@@ -51,4 +60,8 @@ impl Drawer {
         let mut names = self.names_of(kind);
         names.swap_remove(self.dice.random_range(0..names.len()))
     }
+}
+
+fn to_the_millisecond(seconds: f64) -> f64 {
+    (seconds * 1000.0).round() / 1000.0
 }

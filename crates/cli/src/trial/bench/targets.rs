@@ -46,17 +46,21 @@ pub const LOSSES: &str = "lost-handsets";
 
 /// Of a market day whose valley is no harder than the plain one.
 const PLAIN: &[Target] = &[
-    payments(50, 40.0),
-    payments(99, 100.0),
+    payments(50, 30.0),
+    payments(99, 90.0),
     Target { name: "in the rush", waits: |figures| &figures.rush, percent: 99, seconds: 150.0 },
     Target { name: "payer told", waits: |figures| &figures.payer_told, percent: 99, seconds: 180.0 },
     texts_while_trading(50, 60.0),
     texts_while_trading(90, 1200.0),
     texts_while_trading(99, 3600.0),
 ];
+const REAL: &[Target] = &[payments(50, 75.0), payments(99, 600.0), texts(100, ANY)];
+/// Real radios' timing may cost a quarter more.
+const PLAIN_ON_REAL_RADIOS: &[Target] = &[payments(50, 37.5), payments(99, 112.5), texts(100, ANY)];
+const REAL_ON_REAL_RADIOS: &[Target] = &[payments(50, 93.75), payments(99, 750.0), texts(100, ANY)];
 const THREE_RELAYS_OFF: &[Target] = &[payments(50, 60.0), payments(99, 180.0), texts(100, ANY)];
 
-pub const KINDS: [Kind; 14] = [
+pub const KINDS: [Kind; 28] = [
     Kind { name: MARKET_DAY, seeds: 3, targets: PLAIN },
     Kind { name: "market-day-basin", seeds: 3, targets: PLAIN },
     Kind { name: "market-day-restarted", seeds: 3, targets: PLAIN },
@@ -64,7 +68,7 @@ pub const KINDS: [Kind; 14] = [
     Kind {
         name: "market-day-rough",
         seeds: 3,
-        targets: &[payments(99, 125.0), texts_while_trading(90, 1500.0)],
+        targets: &[payments(99, 112.5), texts_while_trading(90, 1500.0)],
     },
     Kind {
         name: "market-day-mouth",
@@ -88,6 +92,20 @@ pub const KINDS: [Kind; 14] = [
         seeds: 3,
         targets: &[payments(50, 180.0), payments(99, 1800.0), texts(100, ANY)],
     },
+    Kind { name: "market-day-mended-modems", seeds: 1, targets: PLAIN_ON_REAL_RADIOS },
+    Kind { name: "market-day-slow-modems", seeds: 1, targets: PLAIN_ON_REAL_RADIOS },
+    Kind { name: "market-day-stock-modems", seeds: 1, targets: ALL_ARRIVE },
+    Kind { name: "real-day", seeds: 3, targets: REAL },
+    Kind { name: "real-day-failure", seeds: 3, targets: &[payments(99, 1500.0), texts(100, ANY)] },
+    Kind { name: "real-day-forked", seeds: 1, targets: REAL },
+    Kind { name: "real-day-dales", seeds: 1, targets: REAL },
+    Kind { name: "real-day-spread", seeds: 1, targets: REAL },
+    Kind { name: "real-day-two-rushes", seeds: 1, targets: REAL },
+    Kind { name: "real-day-two-towns", seeds: 1, targets: REAL },
+    Kind { name: "real-day-shuffled", seeds: 1, targets: REAL },
+    Kind { name: "real-day-mended-modems", seeds: 1, targets: REAL_ON_REAL_RADIOS },
+    Kind { name: "real-day-slow-modems", seeds: 1, targets: REAL_ON_REAL_RADIOS },
+    Kind { name: "real-day-stock-modems", seeds: 1, targets: ALL_ARRIVE },
     Kind {
         name: ORDINARY_DAY,
         seeds: 3,

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_distr::Triangular;
 
-use super::valley::{MARKET_SPOTS, People};
+use super::valley::People;
 use super::{Drawer, HOUR_S, Market, weighted};
 use crate::draft::Verb;
 
@@ -18,6 +18,8 @@ const SETTING_UP_S: Range<f64> = 600.0..1800.0;
 const WALK_HOME_S: f64 = 300.0;
 /// The rush is a bell curve with this deviation.
 const RUSH_S: f64 = 45.0;
+/// How far through the market the first rush comes, and a second if there is one.
+const RUSHES: [Range<f64>; 2] = [0.1..0.5, 0.55..0.75];
 /// Nobody buys again sooner than this.
 const NEXT_STALL_S: f64 = 30.0;
 const USUAL_PRICE: f64 = 600.0;
@@ -25,28 +27,44 @@ const ROUNDINGS: [u64; 4] = [1, 10, 10, 100];
 /// The share of payments that are keyed in with far too many digits.
 const SLIP_CHANCE: f64 = 0.002;
 
+/// What was drawn of a market, for what is drawn after it.
+pub struct Trade {
+    /// When each handset is at its market. It is empty for one that stays at home.
+    pub visits: Vec<Range<f64>>,
+    /// When each handset last pays.
+    pub last_paid: Vec<Option<f64>>,
+    /// The height of the first rush.
+    pub peak: f64,
+}
+
 impl Drawer {
-    pub(super) fn hold_market(&mut self, market: Market, opens: f64, people: &People) {
+    pub(super) fn hold_market(&mut self, market: Market, opens: f64, people: &People) -> Trade {
         let hours = opens..opens + HOUR_S * f64::from(market.hours);
-        let visits: Vec<_> = (0..people.village_of.len())
-            .map(|handset| self.visit(handset, handset < people.stalls, &hours))
-            .collect();
+        let visits: Vec<_> =
+            (0..people.village_of.len()).map(|handset| self.visit(handset, people, &hours)).collect();
         let other_stalls = weighted((1..people.stalls).map(|rank| 1.0 / (rank + 8) as f64));
         let shoppers = self.uneven(people.handset_of.len(), 0.4);
         let mut free_at = vec![0.0; people.handset_of.len()];
-        for (number, t) in self.times_of_sales(market, &hours).into_iter().enumerate() {
+        let mut last_paid = vec![None; visits.len()];
+        let (times, peak) = self.times_of_sales(market, &hours);
+        for (number, t) in times.into_iter().enumerate() {
             let is_at_busiest = self.dice.random_ratio(market.at_one_stall as u32, market.payments as u32);
             let payee = if is_at_busiest { 0 } else { 1 + self.dice.sample(&other_stalls) };
             let can_buy = |&payer: &usize| {
                 let handset = people.handset_of[payer];
-                handset != payee && visits[handset].contains(&t) && free_at[payer] <= t
+                handset != payee
+                    && visits[handset].contains(&t)
+                    && free_at[payer] <= t
+                    && people.town_of(handset) == people.town_of(payee)
             };
             let mut passers_by = (&mut self.dice).sample_iter(&shoppers).take(100 * free_at.len());
             if let Some(payer) = passers_by.find(can_buy) {
                 free_at[payer] = t + NEXT_STALL_S;
                 self.pay(t, format!("p{number}"), payer, payee);
+                last_paid[people.handset_of[payer]] = Some(t);
             }
         }
+        Trade { visits, last_paid, peak }
     }
 
     pub(super) fn pay(&mut self, t: f64, id: String, payer: usize, payee: usize) {
@@ -63,9 +81,9 @@ impl Drawer {
     }
 
     /// Takes the handset to market and home again, if it goes. Returns when it is there.
-    fn visit(&mut self, handset: usize, keeps_stall: bool, hours: &Range<f64>) -> Range<f64> {
+    fn visit(&mut self, handset: usize, people: &People, hours: &Range<f64>) -> Range<f64> {
         let packed_up = hours.end + self.dice.random_range(SETTING_UP_S);
-        let visit = if keeps_stall {
+        let visit = if handset < people.stalls {
             hours.start - self.dice.random_range(SETTING_UP_S)..packed_up
         } else if !self.dice.random_bool(SHOPPING_SHARE) {
             return 0.0..0.0;
@@ -76,20 +94,26 @@ impl Drawer {
             let arrives = self.dice.sample(arrivals.expect("the market lasts over an hour"));
             arrives..arrives + self.dice.random_range(STAY_S)
         };
-        let spot = (*MARKET_SPOTS.choose(&mut self.dice).expect("the market has spots")).into();
+        let spot = self.any_market_spot(people.town_of(handset));
         let row = self.draft.handsets[handset].clone();
         self.add(visit.start.max(0.0), Verb::Move { handset: row.handset.clone(), spot });
         self.add(visit.end + WALK_HOME_S, Verb::Move { handset: row.handset, spot: row.home });
         visit
     }
 
-    /// Steady trade that is briskest a quarter of the way through, and on top of it a rush in the first half.
-    fn times_of_sales(&mut self, market: Market, hours: &Range<f64>) -> Vec<f64> {
+    /// Steady trade that is briskest a quarter of the way through, and on top of it the rushes.
+    /// Returns also the height of the first.
+    fn times_of_sales(&mut self, market: Market, hours: &Range<f64>) -> (Vec<f64>, f64) {
         let length = hours.end - hours.start;
         let above_steady = market.peak_per_s - market.payments as f64 / length;
-        let peak = hours.start + length * self.dice.random_range(0.1..0.5);
-        let mut times: Vec<_> =
-            (0..(above_steady * RUSH_S * TAU.sqrt()) as usize).map(|_| peak + self.normal(RUSH_S)).collect();
+        let (mut times, mut peaks) = (Vec::new(), Vec::new());
+        for through in RUSHES.into_iter().take(market.rushes) {
+            let peak = hours.start + length * self.dice.random_range(through);
+            times.extend(
+                (0..(above_steady * RUSH_S * TAU.sqrt()) as usize).map(|_| peak + self.normal(RUSH_S)),
+            );
+            peaks.push(peak);
+        }
         while times.len() < market.payments {
             let through: f64 = self.dice.random();
             if self.dice.random_bool(1.0 - 0.87 * (through - 0.25).abs()) {
@@ -97,6 +121,6 @@ impl Drawer {
             }
         }
         times.sort_by(f64::total_cmp);
-        times
+        (times, peaks[0])
     }
 }

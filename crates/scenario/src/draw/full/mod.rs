@@ -2,14 +2,18 @@
 
 mod gossip;
 mod market;
+mod real;
+mod shape;
 mod valley;
 
+use harrow_air::Hardware;
 use harrow_base::Dice;
 use rand::distr::weighted::WeightedIndex;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
-pub use self::valley::Shape;
+pub use self::shape::Shape;
 use super::Drawer;
 use crate::{Draft, ScenarioError};
 
@@ -32,6 +36,7 @@ struct Market {
     /// How many of them go to the busiest stall.
     at_one_stall: usize,
     peak_per_s: f64,
+    rushes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +46,19 @@ enum Hardship {
     Outage,
     Restarts,
     Rough,
+    /// Several things fail at the height of a real day's rush.
+    Failure,
+}
+
+/// A way in which a valley differs from the one that Harrow was designed in.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Quirk {
+    /// The market is 300 m long, and its crowd absorbs signal.
+    SpreadMarket,
+    /// Each household trades in the nearer town.
+    TwoTowns,
+    /// A member's number says nothing of their trade or their handset.
+    Shuffled,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,9 +76,14 @@ pub struct Day {
     market: Option<Market>,
     payments_from_home: usize,
     hardship: Option<Hardship>,
+    /// With the habits and mistakes of a real valley: see `real.rs`.
+    is_real: bool,
+    quirk: Option<Quirk>,
+    hardware: Hardware,
 }
 
 const VALLEY: Size = Size { length_km: 40.0, villages: 24, relays: 70, handsets: 3000, members: 4000 };
+const MARKET: Market = Market { hours: 6, payments: 25_000, at_one_stall: 2000, peak_per_s: 15.0, rushes: 1 };
 const MARKET_DAY: Day = Day {
     name: "market-day",
     shape: Shape::Line,
@@ -71,13 +94,17 @@ const MARKET_DAY: Day = Day {
     hours: 24,
     catch_up_hours: 12,
     texts: 100_000,
-    market: Some(Market { hours: 6, payments: 25_000, at_one_stall: 2000, peak_per_s: 15.0 }),
+    market: Some(MARKET),
     payments_from_home: 0,
     hardship: None,
+    is_real: false,
+    quirk: None,
+    hardware: Hardware::PLAIN,
 };
+const REAL_DAY: Day = Day { name: "real-day", is_real: true, ..MARKET_DAY };
 
 impl Day {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 28] = [
         MARKET_DAY,
         Self { name: "market-day-basin", shape: Shape::Basin, ..MARKET_DAY },
         Self { name: "market-day-mouth", shape: Shape::Mouth, ..MARKET_DAY },
@@ -87,7 +114,13 @@ impl Day {
         Self { name: "market-day-storm", hardship: Some(Hardship::Storm(360)), ..MARKET_DAY },
         Self {
             name: "market-day-double",
-            market: Some(Market { hours: 6, payments: 50_000, at_one_stall: 4000, peak_per_s: 30.0 }),
+            market: Some(Market {
+                hours: 6,
+                payments: 50_000,
+                at_one_stall: 4000,
+                peak_per_s: 30.0,
+                rushes: 1,
+            }),
             ..MARKET_DAY
         },
         Self { name: "market-day-one-channel", channels: 1, ..MARKET_DAY },
@@ -100,6 +133,20 @@ impl Day {
             payments_from_home: 1200,
             ..MARKET_DAY
         },
+        Self { name: "market-day-mended-modems", hardware: Hardware::MENDED, ..MARKET_DAY },
+        Self { name: "market-day-slow-modems", hardware: Hardware::SLOW, ..MARKET_DAY },
+        Self { name: "market-day-stock-modems", hardware: Hardware::STOCK, ..MARKET_DAY },
+        REAL_DAY,
+        Self { name: "real-day-failure", hardship: Some(Hardship::Failure), ..REAL_DAY },
+        Self { name: "real-day-forked", shape: Shape::Forked, ..REAL_DAY },
+        Self { name: "real-day-dales", shape: Shape::Dales, ..REAL_DAY },
+        Self { name: "real-day-spread", quirk: Some(Quirk::SpreadMarket), ..REAL_DAY },
+        Self { name: "real-day-two-rushes", market: Some(Market { rushes: 2, ..MARKET }), ..REAL_DAY },
+        Self { name: "real-day-two-towns", quirk: Some(Quirk::TwoTowns), ..REAL_DAY },
+        Self { name: "real-day-shuffled", quirk: Some(Quirk::Shuffled), ..REAL_DAY },
+        Self { name: "real-day-mended-modems", hardware: Hardware::MENDED, ..REAL_DAY },
+        Self { name: "real-day-slow-modems", hardware: Hardware::SLOW, ..REAL_DAY },
+        Self { name: "real-day-stock-modems", hardware: Hardware::STOCK, ..REAL_DAY },
         Self { name: "ordinary-day", market: None, payments_from_home: 600, ..MARKET_DAY },
         Self {
             name: "market-hour",
@@ -108,7 +155,7 @@ impl Day {
             hours: 1,
             catch_up_hours: 3,
             texts: 4000,
-            market: Some(Market { hours: 1, payments: 5500, at_one_stall: 333, peak_per_s: 15.0 }),
+            market: Some(Market { hours: 1, payments: 5500, at_one_stall: 333, peak_per_s: 15.0, rushes: 1 }),
             ..MARKET_DAY
         },
         Self {
@@ -118,7 +165,7 @@ impl Day {
             hours: 2,
             catch_up_hours: 2,
             texts: 500,
-            market: Some(Market { hours: 2, payments: 500, at_one_stall: 150, peak_per_s: 0.4 }),
+            market: Some(Market { hours: 2, payments: 500, at_one_stall: 150, peak_per_s: 0.4, rushes: 1 }),
             hardship: Some(Hardship::Storm(50)),
             ..MARKET_DAY
         },
@@ -132,19 +179,38 @@ impl Day {
         Self { shape, ..self }
     }
 
+    fn towns(&self) -> usize {
+        if self.quirk == Some(Quirk::TwoTowns) { 2 } else { 1 }
+    }
+
     /// The seed draws the hills, the people and what they do. Their texts are picked from `corpus`, or
     /// made up if that is empty.
     pub fn draw(&self, seed: u64, corpus: &[&str]) -> Result<Draft, ScenarioError> {
         let mut drawer = Drawer::blank(seed, self.start_hour.into(), self.channels);
         drawer.draft.settings.end_s = HOUR_S * f64::from(self.hours + self.catch_up_hours);
-        let people = drawer.draw_valley(self.size, self.shape);
+        drawer.draft.settings.hardware = self.hardware;
+        let people = drawer.draw_valley(self);
         let opens = HOUR_S * f64::from(24 * self.days_before + OPENING_HOUR - self.start_hour);
-        if let Some(market) = self.market {
-            drawer.hold_market(market, opens, &people);
-        }
+        let trade = self.market.map(|market| drawer.hold_market(market, opens, &people));
         // Days that differ only in their market have the same texts.
         drawer.dice = Dice::seed_from_u64(!seed);
         drawer.gossip(self, &people, corpus);
+        if let Some(trade) = trade.filter(|_| self.is_real) {
+            drawer.guess_links();
+            drawer.hurry(&people, &trade);
+            drawer.oversleep(&people, &trade, HOUR_S * f64::from(self.hours));
+            if self.hardship == Some(Hardship::Failure) {
+                drawer.fail_in_the_rush(&people, trade.peak);
+            }
+        }
+        match self.quirk {
+            Some(Quirk::SpreadMarket) => drawer.absorb_in_the_crowd(),
+            Some(Quirk::Shuffled) => {
+                drawer.draft.members.shuffle(&mut drawer.dice);
+                drawer.draft.handsets.shuffle(&mut drawer.dice);
+            }
+            Some(Quirk::TwoTowns) | None => {}
+        }
         let mut draft = drawer.draft;
         draft.sort_events();
         match self.hardship {
@@ -152,7 +218,7 @@ impl Day {
             Some(Hardship::Outage) => draft.lose_three_relays()?,
             Some(Hardship::Restarts) => assert!(draft.restart_handsets(), "the day starts at midnight"),
             Some(Hardship::Rough) => draft.roughen(),
-            None => {}
+            Some(Hardship::Failure) | None => {}
         }
         Ok(draft)
     }

@@ -5,12 +5,18 @@ use std::f64::consts::TAU;
 
 use itertools::Itertools;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::{Drawer, Size, weighted};
+use super::shape::Point;
+use super::{Day, Drawer, Quirk, Size, weighted};
 use crate::draft::{HandsetRow, LinkRow, MemberRow, SiteKind, SiteRow};
 
-pub const MARKET_SPOTS: [&str; 3] = ["market-east", "market-square", "market-west"];
+/// A market's spots, and how far east of the middle each is where the market is spread out.
+const MARKET_SPOTS: [(&str, f64); 3] = [("east", 0.15), ("square", 0.0), ("west", -0.15)];
+/// What a dense crowd takes from every link that ends in it.
+const CROWD_DB: f32 = 2.0;
+/// The sizes of nearly empty villages, where a usual one's is 1.
+const HAMLET_SIZES: [f64; 3] = [0.0, 0.01, 0.04];
 /// How far each of a village's spots is from its middle, and how many live there by comparison.
 const QUARTERS: [(f64, f64); 4] = [(0.1, 4.0), (0.4, 3.0), (0.6, 2.0), (1.0, 1.0)];
 /// The mean SNR at one kilometre, by how many of a link's ends stand on a roof.
@@ -26,50 +32,26 @@ const STALLS_MIN: usize = 6;
 const STALL_LIMITS: [u64; 2] = [500, 100_000];
 const LIMITS: [u64; 5] = [10_000, 20_000, 20_000, 30_000, 50_000];
 
-/// How far apart a basin's rows are.
-const ROW_KM: f64 = 5.0;
-
-type Point = (f64, f64);
-
-/// The lie of a valley.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shape {
-    /// Long and thin, with the market in the middle.
-    Line,
-    /// The same, with the market near one end.
-    Mouth,
-    /// Folded into three rows, side by side.
-    Basin,
-}
-
-impl Shape {
-    pub const ALL: [(&str, Self); 3] = [("line", Self::Line), ("mouth", Self::Mouth), ("basin", Self::Basin)];
-
-    /// How far along the valley the market town stands, from 0 to 1.
-    fn market_place(self) -> f64 {
-        if self == Self::Mouth { 0.15 } else { 0.46 }
-    }
-
-    /// Where a point of the straight valley comes to lie.
-    fn bend(self, (x_km, y_km): Point, length_km: f64) -> Point {
-        if self != Self::Basin {
-            return (x_km, y_km);
-        }
-        let row_km = length_km / 3.0;
-        let row = (x_km / row_km).floor().clamp(0.0, 2.0);
-        let along_km = x_km - row * row_km;
-        (if row == 1.0 { row_km - along_km } else { along_km }, y_km + ROW_KM * row)
-    }
-}
-
 pub struct People {
     /// The first members keep stalls, each with the handset of the same number.
     pub stalls: usize,
     pub handset_of: Vec<usize>,
     /// For each handset.
     pub village_of: Vec<usize>,
-    /// Each village's middle. The first is the market town.
+    /// Each village's middle. The market towns come first.
     pub villages: Vec<Point>,
+    pub towns: usize,
+}
+
+impl People {
+    /// The town whose market this handset goes to.
+    pub fn town_of(&self, handset: usize) -> usize {
+        nearest(&self.villages[..self.towns], self.villages[self.village_of[handset]])
+    }
+}
+
+pub fn nearest(places: &[Point], to: Point) -> usize {
+    places.iter().position_min_by(|&&one, &&other| km(one, to).total_cmp(&km(other, to))).unwrap_or(0)
 }
 
 pub fn km(one: Point, other: Point) -> f64 {
@@ -81,28 +63,29 @@ fn river(x_km: f64) -> f64 {
 }
 
 impl Drawer {
-    pub(super) fn draw_valley(&mut self, size: Size, shape: Shape) -> People {
+    pub(super) fn draw_valley(&mut self, day: &Day) -> People {
         loop {
-            let villages = self.place_sites(size, shape);
+            let villages = self.place_sites(day);
             self.survey();
-            if self.hangs_together(size.relays) {
-                return self.settle(size, villages);
+            if self.hangs_together(day.size.relays) {
+                return self.settle(day, villages);
             }
         }
     }
 
-    fn place_sites(&mut self, Size { length_km, villages, relays, .. }: Size, shape: Shape) -> Vec<Point> {
-        let town_km = shape.market_place() * length_km;
-        let town = (town_km, river(town_km));
+    fn place_sites(&mut self, day: &Day) -> Vec<Point> {
+        let (Size { length_km, villages, relays, .. }, shape) = (day.size, day.shape);
+        let on_river = |share: f64| (share * length_km, river(share * length_km));
+        let towns = shape.towns(day.towns()).into_iter().map(on_river).collect_vec();
         let village = |(place, bank): (usize, f64)| {
-            let x_km = length_km * place as f64 / (villages - 2) as f64;
+            let x_km = length_km * place as f64 / (villages - towns.len() - 1) as f64;
             (x_km, river(x_km) + bank * self.dice.random_range(0.9..2.4))
         };
-        let others = (0..villages - 1).zip([1.0, -1.0].into_iter().cycle()).map(village);
-        let mut villages: Vec<Point> = [town].into_iter().chain(others).collect();
+        let others = (0..villages - towns.len()).zip([1.0, -1.0].into_iter().cycle()).map(village);
+        let mut villages: Vec<Point> = towns.iter().copied().chain(others).collect();
 
-        let mut roofs: Vec<_> =
-            [(town, 0.6); 2].into_iter().chain(villages.iter().map(|&at| (at, 0.25))).collect();
+        let town_roofs = towns.iter().flat_map(|&town| [(town, 0.6); 2]);
+        let mut roofs: Vec<_> = town_roofs.chain(villages.iter().map(|&at| (at, 0.25))).collect();
         let farms = relays - roofs.len();
         for farm in 0..farms {
             let x_km = length_km * (farm as f64 + 0.5) / farms as f64;
@@ -122,22 +105,41 @@ impl Drawer {
         {
             self.place(spot_name(village, quarter), SiteKind::Spot, (at, km), &villages);
         }
-        for name in MARKET_SPOTS {
-            self.place(name.into(), SiteKind::Spot, (villages[0], 0.08), &villages);
+        for (town, &(x_km, y_km)) in villages[..towns.len()].iter().enumerate() {
+            for (name, (_, east_km)) in market_spots(town).into_iter().zip(MARKET_SPOTS) {
+                let around = match day.quirk {
+                    Some(Quirk::SpreadMarket) => ((x_km + east_km, y_km), 0.0),
+                    _ => ((x_km, y_km), 0.08),
+                };
+                self.place(name, SiteKind::Spot, around, &villages);
+            }
         }
         villages
+    }
+
+    pub(super) fn any_market_spot(&mut self, town: usize) -> String {
+        market_spots(town).choose(&mut self.dice).expect("a market has spots").clone()
+    }
+
+    /// Weakens the true links of the market. A survey, made on a quiet day, does not show this.
+    pub(super) fn absorb_in_the_crowd(&mut self) {
+        let spots =
+            self.draft.sites.iter().filter(|site| site.is_market()).map(|site| &site.site).collect_vec();
+        for link in &mut self.draft.links {
+            if spots.contains(&&link.from) || spots.contains(&&link.to) {
+                link.snr_db -= CROWD_DB;
+            }
+        }
     }
 
     fn place(&mut self, site: String, kind: SiteKind, (centre, radius_km): (Point, f64), villages: &[Point]) {
         let (north, east) = self.dice.random_range(0.0..TAU).sin_cos();
         let [x_km, y_km] = [centre.0 + radius_km * east, centre.1 + radius_km * north]
             .map(|km| (km * 1000.0).round() / 1000.0);
-        let nearest =
-            villages.iter().position_min_by(|&&one, &&other| km(one, centre).total_cmp(&km(other, centre)));
         self.draft.sites.push(SiteRow {
             site,
             kind,
-            village: format!("v{}", nearest.unwrap_or(0)),
+            village: format!("v{}", nearest(villages, centre)),
             x_km,
             y_km,
             market: None,
@@ -180,10 +182,16 @@ impl Drawer {
         unreached.is_empty()
     }
 
-    fn settle(&mut self, Size { handsets, members, .. }: Size, villages: Vec<Point>) -> People {
-        let sizes = weighted(
-            (0..villages.len()).map(|village| if village == 0 { 3.0 } else { self.normal(0.45).exp() }),
-        );
+    fn settle(&mut self, day: &Day, villages: Vec<Point>) -> People {
+        let (Size { handsets, members, .. }, towns) = (day.size, day.towns());
+        let size = |village| if village < towns { 3.0 } else { self.normal(0.45).exp() };
+        let mut sizes = (0..villages.len()).map(size).collect_vec();
+        if day.is_real {
+            for village in (towns..villages.len()).choose_multiple(&mut self.dice, villages.len() / 4) {
+                sizes[village] = *HAMLET_SIZES.choose(&mut self.dice).expect("there are sizes");
+            }
+        }
+        let sizes = weighted(sizes);
         let quarters = weighted(QUARTERS.map(|(_, residents)| residents));
         let village_of: Vec<_> = (0..handsets).map(|_| self.dice.sample(&sizes)).collect();
         for (handset, &village) in village_of.iter().enumerate() {
@@ -202,10 +210,15 @@ impl Drawer {
                 credit_limit,
             });
         }
-        People { stalls, handset_of, village_of, villages }
+        People { stalls, handset_of, village_of, villages, towns }
     }
 }
 
-fn spot_name(village: usize, quarter: usize) -> String {
+pub fn market_spots(town: usize) -> [String; 3] {
+    let market = if town == 0 { "market".into() } else { format!("market{}", town + 1) };
+    MARKET_SPOTS.map(|(side, _)| format!("{market}-{side}"))
+}
+
+pub fn spot_name(village: usize, quarter: usize) -> String {
     format!("v{village}{}", char::from(b'a' + quarter as u8))
 }
