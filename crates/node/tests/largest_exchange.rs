@@ -23,8 +23,8 @@ use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 use harrow_payments::message::{
-    Checksum, Message, Nonce, Paid, Queue, RollCall, Sought, Spare, Step, Summary, Ticket, Trip, Unmarked,
-    Want,
+    Asker, Checksum, Draft, Message, Nonce, Paid, Queue, Request, RollCall, Route, Sought, Spare, Step,
+    Summary, Ticket, Trip, Try, Unmarked, Want,
 };
 
 /// Beyond sixteen bits, and each with a handset of their own.
@@ -126,6 +126,9 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
     let report = Report { promised: 1, vote: Some((0, order.order)), opener: 1 };
     let reports = Reports { payer, seq, by_seat: [(6, report)].into(), signature: Signature::NONE };
+    let attempt = Try { number: u16::MAX, is_urgent: true };
+    let last_relay = Address::Relay(RelayId::at(charter.relays.len() - 1));
+    let route = Route { asker: Asker(last_relay), attempt, visited: seats };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
     let holding = Holding {
         salt: tag,
@@ -180,6 +183,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Cry { certificate: certificate.clone(), spare: Some(Spare::PLENTY) },
         Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
+        Message::Ask { ward, request: Request::Reissue(vec![(payer, seq)]), attempt },
+        Message::Sign { ward, draft: Draft::Reissue(certificate.clone()), route },
         Message::Show { record: Record::Certificate(certificate) },
         Message::Show { record: Record::Statement(statement.clone()) },
         Message::Receipt { tag },

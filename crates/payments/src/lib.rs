@@ -15,6 +15,7 @@
 extern crate alloc;
 
 pub mod message;
+mod parameters;
 mod turn;
 pub mod wallet;
 mod witness;

@@ -1,6 +1,7 @@
 //! Everything that handsets and witnesses say to each other about money.
 
 mod address;
+mod drafts;
 mod market;
 mod reminder;
 mod summary;
@@ -17,6 +18,7 @@ use harrow_ledger::witness::{Lacks, Question};
 
 use self::address::AddressWire;
 pub use self::address::is_device;
+pub use self::drafts::{Asker, Draft, Request, Route, Try};
 pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
 pub use self::reminder::reminder_tag;
 pub(crate) use self::reminder::{news_of_return, return_in};
@@ -46,6 +48,7 @@ macro_rules! messages {
                 match self {
                     // An order is waiting for it.
                     Self::AskStatement { is_urgent: true, .. } | Self::Draft { is_urgent: true, .. } => Purpose::Orders,
+                    Self::Ask { attempt, .. } | Self::Sign { route: Route { attempt, .. }, .. } if attempt.is_urgent => Purpose::Orders,
                     $(Self::$name { .. } => Purpose::$purpose,)*
                 }
             }
@@ -146,6 +149,12 @@ messages! {
     52 Paid Upkeep { ward: WardId, payer: WardId, tag: Nonce, is_whole: bool, paid: Vec<(MemberId, Checksum)> }
     /// The answer to `AskSummary`. The tag is [`Summary::tag`].
     53 Summary Upkeep { member: MemberId, tag: Nonce, summary: Summary }
+
+    // Papers that a ward draws up on request.
+    /// Anyone to a ward.
+    60 Ask Upkeep { ward: WardId, request: Request, attempt: Try }
+    /// A witness to the next.
+    61 Sign Upkeep { ward: WardId, draft: Draft, route: Route }
 
     // Statements.
 

@@ -23,6 +23,10 @@ impl Stamp {
         Self((time.as_secs() / Self::UNIT.as_secs()).try_into().unwrap_or(u32::MAX))
     }
 
+    pub fn day(self) -> u64 {
+        self.time().as_secs() / super::DAY.as_secs()
+    }
+
     pub fn time(self) -> Time {
         Time::from_secs(u64::from(self.0) * Self::UNIT.as_secs())
     }

@@ -4,6 +4,7 @@ mod batch;
 mod bypass;
 mod certificate;
 mod closing;
+mod derive;
 mod endorsement;
 mod marks;
 mod nonce;

@@ -1,12 +1,13 @@
 //! Every rule by which a witness signs, locks and believes.
 //!
 //! [`WitnessCore`] holds the seat's signing key, its books and its locks, and lends out only read access. The key is
-//! used in four calls. Each checks that the witness is awake, records what the signature binds it to, and signs:
+//! used in these calls. Each checks that the witness is awake, records what the signature binds it to, and signs:
 //!
 //! | call | signs | in |
 //! |---|---|---|
 //! | [`vote`](WitnessCore::vote) | a vote or a prevote | `voting.rs` |
 //! | [`promise`](WitnessCore::promise) | a report | `promising.rs` |
+//! | [`reissue`](WitnessCore::reissue) | a vote for settled orders | `reissue.rs` |
 //! | [`attest`](WitnessCore::attest) | a statement | `statements.rs` |
 //! | [`endorse_closing`](WitnessCore::endorse_closing) | a closing | `closing.rs` |
 //!
@@ -21,6 +22,7 @@ mod lying;
 mod paper;
 mod position;
 mod promising;
+mod reissue;
 mod statements;
 mod terms;
 mod upgrade;

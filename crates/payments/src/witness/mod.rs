@@ -5,6 +5,7 @@ pub(crate) mod allowance;
 mod catch_up;
 mod closing;
 mod copying;
+mod drafts;
 mod guests;
 mod hearsay;
 mod inquiry;
@@ -30,6 +31,7 @@ use self::allowance::Allowances;
 use self::catch_up::CatchUp;
 use self::closing::Closer;
 use self::copying::Copyist;
+use self::drafts::PassedDrafts;
 use self::guests::Guests;
 use self::hearsay::Hearsay;
 use self::lobby::Lobby;
@@ -64,6 +66,7 @@ pub struct Witness {
     catch_up: CatchUp,
     closer: Closer,
     copyist: Option<Copyist>,
+    passed_drafts: PassedDrafts,
     nudges: Nudges,
     reminders: Reminders,
     summaries: Summaries,
@@ -100,6 +103,7 @@ impl Witness {
             catch_up,
             closer: Closer::new(turn.now, seat),
             copyist: None,
+            passed_drafts: PassedDrafts::default(),
             nudges: Nudges::default(),
             reminders: Reminders::load(turn.now, ward, disk)?,
             summaries: Summaries::default(),
@@ -172,6 +176,7 @@ impl Witness {
                     turn.send(from, Urgency::Payment, &Message::Paper { submission });
                 }
             }
+            Message::Ask { request, attempt, .. } => self.hear_request(turn, from, request, attempt),
             Message::AskSummary { member, nonce, unchanged_min, is_urgent } => {
                 self.hear_ask_summary(turn, member, from, nonce, unchanged_min, is_urgent)
             }
@@ -204,6 +209,7 @@ impl Witness {
                     statements::Errand { asker, trip, redrafts, is_urgent },
                 );
             }
+            Message::Sign { draft, route, .. } => self.review_draft(turn, draft, route),
             Message::Want { of, want, .. } => {
                 self.guests.hear_want(turn.now, peer);
                 self.hearsay.hear_want(turn, want);
@@ -269,6 +275,7 @@ impl Witness {
                 let errand = statements::Errand { asker, trip: trip.past(peer), redrafts, is_urgent };
                 self.pass_statement(turn, statement, errand);
             }
+            Message::Sign { draft, route, .. } => self.pass_draft(turn, draft, route, peer),
             Message::Close { closing, trip } => self.pass_closing(turn, closing, trip.past(peer)),
             Message::Compare { question, .. } => self.hear_stranded_question(turn, peer, question.of),
             _ => {}
@@ -308,6 +315,8 @@ impl Witness {
             Message::Tour { ward, .. }
             | Message::Seal { ward, .. }
             | Message::AskStatement { ward, .. }
+            | Message::Ask { ward, .. }
+            | Message::Sign { ward, .. }
             | Message::AskPaid { ward, .. }
             | Message::Paid { ward, .. }
             | Message::Reminded { ward, .. }

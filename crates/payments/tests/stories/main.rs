@@ -26,6 +26,7 @@ mod overload;
 mod paying;
 mod refunds;
 mod refusals;
+mod reissues;
 mod reminders;
 mod restarting_handsets;
 mod restarting_relays;

@@ -210,6 +210,11 @@ impl Books {
         self.settled.get(&(payer, seq)).map(|(order, _)| order)
     }
 
+    /// The same, with the stamp of its certificate.
+    pub fn stamped(&self, payer: MemberId, seq: Seq) -> Option<(Order, Stamp)> {
+        self.settled.get(&(payer, seq)).map(|(order, key)| (*order, key.stamp))
+    }
+
     /// Those that the books have not been closed on, by payer and number.
     pub fn settled_orders(&self) -> impl Iterator<Item = &Order> {
         self.settled.values().map(|(order, _)| order)
