@@ -7,11 +7,14 @@ use harrow_daemon::money;
 
 use crate::member::handset::lines;
 
-pub fn entry(Entry { number, kind, name, limit, count, witnesses, in_force }: &Entry) -> String {
+pub fn entry(Entry { number, kind, name, limit, count, witnesses, in_force, waiting }: &Entry) -> String {
     let limit = limit.map_or(String::new(), |limit| format!(", limit {}", money::show(limit)));
     let count = count.map_or(String::new(), |count| format!(", for {count} more"));
     let state = if *in_force { "in force" } else { "on its way" };
-    format!("amendment {number}: {kind} {name}{limit}{count}: {state}, held by {witnesses} of 7 witnesses")
+    let waiting = waiting.as_ref().map_or(String::new(), |it| format!(". {it}"));
+    format!(
+        "amendment {number}: {kind} {name}{limit}{count}: {state}, held by {witnesses} of 7 witnesses{waiting}"
+    )
 }
 
 pub fn notice_sent(_: &Overview) -> String {
@@ -29,7 +32,7 @@ pub fn overview(
     )
 }
 
-pub fn member(Member { member, village, limit, frozen, left, leaving }: &Member) -> String {
+pub fn member(Member { member, village, limit, frozen, in_force, left, leaving }: &Member) -> String {
     let state = match *leaving {
         _ if *left => return format!("{member}, {village}: has left"),
         Some(Leaving { balance: Some(balance), .. }) if balance != 0 => {
@@ -39,9 +42,10 @@ pub fn member(Member { member, village, limit, frozen, left, leaving }: &Member)
         None => String::new(),
     };
     format!(
-        "{member}, {village}: limit {}{}{state}",
+        "{member}, {village}: limit {}{}{}{state}",
         money::show(*limit),
-        if *frozen { ", FROZEN" } else { "" }
+        if *frozen { ", FROZEN" } else { "" },
+        if *in_force { "" } else { " (NOT YET IN FORCE)" }
     )
 }
 

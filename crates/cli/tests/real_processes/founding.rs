@@ -81,7 +81,7 @@ fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
         ("Far End,relay,9,0", "Far End would be out of reach of the other relays"),
         ("Far End,relay,2,0\nOver Yonder,village,6,0", "a handset at Over Yonder would be out of reach"),
         ("Far End,relay,2,0\nMart,market,0,5", "a handset at market (Mart) would be out of reach"),
-        ("Far End,relay,two,0", "places.csv: line 10: write “east_km” as a number"),
+        ("Far End,relay,two,0", "places.csv: line 10: “two” is no number: write “east_km” like 1.25"),
         ("Church,relay,2,0", "two places are called “Church”"),
         ("church,relay,2,0", "two places are called “church”"),
         ("../up,relay,2,0", "cannot name a folder"),

@@ -12,8 +12,8 @@ use tempfile::TempDir;
 
 use crate::support::{rows_of, start, unpack};
 
-/// Fields that tell of the running process, and not of what was saved.
-const VOLATILE: [&str; 5] = ["now_s", "clock", "awaited", "outdated", "on_its_way"];
+/// Fields that tell of the running process, and not of what was saved. `unlisted` follows from the balance and the lines.
+const VOLATILE: [&str; 6] = ["unlisted", "now_s", "clock", "awaited", "outdated", "on_its_way"];
 
 pub struct Exchange {
     files: TempDir,

@@ -63,7 +63,11 @@ export function state({ kind, in_force, witnesses }) {
   return badge("waiting", kind === "replace" && witnesses >= 5 ? "Catching up" : `${witnesses} of 7 so far`);
 }
 
+export const radioWarning = () =>
+  !desk.radio_answering && h("p.note.bad", {}, "This handset's radio is not answering, so no change can leave the desk. Check its cable.");
+
 export const amendmentRow = (entry) =>
   h("li", {}, h("div.row", {},
-    h("div.grow", {}, h("strong", {}, theirs(entry.name)), h("small.wraps", {}, `${entry.number}. ${DEEDS[entry.kind](entry)}`)),
+    h("div.grow", {}, h("strong", {}, theirs(entry.name)), h("small.wraps", {}, `${entry.number}. ${DEEDS[entry.kind](entry)}`),
+      entry.waiting && h("small.wraps", {}, entry.waiting)),
     h("div.end", {}, state(entry))));

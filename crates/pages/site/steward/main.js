@@ -7,7 +7,7 @@ import { when } from "../shared/format.js";
 import { link, run } from "../shared/shell.js";
 import { admit, welcome } from "./admit.js";
 import { audit } from "./audit.js";
-import { amendmentRow, desk, refreshDesk, savingCharter } from "./desk.js";
+import { amendmentRow, desk, radioWarning, refreshDesk, savingCharter } from "./desk.js";
 import { growthViews } from "./growth.js";
 import { member, members, move } from "./members.js";
 import { relay, relays, replace } from "./relays.js";
@@ -43,7 +43,7 @@ function notices() {
 function log() {
   const [state, list] = [h("div"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
   function refresh() {
-    show(state, desk.ready, (ready) => !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take half an hour, and it needs four relays of every ward."));
+    show(state, [desk.ready, desk.radio_answering], ([ready]) => radioWarning() || !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take half an hour, and it needs four relays of every ward."));
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");

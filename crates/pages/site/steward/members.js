@@ -1,20 +1,21 @@
 // The members: finding one, admitting one, and what can be done to an account.
 
 import { get } from "../shared/api.js";
-import { action, badge, field, form, h, showEach, theirs } from "../shared/dom.js";
+import { action, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { link } from "../shared/shell.js";
-import { SLIP, amend } from "./desk.js";
+import { SLIP, amend, desk, radioWarning } from "./desk.js";
 
 const LISTED_MAX = 50;
 
 export async function members() {
   const [all, list, count] = [await get("/v1/steward/members"), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
   all.sort((one, other) => one.member.localeCompare(other.member));
-  const row = ({ member, village, limit, frozen, left, leaving }) =>
+  const row = ({ member, village, limit, frozen, in_force, left, leaving }) =>
     h("li", {}, h("a.row", { href: link("member", { name: member }) },
       h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village))),
-      h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
+      h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving")
+        : !in_force ? badge("waiting", "Not yet in force") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
   function find(typed) {
     const found = all.filter(({ member }) => member.toLowerCase().includes(typed.trim().toLowerCase()));
     showEach(list, found.slice(0, LISTED_MAX), row);
@@ -25,6 +26,13 @@ export async function members() {
   return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
 }
 
+function aboutFreezing(freeze) {
+  const [heading, text] = !freeze ? ["Handset stolen?", "Freezing stops the account from paying. It can still be paid, and you can undo it."]
+    : freeze.in_force ? ["This account is frozen", "It can be paid, and cannot pay. Move it to a new key, or thaw it if the handset has turned up."]
+    : ["The freeze is not yet in force", `The account may still pay. ${freeze.waiting}`];
+  return [h("h2", {}, heading), h("p", {}, text), radioWarning()];
+}
+
 export async function member({ name }) {
   const found = (await get("/v1/steward/members")).find(({ member }) => member === name);
   if (!found) throw new Error("no member has that name: go back and pick one");
@@ -32,16 +40,17 @@ export async function member({ name }) {
   const limiting = form((typed) => amend("limit", { member: name, limit: readMoney(typed.limit, "limit") }),
     field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) }, "A lower limit stops new spending beyond it. It takes nothing back."),
     h("button", {}, "Set limit"));
+  const standing = h("div");
+  const lastFreeze = () => desk.amendments.findLast((entry) => entry.kind === "freeze" && entry.name === name);
+  const refresh = () => show(standing, [frozen && lastFreeze(), desk.radio_answering], ([freeze]) => aboutFreezing(freeze));
   const freezing = h("div.card", {},
-    h("h2", {}, frozen ? "This account is frozen" : "Handset stolen?"),
-    h("p", {}, frozen ? "It can be paid, and cannot pay. Move it to a new key, or thaw it if the handset has turned up."
-      : "Freezing stops the account from paying. It can still be paid, and you can undo it."),
+    standing,
     action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
     h("a", { href: link("move") }, "Move an account to a new key"));
   const others = h("div.card", {},
     h("a", { href: link("lodge", { household: name }) }, "Admit someone to this household"),
     h("a", { href: link("leave", { name }) }, "Leaving the exchange"));
-  return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing, others] };
+  return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing, others], refresh };
 }
 
 export const move = () => ({

@@ -58,12 +58,17 @@ pub enum Memory {
     /// It holds every taking that it ever had.
     Whole,
     InDoubt,
-    /// Nothing suggests that it has forgotten any. It started at this date by radio.
+    /// This and the next are [`Self::ByStamps`] as formats 2 and 12 saved it. Those called such a sale paid, and it stays so.
     Unchecked(Time),
-    /// The same, but for takings that statements have counted, none of which is stamped after `until`.
     Lacking {
         started_on: Time,
         until: Stamp,
+    },
+    /// It started at this date by radio. Nothing suggests that it has forgotten any taking, but for those that statements
+    /// have counted, none of which is stamped after `until`.
+    ByStamps {
+        started_on: Time,
+        until: Option<Stamp>,
     },
 }
 
@@ -90,18 +95,19 @@ impl SaleOpening {
             Memory::InDoubt => linked.sale().is_some_and(|number| number.is_borne_by(&linked.order)),
             Memory::Unchecked(started_on) => is_since(started_on),
             Memory::Lacking { started_on, until } => is_since(started_on) && until < stamp,
+            Memory::ByStamps { started_on, until } => is_since(started_on) && until < Some(stamp),
         };
         is_unseen && self.precedes(linked)
     }
 
     /// For such an order, if it does not pay the sale: whether only its stamp speaks against it, which its clerk chose.
     pub fn may_be_paid_by(self, linked: &LinkedOrder) -> bool {
-        self.goes_by_stamps() && self.precedes(linked)
+        !matches!(self.memory, Memory::Whole | Memory::InDoubt) && self.precedes(linked)
     }
 
     /// If so, the till cannot prove that a payment is new to the account, and must not call the sale paid.
     pub fn goes_by_stamps(self) -> bool {
-        matches!(self.memory, Memory::Unchecked(_) | Memory::Lacking { .. })
+        matches!(self.memory, Memory::ByStamps { .. })
     }
 
     fn precedes(self, linked: &LinkedOrder) -> bool {

@@ -140,10 +140,10 @@ impl Till {
             let until = self
                 .forgotten_until(may_have_rival)
                 .filter(|until| spares_marks && until.time() < turn.date());
-            let lacking = |(started_on, until)| Memory::Lacking { started_on, until };
+            let lacking = |(started_on, until)| Memory::ByStamps { started_on, until: Some(until) };
             started_on.zip(until).map_or(Memory::InDoubt, lacking)
         } else {
-            started_on.map_or(Memory::InDoubt, Memory::Unchecked)
+            started_on.map_or(Memory::InDoubt, |started_on| Memory::ByStamps { started_on, until: None })
         };
         let tick = self.ticker.next;
         // So that a later start knows the sale for an earlier one.

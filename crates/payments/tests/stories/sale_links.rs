@@ -279,7 +279,7 @@ fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option
     exchange.switch_on(handset(BEN));
     exchange.wait_s(600);
     let sale = open_sale_among(&mut exchange, BEN, is_busy);
-    assert_eq!(matches!(sale.0.memory, Memory::Unchecked(_)), is_busy);
+    assert_eq!(matches!(sale.0.memory, Memory::ByStamps { until: None, .. }), is_busy);
 
     let mark = sale.1.is_challenge().then(|| Mark { random: sale.1.in_mark(0), is_guest: false });
     let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, mark, ..anns_order(0) };

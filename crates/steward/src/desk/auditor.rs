@@ -26,6 +26,7 @@ use crate::pace::{after_patience, if_idle};
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 const BYPASSES: Table<(WardId, RecordKey), Bypass> = Table::new(0x7b);
 const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
+const FINISHED: Table<(), Audit> = Table::new(0x82);
 
 /// The books are compared as of this long ago, by when every witness should have heard of a certificate.
 const SETTLING: Duration = Duration::from_secs(30);
@@ -99,6 +100,8 @@ pub struct Auditor {
     summaries: BTreeMap<(WardId, Seat), (Said, bool)>,
     /// What the second pass has added to the pile, once that has begun.
     second_pass: Option<BTreeSet<(WardId, RecordKey)>>,
+    /// The last audit that was finished before the start.
+    saved: Option<Audit>,
 }
 
 impl Auditor {
@@ -106,6 +109,7 @@ impl Auditor {
     pub fn load(disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
         let (certificates, bypasses) = (PILE.load::<Vec<_>>(disk)?, BYPASSES.load::<Vec<_>>(disk)?);
         let closed: BTreeMap<_, ClosedBooks> = CLOSED.load(disk)?;
+        let saved = FINISHED.load::<Vec<_>>(disk)?.pop().map(|((), audit)| audit);
         let is_known = |order: &Order| charter.is_member(order.payer) && order.is_listed(charter);
         let are_known = |ClosedBooks { totals, .. }: &ClosedBooks| {
             totals.accounts.keys().all(|&payer| charter.is_member(payer))
@@ -117,6 +121,9 @@ impl Auditor {
             return Err(BYPASSES.damaged());
         } else if !closed.values().all(are_known) {
             return Err(CLOSED.damaged());
+        } else if saved.iter().flat_map(|it| it.balances.keys()).any(|it| it.index() >= charter.members.len())
+        {
+            return Err(FINISHED.damaged());
         }
         let certificates = certificates.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
         let bypasses = bypasses.into_iter().map(|(key, it)| (key, Record::Bypass(it)));
@@ -128,6 +135,7 @@ impl Auditor {
             visits: BTreeMap::new(),
             summaries: BTreeMap::new(),
             second_pass: None,
+            saved,
         })
     }
 
@@ -180,14 +188,18 @@ impl Auditor {
             }
             self.visits.insert(ward, visit);
         }
-        let is_suspect = |audit: Audit| audit.is_complete && !audit.findings.is_empty();
-        if was_at_work
-            && self.visits.is_empty()
-            && self.second_pass.is_none()
-            && self.reckon(turn.charter).is_some_and(is_suspect)
-        {
+        if was_at_work && self.visits.is_empty() {
+            self.end_pass(turn);
+        }
+    }
+
+    fn end_pass(&mut self, turn: &mut Turn) {
+        let Some(audit) = self.reckon(turn.charter) else { return };
+        if audit.is_complete && !audit.findings.is_empty() && self.second_pass.is_none() {
             self.second_pass = Some(BTreeSet::new());
             self.begin_pass(turn);
+        } else {
+            FINISHED.put(turn.writes(), &(), &audit);
         }
     }
 
@@ -326,7 +338,8 @@ impl Auditor {
     }
 
     pub fn reckon(&self, charter: &Charter) -> Option<Audit> {
-        let (as_of, is_finished, mut witnesses) = (self.moment?.time(), self.visits.is_empty(), Vec::new());
+        let Some(moment) = self.moment else { return self.saved.clone() };
+        let (as_of, is_finished, mut witnesses) = (moment.time(), self.visits.is_empty(), Vec::new());
         let mut is_complete = is_finished;
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
             let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));

@@ -10,8 +10,9 @@ use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
 use harrow_ledger::audit::{bring_forward, carried, credit_rivals};
 use harrow_ledger::papers::{ClosedBooks, Order, Record, Stamp};
 use harrow_ledger::rules::Seq;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {
     /// The witnesses' books are compared as they stood then. Whatever else they held when asked is counted too.
     pub as_of: Time,
@@ -30,7 +31,7 @@ pub struct Audit {
     pub witnesses: Vec<(WardId, RelayId, Verdict)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entry {
     /// By its clerk's clock.
     pub at: Time,
@@ -40,7 +41,7 @@ pub struct Entry {
     pub amount: Amount,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Waiting,
     /// It did not answer, or stopped before it had shown all that it holds.

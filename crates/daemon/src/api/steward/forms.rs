@@ -1,12 +1,12 @@
 //! The JSON of the steward's API. Amounts are hundredths, and times are seconds on the exchange's clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
 use harrow_charter::stewardship::{Amendment, Change, Membership};
 use harrow_charter::{Charter, MemberId, RelayId, SiteId};
 use harrow_steward::Desk;
-use harrow_steward::desk::{self, Departure, Passage, Verdict};
+use harrow_steward::desk::{self, Departure, Holdings, Passage, Verdict, Wait};
 use harrow_steward::vitals::{Sample, own_version};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,8 @@ pub struct Overview {
     pub now_s: f64,
     /// False just after a start, until the relays have confirmed that the desk knows every amendment.
     pub ready: bool,
+    /// If false, nothing can leave the desk.
+    pub radio_answering: bool,
     pub villages: Vec<String>,
     /// How many more members each spot has room for.
     pub vacancies: BTreeMap<String, usize>,
@@ -100,7 +102,8 @@ pub struct Overview {
 }
 
 impl Overview {
-    pub fn new(desk: &Desk, charter: &Charter, clock: Clock, now: Time) -> Self {
+    pub fn new(desk: &Desk, charter: &Charter, clock: Clock, now: Time, radio_answering: bool) -> Self {
+        let holdings = desk.holdings(charter);
         let mut villages: Vec<_> = charter.survey.sites.iter().map(|site| site.village.clone()).collect();
         villages.retain(|village| !village.is_empty());
         villages.sort();
@@ -115,12 +118,13 @@ impl Overview {
             clock,
             now_s: now.as_secs_f64(),
             ready: desk.is_ready(charter),
+            radio_answering,
             villages,
             vacancies,
             spots: super::growth::homes(charter).map(|(_, name)| name.into()).collect(),
             room_left: charter.room_left(),
             spare_relays: charter.relays.len() - charter.relays_in_service().count(),
-            amendments: charter.amendments().iter().map(|it| Entry::new(desk, charter, it)).collect(),
+            amendments: charter.amendments().iter().map(|it| Entry::new(&holdings, charter, it)).collect(),
             notices: desk
                 .notices()
                 .map(|(it, state)| Notice { state: Some(state), ..Notice::new(charter, it) })
@@ -145,10 +149,12 @@ pub struct Entry {
     /// How many of the seven witnesses have said that they hold it.
     pub witnesses: usize,
     pub in_force: bool,
+    /// Until then, what it waits for, as a sentence.
+    pub waiting: Option<String>,
 }
 
 impl Entry {
-    pub fn new(desk: &Desk, charter: &Charter, amendment: &Amendment) -> Self {
+    pub fn new(holdings: &Holdings, charter: &Charter, amendment: &Amendment) -> Self {
         let name = |member: MemberId| charter.member(member).name.as_str();
         let (kind, name, limit) = match amendment.change {
             Change::Admit { member, limit, .. } => ("admit", name(member), Some(limit)),
@@ -169,7 +175,7 @@ impl Entry {
             Change::HandOver(ref to) => ("hand-over", name(charter.first_member(to.handset)), None),
         };
         let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };
-        let desk::Progress { witnesses, is_in_force: in_force, .. } = desk.progress(amendment, charter);
+        let desk::Progress { witnesses, is_in_force: in_force, wait } = holdings.progress(amendment);
         let limit = limit.map(|limit| limit.hundredths());
         Self {
             number: amendment.number,
@@ -179,7 +185,27 @@ impl Entry {
             count,
             witnesses,
             in_force,
+            waiting: wait.map(|wait| waiting_for(wait, charter)),
         }
+    }
+}
+
+fn waiting_for(wait: Wait, charter: &Charter) -> String {
+    let backlog = |earlier| match earlier {
+        0 => String::new(),
+        1 => ", who must first fetch an earlier change".into(),
+        _ => format!(", who must first fetch {earlier} earlier changes, at up to ten minutes each"),
+    };
+    match wait {
+        Wait::Reservation => "It cannot leave the desk until four relays of a ward have answered.".into(),
+        Wait::Witnesses { relays, earlier } => {
+            let names = Vec::from_iter(relays.into_iter().map(|relay| charter.relay_name(relay)));
+            format!("Waiting for {}{}.", names.join(", "), backlog(earlier))
+        }
+        Wait::NewKey { earlier } => {
+            format!("The old key is stopped. The new one waits for the witnesses{}.", backlog(earlier))
+        }
+        Wait::NewRelay(relay) => format!("Waiting for {} to start and catch up.", charter.relay_name(relay)),
     }
 }
 
@@ -189,6 +215,8 @@ pub struct Member {
     pub village: String,
     pub limit: u64,
     pub frozen: bool,
+    /// False while the witnesses may still go by an earlier limit, or may not know of the freeze or thaw.
+    pub in_force: bool,
     pub left: bool,
     pub leaving: Option<Leaving>,
 }
@@ -202,7 +230,19 @@ pub struct Leaving {
 }
 
 impl Member {
-    pub fn new(desk: &Desk, charter: &Charter, id: MemberId) -> Self {
+    pub fn all(desk: &Desk, charter: &Charter) -> Vec<Self> {
+        let holdings = desk.holdings(charter);
+        let awaited = |amendment: &Amendment| match amendment.change {
+            Change::Limit { member, .. } | Change::Freeze { member, .. } => {
+                holdings.progress(amendment).wait.map(|_| member)
+            }
+            _ => None,
+        };
+        let awaited = BTreeSet::from_iter(charter.amendments().iter().filter_map(awaited));
+        charter.accounts().map(|(id, _)| Self::new(desk, charter, id, !awaited.contains(&id))).collect()
+    }
+
+    fn new(desk: &Desk, charter: &Charter, id: MemberId, in_force: bool) -> Self {
         let member = charter.member(id);
         let village = charter.survey.site(charter.handset(member.handset).home).village.clone();
         let (limit, frozen) = (member.credit_limit.hundredths(), charter.is_frozen(id));
@@ -210,7 +250,15 @@ impl Member {
             Departure::Checking { wards_left } => Leaving { wards_left, balance: None },
             Departure::Settled { balance } => Leaving { wards_left: 0, balance: Some(balance) },
         });
-        Self { member: member.name.clone(), village, limit, frozen, left: charter.has_left(id), leaving }
+        Self {
+            member: member.name.clone(),
+            village,
+            limit,
+            frozen,
+            in_force,
+            left: charter.has_left(id),
+            leaving,
+        }
     }
 }
 

@@ -173,7 +173,11 @@ impl Steward {
 
     async fn amend(&self, change: Change) -> Reply<forms::Entry> {
         let last = |desk: &Desk, charter: &Charter, _| {
-            forms::Entry::new(desk, charter, charter.amendments().last().expect("one has just been made"))
+            forms::Entry::new(
+                &desk.holdings(charter),
+                charter,
+                charter.amendments().last().expect("one has just been made"),
+            )
         };
         Ok(Json(self.ask(Some(Task::Amend(change)), last).await?))
     }
@@ -193,9 +197,11 @@ impl Steward {
 
     async fn overview(&self, task: Option<Task>) -> Reply<forms::Overview> {
         let clock = self.0.clock;
-        Ok(Json(
-            self.ask(task, move |desk, charter, now| forms::Overview::new(desk, charter, clock, now)).await?,
-        ))
+        let has_radio = self.0.handle.ask(|turn| turn.is_radio_answering).await?;
+        let look = move |desk: &Desk, charter: &Charter, now| {
+            forms::Overview::new(desk, charter, clock, now, has_radio)
+        };
+        Ok(Json(self.ask(task, look).await?))
     }
 }
 
@@ -246,10 +252,7 @@ async fn proceed(steward: Steward) -> Reply<forms::Overview> {
 }
 
 async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
-    let list = |desk: &Desk, charter: &Charter, _| {
-        charter.accounts().map(|(id, _)| forms::Member::new(desk, charter, id)).collect()
-    };
-    Ok(Json(steward.ask(None, list).await?))
+    Ok(Json(steward.ask(None, |desk, charter, _| forms::Member::all(desk, charter)).await?))
 }
 
 async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::Entry> {
