@@ -1,7 +1,7 @@
 import { execFileSync, spawnSync } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, pays, press, problem, restartWithClockBack, saved, tab, test } from "./valley.js";
+import { HOSTILE, MALLORY, call, expect, follow, harrow, inspect, pays, press, problem, restartWithClockBack, restartWithSetting, saved, tab, test } from "./valley.js";
 
 async function openDesk(valley, context) {
   const [{ origin, hash }, page] = [new URL((await valley.handset("Sam")).link), await context.newPage()];
@@ -43,6 +43,20 @@ test("a steward lowers a limit, freezes an account and thaws it, and each takes 
   await inspect(desk, "steward-log");
   await expect.poll(() => pays(valley, "Ada", "Bruno", "1")).toContain("completed");
   expect((await valley.api("Ada", "/v1/steward/freeze", { member: "Bruno", frozen: true })).status).toBe(403);
+});
+
+test("a freeze that cannot leave the desk is not called in force, and the desk says why", async ({ valley, context }) => {
+  await expect.poll(async () => (await valley.api("Sam", "/v1/steward")).body.ready).toBe(true);
+  for (const { relay } of (await valley.api("Sam", "/v1/steward/relays")).body) await valley.mischief({ do: "kill", node: relay });
+  expect((await valley.api("Sam", "/v1/steward/freeze", { member: "Ada", frozen: true })).status).toBe(200);
+  await restartWithSetting(valley, "Sam", /tcp = ".*"/, 'serial = "unplugged"');
+  await expect.poll(() => valley.cli("Sam", ["steward", "members"]).catch(String)).toContain("FROZEN (NOT YET IN FORCE)");
+
+  const desk = await openDesk(valley, context);
+  await expect(desk.getByRole("link", { name: "Ada" })).toContainText("Not yet in force");
+  await follow(desk, "Ada");
+  await expect(desk.getByRole("main")).toContainText("The account may still pay. It cannot leave the desk until four relays");
+  await expect(desk.getByRole("main")).toContainText("radio is not answering");
 });
 
 test("a notice is shown whatever the handset's clock says", async ({ valley }) => {

@@ -29,11 +29,14 @@ export const pays = (valley, payer, payee, amount) =>
   valley.cli(payer, ["pay", payee, amount, "--wait"]).catch((failure) => (failure.code === 3 && failure.stdout) || Promise.reject(failure));
 
 /** As when its clock had been ahead and is put right, or has a flat battery and counts from the founding again. Fewer than zero `seconds` set it ahead. */
-export async function restartWithClockBack(valley, member, seconds) {
+export const restartWithClockBack = (valley, member, seconds) =>
+  restartWithSetting(valley, member, /(?<=start_reading_s = )[\d.]+/, (reading) => Math.max(0, reading - seconds).toFixed(1));
+
+export async function restartWithSetting(valley, member, pattern, replacement) {
   const { name, folder } = await valley.handset(member);
   await valley.mischief({ do: "kill", node: name });
   const path = `${folder}/settings.toml`;
-  writeFileSync(path, readFileSync(path, "utf8").replace(/(?<=start_reading_s = )[\d.]+/, (reading) => Math.max(0, reading - seconds).toFixed(1)));
+  writeFileSync(path, readFileSync(path, "utf8").replace(pattern, replacement));
   await valley.mischief({ do: "start", node: name });
 }
 

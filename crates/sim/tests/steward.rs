@@ -293,6 +293,14 @@ fn audit_at(scenario: &Scenario, at_s: u64) -> Audit {
     steward.desk().unwrap().audit(steward.charter()).filter(|it| it.is_finished).unwrap()
 }
 
+#[test]
+fn a_finished_audit_is_kept_through_a_restart_of_the_desk() {
+    let payment = (100, pay(1, STEWARD, BEN, 500));
+    let audit = audit_at(&scenario([payment].into_iter().chain(restart_desk(4 * HOUR, 0.0))), 700);
+    assert!(audit.is_in_order());
+    assert_eq!((audit.payments.len(), audit.balances[&BEN]), (1, 500));
+}
+
 fn pay(id: u64, payer: MemberId, payee: MemberId, amount: u64) -> Verb {
     let [payer, payee] = [payer, payee].map(|it| format!("m{}", it.0));
     Verb::Pay { id: format!("p{id}"), payer, payee, amount, handset: None }

@@ -1,11 +1,15 @@
 //! A refusal is final, so before one a handset makes sure that it lacks no amendment. It takes the word of one relay that
 //! is in touch, or else of a quorum of its own witnesses. Only what they have said since the check began counts.
 
+use core::ops::Range;
+
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::RelayId;
 
 use crate::head::Editions;
 
+/// The part of a check in which a client is still waiting for the answer.
+const PROMPTING: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(17);
 /// A handset that has listened for a head this long in vain asks, however busy the relays are.
 const LISTENING_MAX: Duration = Duration::from_secs(240);
 /// The same for one that is pulling what a head has shown to be missing. That head may be forged.
@@ -48,6 +52,11 @@ impl Check {
     pub fn is_overdue(&self, now: Time, own: u32) -> bool {
         let longest = if self.editions.is_any_ahead(own, now) { PULLING_MAX } else { LISTENING_MAX };
         self.began.is_some_and(|began| now.since(began) >= longest)
+    }
+
+    /// Whether to ask for a head by broadcast. A request that hears one in time is refused with no round of votes.
+    pub fn wants_prompt(&self, now: Time) -> bool {
+        self.began.is_some_and(|began| PROMPTING.contains(&now.since(began)))
     }
 
     pub fn hear_head(&mut self, own: u32, relay: RelayId, edition: u32, is_in_touch: bool, said_at: Time) {

@@ -192,6 +192,7 @@ impl Crier {
             Message::Cried(_)
             | Message::UnsureEdition { .. }
             | Message::VillageNotices(_)
+            | Message::Level { .. }
             | Message::Noted { .. }
             | Message::StoodIn { .. }
             | Message::Answer { .. } => {}
@@ -280,7 +281,7 @@ impl Crier {
         if is_due && WARNINGS.draw(&mut self.warnings_rested, now) {
             self.warned.insert(reader, now + WARNING_AGAIN);
             let question = Message::Edition { edition: turn.charter.edition(), is_question: true };
-            question.send(turn, Address::Handset(reader), Urgency::Text);
+            question.send(turn, Address::Handset(reader), Urgency::Payment);
         }
     }
 

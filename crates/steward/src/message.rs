@@ -81,6 +81,10 @@ pub enum Message {
     Pull(Pull),
     /// Broadcast for a `Pull` that lacked nothing: the date and the village of each current notice to a village.
     VillageNotices(Vec<(u32, SiteId)>),
+    /// Broadcast for an urgent `Pull` that lacked nothing, by a relay that is in touch. It counts as a head.
+    Level {
+        edition: u32,
+    },
 }
 
 /// Asks a relay for what its head has shown to be missing.

@@ -44,8 +44,9 @@ pub fn if_idle(turn: &Turn) -> Urgency {
 /// radio can save up at a duty cycle of 1%, and pays for a question to each of seven witnesses at the slowest rate, twice.
 const KEPT_FOR_CURBS: Duration = Duration::from_secs(7);
 /// What routine changes may send all the same, in bytes. A radio that is busy with payments never has airtime in hand,
-/// and the payments may be failing for want of an amendment. The rate is about a third of what it earns at SF7.
-const ROUTINE_BYTES: Bucket = Bucket { gap: Duration::from_secs(1), saved_max: 2000 };
+/// and the payments may be failing for want of an amendment. The rate is about a third of what it earns at SF7,
+/// and a full bucket at SF10 is less than [`KEPT_FOR_CURBS`].
+const ROUTINE_BYTES: Bucket = Bucket { gap: Duration::from_secs(1), saved_max: 600 };
 /// The time on air of a byte at SF10, with its share of a frame.
 const BYTE_SENT_IN: Duration = Duration::from_millis(10);
 

@@ -15,6 +15,7 @@ use crate::board::Board;
 use crate::check::Check;
 use crate::curbs::heed_early;
 use crate::gossip::{Doubts, Gossip, MARK_LOST};
+use crate::head::HEAD_MEMORY;
 use crate::message::Message;
 use crate::pace::is_idle;
 use crate::repair::HandsetRepair;
@@ -49,6 +50,8 @@ pub struct Reader {
     is_leisurely: bool,
     /// No relay has said since the start that it holds no more. Peers that knew this handset before will not tell it.
     may_be_behind: bool,
+    /// When it last heard a head, or started.
+    head_heard_at: Time,
     check: Check,
     /// Those that were called for the check's sake.
     asked_seats: BTreeSet<RelayId>,
@@ -83,6 +86,7 @@ impl Reader {
             unlisted: None,
             is_leisurely: false,
             may_be_behind: start == Start::Restart,
+            head_heard_at: turn.now,
             check: Check::new(start),
             asked_seats: BTreeSet::new(),
             repair: HandsetRepair::new(turn, home_of(member, turn.charter)),
@@ -158,6 +162,12 @@ impl Reader {
                 self.hear_unsure_edition(turn, relay, edition);
                 None
             }
+            Message::Level { edition } => {
+                let Address::Relay(relay) = from else { return None };
+                let is_listed = !turn.charter.relay(relay).is_vacant();
+                self.check.hear_head(self.gossip.edition(turn.charter), relay, edition, is_listed, turn.now);
+                None
+            }
             Message::Pull(ref pull) => {
                 self.repair.overhear(turn, &self.board, self.gossip.edition(turn.charter), pull);
                 None
@@ -197,6 +207,7 @@ impl Reader {
 
     pub fn hear_head(&mut self, turn: &mut Turn, relay: RelayId, head: Head, said_at: Time) {
         let own = self.gossip.edition(turn.charter);
+        self.head_heard_at = turn.now;
         let is_in_touch = head.is_in_touch && !turn.charter.relay(relay).is_vacant();
         self.check.hear_head(own, relay, head.edition.beside(own), is_in_touch, said_at);
         self.repair.hear_head(turn, &self.board, own, relay, head);
@@ -250,6 +261,13 @@ impl Reader {
         }
     }
 
+    /// A handset that has been out of touch may have missed a move, and would go on reading the retired key's texts.
+    pub fn hear_text(&mut self, turn: &mut Turn) {
+        if turn.now.since(self.head_heard_at) > HEAD_MEMORY {
+            self.wonder(turn);
+        }
+    }
+
     /// Something has failed that an amendment might explain.
     pub fn doubt(&mut self, turn: &mut Turn) {
         if !self.gossip.is_fetching() && !self.is_asking_now() && self.doubts.heeds(turn) {
@@ -280,6 +298,9 @@ impl Reader {
         let own = self.gossip.edition(turn.charter);
         if spares_relays && !self.check.is_overdue(turn.now, own) {
             self.repair.hurry(turn, own);
+            if self.check.wants_prompt(turn.now) {
+                self.repair.prompt(turn, own);
+            }
         } else {
             self.doubt(turn);
         }

@@ -74,7 +74,7 @@ async fn account(
             turn.node.check_balance(own, turn.now);
         }
         let charter = turn.node.charter();
-        let (limit, frozen) = (charter.member(own).credit_limit, charter.is_frozen(own));
+        let (limit, frozen) = (charter.credit_limit(own), charter.is_frozen(own));
         let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
         let pending =
             sum(payments.iter().filter(|payment| State::of(payment) == State::Pending && !is_spent(payment)));

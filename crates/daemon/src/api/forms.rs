@@ -71,7 +71,7 @@ pub struct Balance {
 impl Balance {
     pub fn new(charter: &Charter, member: MemberId, checked: Option<(i128, Time)>) -> Self {
         let (amount, checked_s) = checked.map(|(amount, at)| (amount, at.as_secs_f64())).unzip();
-        let credit_limit = charter.member(member).credit_limit.hundredths();
+        let credit_limit = charter.credit_limit(member).hundredths();
         Self { member: name(charter, member), amount, checked_s, credit_limit }
     }
 }

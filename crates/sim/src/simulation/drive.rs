@@ -88,6 +88,18 @@ impl<W: Watcher> Simulation<'_, W> {
     /// Keys in whatever waits for this handset. A request that a trip caught is keyed in again later.
     /// As in the API, a payment that may be refused first waits a few seconds for a check of the terms.
     pub(super) fn key_in(&mut self, id: NodeId) {
+        self.key_in_after(id, None);
+    }
+
+    /// A scenario's request is on disk before the next event befalls its handset.
+    pub(super) fn cut_checks_short(&mut self, id: NodeId) {
+        while self.checking.contains_key(&id) {
+            self.key_in_after(id, Some(Duration::MAX));
+        }
+    }
+
+    /// `least_wait` is how long a check that has begun is taken to have lasted.
+    fn key_in_after(&mut self, id: NodeId, least_wait: Option<Duration>) {
         loop {
             let station = &mut self.stations[id.index()];
             let began = self.checking.remove(&id).map(|(_, began)| began).filter(|&it| it >= station.started);
@@ -96,7 +108,7 @@ impl<W: Watcher> Simulation<'_, W> {
                 return;
             };
             let keyed_in = if let Request::Pay(request, purchase) = &request {
-                let waited = began.map(|began| self.now.since(began));
+                let waited = began.map(|began| least_wait.unwrap_or(self.now.since(began)));
                 let Some(terms) = handset.check_terms(clock, *request, purchase, waited) else {
                     self.checking.insert(id, (self.now + CHECK_LOOK_GAP, began.unwrap_or(self.now)));
                     return self.drive(id);

@@ -19,6 +19,10 @@ impl<W: Watcher> Simulation<'_, W> {
         let action = &self.scenario.events[self.events_played].action;
         self.events_played += 1;
         self.last_business = self.now;
+        if let Some(id) = action.node().filter(|_| !matches!(action, Action::Request(..) | Action::Move(..)))
+        {
+            self.cut_checks_short(id);
+        }
         self.watcher.watch(self.now, action.node(), Happening::Played(action));
         match *action {
             Action::Request(id, ref request) => {

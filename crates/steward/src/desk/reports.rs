@@ -218,6 +218,8 @@ impl Reports {
 
     fn ask_by(&mut self, relay: RelayId, at: Time) {
         let round = &mut self.rounds[relay.index()];
+        // A run of amendments must not queue a question for each.
+        let at = at.max(round.queued_until - (QUEUE_LIFE - AGAIN.first));
         (round.due, round.tries) = (round.due.min(at), 0);
     }
 
@@ -273,6 +275,9 @@ impl Reports {
         let is_holding_up = self.may_lag && !round.vouches(turn.charter);
         if report.is_awake && report.edition == turn.charter.edition() && !is_holding_up {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
+        } else if self.may_lag && !is_holding_up {
+            // Its airtime may be needed to pass on the promises of the seats beyond it.
+            round.due = turn.after_about(QUEUE_LIFE * 2);
         } else {
             // The longest waits are for relays that are down, and the steward is waiting on this one.
             round.tries = round.tries.min(OVERDUE_TRIES);

@@ -20,6 +20,8 @@ use crate::tree::{keeper, stand_ins};
 const BROADCAST_TRIES: u32 = 2;
 /// Between pulls for the sake of a payment.
 const URGENT_AGAIN: Backoff = Backoff::secs(15, 900);
+/// Between prompts for a head.
+const PROMPT_GAP: Duration = Duration::from_secs(6);
 /// Any member can forge a relay's list of its villages' notices, so one is believed only for this long.
 const LIST_LIFE: Duration = Duration::from_secs(6 * 3600);
 /// A handset that has not heard its keeper for this long looks for its village's notices at the relays that stand in.
@@ -30,6 +32,8 @@ pub struct HandsetRepair {
     /// Of its home, and when that was last heard.
     keeper: (RelayId, Time),
     schedule: Schedule,
+    /// The last relay whose head said that it is in touch.
+    in_touch: Option<RelayId>,
     /// When it may next pull for the sake of a payment, and how often it has since anything came.
     urgent: (Time, u32),
     /// A relay's count takes in other villages' notices too. These are what it said that they are, and when.
@@ -39,7 +43,7 @@ pub struct HandsetRepair {
 impl HandsetRepair {
     pub fn new(turn: &Turn, home: SiteId) -> Self {
         let (schedule, urgent, lists) = Default::default();
-        Self { home, keeper: (keeper(turn.charter, home), turn.now), schedule, urgent, lists }
+        Self { home, keeper: (keeper(turn.charter, home), turn.now), schedule, in_touch: None, urgent, lists }
     }
 
     /// `edition` is this handset's, here and below.
@@ -49,6 +53,7 @@ impl HandsetRepair {
         if relay == self.keeper.0 || is_added && relay == keeper(turn.charter, self.home) {
             self.keeper = (relay, turn.now);
         }
+        self.in_touch = head.is_in_touch.then_some(relay).or(self.in_touch);
         if self.lacks(turn, board, edition, relay, head) {
             self.schedule.note_lack(turn, relay, head);
         }
@@ -118,6 +123,14 @@ impl HandsetRepair {
             (self.urgent, self.schedule.source) =
                 ((turn.after_about(URGENT_AGAIN.after(tries)), tries + 1), None);
             send(turn, Pull { relay, edition, home: None, notices: Vec::new(), is_urgent: true }, tries);
+        }
+    }
+
+    /// A refusal waits for a head, and none has come by itself.
+    pub fn prompt(&mut self, turn: &mut Turn, edition: u32) {
+        if let Some(relay) = self.in_touch.filter(|_| turn.now >= self.urgent.0) {
+            self.urgent.0 = turn.after_about(PROMPT_GAP);
+            send(turn, Pull { relay, edition, home: None, notices: Vec::new(), is_urgent: true }, 0);
         }
     }
 

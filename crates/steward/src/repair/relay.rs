@@ -19,13 +19,16 @@ const ANSWERED_MAX: usize = 3;
 const LISTED_MAX: usize = 128;
 /// Any member can pull under a relay's number, so the notices that go to relays have a token bucket.
 const TO_RELAYS: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 3 };
+/// One broadcast ends the checks of a whole market.
+const LEVELS: Bucket = Bucket { gap: Duration::from_secs(10), saved_max: 2 };
 
 pub struct RelayRepair {
     id: RelayId,
     editions: Editions,
     schedule: Schedule,
-    /// When the bucket will be full again.
+    /// When each bucket will be full again.
     rested: Time,
+    levels_rested: Time,
 }
 
 impl RelayRepair {
@@ -34,7 +37,7 @@ impl RelayRepair {
         if start == Start::Founding {
             turn.charter.relays_in_service().for_each(|relay| editions.hear(relay, 0, turn.now));
         }
-        Self { id, editions, schedule: Schedule::default(), rested: Time::ZERO }
+        Self { id, editions, schedule: Schedule::default(), rested: Time::ZERO, levels_rested: Time::ZERO }
     }
 
     pub fn head(&mut self, turn: &Turn, board: &Board) -> Head {
@@ -79,7 +82,7 @@ impl RelayRepair {
     }
 
     /// What to broadcast where the handset is. The mesh bounds the airtime.
-    pub fn answer_handset(&self, turn: &Turn, board: &Board, pull: &Pull) -> Vec<Parcel> {
+    pub fn answer_handset(&mut self, turn: &Turn, board: &Board, pull: &Pull) -> Vec<Parcel> {
         if pull.relay != self.id {
             return Vec::new();
         }
@@ -92,6 +95,11 @@ impl RelayRepair {
         if answers.is_empty() && !pull.is_urgent {
             let local = board.current(turn).rev().filter_map(|it| Some((it.issued_s, it.village?)));
             answers.push(Message::VillageNotices(local.take(LISTED_MAX).collect()));
+        } else if answers.is_empty()
+            && self.is_in_touch(turn)
+            && LEVELS.draw(&mut self.levels_rested, turn.now)
+        {
+            answers.push(Message::Level { edition: turn.charter.edition() });
         }
         answers.iter().map(|it| it.to_parcel(Address::Nearby, urgency)).collect()
     }

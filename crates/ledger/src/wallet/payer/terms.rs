@@ -55,7 +55,7 @@ impl Inquiry {
 
 impl Payer {
     pub(super) fn credit_limit(&self, charter: &Charter) -> i128 {
-        charter.member(self.member).credit_limit.into()
+        charter.credit_limit(self.member).into()
     }
 
     /// What may be spent without any takings.
