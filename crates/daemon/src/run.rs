@@ -71,6 +71,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
     Server::listen(folder, &settings)?.spawn(api::relay::routes(handle, own));
     driver
         .preparing(move |store, folder| crate::copied::adopt(store, folder, &charter, id))
+        .marking(crate::copied::mark_relay)
         .run()
         .with_context(|| place.to_string())
 }
@@ -140,7 +141,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     };
     let routes = api::handset::routes(household, server.pairing.clone());
     server.spawn(routes);
-    driver.fetching(fetcher).run().with_context(|| place.to_string())
+    driver.marking(crate::copied::mark_handset).fetching(fetcher).run().with_context(|| place.to_string())
 }
 
 /// What a handset's machine is built from. A member who joins the household, or a new steward, adds to it.

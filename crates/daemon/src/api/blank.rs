@@ -123,7 +123,7 @@ impl Blank {
         }
         Store::keep_copy(&self.folder.database(), "earlier")?;
         std::fs::remove_file(self.folder.database())?;
-        open()
+        open().and_then(|store| store.drop_anchor(self.folder.path()).map(|()| store))
     }
 
     fn name(&self, member: MemberId) -> String {

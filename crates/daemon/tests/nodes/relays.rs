@@ -5,7 +5,7 @@ use std::{fs, thread};
 
 use harrow_base::disk::{Table, Writes};
 use harrow_charter::{RelayId, WardId};
-use harrow_daemon::{Client, Snapshot, Store, run_relay};
+use harrow_daemon::{Client, Folder, Snapshot, Store, run_relay};
 
 use crate::support::{LOG_TABLE, folder, rows_of, start, unpack};
 
@@ -55,4 +55,28 @@ async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for(
     assert_eq!([0, 1].map(|ward| harrow_node::remembers(&rows, WardId(ward), false)), [true, false]);
     assert!(copied.keys().filter(|key| key[0] == LOG_TABLE).all(|key| rows.contains_key(key)));
     assert!(!folder.path().join("copied-for").exists());
+}
+
+/// As when a whole ward is given new memory cards, and nobody has read the guide.
+#[tokio::test]
+async fn a_copied_folder_is_doubted_until_its_keeper_says_that_it_was_only_moved() {
+    let valley = unpack("12");
+    let mut last = start(folder(&valley, "relay"), run_relay).await.0;
+    let records = |folder: &Folder| rows_of(folder).into_keys().filter(|key| key[0] == LOG_TABLE).count();
+    for (name, is_vouched_for) in [("copy", false), ("again", false), ("moved", true), ("old", false)] {
+        let copy = Folder::at(last.path().with_file_name(name));
+        fs::create_dir(copy.path()).unwrap();
+        for file in ["keys.toml", "settings.toml"] {
+            fs::copy(last.path().join(file), copy.path().join(file)).unwrap();
+        }
+        fs::write(copy.database(), Snapshot::take(&last.database()).unwrap().0).unwrap();
+        if is_vouched_for {
+            fs::write(copy.path().join("moved-here"), "").unwrap();
+        }
+        start(copy.clone(), run_relay).await;
+        assert_eq!(harrow_node::remembers(&rows_of(&copy), WardId(0), false), is_vouched_for, "{name}");
+        assert!(records(&copy) > 0 && records(&copy) == records(&last));
+        assert!(!copy.path().join("moved-here").exists());
+        last = copy;
+    }
 }

@@ -39,7 +39,7 @@ pub use self::books::{Books, position};
 use self::catch_up::CatchUp;
 pub use self::catch_up::{
     Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
-    keep_only_ward, open_seats,
+    doubt_seats, keep_only_ward, open_seats, trust_seat,
 };
 use self::closing::SignedClosings;
 pub use self::locks::Locks;

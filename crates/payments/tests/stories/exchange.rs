@@ -36,6 +36,12 @@ pub fn handset(member: MemberId) -> Address {
     Address::Handset(HandsetId(member.0))
 }
 
+/// A handset's disk, as its daemon leaves it on finding that it was put back by hand.
+pub fn noticed(mut disk: Disk) -> Disk {
+    harrow_payments::wallet::mark_as_restored(&mut disk).unwrap();
+    disk
+}
+
 pub fn secret(member: MemberId) -> Secret {
     Secret::from_seed(&[100 + member.0 as u8; 32])
 }

@@ -22,6 +22,8 @@ enum Forgetting {
     WipedBeforeTheUpgradeOfANewWard,
     /// To a backup from just before the payment.
     Restored,
+    /// The same, and the daemon notices.
+    RestoredAndNoticed,
     /// To one from before an earlier payment, which the others saw them sign.
     RestoredFromLongAgo,
     /// The same, but the first starts half an hour before any is in reach, and the others are slow to get any record.
@@ -64,6 +66,10 @@ impl Story<'_> {
                 Forgetting::Wiped => Disk::new(),
                 Forgetting::WipedBeforeTheUpgrade | Forgetting::WipedBeforeTheUpgradeOfANewWard => set_up(),
                 Forgetting::Restored => backups[&witness].clone(),
+                Forgetting::RestoredAndNoticed => {
+                    let mut disk = backups[&witness].clone();
+                    harrow_ledger::witness::doubt_seats(&mut disk).map(|_| disk).unwrap()
+                }
                 _ => old_backups[&witness].clone(),
             };
             exchange.restart_from(witness, disk);
@@ -350,6 +356,12 @@ fn restored_relays_that_find_their_own_votes_forgotten_wait_for_the_two_that_hol
 fn three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment() {
     let story = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how: Forgetting::Restored, away: &[5, 6] };
     assert_eq!(story.play(), NONE);
+}
+
+#[test]
+fn they_do_if_their_daemons_notice_the_rollback() {
+    let how = Forgetting::RestoredAndNoticed;
+    assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play(), NONE);
 }
 
 /// The same five have woken without the payment. Either of its handsets still holds the certificate, and is the next to pay.

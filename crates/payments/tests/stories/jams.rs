@@ -77,6 +77,17 @@ fn an_old_disk_catches_up_though_the_relays_are_never_idle() {
     assert_eq!(old_disk_among_busy_relays(12), (-800, true));
 }
 
+#[test]
+fn one_whose_rollback_is_noticed_catches_up_within_two_hours() {
+    let mut exchange = Exchange::with_neighbours(75);
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(HOUR);
+    exchange.scarcity_at_home = 0.6;
+    exchange.restart_from(handset(ANN), noticed(first_disk(ANN)));
+    exchange.wait_s(2 * HOUR);
+    assert_eq!(exchange.balance(ANN), -800);
+}
+
 /// As at the end of `hamlet-rush`, which allows that long.
 #[test]
 #[should_panic(expected = "the unchecked balance is still the old one")]

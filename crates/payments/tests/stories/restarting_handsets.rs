@@ -580,6 +580,31 @@ fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_o
     assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
 }
 
+#[test]
+fn nor_do_they_one_whose_rollback_is_noticed() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    let [own, other] = [ANN, VENDOR].map(|it| exchange.charter.witnesses(it).map(Address::Relay));
+    exchange.pay(BEN, VENDOR, 700);
+    exchange.wait_s(300);
+    let is_cut = move |from, to| {
+        other[5..].contains(&to) && !own.contains(&from) || from == handset(ANN) && own[..2].contains(&to)
+    };
+    exchange.lose(move |from, to, _| other[5..].contains(&to) && !own.contains(&from));
+    let taking = exchange.pay(VENDOR, ANN, 700);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(taking), Some(Completed));
+
+    other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
+    // The handset asks for statements and for no summary, so the third liar has no summary to falsify.
+    exchange.start_lying(own[2]);
+    exchange.lose(move |from, to, it| {
+        is_cut(from, to) || from == handset(ANN) && to == own[2] || matches!(it, Message::Remind { .. })
+    });
+    exchange.restart_from(handset(ANN), noticed(first_disk(ANN)));
+    exchange.wait_s(4 * SUMMARIES_S);
+    assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
+}
+
 /// The daemon starts a node afresh on any step of its clock.
 #[test]
 fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {

@@ -250,6 +250,28 @@ fn does_an_unchecked_old_disk_take_an_old_payment(stamp_ahead_s: u64, is_busy: b
 }
 
 #[test]
+fn a_busy_till_whose_rollback_is_noticed_takes_no_old_payment_whatever_its_stamp() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    exchange.pay(BEN, VENDOR, 1);
+    exchange.wait_s(60);
+    exchange.pay(VENDOR, BEN, 1);
+    exchange.wait_s(60);
+    let copy = exchange.disks[&handset(VENDOR)].clone();
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(300)));
+    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.restart_from(handset(VENDOR), noticed(copy));
+    exchange.wait_s(600);
+
+    let sale = open_sale_among(&mut exchange, VENDOR, true);
+    tell(&mut exchange, anns_order(0), sale.1.0);
+    exchange.say(handset(ANN), handset(VENDOR), show);
+    exchange.wait_s(60);
+    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert!(!exchange.is_sale_paid(VENDOR, sale));
+}
+
+#[test]
 fn an_unchecked_till_takes_no_payment_from_before_its_start_nor_from_the_future_for_a_new_sale() {
     assert_eq!([0, 20 * 3600].map(|it| does_an_unchecked_old_disk_take_an_old_payment(it, true)), [false; 2]);
 }
@@ -707,6 +729,26 @@ fn a_payment_that_one_of_two_tills_with_one_key_has_taken_pays_no_sale_at_the_ot
     assert!(cheat(&mut exchange));
     exchange.resume(second);
     assert!(!cheat(&mut exchange), "one payment paid a sale at each");
+}
+
+#[test]
+fn nor_does_it_if_the_copy_is_noticed() {
+    let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
+    exchange.switch_off(handset(ANN));
+    let second = exchange.pause(till);
+    exchange.restart_from(till, noticed(first_disk(VENDOR)));
+    exchange.wait_s(3600);
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
+    let cheat = |exchange: &mut Exchange| {
+        let sale = exchange.open_sale(VENDOR);
+        tell(exchange, anns_order(0), sale.1.0);
+        exchange.say(handset(ANN), till, show.clone());
+        exchange.wait_s(60);
+        exchange.is_sale_paid(VENDOR, sale)
+    };
+    let is_paid_at_the_copy = cheat(&mut exchange);
+    exchange.resume(second);
+    assert!(!(cheat(&mut exchange) && is_paid_at_the_copy), "one payment paid a sale at each");
 }
 
 #[test]
