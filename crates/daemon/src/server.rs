@@ -63,9 +63,7 @@ impl Server {
 /// Writes the address where commands look for it. Phones need no such file, so on a full disk the node starts
 /// without it, and its pages can say what is wrong.
 fn publish(folder: &Folder, address: SocketAddr) {
-    if folder.address() != Some(address)
-        && let Err(error) = folder.set_address(address)
-    {
+    if let Err(error) = folder.set_address(address) {
         say(&format!("{error:#}; meanwhile the API is at {address}"));
         let folder = folder.clone();
         std::thread::spawn(move || {
