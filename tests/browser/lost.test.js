@@ -68,3 +68,31 @@ test("a household's old backup brings back its texts, and the witnesses the true
   await tab(farm, "Texts");
   await expect(farm.getByText("The gate is open")).toBeVisible();
 });
+
+test("a steward's backup brings back the desk, and the words alone do once the key is made from them", async ({ valley }) => {
+  const words = await valley.words("Sam");
+  const sam = (...command) => valley.cli("Sam", command, { HARROW_PIN: "2468", HARROW_WORDS: words });
+  const limits = (limit) => expect.poll(() => sam("steward", "limit", "Ada", limit).then(() => sam("steward", "log"), () => sam("steward", "log")).catch(String))
+    .toContain(`limit Ada, limit ${limit}.00: in force`);
+  async function loseHandset(finish) {
+    await valley.mischief({ do: "lose", node: (await valley.handset("Sam")).name });
+    const page = await valley.open("Sam");
+    await press(page, "I lost my handset");
+    await enterWords(page, words, "2468");
+    await finish(page);
+    await expect(page.getByLabel("PIN", { exact: true })).toBeVisible();
+    await page.close();
+  }
+
+  const backup = await saved(await valley.open("Sam", "more"), "Save a backup");
+  await loseHandset((page) => page.getByLabel("Backup file").setInputFiles(backup.path).then(() => press(page, "Restore it")));
+  await limits(701);
+
+  await sam("steward", "hand-over", "Sam", JSON.parse(await sam("keys", "steward", "--json")).slip);
+  await expect.poll(() => sam("steward", "log")).toContain("hand-over Sam: in force");
+  await loseHandset((page) => press(page, "Go on without a backup"));
+  // The blank handset had the founding's charter, and has to hear of the new key first.
+  const enter = () => valley.cli("Sam", ["keys", "enter"], { HARROW_NEW_PIN: "2468", HARROW_WORDS: words });
+  await expect.poll(() => enter().then(() => sam("steward", "log")).catch(String)).toContain("hand-over Sam");
+  await limits(702);
+});

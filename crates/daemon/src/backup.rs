@@ -1,7 +1,8 @@
 //! A handset's rows in a sealed file, which opens only in its own exchange.
 //!
-//! Each member's texts are sealed with that member's seed, and the rest with all the seeds together. So one member
-//! can keep the file for all and cannot read the others' part of it, and nobody's texts depend on a housemate's words.
+//! Each member's texts, and the steward's keys, are sealed with that member's seed, and the rest with all the seeds together.
+//! So one member can keep the file for all and cannot read the others' part of it,
+//! and nobody's texts depend on a housemate's words.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +10,10 @@ use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::MemberId;
-use harrow_node::rows::of_member;
+use harrow_node::rows;
 use serde::{Deserialize, Serialize};
 
+use crate::desk_files::DeskFiles;
 use crate::folder::entropy;
 use crate::format::{self, FORMAT, FormatError};
 
@@ -72,6 +74,13 @@ pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -
     let rest = seal_part(&rest, &cipher(&exchange, seeds.values()));
     let heading = format!("{HEADING}{FORMAT}\n").into_bytes();
     Ok(postcard::to_extend(&Parts { exchange, members, rest }, heading).expect("parts are plain data"))
+}
+
+/// What only this member's seed opens.
+fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
+    let mut own = rows::of_member(disk, member)?;
+    DeskFiles::of_member(disk, member)?.put(&mut own, member);
+    Ok(own)
 }
 
 /// Whether it begins as a backup of any version does.

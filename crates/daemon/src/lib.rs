@@ -11,6 +11,7 @@ mod clock;
 pub mod connections;
 mod copied;
 mod cure;
+mod desk_files;
 pub mod driver;
 pub mod expected;
 mod folder;

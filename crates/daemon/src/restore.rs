@@ -11,7 +11,9 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::{Atlas, Handset, Owner, latest_charter, rows};
 
+use crate::api::Problem;
 use crate::backup::{BackupError, Opened};
+use crate::desk_files::DeskFiles;
 use crate::{Folder, Store, StoreError, run};
 
 const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts. \
@@ -22,6 +24,7 @@ const HAS_OWN_TEXTS: &str = "Where this handset has written to someone since, th
 
 pub struct Restored {
     pub rows: Disk,
+    desk: DeskFiles,
     /// What the backup could not bring back, in sentences.
     pub left_out: Option<String>,
 }
@@ -56,6 +59,9 @@ pub fn restore(
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
     let handset = latest.member(any).handset;
     let (holder, household) = (latest.first_member(handset), &latest.handset(handset).members);
+    // A housemate could plant a key of their own in a backup, so it is not enough that the steward restores it.
+    let desk = DeskFiles::take(&mut backed_up, holder).map_err(|_| BackupError::NotOurs)?;
+    let desk = if makers.contains(&holder) { desk } else { DeskFiles::default() };
     makers.extend(household.iter().filter(|&&own| is_present(own)));
     let absent = rows::keep_vouched(&mut backed_up, &makers, holder, latest, &Pairings);
     let absent = absent.map_err(|_| BackupError::NotOurs)?;
@@ -71,7 +77,7 @@ pub fn restore(
     let reasons = reasons.into_iter().filter(|&(is_so, _)| is_so).map(|(_, words)| words.to_owned());
     let absent = household.iter().filter(|own| absent.contains(own));
     let reasons = Vec::from_iter(reasons.chain(absent.map(|&own| did_not_seal(own, latest))));
-    Ok(Restored { rows, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })
+    Ok(Restored { rows, desk, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })
 }
 
 fn did_not_seal(member: MemberId, charter: &Charter) -> String {
@@ -103,9 +109,14 @@ fn knows_everyone(handset: &Handset) -> bool {
 
 impl Restored {
     /// Takes the place of any notice of damage, since the backup was its cure.
-    pub fn save(&self, disk: &Disk, store: &Store, folder: &Folder) -> Result<(), StoreError> {
-        self.left_out.as_deref().map(|words| folder.note_loss(words)).transpose()?;
+    pub fn save(&self, disk: &Disk, store: &Store, folder: &Folder) -> Result<(), Problem> {
+        self.desk.add_to(folder)?;
+        self.left_out
+            .as_deref()
+            .map(|words| folder.note_loss(words))
+            .transpose()
+            .map_err(StoreError::from)?;
         store.change(disk, &self.rows)?;
-        Ok(if self.left_out.is_none() { folder.forget_loss() } else { Ok(()) }?)
+        Ok(if self.left_out.is_none() { folder.forget_loss() } else { Ok(()) }.map_err(StoreError::from)?)
     }
 }

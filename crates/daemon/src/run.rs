@@ -133,6 +133,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         charter: charter.into(),
         members: household.into(),
         past_seeds: Default::default(),
+        offered_seed: Default::default(),
         unkeyed: Default::default(),
         is_guest: own.guest,
         folder: folder.clone(),

@@ -111,8 +111,9 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let mut charter =
         Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })?;
     charter.mark_as_newly_founded();
-    let (steward_key, handset) = (entropy(), desk.expect("the steward is one of the members"));
+    let handset = desk.expect("the steward is one of the members");
     let household = &charter.handset(handset).members;
+    let steward_key = own_words.map_or_else(entropy, |words| charter.next_steward_seed(household[0], words));
     ensure!(
         charter.member(household[0]).name == steward.name,
         "the desk is behind the PIN of its handset's first member: list the steward before the rest of their household"

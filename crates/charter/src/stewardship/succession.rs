@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Steward;
 use super::amendment::AmendmentError::{self, *};
 use super::amendment::demand;
-use super::cards::Card;
+use super::cards::{Card, Words};
 use crate::keys::{PublicKey, Secret};
 use crate::signature::{Signature, Verifier};
 use crate::{Charter, HandsetId, MemberId};
@@ -63,6 +63,25 @@ impl Charter {
     /// Whether this is the steward's key, or ever was.
     pub fn has_had_steward(&self, key: &PublicKey) -> bool {
         self.turnover.former.iter().chain(self.steward().map(|it| &it.key)).any(|it| it == key)
+    }
+
+    /// The seed of the key that the holder of these words founds the exchange with, or offers to take it over with.
+    /// It changes when their account is moved, so a key that was offered on a stolen handset is not offered again.
+    pub fn next_steward_seed(&self, member: MemberId, words: &Words) -> [u8; 32] {
+        let term = self.turnover.former.len() + usize::from(self.steward().is_some());
+        self.steward_seed(words, term, self.generation(member))
+    }
+
+    /// The seed of today's steward's key, if it was made from this member's words.
+    pub fn steward_seed_from(&self, member: MemberId, words: &Words) -> Option<[u8; 32]> {
+        let (key, term) = (&self.steward()?.key, self.turnover.former.len());
+        let mut seeds = (0..=self.generation(member)).map(|it| self.steward_seed(words, term, it));
+        seeds.find(|seed| Secret::from_seed(seed).enrol().key == *key)
+    }
+
+    fn steward_seed(&self, words: &Words, term: usize, generation: u32) -> [u8; 32] {
+        let parts = [&words.0[..], &self.id, &(term as u32).to_be_bytes(), &generation.to_be_bytes()];
+        blake3::derive_key("harrow 2027 steward seed", &parts.concat())
     }
 
     /// The key that signed the last handover.

@@ -1,5 +1,6 @@
 //! Keys are made by those who will hold them. The steward sees only the slips that these commands print.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,7 @@ use harrow_charter::stewardship::{Move, Slip};
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::Door;
 use harrow_daemon::api::lodger::Lodged;
-use harrow_daemon::api::steward::growth::Offered;
+use harrow_daemon::api::steward::growth::{KeySource, Offered};
 use harrow_daemon::{Folder, entropy, read_charter, words};
 use serde_json::json;
 
@@ -36,6 +37,8 @@ enum Command {
         charter: PathBuf,
     },
     /// Make a key to take over the stewardship with, on the handset that will be the steward's
+    ///
+    /// It is made from your recovery words (or HARROW_WORDS). Without them it is random, so save a backup afterwards.
     Steward {
         #[command(flatten)]
         place: Place,
@@ -70,7 +73,10 @@ async fn offer(folder: PathBuf, member: Option<String>) -> Result<String> {
     let mut handset = Handset::at(folder, false);
     let Door { members, .. } = handset.door().get("/v1/household").await?;
     handset.member = member.or(members.into_iter().next().map(|first| first.member));
-    Ok(handset.visit(async |visit| visit.post::<Offered>("/v1/succession", &()).await).await?.slip)
+    let prompt = "Recovery words, so that they can bring the key back (or nothing, to rely on backups)";
+    let is_given = std::env::var_os("HARROW_WORDS").is_some() || std::io::stdin().is_terminal();
+    let source = KeySource { words: is_given.then(|| secret("HARROW_WORDS", prompt)).transpose()? };
+    Ok(handset.visit(async |visit| visit.post::<Offered>("/v1/succession", &source).await).await?.slip)
 }
 
 async fn enter(handset: Handset) -> Result<()> {

@@ -68,7 +68,9 @@ fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
     assert_eq!(wards, format!("ward 0: 4 members, witnessed by {seats}\n"));
     assert_eq!((charter.directory().count(), charter.vacancies().count()), (1, 3));
 
-    let (_, seed) = words::holder(&words::read(said.lines().last().unwrap()).unwrap(), &charter).unwrap();
+    let words = words::read(said.lines().last().unwrap()).unwrap();
+    let (steward, seed) = words::holder(&words, &charter).unwrap();
+    assert!(charter.steward_seed_from(steward, &words).is_some(), "the words must bring back the desk");
     assert!(desk.keys().unwrap().seeds().eq([seed]));
     assert_eq!(charter.steward().unwrap().key, desk.steward_key().unwrap().unwrap().enrol().key);
     assert!(Folder::at(exchange.at("founded/blank-handset")).is_blank().unwrap());

@@ -11,6 +11,7 @@ use harrow_node::Handset;
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, Household, Problem, Reply};
+use crate::desk_files::DeskFiles;
 use crate::driver::Turn;
 use crate::restore::restore;
 use crate::{StoreError, backup, hold};
@@ -31,11 +32,15 @@ pub fn routes() -> Router<Arc<Household>> {
 }
 
 async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
-    let (disk, charter) = (caller.handle.ask(|turn| turn.store.disk()).await??, caller.charter());
+    let (mut disk, charter) = (caller.handle.ask(|turn| turn.store.disk()).await??, caller.charter());
     let mut seeds = caller.folder.keys()?.by_member(&charter);
     // A member who has left has taken their words with them.
     if seeds.keys().any(|&member| !charter.has_left(member)) {
         seeds.retain(|&member, _| !charter.has_left(member));
+    }
+    let holder = charter.first_member(charter.member(caller.members()[0]).handset);
+    if seeds.contains_key(&holder) {
+        DeskFiles::read(&caller.folder)?.put(&mut disk, holder);
     }
     Ok(backup::seal(&disk, charter.id, &seeds).map_err(StoreError::Unusable)?)
 }

@@ -63,6 +63,8 @@ struct Blank {
     seeds: BTreeMap<MemberId, [u8; 32]>,
     /// All that a backup may be sealed with: each key that a member has had, and those of members who have left.
     past_seeds: BTreeMap<MemberId, Vec<[u8; 32]>>,
+    /// The steward's, if it was made from words that have been entered.
+    steward_seed: Option<[u8; 32]>,
     finished: Arc<Notify>,
 }
 
@@ -94,6 +96,7 @@ pub fn routes(
             pins,
             seeds: BTreeMap::new(),
             past_seeds: BTreeMap::new(),
+            steward_seed: None,
             finished,
         })))
         .merge(harrow_pages::routes("member"))
@@ -194,6 +197,7 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
     }
     blank.pins.set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     blank.seeds.insert(member, seed);
+    blank.steward_seed = charter.steward_seed_from(member, &words).or(blank.steward_seed);
     blank.past_seeds.insert(member, words::seeds(&words, member, &charter));
     Ok(Json(blank.door()))
 }
@@ -223,6 +227,7 @@ async fn finish(
         blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));
         store.keep(&accounts)?;
     }
+    blank.steward_seed.map(|seed| blank.folder.add_steward_key(&seed)).transpose()?;
     blank.folder.recover(&blank.keys())?;
     joining::forget_applicant(&blank.folder);
     blank.finished.notify_one();

@@ -26,6 +26,8 @@ pub struct Household {
     pub members: Mutex<Vec<MemberId>>,
     /// Each key that a member has had, if they have entered their words since the start. A backup may be sealed with any.
     pub past_seeds: Mutex<BTreeMap<MemberId, Vec<[u8; 32]>>>,
+    /// That of the steward's key which was last made at random since the start.
+    pub offered_seed: Mutex<Option<[u8; 32]>>,
     pub unkeyed: super::steward::Unkeyed,
     pub is_guest: bool,
     pub folder: Folder,

@@ -96,6 +96,11 @@ async fn enter(
         home.folder.add_key(&name, seed)?;
         home.handle.restart_after(|_| ()).await?;
     }
+    if let Some(seed) = charter.steward_seed_from(member, &words).filter(|_| !home.is_guest)
+        && !home.folder.steward_seeds()?.contains(&seed)
+    {
+        home.handle.restart_after(move |turn| turn.folder.add_steward_key(&seed)).await??;
+    }
     hold(&home.past_seeds).insert(member, words::seeds(&words, member, &charter));
     *hold(&home.charter) = charter.clone();
     // In the charter's order, as they are after a start.

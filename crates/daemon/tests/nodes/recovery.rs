@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use harrow_base::disk::{Disk, Table, Writes};
-use harrow_charter::keys::Words;
+use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
-use harrow_charter::stewardship::{Amendment, Change, Membership, Move};
+use harrow_charter::stewardship::{Amendment, Change, Membership, Move, Successor};
 use harrow_charter::{Charter, HandsetId, MemberId, WardId};
-use harrow_daemon::{Client, ClientError, Snapshot, Visit};
+use harrow_daemon::{Client, ClientError, Snapshot, Visit, backup, expected};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -133,4 +133,68 @@ async fn the_stewards_key_opens_no_desk_for_another_household() {
     }
     client.visit().upload::<Value>("/v1/household/charter", charter.to_file()).await.unwrap();
     assert_eq!(refusals_of_desk(&ann).await, [Some(403); 2]);
+}
+
+/// Cy's key was made from their words, and their account has been moved since.
+#[tokio::test]
+async fn the_stewards_words_alone_bring_back_the_desk_on_a_blank_handset_or_a_housemates() {
+    let (blank, shared) = (unpack("1"), unpack("1"));
+    let (housemates, _, mut charter) = desk_recovered_by_ann(&shared, "Ada").await;
+    let (cy, words) = (charter.named("Cy").unwrap(), Words([8; 32]));
+    let key = Secret::from_seed(&charter.next_steward_seed(cy, &words));
+    let handover = Change::HandOver(Successor::sign(HandsetId(0), &key, &charter));
+    for (change, signer) in
+        [(handover, &steward()), (Change::Move(Move::sign(cy, 1, &words, &charter)), &key)]
+    {
+        charter = charter.amended(&Amendment::sign(change, signer, &charter), &Pairings).unwrap();
+    }
+    assert_eq!(charter.steward_seed_from(charter.named("Ann").unwrap(), &Words([7; 32])), None);
+
+    housemates.visit().upload::<Value>("/v1/household/charter", charter.to_file()).await.unwrap();
+    housemates.post::<Value>("/v1/household/words", &claim(8)).await.unwrap();
+    assert_eq!(refusals_of_desk(&unlock(&housemates, "Cy").await).await, [None; 2]);
+    assert_eq!(refusals_of_desk(&recover_cy(&blank, &charter, Vec::new()).await).await, [None; 2]);
+}
+
+async fn recover_cy(valley: &TempDir, charter: &Charter, backup: Vec<u8>) -> Visit {
+    with_steward(valley);
+    let client = blank_payee(valley, charter).await;
+    client.post::<Value>("/v1/recovery/words", &claim(8)).await.unwrap();
+    client.visit().upload::<Value>("/v1/recovery/finish", backup).await.unwrap();
+    while client.status().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    unlock(&client, "Cy").await
+}
+
+#[tokio::test]
+async fn a_backup_brings_back_a_random_stewards_key_for_the_steward_and_for_no_housemate() {
+    let valley = unpack("1");
+    let (client, ann, charter) = desk_recovered_by_ann(&valley, "Ada").await;
+    let list = r#"[{ "name": "Jo", "home": "farm", "limit": 5 }]"#;
+    std::fs::write(client.0.path().join("expected.json"), list).unwrap();
+    let has_key = |file: &[u8]| {
+        let seeds = [(charter.named("Ann").unwrap(), vec![Words([7; 32]).seed(0)])].into();
+        let rows = backup::open(file, charter.id, &seeds).unwrap().rows;
+        rows.values().any(|row| row.windows(32).any(|bytes| bytes == [100; 32]))
+    };
+    assert!(!has_key(&ann.download("/v1/backup").await.unwrap()));
+    client.post::<Value>("/v1/household/words", &claim(8)).await.unwrap();
+    let file = ann.download("/v1/backup").await.unwrap().to_vec();
+    assert!(!has_key(&file));
+
+    let (at_once, later) = (unpack("1"), unpack("1"));
+    let cy = recover_cy(&at_once, &charter, file.clone()).await;
+    assert_eq!(refusals_of_desk(&cy).await, [None; 2]);
+    assert_eq!(expected::read(&cy.folder).unwrap()[0].name, "Jo");
+
+    let cy = recover_cy(&later, &charter, Vec::new()).await;
+    let (mut planted, mut rows) = (Writes::default(), Disk::new());
+    Table::new(0x6e).put(&mut planted, &charter.named("Cy").unwrap(), &(vec![[9u8; 32]], Vec::<u8>::new()));
+    planted.apply_to(&mut rows);
+    cy.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
+    cy.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
+    assert!(cy.folder.steward_keys().unwrap().is_empty());
+    cy.upload::<Value>("/v1/backup", file).await.unwrap();
+    assert_eq!(refusals_of_desk(&cy).await, [None; 2]);
 }

@@ -18,7 +18,7 @@ const founded = () => h("section.card", {},
   h("p", {}, "Each radio’s folder is in ", code(plan.founded), ". docs/founding.md says how to put them in place."),
   h("ol.steps", {},
     h("li", {}, "Move each folder in ", code("relays"), " to its relay. Keep no copy: five relays’ keys together can forge a payment."),
-    h("li", {}, "Move ", code("steward-handset"), " to your own handset. Keep a copy of its ", code("steward.key"), " somewhere safe."),
+    h("li", {}, "Move ", code("steward-handset"), " to your own handset. Save a backup there: with your recovery words, it brings the desk back."),
     h("li", {}, "Copy ", code("blank-handset"), " to every other handset. Members then join by showing you a code.")));
 
 async function rehearsing() {

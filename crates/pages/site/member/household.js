@@ -46,11 +46,13 @@ function share() {
 
 function offer() {
   const step = h("div.stack");
-  async function make() {
-    const { code } = await post("/v1/succession");
+  async function make(typed) {
+    const { code } = await post("/v1/succession", typed);
     step.replaceChildren(h("p", {}, "Show this to the present steward. A minute or two after they hand over, the steward’s pages appear under More."), largeCode(code, "Your code"));
   }
-  step.append(h("p", {}, "This makes a steward’s key on this handset. It counts for nothing until the present steward signs for it. Keep a copy of the file steward.key afterwards."), action("Make the key", make));
+  step.append(h("p", {}, "This makes a steward’s key on this handset. It counts for nothing until the present steward signs for it."),
+    h("p", {}, "It is made from your recovery words, so they can bring the desk back. If you leave them out, only a backup that you save afterwards can."),
+    form(make, wordsField("Recovery words"), h("button", {}, "Make the key")));
   return { title: "A new steward’s key", ...MORE, body: step };
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::Start;
@@ -15,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use super::{Form, Steward, amount, forms, problem, slip};
 use crate::api::code::code;
 use crate::api::forms::Code;
+use crate::api::locks::read_words;
 use crate::api::{Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::entropy;
+use crate::{entropy, hold, words};
 
 /// A position further out than this is a slip of the hand, and would not fit the amendment.
 const MAP_KM_MAX: f64 = 100_000.0;
@@ -171,30 +173,46 @@ async fn hand_over(steward: Steward, form: Form<Offer>) -> Reply<forms::Entry> {
     steward.amend(Change::HandOver(successor)).await
 }
 
-/// On any handset. A key that has been offered is never dropped, and is offered again until it is taken up.
-async fn offer(Steward(caller): Steward) -> Reply<Offered> {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeySource {
+    /// The member's recovery words, which can then make the key again. Without them it is made at random.
+    pub words: Option<String>,
+}
+
+/// On any handset. A key that has been offered is never dropped.
+async fn offer(Steward(caller): Steward, body: Bytes) -> Reply<Offered> {
     let (folder, charter) = (caller.folder.clone(), caller.charter());
     let handset = charter.member(caller.members()[0]).handset;
-    let first = charter.residents(handset).next().map(|member| &charter.member(member).key);
-    let own = folder.keys()?.secrets().map(|(_, secret)| secret).find(|it| Some(&it.enrol().key) == first);
-    let own = own.ok_or_else(|| {
+    let first = charter.residents(handset).next();
+    let own = first.and_then(|first| Some((first, folder.keys().ok()?.by_member(&charter).remove(&first)?)));
+    let own = own.map(|(first, seed)| (first, Secret::from_seed(&seed)));
+    let (first, own) = own.filter(|(it, own)| own.enrol().key == charter.member(*it).key).ok_or_else(|| {
         Problem::invalid(
             "the steward must be the first member of their handset: have that member enter their words here",
         )
     })?;
+    let form = if body.is_empty() { None } else { Json::<Option<KeySource>>::from_bytes(&body)?.0 };
+    let seed = match form.and_then(|form| form.words).filter(|typed| !typed.trim().is_empty()) {
+        Some(typed) => {
+            let words = read_words(&typed)?;
+            if words::holder(&words, &charter).is_none_or(|(holder, _)| holder != first) {
+                let name = caller.name(first);
+                return Err(Problem::invalid(format!("words: those are not the recovery words of {name}")));
+            }
+            charter.next_steward_seed(first, &words)
+        }
+        // Not one from the folder, which may have come back with the backup of a stolen handset.
+        None => {
+            let mut last = hold(&caller.offered_seed);
+            last.take_if(|seed| charter.has_had_steward(&Secret::from_seed(seed).enrol().key));
+            *last.get_or_insert_with(entropy)
+        }
+    };
     // On the node's thread, so that two requests cannot each write the file.
     let ask = move |turn: Turn<Handset>| {
-        let charter = turn.node.charter().clone();
-        let unused =
-            folder.steward_keys()?.pop().filter(|secret| !charter.has_had_steward(&secret.enrol().key));
-        let secret = match unused {
-            Some(secret) => secret,
-            None => {
-                let seed = entropy();
-                folder.add_steward_key(&seed)?;
-                Secret::from_seed(&seed)
-            }
-        };
+        let secret = Secret::from_seed(&seed);
+        folder.add_steward_key(&seed)?;
         turn.node.open_desk(turn.now, secret.clone(), &turn.store.disk()?, Start::Restart)?;
         anyhow::Ok(Candidacy::sign(Successor::sign(handset, &secret, &charter), &own, &charter).to_slip())
     };

@@ -1,0 +1,58 @@
+//! What a steward's desk keeps beside the database: its keys, and the list of those who have yet to join.
+//! A backup brings both back. The steward's recovery words alone bring back a key that was made from them.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Folder, expected};
+
+/// Only in backups, where it is sealed with the seed of the member who works the desk.
+const FILES: Table<MemberId, DeskFiles> = Table::new(0x6e);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DeskFiles {
+    seeds: Vec<[u8; 32]>,
+    /// As JSON, so that the list can gain fields.
+    expected: Vec<u8>,
+}
+
+impl DeskFiles {
+    pub fn read(folder: &Folder) -> Result<Self> {
+        // A list that is damaged only fills in a form, and must not keep the keys out of a backup.
+        let expected = serde_json::to_vec(&expected::read(folder).unwrap_or_default())?;
+        Ok(Self { seeds: folder.steward_seeds()?, expected })
+    }
+
+    /// Takes every member's out of a backup's rows, and returns this one's.
+    pub fn take(rows: &mut Disk, member: MemberId) -> Result<Self, Damaged> {
+        let own = Self::of_member(rows, member);
+        rows.retain(|key, _| !key.starts_with(&[FILES.prefix]));
+        own
+    }
+
+    pub fn of_member(rows: &Disk, member: MemberId) -> Result<Self, Damaged> {
+        Ok(FILES.load::<BTreeMap<_, _>>(rows)?.remove(&member).unwrap_or_default())
+    }
+
+    pub fn put(&self, rows: &mut Disk, member: MemberId) {
+        if !self.seeds.is_empty() {
+            let mut writes = Writes::default();
+            FILES.put(&mut writes, &member, self);
+            writes.apply_to(rows);
+        }
+    }
+
+    /// Adds to what the folder has, and takes nothing from it.
+    pub fn add_to(&self, folder: &Folder) -> Result<()> {
+        self.seeds.iter().try_for_each(|seed| folder.add_steward_key(seed))?;
+        let list: Vec<_> = serde_json::from_slice(&self.expected).unwrap_or_default();
+        if !list.is_empty() && expected::read(folder).is_ok_and(|own| own.is_empty()) {
+            expected::write(folder, &list)?;
+        }
+        Ok(())
+    }
+}
