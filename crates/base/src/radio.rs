@@ -134,6 +134,13 @@ pub enum Purpose {
     Forwarded,
 }
 
+impl Purpose {
+    /// Whether it is spent even while nobody pays or writes.
+    pub fn is_overhead(self) -> bool {
+        matches!(self, Self::Upkeep | Self::Routing | Self::HopAcks)
+    }
+}
+
 /// A part of a frame, by which reports share out its airtime. It never goes on the air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Portion {
@@ -151,6 +158,8 @@ pub struct PacketName {
     pub content: u64,
     /// Tells those sendings apart.
     pub serial: u8,
+    /// It serves a conversation: a text, or an ack or a probe of one.
+    pub is_post: bool,
 }
 
 impl Portion {

@@ -67,7 +67,14 @@ pub fn merge(scenario: &Scenario, folders: &[PathBuf]) -> Result<(Record, Health
                     };
                 }
                 (Line::Sent { at, node, tuning, bytes }, _) if at <= scenario.end => {
-                    record.frames.push(Sent { at, node: NodeId(node), tuning, bytes, purposes: Vec::new() });
+                    record.frames.push(Sent {
+                        at,
+                        node: NodeId(node),
+                        tuning,
+                        bytes,
+                        purposes: Vec::new(),
+                        post_bytes: 0,
+                    });
                 }
                 (Line::Refused, _) => health.refused_frames += 1,
                 (Line::Closed { own_lag, .. }, None) => health.air += own_lag,

@@ -1,7 +1,7 @@
 //! What members ask for in the scenario's busiest hour, and where they stand when they do.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::MemberId;
+use harrow_charter::{MemberId, SiteId};
 use harrow_node::Request;
 use harrow_scenario::{Action, Scenario};
 
@@ -12,6 +12,8 @@ pub struct Demand {
     pub payments: Vec<Payment>,
     /// Where the sender and the recipient are.
     pub texts: Vec<(Spot, Spot)>,
+    /// Where each node stands at the end of the hour.
+    pub sites: Vec<SiteId>,
 }
 
 pub struct Payment {
@@ -37,7 +39,7 @@ impl Demand {
         let within = |&first: &usize| times.partition_point(|&at| at < times[first] + window) - first;
         let from = (0..times.len()).max_by_key(within).map_or(Time::ZERO, |first| times[first]);
 
-        let mut demand = Self { from, payments: Vec::new(), texts: Vec::new() };
+        let mut demand = Self { from, payments: Vec::new(), texts: Vec::new(), sites: Vec::new() };
         let mut sites: Vec<_> = scenario.nodes.iter().map(|node| node.site).collect();
         for event in scenario.events.iter().take_while(|event| event.at < from + window) {
             let spot = |node: harrow_scenario::NodeId| {
@@ -55,6 +57,6 @@ impl Demand {
                 _ => {}
             }
         }
-        demand
+        Self { sites, ..demand }
     }
 }

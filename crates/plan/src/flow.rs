@@ -46,25 +46,32 @@ pub fn route(valley: &Valley, demand: &Demand) -> Loads {
         let peak = loads.peak().max(f64::MIN_POSITIVE);
         let prices: Vec<_> =
             loads.0.iter().map(|load| IDLE_PRICE + (load / peak).powi(STRAIN_POWER - 1)).collect();
-        let mut seconds = vec![0.0; hops.len()];
-        for (from, ends) in &streams.0 {
-            let ways = cheapest_ways(&hops, &prices, from);
-            for (to, bytes) in ends {
-                let end = to.iter().map(|&site| &ways[site]).min_by(|a, b| a.cost.total_cmp(&b.cost));
-                let last = end.and_then(|way| way.last_hop);
-                for (sender, seconds_per_byte) in
-                    std::iter::successors(last, |&(sender, _)| ways[sender].last_hop)
-                {
-                    seconds[sender] += bytes * seconds_per_byte;
-                }
-            }
-        }
+        let seconds = carry(&streams, &hops, &prices, IDLE_PRICE);
         let step = 2.0 / (round + 2) as f64;
         for (load, seconds) in loads.0.iter_mut().zip(seconds) {
             *load += step * (seconds / budget_s - *load);
         }
     }
     loads
+}
+
+/// The seconds that each site sends for, if every stream takes its cheapest way. The sites beyond `prices`
+/// do not forward, and send their own at `other_price`.
+pub fn carry(streams: &Streams, hops: &[Vec<Hop>], prices: &[f64], other_price: f64) -> Vec<f64> {
+    let mut seconds = vec![0.0; hops.len()];
+    for (from, ends) in &streams.0 {
+        let ways = cheapest_ways(hops, prices, other_price, from);
+        for (to, bytes) in ends {
+            let end = to.iter().map(|&site| &ways[site]).min_by(|a, b| a.cost.total_cmp(&b.cost));
+            let last = end.and_then(|way| way.last_hop);
+            for (sender, seconds_per_byte) in
+                std::iter::successors(last, |&(sender, _)| ways[sender].last_hop)
+            {
+                seconds[sender] += bytes * seconds_per_byte;
+            }
+        }
+    }
+    seconds
 }
 
 #[derive(Clone)]
@@ -74,9 +81,9 @@ struct Way {
     last_hop: Option<(usize, f64)>,
 }
 
-/// Dijkstra's search. Only relays have a price, and only they forward. Costs are never negative, so
+/// Dijkstra's search. Only the sites that have a price forward. Costs are never negative, so
 /// their bits sort as they do.
-fn cheapest_ways(hops: &[Vec<Hop>], prices: &[f64], sources: &[usize]) -> Vec<Way> {
+fn cheapest_ways(hops: &[Vec<Hop>], prices: &[f64], other_price: f64, sources: &[usize]) -> Vec<Way> {
     let mut ways = vec![Way { cost: f64::INFINITY, last_hop: None }; hops.len()];
     let mut frontier = BinaryHeap::new();
     for &source in sources {
@@ -89,7 +96,7 @@ fn cheapest_ways(hops: &[Vec<Hop>], prices: &[f64], sources: &[usize]) -> Vec<Wa
             continue;
         }
         for hop in &hops[from] {
-            let cost = so_far + hop.seconds_per_byte * prices.get(from).unwrap_or(&IDLE_PRICE);
+            let cost = so_far + hop.seconds_per_byte * prices.get(from).unwrap_or(&other_price);
             if cost < ways[hop.to].cost {
                 ways[hop.to] = Way { cost, last_hop: Some((from, hop.seconds_per_byte)) };
                 if hop.to < prices.len() {

@@ -4,13 +4,14 @@
 //! `reach` refuses a plan that cannot work.
 //! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
 //! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
-//! one more would change.
+//! one more would change. `roofline` holds a run against the least that any routing could spend.
 
 mod demand;
 mod flow;
 mod losses;
 mod reach;
 mod report;
+mod roofline;
 mod siting;
 mod streams;
 mod valley;
@@ -21,6 +22,7 @@ use serde::Serialize;
 use demand::Demand;
 pub use losses::Loss;
 pub use reach::{HILLS_DB, Reach, refuse};
+pub use roofline::Roofline;
 pub use siting::Siting;
 use valley::Valley;
 

@@ -54,13 +54,13 @@ impl Streams {
         streams
     }
 
-    fn add(&mut self, from: &[usize], to: &[usize], bytes: f64) {
+    pub fn add(&mut self, from: &[usize], to: &[usize], bytes: f64) {
         *self.0.entry(from.into()).or_default().entry(to.into()).or_default() += bytes;
     }
 }
 
 /// The times of the payments that can share batches: those of one ward at one market or one spot.
-fn gatherings(valley: &Valley, demand: &Demand) -> BTreeMap<(usize, Among), Vec<Time>> {
+pub fn gatherings(valley: &Valley, demand: &Demand) -> BTreeMap<(usize, Among), Vec<Time>> {
     let markets = valley.survey.markets();
     let mut gatherings: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for payment in &demand.payments {

@@ -1,9 +1,9 @@
 //! Two towns with one relay on the pass between them.
 
 use harrow_base::radio::Band;
-use harrow_plan::Plan;
-use harrow_scenario::Draft;
+use harrow_plan::{Plan, Roofline};
 use harrow_scenario::draft::{HandsetRow, Line, LinkRow, MemberRow, Settings, SiteKind, SiteRow, Verb};
+use harrow_scenario::{Draft, Record, Scenario};
 
 /// Fourteen relays in each town, so that each can witness for itself. The market is in the west.
 fn two_towns() -> Draft {
@@ -147,4 +147,16 @@ fn a_place_that_rests_on_weak_links_is_named() {
     assert_eq!(Plan::make(&draft).unwrap().faint, [""; 0]);
     draft.links.iter_mut().filter(|link| link.from == "east-green").for_each(|link| link.snr_db = -13.0);
     assert_eq!(Plan::make(&draft).unwrap().faint, ["east-green"]);
+}
+
+#[test]
+fn the_bound_is_what_must_cross_the_pass() {
+    let mut draft = two_towns();
+    let verb =
+        Verb::Pay { id: "p".into(), payer: "ann".into(), payee: "bob".into(), amount: 1, handset: None };
+    draft.events.push(Line { t: 0.0, verb });
+    chat(&mut draft, 0, 1000);
+    let roofline = Roofline::of(&Scenario::found(&draft).unwrap(), &Record::default()).unwrap();
+    // 1,000 texts of 21 bytes, 190 bytes to a frame of 0.318 s, out of 36 s.
+    assert!((0.965..0.976).contains(&roofline.bounds[0].with_handsets_forwarding), "{roofline}");
 }

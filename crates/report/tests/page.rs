@@ -30,7 +30,10 @@ fn relays_airtime_is_given_by_purpose_and_hour_with_repeats_apart() {
     let hundred = |node, hour: u64, parts: &[(Purpose, bool, u16)]| {
         let purposes =
             parts.iter().map(|&(purpose, is_repeat, bytes)| (Usage { purpose, is_repeat }, bytes)).collect();
-        vec![Sent { at: Time::from_secs(3600 * hour), node, tuning, bytes: 200, purposes }; 100]
+        vec![
+            Sent { at: Time::from_secs(3600 * hour), node, tuning, bytes: 200, purposes, post_bytes: 0 };
+            100
+        ]
     };
     let frames = [
         hundred(relay, 0, &[(Purpose::Votes, false, 150), (Purpose::Votes, true, 50)]),

@@ -6,6 +6,7 @@ use std::fmt;
 use harrow_base::{Duration, Time};
 use harrow_node::Purchase;
 
+use crate::costs::Costs;
 use crate::fates::{Fate, Fates};
 use crate::spending::{Spending, name_of};
 use crate::{Action, NodeId, Record, Scenario};
@@ -83,6 +84,7 @@ pub struct Figures {
     pub handsets: Vec<Airtime>,
     /// What all relays sent in each hour, counted from the midnight before the run began.
     pub relays_by_hour: BTreeMap<u64, Spending>,
+    pub costs: Costs,
 }
 
 impl Figures {
@@ -128,6 +130,7 @@ impl Figures {
             relays,
             handsets,
             relays_by_hour: relays_by_hour(scenario, record),
+            costs: Costs::of(scenario, record, &fates),
         }
     }
 
@@ -222,7 +225,7 @@ impl fmt::Display for Figures {
         {
             airtime_row(f, &format!("  {}", handset.name), std::slice::from_ref(handset))?;
         }
-        write!(f, "\npayments p99: {}", Seconds(self.payments.percentile(99)))
+        write!(f, "{}\npayments p99: {}", self.costs, Seconds(self.payments.percentile(99)))
     }
 }
 

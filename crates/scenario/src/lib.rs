@@ -5,6 +5,7 @@
 //! events and fills a [`Record`], from which come the [`Figures`].
 
 mod clock;
+pub mod costs;
 pub mod draft;
 pub mod draw;
 mod error;

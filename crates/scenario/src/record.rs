@@ -31,6 +31,8 @@ pub struct Sent {
     pub bytes: u16,
     /// Empty where the runner cannot know, as behind a real radio's driver.
     pub purposes: Vec<(Usage, u16)>,
+    /// How many of the bytes in `purposes` served conversations.
+    pub post_bytes: u16,
 }
 
 /// What airtime went on.
@@ -45,7 +47,9 @@ impl Sent {
     pub fn new(at: Time, node: NodeId, frame: Frame) -> Self {
         let usage = |it: &Portion| (Usage { purpose: it.purpose, is_repeat: it.is_repeat }, it.bytes);
         let purposes = frame.purposes.iter().map(usage).collect();
-        Self { at, node, tuning: frame.tuning, bytes: frame.bytes.len() as u16, purposes }
+        let is_post = |it: &&Portion| !it.purpose.is_overhead() && it.packet.is_some_and(|name| name.is_post);
+        let post_bytes = frame.purposes.iter().filter(is_post).map(|it| it.bytes).sum();
+        Self { at, node, tuning: frame.tuning, bytes: frame.bytes.len() as u16, purposes, post_bytes }
     }
 
     pub fn airtime(&self, band: &Band) -> Duration {

@@ -129,6 +129,12 @@ impl Scenario {
         Ok(scenario)
     }
 
+    /// Ends it no later than this, and drops the events that would have come after.
+    pub fn stop_at(&mut self, stop: Time) {
+        self.end = self.end.min(stop);
+        self.events.retain(|event| event.at <= stop);
+    }
+
     pub fn node(&self, node: NodeId) -> &Node {
         &self.nodes[node.index()]
     }

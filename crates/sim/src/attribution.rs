@@ -28,7 +28,7 @@ mod tests {
     fn a_forwarders_guess_is_put_right_and_a_second_sending_is_a_repeat_at_every_hop() {
         let mut attribution = Attribution::default();
         let mut send = |purpose, serial| {
-            let packet = Some(PacketName { content: 7, serial });
+            let packet = Some(PacketName { content: 7, serial, is_post: false });
             let mut portion = Portion { purpose, bytes: 50, is_repeat: false, packet };
             attribution.complete(&mut portion);
             (portion.purpose, portion.is_repeat)

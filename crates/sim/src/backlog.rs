@@ -1,6 +1,7 @@
 //! The payments that are still waiting, so that a run which has jammed need not be played to its end.
 
 use std::collections::HashMap;
+use std::num::NonZero;
 
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::MemberId;
@@ -15,11 +16,17 @@ use crate::{Happening, Watcher};
 pub struct Backlog {
     waiting: HashMap<RequestId, (MemberId, Time)>,
     signed: HashMap<(MemberId, Seq), RequestId>,
+    /// So many overdue payments end the run.
+    limit: Option<NonZero<usize>>,
 }
 
 impl Backlog {
     /// Several times the p99 of a market day that is carried.
     pub const OVERDUE: Duration = Duration::from_secs(900);
+
+    pub fn giving_up_at(limit: Option<NonZero<usize>>) -> Self {
+        Self { limit, ..Self::default() }
+    }
 
     pub fn overdue(&self, now: Time) -> usize {
         self.waiting.values().filter(|&&(_, since)| now.since(since) > Self::OVERDUE).count()
@@ -44,5 +51,9 @@ impl Watcher for Backlog {
             Happening::Showed(Notice::Shown { request, .. }) => _ = self.waiting.remove(request),
             _ => {}
         }
+    }
+
+    fn gives_up(&self, now: Time) -> bool {
+        self.limit.is_some_and(|limit| self.overdue(now) >= limit.get())
     }
 }

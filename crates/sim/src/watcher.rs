@@ -25,6 +25,11 @@ pub trait Watcher {
 
     /// A look at a handset each time that it has done something. It has been running since `started`.
     fn inspect(&mut self, _now: Time, _node: NodeId, _handset: &Handset, _started: Time) {}
+
+    /// Whether the run is to end here, settled or not.
+    fn gives_up(&self, _now: Time) -> bool {
+        false
+    }
 }
 
 impl Watcher for () {
@@ -39,6 +44,10 @@ impl<W: Watcher> Watcher for &mut W {
     fn inspect(&mut self, now: Time, node: NodeId, handset: &Handset, started: Time) {
         W::inspect(self, now, node, handset, started);
     }
+
+    fn gives_up(&self, now: Time) -> bool {
+        W::gives_up(self, now)
+    }
 }
 
 impl<A: Watcher, B: Watcher> Watcher for (A, B) {
@@ -50,6 +59,10 @@ impl<A: Watcher, B: Watcher> Watcher for (A, B) {
     fn inspect(&mut self, now: Time, node: NodeId, handset: &Handset, started: Time) {
         self.0.inspect(now, node, handset, started);
         self.1.inspect(now, node, handset, started);
+    }
+
+    fn gives_up(&self, now: Time) -> bool {
+        self.0.gives_up(now) || self.1.gives_up(now)
     }
 }
 

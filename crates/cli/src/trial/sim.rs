@@ -8,13 +8,10 @@ use harrow_base::Time;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::{Record, Scenario};
 use harrow_sim::mischief::Mischief;
-use harrow_sim::{Milestones, Run, Simulation, Trace};
+use harrow_sim::{Backlog, Milestones, Simulation, Trace, Watcher};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::trial::summary::{Summary, Unsettled, title};
-
-/// How many of a long list of names or troubles are printed.
-const LISTED_MAX: usize = 12;
 
 /// Play a scenario with every node in this process, on virtual time
 #[derive(clap::Args)]
@@ -30,6 +27,9 @@ pub struct Args {
     /// End at this second of the scenario, settled or not, to get an early look at a long one
     #[arg(long, value_name = "SECONDS")]
     stop: Option<u64>,
+    /// End, and fail, as soon as so many payments have each waited for over 15 minutes
+    #[arg(long, value_name = "PAYMENTS")]
+    give_up: Option<NonZero<usize>>,
     /// How many threads a crowd's handsets are shared among. The record is the same for any number
     #[arg(long, value_name = "N", default_value = "2")]
     threads: NonZero<usize>,
@@ -92,15 +92,14 @@ fn play(args: &Args) -> anyhow::Result<()> {
     let mut scenario = Scenario::found(&draft)?;
     drop(draft);
     if let Some(stop) = args.stop.map(Time::from_secs) {
-        scenario.end = scenario.end.min(stop);
-        scenario.events.retain(|event| event.at <= stop);
+        scenario.stop_at(stop);
     }
     // Better to learn now than after the run that its record has nowhere to go.
     Record::default().write(&scenario, &args.out)?;
 
     bar.set_length(scenario.end.as_secs());
-    let mut milestones = Milestones::default();
-    let watchers = (args.trace.of(&scenario)?, &mut milestones);
+    let (mut milestones, mut backlog) = (Milestones::default(), Backlog::giving_up_at(args.give_up));
+    let watchers = (args.trace.of(&scenario)?, (&mut milestones, &mut backlog));
     let mut simulation = Simulation::new(&scenario, Mischief::default(), watchers);
     while simulation.advance() {
         let seconds = simulation.now().as_secs();
@@ -108,6 +107,10 @@ fn play(args: &Args) -> anyhow::Result<()> {
         bar.set_message(format!("{} h {:02} min played", seconds / 3600, seconds / 60 % 60));
     }
     let run = simulation.finish();
+    let is_jammed = backlog.gives_up(run.ended);
+    if is_jammed {
+        scenario.stop_at(run.ended);
+    }
     let summary = Summary::write(&title(&args.scenario), &scenario, &run.record, &args.out)?;
     bar.finish_and_clear();
 
@@ -118,7 +121,8 @@ fn play(args: &Args) -> anyhow::Result<()> {
         args.out.display()
     );
     println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
-    print_health(&scenario, &run);
+    run.remarks(&scenario).iter().for_each(|line| println!("{line}"));
+    anyhow::ensure!(!is_jammed, "the run had jammed, and was given up");
     summary.verdict(&run.troubles)?;
     anyhow::ensure!(run.unsettled.is_empty(), Unsettled);
     Ok(())
@@ -127,22 +131,4 @@ fn play(args: &Args) -> anyhow::Result<()> {
 pub fn progress_bar(length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{bar:40} {percent:>3}% {elapsed:>4}  {msg}");
     ProgressBar::new(length).with_style(style.expect("the template is well formed"))
-}
-
-fn print_health(scenario: &Scenario, run: &Run) {
-    if let Some((handset, work)) = run.busiest_handset {
-        let name = &scenario.node(handset).name;
-        println!(
-            "busiest hour of any handset: {} signature checks, {} pairings ({name})",
-            work.checks, work.pairings
-        );
-    }
-    if !run.unsettled.is_empty() {
-        let names: Vec<_> =
-            run.unsettled.iter().take(LISTED_MAX).map(|&id| scenario.node(id).name.as_str()).collect();
-        println!("UNSETTLED at the end: {} nodes, among them {}", run.unsettled.len(), names.join(" "));
-    }
-    for trouble in run.troubles.iter().take(LISTED_MAX) {
-        println!("TROUBLE: {trouble}");
-    }
 }

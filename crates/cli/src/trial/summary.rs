@@ -5,6 +5,7 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, ensure};
+use harrow_plan::Roofline;
 use harrow_scenario::promises::{self, Breach};
 use harrow_scenario::{Figures, Record, Scenario};
 
@@ -28,6 +29,7 @@ impl fmt::Display for Unsettled {
 pub struct Summary {
     pub figures: Figures,
     pub breaches: Vec<Breach>,
+    roofline: Option<Roofline>,
     /// The names of those whose balances were still unchecked at the end.
     unchecked: Vec<String>,
 }
@@ -42,7 +44,7 @@ impl Summary {
         fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
         let unchecked =
             record.unchecked().map(|member| scenario.charter.member(member).name.clone()).collect();
-        Ok(Self { figures, breaches, unchecked })
+        Ok(Self { figures, breaches, roofline: Roofline::of(scenario, record), unchecked })
     }
 
     /// An error if a promise was broken, a balance was left unchecked, or the run met `troubles`, such as an audit's findings.
@@ -62,6 +64,7 @@ pub fn title(folder: &Path) -> String {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.figures)?;
+        self.roofline.iter().try_for_each(|roofline| write!(f, "\n{roofline}"))?;
         let mut cases = BTreeMap::<_, Vec<_>>::new();
         for breach in &self.breaches {
             cases.entry(breach.promise).or_default().push(breach.case.as_str());

@@ -82,7 +82,11 @@ impl Held {
             purpose: if self.piece.is_word() { Purpose::Routing } else { self.purpose },
             bytes,
             is_repeat: self.sendings > 0,
-            packet: Some(PacketName { content: self.gist, serial: self.piece.serial }),
+            packet: Some(PacketName {
+                content: self.gist,
+                serial: self.piece.serial,
+                is_post: self.piece.port == Port::Post,
+            }),
         }
     }
 

@@ -7,6 +7,7 @@ use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, SEATS};
 use harrow_ledger::audit::{open_prevotes, open_votes};
 use harrow_ledger::papers::Submission;
+#[cfg(not(feature = "stand-in"))]
 use harrow_ledger::witness::make_room_for_prevotes;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
@@ -254,7 +255,7 @@ fn a_release_that_was_itself_left_half_done_is_finished() {
 
 /// The file has the rows that the same story left in two seats before there were prevotes: seat, key and value.
 #[test]
-#[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
+#[cfg(not(feature = "stand-in"))]
 fn a_half_done_release_outlasts_the_upgrade_to_prevotes() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);

@@ -1,13 +1,16 @@
 //! Saved receipts must verify for ever, so the example in `docs/protocol.md` pins what is signed and how it is written.
 
 use harrow_charter::signature::{Pairings, Signature};
-use harrow_charter::{Charter, Directory, MemberId, SEATS, WardId};
+use harrow_charter::{Charter, MemberId, SEATS, WardId};
 use harrow_ledger::papers::{Batch, Certificate, Deed, Mark, Objections, Order, Reason, Stamp, Tally, Wire};
 use harrow_ledger::rules::Objection;
 
 use crate::exchange::*;
 
+// Stand-in keys and signatures have other bytes.
+#[cfg(not(feature = "stand-in"))]
 const PROTOCOL: &str = include_str!("../../../../docs/protocol.md");
+#[cfg(not(feature = "stand-in"))]
 const DIRECTORY: &str = include_str!("../../../../docs/protocol-example.json");
 
 fn example() -> Certificate {
@@ -30,7 +33,7 @@ fn example() -> Certificate {
 }
 
 #[test]
-#[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
+#[cfg(not(feature = "stand-in"))]
 fn the_documented_certificate_is_the_one_that_witnesses_make() {
     let (charter, certificate) = (charter(), example());
     let bytes = certificate.to_stored(&charter);
@@ -45,9 +48,9 @@ fn the_documented_certificate_is_the_one_that_witnesses_make() {
 }
 
 #[test]
-#[cfg_attr(feature = "stand-in", ignore = "it pins the bytes of real keys or signatures")]
+#[cfg(not(feature = "stand-in"))]
 fn the_documented_directory_is_the_one_that_is_exported() {
-    let exported = serde_json::to_string_pretty(&Directory::of(&charter())).unwrap();
+    let exported = serde_json::to_string_pretty(&harrow_charter::Directory::of(&charter())).unwrap();
     assert!(DIRECTORY.trim() == exported, "it should be:\n{exported}\n");
 }
 

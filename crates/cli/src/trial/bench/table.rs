@@ -62,18 +62,19 @@ pub fn of(outcomes: &[Outcome]) -> Result<String, fmt::Error> {
         let (wait, met) = (Seconds(median), verdict(median <= TEXTS_MOVING_S));
         writeln!(page, "| {name} | texts while trading, p50 | {TEXTS_MOVING_S} s | {wait} | {met} |")?;
     }
-    page += "\n| run | payments p50 | p99 | unpaid | texts p50 | p99 | offered an hour | completed an hour | broken | took |\n";
-    page += "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n";
+    page += "\n| run | payments p50 | p99 | unpaid | texts p50 | p99 | offered an hour | completed an hour | relay seconds a payment | a text | broken | took |\n";
+    page += "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n";
     for Outcome { name, summary, troubles, took, .. } in outcomes {
         let figures = &summary.figures;
         let [p50, p99] = [50, 99].map(|percent| Seconds(figures.payments.percentile(percent)));
         let [text_p50, text_p99] = [50, 99].map(|percent| Seconds(figures.texts.percentile(percent)));
+        let (payment_s, text_s) = (figures.costs.payments.each_s(), figures.costs.texts.each_s());
         let (unpaid, faults) = (figures.payments.never(), summary.breaches.len() + troubles);
         let (offered, completed, took) =
             (figures.most_offered_in_an_hour, figures.most_completed_in_an_hour, took.as_secs());
         writeln!(
             page,
-            "| {name} | {p50} | {p99} | {unpaid} | {text_p50} | {text_p99} | {offered} | {completed} | {faults} | {took} s |"
+            "| {name} | {p50} | {p99} | {unpaid} | {text_p50} | {text_p99} | {offered} | {completed} | {payment_s:.3} | {text_s:.3} | {faults} | {took} s |"
         )?;
     }
     Ok(page)
