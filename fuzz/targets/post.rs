@@ -2,7 +2,7 @@
 #![no_main]
 
 use harrow_base::disk::Disk;
-use harrow_base::{Dice, RequestId, Start};
+use harrow_base::{Dice, Duration, RequestId, Start};
 use harrow_charter::{Address, HandsetId, MemberId};
 use harrow_fuzz::{Cast, Stage, VALLEY, fuzz_cast, household};
 use harrow_post::{Post, Text};
@@ -23,7 +23,7 @@ impl Cast for Household {
                 Text { sender: MemberId(0), recipient: MemberId(u32::from(cue % 8)), body: "Hello".into() };
             post.write(now, RequestId(stage.dice.random()), text).ok();
         }
-        post.handle_parcel(now, from, bytes);
+        post.handle_parcel(now, from, bytes, (cue % 3 > 0).then(|| Duration::from_secs(cue.into())));
         if stage.is_due(post.poll_timeout()) {
             post.handle_timeout(now);
         }

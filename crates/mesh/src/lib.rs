@@ -64,7 +64,8 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A parcel for this node. `from` is only a claim. It may come twice, late or out of order.
-    Arrived { port: Port, from: Address, bytes: Vec<u8> },
+    /// A text has an `age`, which is at least the time since it was sent, if those who carried it were honest.
+    Arrived { port: Port, from: Address, bytes: Vec<u8>, age: Option<Duration> },
     /// Relays only: a whole ledger parcel that was heard on its way to someone else, or called out to a crowd.
     Overheard { from: Address, to: Address, bytes: Vec<u8> },
     /// Relays only: a handset was heard to send a piece of a text from a household in which a key has been retired.

@@ -50,7 +50,7 @@ impl Node for Fetcher {
     fn poll_output(&mut self, now: Time) -> Option<Output> {
         while let Some(event) = self.chassis.mesh.poll_event() {
             let amended = self.chassis.with_turn(now, |turn| match event {
-                Event::Arrived { port: Port::Ledger, from, bytes } => {
+                Event::Arrived { port: Port::Ledger, from, bytes, .. } => {
                     self.reader.handle_message(turn, from, &Message::from_bytes(&bytes)?)
                 }
                 Event::Unlisted { relay } => {

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
-use harrow_base::{Dice, Time};
+use harrow_base::{Dice, Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
 
@@ -31,18 +31,11 @@ pub struct Conversation {
 /// What a true message leaves for the post to do.
 pub enum Heard {
     Nothing,
-    /// Parcels that could not be read before are worth another try. It may have challenged in turn.
-    Proof {
-        challenge: Option<u32>,
-    },
+    /// We have turned to a life, so parcels that could not be read before are worth another try.
+    Turned,
     Challenge(u32),
     /// Texts of ours were overtaken, and the conversation must begin a new life.
     Overtaken,
-    /// A challenge, with a text that must wait unless its life is the one that we listen to.
-    Greeting {
-        nonce: u32,
-        is_proven: bool,
-    },
 }
 
 struct Envelope {
@@ -71,7 +64,14 @@ fn names(charter: &Charter, pair: Pair) -> Writer {
 }
 
 impl Conversation {
-    pub fn new(charter: &Charter, secret: &Secret, pair: Pair, life: Life, load: Load) -> Self {
+    pub fn new(
+        charter: &Charter,
+        secret: &Secret,
+        pair: Pair,
+        life: Life,
+        started: Time,
+        load: Load,
+    ) -> Self {
         let handset = |member: MemberId| charter.member(member).handset;
         let names = names(charter, pair);
         let (saying, hearing) = Seal::both_ways(charter, secret, pair);
@@ -88,7 +88,7 @@ impl Conversation {
         let pace = Pace::new(apart, load);
         Self {
             outgoing: Outgoing::new(pair, life, pace),
-            incoming: Incoming::new(pair, life, pace),
+            incoming: Incoming::new(pair, life, started, pace),
             is_real: false,
             apart,
             hearing,
@@ -103,7 +103,7 @@ impl Conversation {
         let new = &mut self.outgoing;
         (new.outbox, new.acked, new.restored) = (old.outbox, old.acked, old.restored);
         new.fill_window(now);
-        let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, pace));
+        let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, now, pace));
         self.incoming.reached = old.reached;
     }
 
@@ -127,21 +127,31 @@ impl Conversation {
         &mut self,
         now: Time,
         mut input: Reader,
+        age: Option<Duration>,
         effects: &mut Effects,
     ) -> Result<Heard, Unreadable> {
         let context = Context {
             expected: self.incoming.expected(),
+            authors: &self.incoming.authors(),
             sent: self.outgoing.sent(),
             nonce: self.incoming.nonce(),
         };
         let message = Message::parse(&mut input, &context)?;
-        let body: Vec<u8> = self.hearing.open(&message, &mut input).map_err(|_| message.unreadable())?;
+        let body: Vec<u8> =
+            self.hearing.open(&message, &mut input).map_err(|_| message.unreadable(&context))?;
         self.is_real = true;
         match message {
-            Message::Text { at, ack } => {
-                self.incoming.handle_text(now, at.position, expand(&body)?, effects);
+            Message::Text { at, chain, ack } => {
+                let (body, is_heeded) = (expand(&body)?, self.incoming.listens_to(at.life));
                 if let Some(ack) = ack {
                     self.outgoing.handle_ack(now, ack.position, effects);
+                }
+                if !is_heeded && !self.incoming.turn_unasked(now, at, chain, age) {
+                    return Err(Unreadable::Unproven);
+                }
+                self.incoming.handle_text(now, at.position, body, effects);
+                if !is_heeded {
+                    return Ok(Heard::Turned);
                 }
             }
             Message::Ack(ack) => self.outgoing.handle_ack(now, ack.position, effects),
@@ -160,29 +170,17 @@ impl Conversation {
                 }
             }
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
-            Message::Greeting { at } => {
-                let is_proven = context.expected.is_some_and(|expected| expected.life == at.life);
-                if is_proven {
-                    self.incoming.handle_text(now, at.position, expand(&body)?, effects);
-                }
-                return Ok(Heard::Greeting { nonce: at.life.0, is_proven });
-            }
-            Message::Proof { lineage, unacked, challenge, .. } => {
+            Message::Proof { lineage, unacked, .. } => {
                 self.incoming.handle_proof(now, lineage, unacked, effects);
-                return Ok(Heard::Proof { challenge });
+                return Ok(Heard::Turned);
             }
         }
         Ok(Heard::Nothing)
     }
 
-    /// Sends a challenge, a proof, or both in one message. A text is waiting on either.
-    pub fn say(&self, nonce: Option<u32>, mut proof: Option<Message>, effects: &mut Effects) {
-        if let Some(Message::Proof { challenge, .. }) = &mut proof {
-            *challenge = nonce;
-        }
-        if let Some(message) = proof.or(nonce.map(|nonce| Message::Challenge { nonce })) {
-            effects.parcels.push(self.envelope.parcel(&message, &[], Urgency::Text, Purpose::Upkeep));
-        }
+    /// Sends a challenge or a proof. A text is waiting on either.
+    pub fn say(&self, message: &Message, effects: &mut Effects) {
+        effects.parcels.push(self.envelope.parcel(message, &[], Urgency::Text, Purpose::Upkeep));
     }
 
     pub fn send_what_is_due(&mut self, now: Time, dice: &mut Dice, effects: &mut Effects) {
@@ -193,16 +191,13 @@ impl Conversation {
             } else {
                 (None, Purpose::Retries)
             };
-            // A handshake is coming in any case, and a greeting lets it serve the reply as well.
-            let message = if !self.incoming.is_listening() && self.incoming.may_challenge(now, true) {
-                self.incoming.challenge(now, dice);
-                Message::Greeting { at: text.at }
-            } else {
-                Message::Text { at: text.at, ack }
-            };
+            let message = Message::Text { at: text.at, chain: text.chain, ack };
             let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);
+        }
+        if let Some(challenge) = self.incoming.poll_challenge(now, dice) {
+            self.say(&challenge, effects);
         }
         if let Some((probe, urgency)) = self.outgoing.poll_probe(now) {
             effects.parcels.push(self.envelope.parcel(&probe, &[], urgency, Purpose::Retries));

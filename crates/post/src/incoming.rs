@@ -1,7 +1,8 @@
 //! The recipient's half of a conversation, with the rules that keep an inbox right:
 //!
-//! 1. It listens to one life of the sender at a time, and turns to another only when that one answers a
-//!    nonce drawn since the last turn. So it never goes back to an older life, whatever is replayed.
+//! 1. It listens to one life of the sender at a time, and turns to another only when that one has spoken since the last
+//!    turn. So it never goes back to an older life. A proof shows that by its nonce. A text shows it by its age, but only
+//!    one that follows the latest text on the disk, so that a false age cannot disorder an inbox.
 //! 2. It takes that life's texts strictly in order, passing over only those that the sender has had an ack
 //!    for and those that [`Reached`] shows were stored before. It takes none that is known to be older
 //!    than one it has stored, and tells the sender so.
@@ -11,26 +12,27 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::{Dice, Time};
+use harrow_base::{Dice, Duration, Time};
 use harrow_charter::Urgency;
 use rand::Rng;
 
 use crate::Effects;
-use crate::lineage::{Life, Lineage, Origin, Reached};
+use crate::lineage::{Life, Lineage, Origin, Reached, Run};
 use crate::pace::{Pace, REPEAT_GAP};
 use crate::store::{Pair, REACHED};
-use crate::wire::{Mark, Message, Unacked, WINDOW};
+use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
 
 pub struct Incoming {
     pair: Pair,
-    /// Our own.
-    life: Life,
     /// Bodies whose turn has come. The post moves them to the inbox in the same write as `reached`.
     pub arrived: Vec<(Origin, String)>,
     pub reached: Reached,
     listening: Option<Listening>,
+    /// When the handset started, or last turned to a life.
+    turned_at: Time,
     nonce: Option<u32>,
     challenged_at: Option<Time>,
+    challenge_due: Option<Time>,
     next_report: Time,
     pub pace: Pace,
 }
@@ -87,22 +89,31 @@ impl Listening {
 
 impl Incoming {
     /// A handset in its founding life has heard nothing yet, so it can listen to a founding life unasked.
-    pub fn new(pair: Pair, life: Life, pace: Pace) -> Self {
+    pub fn new(pair: Pair, life: Life, started: Time, pace: Pace) -> Self {
         Self {
             pair,
-            life,
             arrived: Vec::new(),
             reached: Reached::default(),
             listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
+            turned_at: started,
             nonce: None,
             challenged_at: None,
+            challenge_due: None,
             next_report: Time::ZERO,
             pace,
         }
     }
 
     pub fn expected(&self) -> Option<Mark> {
-        self.listening.as_ref().map(Listening::mark)
+        let on_disk = || self.reached.latest().map(|run| Mark { life: run.life, position: run.end });
+        self.listening.as_ref().map(Listening::mark).or_else(on_disk)
+    }
+
+    /// The runs that a life's first text may follow: those that a proof named and that have yet to be stored, and the latest.
+    pub fn authors(&self) -> Vec<Run> {
+        let proven =
+            self.listening.iter().flat_map(|it| it.lineage.earlier.last().filter(|run| run.end >= it.next));
+        proven.chain(self.reached.latest()).copied().collect()
     }
 
     pub fn nonce(&self) -> Option<u32> {
@@ -114,29 +125,57 @@ impl Incoming {
         self.listening.as_ref().is_some_and(|listening| listening.lineage.run_at(listening.next).is_some())
     }
 
-    pub fn is_listening(&self) -> bool {
-        self.listening.is_some()
+    pub fn listens_to(&self, life: Life) -> bool {
+        self.listening.as_ref().is_some_and(|listening| listening.lineage.life == life)
+    }
+
+    /// Turns to the life of a true text without asking for a proof, if rule 1 allows. Returns whether it did.
+    pub fn turn_unasked(&mut self, now: Time, at: Mark, chain: Chain, age: Option<Duration>) -> bool {
+        let follows = match chain {
+            Chain::Opens { follows } => follows,
+            Chain::Continues => Some(at.life),
+            Chain::Inherits => return false,
+        };
+        let latest = self.reached.latest().copied();
+        let is_next = latest == follows.map(|life| Run { life, end: at.position });
+        let is_fresh = age.is_some_and(|age| age < now.since(self.turned_at));
+        if is_next && is_fresh {
+            let earlier = Vec::from_iter(latest.filter(|run| run.life != at.life));
+            self.turn(now, Lineage { life: at.life, earlier, complete: true, restored: 0 }).next =
+                at.position;
+        }
+        is_next && is_fresh
+    }
+
+    fn turn(&mut self, now: Time, lineage: Lineage) -> &mut Listening {
+        (self.turned_at, self.nonce, self.challenge_due) = (now, None, None);
+        let same_life = self.listening.take().filter(|listening| listening.lineage.life == lineage.life);
+        self.listening.insert(match same_life {
+            Some(listening) => Listening { lineage, ..listening },
+            None => Listening::new(lineage),
+        })
     }
 
     /// Texts come in bursts, and one challenge serves them all. If it is lost, the sender's probe draws the next.
-    pub fn may_challenge(&self, now: Time, is_for_text: bool) -> bool {
-        let gap = if is_for_text && self.nonce.is_some() { self.pace.probe_wait(1) } else { REPEAT_GAP };
+    pub fn may_challenge(&self, now: Time, is_early_text: bool) -> bool {
+        let gap = if is_early_text && self.nonce.is_some() { self.pace.probe_wait(1) } else { REPEAT_GAP };
         self.challenged_at.is_none_or(|at| now.since(at) >= gap)
+            && !(is_early_text && self.challenge_due.is_some())
     }
 
-    /// The nonce stays the same until it is answered, so that a slow proof still counts. The first is our own life,
-    /// which was drawn at this start and has to be sent anyway.
-    pub fn challenge(&mut self, now: Time, dice: &mut Dice) -> u32 {
+    pub fn challenge_at(&mut self, due: Time) {
+        self.challenge_due = Some(due);
+    }
+
+    /// The nonce stays the same until it is answered, so that a slow proof still counts.
+    pub fn poll_challenge(&mut self, now: Time, dice: &mut Dice) -> Option<Message> {
+        self.challenge_due.take_if(|due| *due <= now)?;
         self.challenged_at = Some(now);
-        *self.nonce.get_or_insert_with(|| if self.listening.is_some() { dice.random() } else { self.life.0 })
+        Some(Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) })
     }
 
     pub fn handle_proof(&mut self, now: Time, lineage: Lineage, unacked: Unacked, effects: &mut Effects) {
-        self.nonce = None;
-        match &mut self.listening {
-            Some(listening) if listening.lineage.life == lineage.life => listening.lineage = lineage,
-            other => *other = Some(Listening::new(lineage)),
-        }
+        self.turn(now, lineage);
         self.handle_probe(now, unacked, false, effects);
     }
 
@@ -154,7 +193,7 @@ impl Incoming {
         listening.sent = listening.sent.max(unacked.first + unacked.count);
         listening.pressed |= pressing;
         self.store_in_order(now, effects);
-        let Some(listening) = self.listening.as_mut().filter(|_| unacked.count > 0) else { return };
+        let Some(listening) = &mut self.listening else { return };
         let due = if listening.wanted() == 0 { now } else { now + self.pace.reorder_wait() };
         listening.report_by(due.max(self.next_report));
     }
@@ -230,7 +269,7 @@ impl Incoming {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let listening = self.listening.as_ref()?;
-        listening.ack_due.into_iter().chain(listening.report_due).min()
+        let answers = self.listening.iter().flat_map(|listening| [listening.ack_due, listening.report_due]);
+        answers.chain([self.challenge_due]).flatten().min()
     }
 }

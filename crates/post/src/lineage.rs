@@ -96,6 +96,11 @@ impl Lineage {
 pub struct Reached(Vec<Run>);
 
 impl Reached {
+    /// The run that the latest text ends.
+    pub fn latest(&self) -> Option<&Run> {
+        self.0.last()
+    }
+
     /// Notes that every text of `lineage` below `next` has been stored.
     pub fn note(&mut self, lineage: &Lineage, next: u64) {
         for run in lineage.runs() {

@@ -12,7 +12,7 @@ use harrow_charter::Urgency;
 use crate::lineage::{Life, Lineage};
 use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
 use crate::store::{ACKED, OUTBOX, Pair, Written, fingerprint};
-use crate::wire::{Mark, Message, Unacked, WINDOW};
+use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
 pub struct Outgoing {
@@ -28,8 +28,6 @@ pub struct Outgoing {
     flights: VecDeque<Flight>,
     /// It runs while any text is unacknowledged.
     timer: Option<Timer>,
-    /// The last challenge that came with something else, and was answered.
-    answered: Option<u32>,
     recipient_left: bool,
 }
 
@@ -55,6 +53,7 @@ struct Flight {
 /// A text that is due to leave.
 pub struct Departure<'a> {
     pub at: Mark,
+    pub chain: Chain,
     pub body: &'a str,
     pub is_first: bool,
     pub parcel: &'a mut Vec<u8>,
@@ -71,7 +70,6 @@ impl Outgoing {
             restored: 0,
             flights: VecDeque::new(),
             timer: None,
-            answered: None,
             recipient_left: false,
         }
     }
@@ -162,12 +160,13 @@ impl Outgoing {
         }
     }
 
-    /// Gives up the texts that one earlier life wrote from `position` on. They stay in the outbox, for the member to see.
+    /// Gives up the texts that one life wrote from `position` on. They stay in the outbox, for the member to see.
+    /// It can be this life, if a second device has restored a backup of it and given them up.
     /// Returns whether it did. The lineage has then changed, so this life of the conversation must end.
     pub fn handle_overtaken(&mut self, now: Time, position: u64, effects: &mut Effects) -> bool {
         self.handle_ack(now, position, effects);
         let author = self.outbox.get(position as usize).map(|written| written.life);
-        if position != self.acked || author.is_none_or(|author| author == self.life) {
+        if position != self.acked || author.is_none() {
             return false;
         }
         for written in self.outbox[position as usize..].iter_mut().take_while(|it| Some(it.life) == author) {
@@ -183,21 +182,9 @@ impl Outgoing {
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
         self.probe_soon(now);
-        Some(self.proof(nonce, unacked))
-    }
-
-    /// The proof for a challenge that came with something else. Its sender need not be missing anything, so this
-    /// is no probe. Each nonce is answered once: if the proof is lost, a probe draws a challenge of the other kind.
-    pub fn handle_riding_challenge(&mut self, nonce: u32) -> Option<Message> {
-        let is_new = self.answered.replace(nonce) != Some(nonce);
-        is_new.then(|| self.proof(nonce, Unacked { first: self.acked, count: 0 }))
-    }
-
-    fn proof(&self, nonce: u32, unacked: Unacked) -> Message {
-        let authors =
-            self.outbox.iter().map(|it| if it.is_overtaken { it.life.overtaken() } else { it.life });
-        let lineage = Lineage::of(self.life, authors, self.acked, self.restored);
-        Message::Proof { nonce, lineage, unacked, challenge: None }
+        let lineage =
+            Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked, self.restored);
+        Some(Message::Proof { nonce, lineage, unacked })
     }
 
     pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {
@@ -209,14 +196,27 @@ impl Outgoing {
     pub fn poll_departure(&mut self, now: Time) -> Option<Departure<'_>> {
         let place = self.flights.iter().position(|flight| flight.due.is_some_and(|due| due <= now))?;
         self.probe_soon(now);
-        let (flight, position) = (&mut self.flights[place], self.acked + place as u64);
+        let position = self.acked + place as u64;
+        let (chain, flight) = (self.chain_at(position), &mut self.flights[place]);
         flight.due = None;
         Some(Departure {
             at: Mark { life: self.life, position },
+            chain,
             body: &self.outbox[position as usize].body,
             is_first: !flight.is_resent,
             parcel: &mut flight.parcel,
         })
+    }
+
+    fn chain_at(&self, position: u64) -> Chain {
+        let follows = position.checked_sub(1).map(|before| self.outbox[before as usize].author());
+        if self.outbox[self.acked as usize].life != self.life {
+            Chain::Inherits
+        } else if follows == Some(self.life) {
+            Chain::Continues
+        } else {
+            Chain::Opens { follows }
+        }
     }
 
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {

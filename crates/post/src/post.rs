@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::Reader;
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{Dice, RequestId, Start, Time};
+use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
 
@@ -16,7 +16,7 @@ use crate::store::{
     ACKED, INBOX, OUTBOX, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, claim_id, fingerprint,
 };
 use crate::strangers::Strangers;
-use crate::wire::{Message, Unreadable};
+use crate::wire::Unreadable;
 use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
 
 /// The texts of one household.
@@ -24,6 +24,7 @@ pub struct Post {
     charter: Arc<Charter>,
     household: BTreeMap<MemberId, Secret>,
     life: Life,
+    started: Time,
     dice: Dice,
     conversations: BTreeMap<Pair, Conversation>,
     inbox: Inbox,
@@ -49,6 +50,7 @@ impl Post {
             charter,
             household: household.iter().cloned().collect(),
             life: if start == Start::Founding { Life::FOUNDING } else { Life::draw(&mut dice) },
+            started: now,
             dice,
             conversations: BTreeMap::new(),
             inbox: Inbox::load(disk)?,
@@ -160,7 +162,8 @@ impl Post {
         }
     }
 
-    pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8]) {
+    /// `age` is at least the time since the parcel left its sender's post. Without one, a life's first text waits for a proof.
+    pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8], age: Option<Duration>) {
         let Address::Handset(from) = from else { return };
         let Some((pair, input)) = self.read_names(from, bytes) else { return };
         if !self.conversations.contains_key(&pair)
@@ -172,20 +175,18 @@ impl Post {
         self.conversation(pair);
         let Some(conversation) = self.conversations.get_mut(&pair) else { return };
         let names = 8 * bytes.len() - input.bits_left();
-        let heard = conversation.handle(now, input, &mut self.effects);
-        let proof = match heard {
-            Ok(Heard::Challenge(nonce)) => conversation.outgoing.handle_challenge(now, nonce),
-            Ok(Heard::Greeting { nonce, .. } | Heard::Proof { challenge: Some(nonce) }) => {
-                conversation.outgoing.handle_riding_challenge(nonce)
+        match conversation.handle(now, input, age, &mut self.effects) {
+            Ok(Heard::Challenge(nonce)) => {
+                if let Some(proof) = conversation.outgoing.handle_challenge(now, nonce)
+                    && self.strangers.may_answer(now)
+                {
+                    conversation.say(&proof, &mut self.effects);
+                }
             }
-            _ => None,
-        };
-        let mut must_challenge = false;
-        match heard {
-            Ok(Heard::Proof { .. }) => {
+            Ok(Heard::Turned) => {
                 for held in self.strangers.release(pair) {
                     // What is still unreadable was stale, or will be reported missing.
-                    conversation.handle(now, past_names(&held, names), &mut self.effects).ok();
+                    conversation.handle(now, past_names(&held, names), None, &mut self.effects).ok();
                 }
                 conversation.incoming.handle_released();
             }
@@ -193,16 +194,16 @@ impl Post {
                 conversation.begin_life(now, pair, Life::draw(&mut self.dice));
                 conversation.outgoing.note_membership(self.charter.has_left(pair.peer));
             }
-            Ok(Heard::Greeting { is_proven: false, .. }) | Err(Unreadable::Unproven) => {
+            Err(why @ (Unreadable::Unproven | Unreadable::Early)) => {
                 self.strangers.hold(pair, bytes);
-                let is_text = heard.is_ok() || Message::is_text(past_names(bytes, names));
-                must_challenge = proof.is_some() || conversation.incoming.may_challenge(now, is_text);
+                let (incoming, is_early) = (&mut conversation.incoming, why == Unreadable::Early);
+                if incoming.may_challenge(now, is_early) && self.strangers.may_answer(now) {
+                    // The text that names its life would make a challenge needless, if that has an age too.
+                    let may_wait = is_early && age.is_some();
+                    incoming.challenge_at(if may_wait { now + incoming.pace.reorder_wait() } else { now });
+                }
             }
-            _ => {}
-        }
-        if (must_challenge || proof.is_some()) && self.strangers.may_answer(now) {
-            let challenge = must_challenge.then(|| conversation.incoming.challenge(now, &mut self.dice));
-            conversation.say(challenge, proof, &mut self.effects);
+            Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
         }
         for (origin, body) in conversation.incoming.arrived.drain(..) {
             self.inbox.store(now, pair, origin, body, &mut self.effects);
@@ -319,7 +320,7 @@ impl Post {
     fn conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
         let secret = self.household.get(&pair.own)?;
         self.charter.members.get(pair.peer.index())?;
-        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.load);
+        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.started, self.load);
         Some(self.conversations.entry(pair).or_insert_with(open))
     }
 

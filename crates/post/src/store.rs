@@ -1,5 +1,4 @@
-//! What the post keeps on disk. Which life a peer is in is left out on purpose: a disk may be stale, so
-//! every start asks again.
+//! What the post keeps on disk. Which life a peer is in is left out on purpose, since a disk may be stale.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
@@ -32,6 +31,13 @@ pub struct Written {
     pub body: String,
     /// It will not be sent, since the recipient has stored a later one.
     pub is_overtaken: bool,
+}
+
+impl Written {
+    /// The life that a lineage gives for it.
+    pub fn author(&self) -> Life {
+        if self.is_overtaken { self.life.overtaken() } else { self.life }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -32,10 +32,22 @@ pub struct Unacked {
     pub count: u64,
 }
 
+/// How a text follows those before it in its sender's outbox. The tag covers this, so a reader whose disk ends just there
+/// needs no lineage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Chain {
+    /// It is its life's first, and names that life. All before it are acknowledged, and `follows` wrote the last of them.
+    Opens { follows: Option<Life> },
+    /// Its life wrote the one before, and all that earlier lives wrote is acknowledged.
+    Continues,
+    /// A text of an earlier life is still unacknowledged. Only a proof can place this one.
+    Inherits,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum Message {
     /// The body follows the tag. The ack is for texts that went the other way.
-    Text { at: Mark, ack: Option<Mark> },
+    Text { at: Mark, chain: Chain, ack: Option<Mark> },
     /// "I have stored every text before this."
     Ack(Mark),
     /// "What became of these?" It is `pressing` when further texts wait on the answer, or it is overdue.
@@ -44,19 +56,19 @@ pub enum Message {
     Report { ack: Mark, wanted: u8 },
     /// "I cannot read you. Which life are you in?"
     Challenge { nonce: u32 },
-    /// A text from one who listens to nobody yet. It names its life, which is also the nonce of a challenge.
-    Greeting { at: Mark },
-    /// The answer to a challenge, and a probe as well unless it counts no texts. It may challenge in turn.
-    Proof { nonce: u32, lineage: Lineage, unacked: Unacked, challenge: Option<u32> },
+    /// The answer to a challenge, and a probe as well.
+    Proof { nonce: u32, lineage: Lineage, unacked: Unacked },
     /// An ack, and "the next is older than one that I have stored, so I will not take it."
     Overtaken(Mark),
 }
 
 /// What the reader of a message already knows.
 #[derive(Clone, Copy, Debug)]
-pub struct Context {
-    /// The text that it expects next, if it knows which life the other side is in.
+pub struct Context<'a> {
+    /// The text that it expects next, if it knows which life the other side was last in.
     pub expected: Option<Mark>,
+    /// What it knows of who wrote the other side's texts.
+    pub authors: &'a [Run],
     /// The end of what it has sent itself.
     pub sent: Mark,
     /// Its challenge that is still unanswered.
@@ -69,6 +81,8 @@ pub enum Unreadable {
     Useless,
     /// Perhaps from a life that has yet to prove itself.
     Unproven,
+    /// The same, or it has only come before the text that names its life.
+    Early,
 }
 
 impl From<Malformed> for Unreadable {
@@ -80,9 +94,18 @@ impl From<Malformed> for Unreadable {
 impl Message {
     pub fn emit(&self, out: &mut Writer) {
         match self {
-            Self::Text { at, ack } => {
-                out.fixed(0b0, 1);
-                out.fixed(at.position, POSITION_BITS);
+            Self::Text { at, chain, ack } => {
+                match chain {
+                    Chain::Continues => out.fixed(0b0, 1),
+                    Chain::Opens { .. } => out.fixed(0b110, 3),
+                    Chain::Inherits => out.fixed(0b11111, 5),
+                }
+                if let Chain::Opens { .. } = chain {
+                    out.fixed(at.life.0.into(), 32);
+                    out.number(at.position, 0);
+                } else {
+                    out.fixed(at.position, POSITION_BITS);
+                }
                 out.flag(ack.is_some());
                 if let Some(ack) = ack {
                     out.fixed(ack.position, ACK_BITS);
@@ -93,40 +116,28 @@ impl Message {
                 out.fixed(ack.position, ACK_BITS);
             }
             Self::Probe { life: _, unacked, pressing } => {
-                out.fixed(0b1100, 4);
+                out.fixed(0b11100, 5);
                 unacked.emit(out);
                 out.flag(*pressing);
             }
             Self::Report { ack, wanted } => {
-                out.fixed(0b1101, 4);
+                out.fixed(0b11101, 5);
                 out.number(ack.position, NUMBER_ORDER);
                 out.number((*wanted).into(), 0);
             }
             Self::Overtaken(ack) => {
-                out.fixed(0b1101, 4);
+                out.fixed(0b11101, 5);
                 out.number(ack.position, NUMBER_ORDER);
                 out.number(OVERTAKEN, 0);
             }
             Self::Challenge { nonce } => {
-                out.fixed(0b11100, 5);
+                out.fixed(0b111100, 6);
                 out.fixed((*nonce).into(), 32);
             }
-            Self::Greeting { at } => {
-                out.fixed(0b11101, 5);
-                out.fixed(at.life.0.into(), 32);
-                out.number(at.position, 0);
-            }
-            Self::Proof { nonce: _, lineage, unacked, challenge } => {
-                out.fixed(0b1111, 4);
+            Self::Proof { nonce: _, lineage, unacked } => {
+                out.fixed(0b111101, 6);
                 emit_lineage(lineage, out);
                 unacked.emit(out);
-                out.flag(challenge.is_some());
-                if let Some(nonce) = *challenge {
-                    out.flag(nonce != lineage.life.0);
-                    if nonce != lineage.life.0 {
-                        out.fixed(nonce.into(), 32);
-                    }
-                }
             }
         }
     }
@@ -134,13 +145,11 @@ impl Message {
     /// The message that these bits would stand for. Only its tag can say that they do.
     pub fn parse(input: &mut Reader, context: &Context) -> Result<Self, Unreadable> {
         if !input.flag()? {
-            let expected = context.expected.ok_or(Unreadable::Unproven)?;
-            let position = widen(input, POSITION_BITS, expected.position.saturating_sub(WINDOW))?;
-            let ack = input.flag()?.then(|| parse_ack(input, context)).transpose()?;
-            return Ok(Self::Text { at: Mark { position, ..expected }, ack });
-        }
-        if !input.flag()? {
+            return Self::parse_text(input, context, Chain::Continues);
+        } else if !input.flag()? {
             return Ok(Self::Ack(parse_ack(input, context)?));
+        } else if !input.flag()? {
+            return Ok(Self::parse_opening(input, context)?);
         }
         Ok(match input.fixed(2)? {
             0b00 => Self::Probe {
@@ -155,48 +164,59 @@ impl Message {
                     wanted => Self::Report { ack, wanted: wanted.try_into().map_err(|_| Malformed)? },
                 }
             }
-            0b10 => match (input.flag()?, input.fixed(32)? as u32) {
-                (false, nonce) => Self::Challenge { nonce },
-                (true, life) => {
-                    Self::Greeting { at: Mark { life: Life(life), position: input.small::<u32>(0)?.into() } }
-                }
+            0b11 => Self::parse_text(input, context, Chain::Inherits)?,
+            _ if input.flag()? => Self::Proof {
+                nonce: context.nonce.ok_or(Unreadable::Useless)?,
+                lineage: parse_lineage(input)?,
+                unacked: Unacked::parse(input)?,
             },
-            _ => {
-                let nonce = context.nonce.ok_or(Unreadable::Useless)?;
-                let (lineage, unacked) = (parse_lineage(input)?, Unacked::parse(input)?);
-                let challenge = match input.flag()? {
-                    false => None,
-                    true if input.flag()? => Some(input.fixed(32)? as u32),
-                    true => Some(lineage.life.0),
-                };
-                Self::Proof { nonce, lineage, unacked, challenge }
-            }
+            _ => Self::Challenge { nonce: input.fixed(32)? as u32 },
         })
     }
 
-    /// Whether the message that comes next is a text. That can be told without reading it.
-    pub fn is_text(mut input: Reader) -> bool {
-        input.flag() == Ok(false)
+    fn parse_text(input: &mut Reader, context: &Context, chain: Chain) -> Result<Self, Unreadable> {
+        let expected = context.expected.ok_or(chain.unreadable())?;
+        let position = widen(input, POSITION_BITS, expected.position.saturating_sub(WINDOW))?;
+        Ok(Self::Text { at: Mark { position, ..expected }, chain, ack: parse_riding_ack(input, context)? })
+    }
+
+    fn parse_opening(input: &mut Reader, context: &Context) -> Result<Self, Malformed> {
+        let at = Mark { life: Life(input.fixed(32)? as u32), position: input.small::<u32>(0)?.into() };
+        let follows = context.authors.iter().find(|run| run.end == at.position).map(|run| run.life);
+        Ok(Self::Text { at, chain: Chain::Opens { follows }, ack: parse_riding_ack(input, context)? })
     }
 
     /// What to make of it when its tag is wrong.
-    pub fn unreadable(&self) -> Unreadable {
+    pub fn unreadable(&self, context: &Context) -> Unreadable {
         match self {
-            Self::Text { .. } | Self::Probe { .. } => Unreadable::Unproven,
+            // A late copy, from before the text that the disk ends with.
+            Self::Text { at, chain: Chain::Opens { .. }, .. }
+                if context.expected.is_some_and(|it| it.life == at.life && it.position > at.position) =>
+            {
+                Unreadable::Useless
+            }
+            Self::Text { chain, .. } => chain.unreadable(),
+            Self::Probe { .. } => Unreadable::Unproven,
             _ => Unreadable::Useless,
         }
+    }
+}
+
+impl Chain {
+    fn unreadable(self) -> Unreadable {
+        if self == Self::Continues { Unreadable::Early } else { Unreadable::Unproven }
     }
 }
 
 impl Unacked {
     fn emit(self, out: &mut Writer) {
         out.number(self.first, NUMBER_ORDER);
-        out.number(self.count.checked_sub(1).unwrap_or(WINDOW), 0);
+        out.number(self.count - 1, 0);
     }
 
     fn parse(input: &mut Reader) -> Result<Self, Malformed> {
-        let (first, count) = (parse_position(input)?, input.number(0)? + 1);
-        if count <= WINDOW + 1 { Ok(Self { first, count: count % (WINDOW + 1) }) } else { Err(Malformed) }
+        let (first, count) = (parse_position(input)?, u64::from(input.small::<u8>(0)?) + 1);
+        if count <= WINDOW { Ok(Self { first, count }) } else { Err(Malformed) }
     }
 }
 
@@ -208,6 +228,10 @@ fn widen(input: &mut Reader, bits: u32, least: u64) -> Result<u64, Malformed> {
 fn parse_ack(input: &mut Reader, context: &Context) -> Result<Mark, Malformed> {
     let position = widen(input, ACK_BITS, context.sent.position.saturating_sub(WINDOW - 1))?;
     Ok(Mark { position, ..context.sent })
+}
+
+fn parse_riding_ack(input: &mut Reader, context: &Context) -> Result<Option<Mark>, Malformed> {
+    input.flag()?.then(|| parse_ack(input, context)).transpose()
 }
 
 fn parse_position(input: &mut Reader) -> Result<u64, Malformed> {

@@ -4,7 +4,7 @@ use harrow_base::radio::Purpose;
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Urgency};
 use harrow_post::{Folder, Load, Text, TextError};
-use valley::{ANN, BOB, CAT, DAN, Sent, Valley};
+use valley::{ANN, Ages, BOB, CAT, DAN, Sent, Valley};
 
 const MINUTE: u64 = 60;
 const HOUR: u64 = 3600;
@@ -183,7 +183,7 @@ fn a_long_burst_is_not_held_up_by_its_acks() {
 }
 
 #[test]
-fn after_a_restart_a_text_costs_one_challenge_and_one_proof() {
+fn after_a_restart_a_text_of_unknown_age_costs_one_challenge_and_one_proof() {
     for restarted in [ANN, BOB] {
         let mut valley = Valley::new(0);
         valley.restart(restarted);
@@ -204,10 +204,9 @@ fn the_ack_for_a_text_that_waited_for_a_proof_still_rides_on_the_reply() {
 }
 
 #[test]
-fn when_both_have_restarted_one_handshake_serves_a_burst_each_way() {
+fn when_both_have_restarted_fresh_texts_need_no_handshake() {
     for is_crossing in [false, true] {
-        let mut valley = Valley::new(0);
-        [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
+        let mut valley = both_restarted();
         let mut carried = Vec::new();
         for (sender, recipient) in [(ANN, BOB), (BOB, ANN)] {
             ["one", "two", "three"].into_iter().for_each(|body| valley.write(sender, recipient, body));
@@ -215,7 +214,7 @@ fn when_both_have_restarted_one_handshake_serves_a_burst_each_way() {
         }
         carried.extend(valley.run(HOUR));
         let count = |purpose| purposes(&carried).into_iter().filter(|it| *it == purpose).count();
-        assert_eq!([Purpose::Texts, Purpose::Upkeep, Purpose::Retries].map(count), [6, 2, 0]);
+        assert_eq!([Purpose::Texts, Purpose::Upkeep, Purpose::Retries].map(count), [6, 0, 0]);
         valley.assert_nothing_is_lost();
     }
 }
@@ -396,20 +395,86 @@ fn a_handshake_adds_under_thirty_bytes() {
     assert!(bytes(true) < bytes(false) + 30);
 }
 
-/// Why a first text must wait for a round trip: to Bob, the delayed text looks just like a fresh one.
+/// Why a first text must be fresh: nothing else tells Bob that this one was delayed.
 #[test]
 fn a_delayed_text_of_an_erased_life_is_not_stored_after_a_later_one_that_was_erased_too() {
+    for ages in [Ages::Unknown, Ages::True] {
+        let mut valley = Valley::new(0);
+        valley.ages = ages;
+        valley.restart(ANN);
+        valley.write(ANN, BOB, "Earlier");
+        let delayed = valley.take_air();
+        valley.lose(ANN);
+        valley.write(ANN, BOB, "Later");
+        valley.run(HOUR);
+        valley.lose(BOB);
+        for _ in 0..2 {
+            valley.deliver(&delayed[0]);
+            valley.run(HOUR);
+        }
+        assert!(valley.inbox(BOB).is_empty());
+    }
+}
+
+fn both_restarted() -> Valley {
     let mut valley = Valley::new(0);
-    valley.restart(ANN);
+    valley.ages = Ages::True;
+    [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
+    valley.wait(MINUTE);
+    valley
+}
+
+#[test]
+fn a_conversation_goes_on_after_any_restart_without_a_handshake() {
+    let mut valley = both_restarted();
+    for (number, restarted) in [&[][..], &[ANN], &[BOB], &[ANN, BOB]].into_iter().enumerate() {
+        restarted.iter().for_each(|&member| valley.restart(member));
+        valley.wait(MINUTE);
+        valley.write(ANN, BOB, &number.to_string());
+        assert_eq!(purposes(&valley.run(HOUR)), [Purpose::Texts, Purpose::Acks]);
+    }
+    valley.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_second_text_that_comes_just_before_the_first_draws_no_challenge() {
+    let mut valley = both_restarted();
+    ["One", "Two"].into_iter().for_each(|body| valley.write(ANN, BOB, body));
+    valley.air.reverse();
+    assert!(!purposes(&valley.run(HOUR)).contains(&Purpose::Upkeep));
+    assert_eq!(valley.inbox(BOB), ["One", "Two"]);
+}
+
+#[test]
+fn a_false_age_does_not_put_a_text_behind_a_later_one_that_the_recipient_has() {
+    let mut valley = both_restarted();
+    valley.ages = Ages::Forged;
     valley.write(ANN, BOB, "Earlier");
     let delayed = valley.take_air();
     valley.lose(ANN);
     valley.write(ANN, BOB, "Later");
     valley.run(HOUR);
-    valley.lose(BOB);
+    valley.restart(BOB);
+    valley.wait(MINUTE);
     valley.deliver(&delayed[0]);
     valley.run(HOUR);
-    assert!(valley.inbox(BOB).is_empty());
+    assert_eq!(valley.inbox(BOB), ["Later"]);
+}
+
+/// Bob has no trace of the later text, so only the age could tell.
+#[test]
+#[should_panic(expected = "texts arrive in the sender's order")]
+fn a_false_age_does_not_put_a_text_behind_a_later_one_after_both_ends_have_lost_their_disks() {
+    let mut valley = both_restarted();
+    valley.ages = Ages::Forged;
+    valley.write(ANN, BOB, "Earlier");
+    let recording = valley.take_air();
+    valley.lose(ANN);
+    valley.write(ANN, BOB, "Later");
+    valley.run(HOUR);
+    valley.lose(BOB);
+    valley.wait(MINUTE);
+    valley.deliver(&recording[0]);
 }
 
 #[test]
@@ -419,7 +484,12 @@ fn a_text_that_is_acknowledged_is_taken_back_from_the_mesh() {
     let text = valley.run(1).remove(0);
     valley.write(BOB, ANN, "Thanks");
     let (reply, now) = (valley.take_air().remove(0), valley.now);
-    valley.post(ANN).handle_parcel(now, Address::Handset(HandsetId::at(reply.from)), &reply.parcel.bytes);
+    valley.post(ANN).handle_parcel(
+        now,
+        Address::Handset(HandsetId::at(reply.from)),
+        &reply.parcel.bytes,
+        None,
+    );
     assert_eq!(valley.post(ANN).take_effects().needless, [text.parcel.bytes]);
 }
 

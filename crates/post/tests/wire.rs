@@ -13,9 +13,9 @@ fn hex(carried: &[Sent]) -> Vec<String> {
 fn a_text_a_reply_with_its_ack_and_a_lone_ack() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Are you coming to the market tomorrow?");
-    assert_eq!(hex(&valley.run(1)), ["02454aac27b73d4998d15772"]);
+    assert_eq!(hex(&valley.run(1)), ["c000000015feb434b5bf45dc944e6c79"]);
     valley.write(BOB, ANN, "Yes");
-    assert_eq!(hex(&valley.run(3600)), ["04c382e1da4c73", "89bccd49b3"]);
+    assert_eq!(hex(&valley.run(3600)), ["c000000019f77a8bb07da7", "89bccd49b3"]);
 }
 
 #[test]
@@ -28,11 +28,11 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
     assert_eq!(
         hex(&valley.run(3600)),
         [
-            "c93932450ea0",
-            "e7811143e0197cdfe1",
-            "f8d6c84dba00000000b91215227e3a",
-            "d8b3469ba56a",
-            "02e1b4d3a70d",
+            "e49c99228750",
+            "f3c088a1f00cbe6ff0",
+            "f635b2136e800000002e548740da23",
+            "ec59a34dd2b5",
+            "f80896217c7d95",
             "8f9f9efe8b"
         ]
     );

@@ -113,9 +113,9 @@ impl Handset {
             manifest.marks.push(Mark::of(gist));
             entries.push(Entry::of(gist, made.is_homeward));
             if piece.to.pocket() == Some(self.pocket()) {
-                self.core.arrive(now, piece);
+                self.core.arrive(now, Piece { age: piece.age.after_hop(now.since(heard)), ..piece });
             } else {
-                let mut held = Held::new(now, piece);
+                let mut held = Held { since: heard, ..Held::new(now, piece) };
                 held.put_off(now + ROLL_WAIT);
                 self.core.hold(now, held);
             }

@@ -203,6 +203,7 @@ impl Handset {
                             port: piece.port,
                             from: Address::InEarshot(id),
                             bytes: piece.bytes,
+                            age: None,
                         })
                     }
                     _ => self.core.arrive(now, piece),

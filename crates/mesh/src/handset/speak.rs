@@ -268,7 +268,7 @@ impl Handset {
         }
         let mut draft = self.empty_draft(tuning, Hint::ALL);
         draft.body.proofs = route.hop.relays().map(|_| 0).collect();
-        if !draft.add_piece(&mut self.core, first, route, allowed) {
+        if !draft.add_piece(&mut self.core, now, first, route, allowed) {
             let held = self.core.custody.waiting.remove(first);
             self.core.give_up(now, held);
             return None;
@@ -287,7 +287,7 @@ impl Handset {
                     == (route.hop, route.sf, route.echo, route.channel)
             };
             let goes_along = is_ready && self.route_at(now, index).is_some_and(is_same_way);
-            if !(goes_along && draft.add_piece(&mut self.core, index, route, allowed)) {
+            if !(goes_along && draft.add_piece(&mut self.core, now, index, route, allowed)) {
                 index += 1;
             }
         }

@@ -55,6 +55,7 @@ pub struct Held {
     pub handicap: Duration,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
     pub urgency: Urgency,
+    /// When this node took it. The piece's age counts from then.
     pub since: Time,
     /// It is given up at this time.
     pub stale: Time,
@@ -330,7 +331,11 @@ impl Custody {
             Port::Post => now.since(held.since) >= ACK_WAIT && held.piece.bytes.len() <= ACK_BYTES_MAX,
         };
         for held in self.waiting.extract_if(errands.., is_due).collect::<Vec<_>>() {
-            self.hold(Held { urgency: Urgency::Text, since: now, ..held });
+            self.hold(Held {
+                urgency: Urgency::Text,
+                handicap: held.handicap + now.since(held.since),
+                ..held
+            });
         }
     }
 

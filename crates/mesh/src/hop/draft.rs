@@ -10,7 +10,7 @@ use super::{Core, Flight, Held, patience};
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::Route;
-use crate::wire::{self, Body, Head, Hop, Receipt, Speaker, Takers, Who};
+use crate::wire::{self, Body, Head, Hop, Piece, Receipt, Speaker, Takers, Who};
 
 /// About what a piece's label takes.
 const LABEL_BYTES: usize = 6;
@@ -62,7 +62,14 @@ impl Draft {
     }
 
     /// Takes the waiting piece at `index` if it fits.
-    pub fn add_piece(&mut self, core: &mut Core, index: usize, route: Route, allowed: Duration) -> bool {
+    pub fn add_piece(
+        &mut self,
+        core: &mut Core,
+        now: Time,
+        index: usize,
+        route: Route,
+        allowed: Duration,
+    ) -> bool {
         // The first piece decides the echo, and takers count on the one that they were chosen for. Others only ride.
         if self.taken.is_empty() {
             self.body.echo = route.echo;
@@ -72,7 +79,10 @@ impl Draft {
         {
             return false;
         }
-        self.body.pieces.push((route.hop, core.custody.waiting[index].piece.clone()));
+        let Held { piece, since, .. } = &core.custody.waiting[index];
+        self.body
+            .pieces
+            .push((route.hop, Piece { age: piece.age.after_hop(now.since(*since)), ..piece.clone() }));
         let fits = self.fits(&core.atlas, allowed);
         if fits {
             self.taken.push((route, core.custody.take(index, &core.atlas.charter().band)));

@@ -27,7 +27,7 @@ use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
 use crate::health::OtherVersions;
 use crate::route::Neighbours;
-use crate::wire::{self, End, Piece};
+use crate::wire::{self, Age, End, Piece};
 use crate::{Atlas, Event, Port};
 
 /// A driver polls after every call, so only a broken one ever gets near this.
@@ -121,7 +121,10 @@ impl Core {
         let mut all = Vec::new();
         let is_one_hop = from.pocket().is_some() && to == End::Nearby;
         let room = self.atlas.one_frame_bytes + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
-        for piece in pieces::cut(port, from, to, parcel, room) {
+        let is_text = Piece::new(port, parcel.urgency, from, to, Vec::new()).is_text();
+        let (age, age_bytes) = if is_text { (Age::default(), Age::BYTES_MAX) } else { (Age::UNKNOWN, 0) };
+        for piece in pieces::cut(port, from, to, parcel, room.saturating_sub(age_bytes)) {
+            let piece = Piece { age, ..piece };
             let mut held = Held { own: true, purpose: parcel.purpose, ..Held::new(now, piece) };
             if self.custody.holds(held.gist) && !matches!(to, End::Nearby | End::Room(_)) {
                 continue;
@@ -155,9 +158,9 @@ impl Core {
 
     /// A piece has reached the end of its way.
     pub fn arrive(&mut self, now: Time, piece: Piece) {
-        let (port, from) = (piece.port, piece.from.address());
+        let (port, from, age) = (piece.port, piece.from.address(), piece.age.at_most());
         if let (Some(from), Some(bytes)) = (from, self.halves.add(now, piece)) {
-            self.tell(Event::Arrived { port, from, bytes });
+            self.tell(Event::Arrived { port, from, bytes, age });
         }
     }
 

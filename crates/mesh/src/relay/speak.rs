@@ -165,7 +165,7 @@ impl Relay {
                 return Some(draft);
             }
             let mut draft = self.empty_draft(Tuning { channel, sf: route.sf });
-            if draft.add_piece(&mut self.core, index - 1, route, allowance.headroom) {
+            if draft.add_piece(&mut self.core, now, index - 1, route, allowance.headroom) {
                 if let Hop::Relay { near, .. } = route.hop {
                     self.core
                         .neighbours
@@ -253,7 +253,7 @@ impl Relay {
             let may_fit = is_worth_trying && draft.could_grow_to(&self.core.atlas, least, allowed);
             let route = may_fit.then(|| self.route(now, index)).flatten();
             let route = route.filter(|&route| self.suits(route, draft.tuning));
-            if route.is_some_and(|route| draft.add_piece(&mut self.core, index, route, allowed)) {
+            if route.is_some_and(|route| draft.add_piece(&mut self.core, now, index, route, allowed)) {
                 bytes = draft.bytes(&self.core.atlas);
             } else {
                 index += 1;

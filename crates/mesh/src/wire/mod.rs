@@ -1,6 +1,7 @@
 //! What goes on the air. A frame is a clear [`Header`], an encrypted [`Body`] and a four-byte tag.
 
 mod advertisement;
+mod age;
 mod body;
 mod echo;
 mod end;
@@ -15,6 +16,7 @@ mod seal;
 mod time;
 
 pub use advertisement::Advertisement;
+pub use age::Age;
 pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;
 pub use end::{End, Place, Pocket};

@@ -8,7 +8,7 @@ use harrow_base::radio::Purpose;
 use harrow_charter::signature::Signature;
 use harrow_charter::{Parcel, RelayId, Urgency};
 
-use super::{End, PART_BYTES};
+use super::{Age, End, PART_BYTES};
 use crate::clock::Clock;
 use crate::{Atlas, Port};
 
@@ -72,6 +72,8 @@ pub struct Piece {
     pub to: End,
     /// Tells a second sending of the same bytes from a duplicate that a lost ack caused.
     pub serial: u8,
+    /// As of when its holder took it. Only a text's is sent.
+    pub age: Age,
     pub part: Option<Part>,
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
@@ -93,6 +95,7 @@ impl Piece {
             from,
             to,
             serial: 0,
+            age: Age::UNKNOWN,
             part: None,
             as_of: None,
             place_proof: None,
@@ -159,7 +162,9 @@ impl Piece {
 
     /// How many relays it can be told to go round, and still fit in a frame.
     pub(crate) fn avoid_room(&self, atlas: &Atlas) -> usize {
-        let bytes = self.bytes.len() + self.part.map_or(0, |_| PART_BYTES);
+        let bytes = self.bytes.len()
+            + self.part.map_or(0, |_| PART_BYTES)
+            + usize::from(self.is_text()) * Age::BYTES_MAX;
         let spare_bits =
             (8 * atlas.one_frame_bytes.saturating_sub(bytes) as u32).saturating_sub(LONG_COUNT_BITS);
         AVOID_MAX
@@ -169,6 +174,12 @@ impl Piece {
     /// Whether it is said in a room, and is long enough to hold a signature. What is shorter answers such pieces.
     pub fn is_offer(&self) -> bool {
         matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
+    }
+
+    /// Whether it is from one member's post to another's, and no errand.
+    pub fn is_text(&self) -> bool {
+        (self.port, self.urgency) == (Port::Post, Urgency::Text)
+            && self.from.pocket().and(self.to.pocket()).is_some()
     }
 
     /// Whether it is word of a move.
@@ -201,6 +212,9 @@ impl Piece {
         self.to.emit(atlas, self.from.home(atlas), out);
         out.fixed(self.serial.into(), SERIAL_BITS);
         out.number(self.bytes.len() as u64, LENGTH_ORDER);
+        if self.is_text() {
+            self.age.emit(out);
+        }
         let is_rare =
             self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_handed_out;
         out.flag(is_rare);
@@ -256,6 +270,9 @@ impl Piece {
             return Err(Malformed);
         }
         let mut piece = Self { serial, ..Self::new(port, urgency, from, to, Vec::new()) };
+        if piece.is_text() {
+            piece.age = Age::parse(input)?;
+        }
         if input.flag()? {
             piece.parse_rarities(atlas, input)?;
         }

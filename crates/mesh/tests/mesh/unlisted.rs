@@ -61,7 +61,8 @@ fn an_unlisted_relays_other_traffic_does_not_crowd_out_its_word_to_a_neighbour()
     assert!(events.contains(&Event::Arrived {
         port: Port::Ledger,
         from: Address::Relay(added),
-        bytes: vec![1; 100]
+        bytes: vec![1; 100],
+        age: None
     }));
 }
 

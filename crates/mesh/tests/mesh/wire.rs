@@ -34,7 +34,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "380050b79b5cad633723b3a447ef479571fd6ed5f242923aa6c0a640");
+    assert_eq!(hex, "3800501a330cc69b42eed06beb753408d64e029ad1650dba836a2f658e10");
 }
 
 fn from_hex(hex: &str) -> Vec<u8> {

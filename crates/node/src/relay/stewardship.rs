@@ -26,7 +26,7 @@ impl Relay {
     /// Says whether the event was the steward's business.
     pub(super) fn hear_of_steward(&mut self, now: Time, event: &Event) -> bool {
         let Some(crier) = &mut self.crier else { return false };
-        let (Event::Arrived { port: Port::Ledger, from, bytes } | Event::Overheard { from, bytes, .. }) =
+        let (Event::Arrived { port: Port::Ledger, from, bytes, .. } | Event::Overheard { from, bytes, .. }) =
             event
         else {
             return false;

@@ -10,7 +10,7 @@ use harrow_post::{Folder, Load, Notice, Post, Text, mark_as_restored, rows};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::valley::{ANN, BOB, HOUSEHOLDS, start};
+use crate::valley::{ANN, Ages, BOB, HOUSEHOLDS, start};
 
 const PIECES: [&str; 8] = ["", "\0", " see you", "e\u{301}", "山", "🧀", "\u{10ffff}", "\r\n"];
 
@@ -42,8 +42,9 @@ struct World {
     backups: Vec<(usize, Saved)>,
     written: Vec<Written>,
     by_body: BTreeMap<String, usize>,
-    air: Vec<(usize, Parcel)>,
+    air: Vec<(usize, Parcel, Time)>,
     cuts_next_write: bool,
+    ages: Ages,
     /// What a relay in earshot gives as the date, at each true time.
     date: fn(Time) -> Option<Time>,
 }
@@ -60,6 +61,7 @@ impl World {
             air: Vec::new(),
             cuts_next_write: false,
             date: Some,
+            ages: Ages::Unknown,
         };
         for household in 0..households {
             let device = world.boot(household, Saved::default());
@@ -150,7 +152,7 @@ impl World {
             self.written[id].was_overtaken = true;
         }
         effects.writes.apply_to(&mut device.saved.disk);
-        self.air.extend(effects.parcels.into_iter().map(|parcel| (device.household, parcel)));
+        self.air.extend(effects.parcels.into_iter().map(|parcel| (device.household, parcel, self.now)));
         for notice in effects.notices {
             match notice {
                 Notice::Acked(RequestId(id)) => {
@@ -191,18 +193,19 @@ impl World {
     }
 
     /// Each device of the household hears it with this chance.
-    fn deliver(&mut self, (from, parcel): &(usize, Parcel), chance: f64) {
+    fn deliver(&mut self, (from, parcel, sent): &(usize, Parcel, Time), chance: f64) {
         for device in 0..self.devices.len() {
             let is_ours = parcel.to == Address::Handset(HandsetId::at(self.devices[device].household));
             if is_ours && self.dice.random_bool(chance) {
                 let from = Address::Handset(HandsetId::at(*from));
-                self.act(device, |post, now| post.handle_parcel(now, from, &parcel.bytes));
+                let age = self.ages.of(*sent, self.now);
+                self.act(device, |post, now| post.handle_parcel(now, from, &parcel.bytes, age));
             }
         }
     }
 
     /// With `carries`, every parcel arrives at once. Returns those that did.
-    fn run(&mut self, seconds: u64, carries: bool) -> Vec<(usize, Parcel)> {
+    fn run(&mut self, seconds: u64, carries: bool) -> Vec<(usize, Parcel, Time)> {
         let (end, mut carried) = (self.now + Duration::from_secs(seconds), Vec::new());
         loop {
             while carries && !self.air.is_empty() {
@@ -449,10 +452,10 @@ fn a_newer_backup_that_adds_only_a_reply_puts_it_in_its_place() {
 }
 
 /// With `edits_rows`, backups are also added to disks that are in use, and damaged disks are salvaged.
-fn play(seed: u64, edits_rows: bool) {
+fn play(seed: u64, edits_rows: bool, ages: Ages) {
     let mut dice = Dice::seed_from_u64(!seed);
     let households = *[2, 2, 3].choose(&mut dice).unwrap();
-    let mut world = World::new(seed, households);
+    let mut world = World { ages, ..World::new(seed, households) };
     if seed % 3 == 2 {
         // The promise must hold though the date is now missing and now wrong.
         world.date = |now| (now.as_micros() % 7 > 0).then(|| Time::from_micros(now.as_micros() % 999_983));
@@ -537,10 +540,20 @@ fn play(seed: u64, edits_rows: bool) {
 
 #[test]
 fn texts_arrive_once_and_in_order_however_the_disks_fork() {
-    crate::play_seeds("0..500", |seed| play(seed, false));
+    crate::play_seeds("0..500", |seed| play(seed, false, Ages::Unknown));
 }
 
 #[test]
 fn texts_arrive_once_and_in_order_however_the_disks_are_merged_and_salvaged() {
-    crate::play_seeds("0..300", |seed| play(seed, true));
+    crate::play_seeds("0..300", |seed| play(seed, true, Ages::Unknown));
+}
+
+#[test]
+fn forked_and_merged_disks_keep_their_order_though_fresh_texts_skip_the_handshake() {
+    crate::play_seeds("0..600", |seed| play(seed, seed % 2 == 0, Ages::True));
+}
+
+#[test]
+fn false_ages_neither_disorder_an_inbox_nor_double_or_lose_a_text() {
+    crate::play_seeds("0..600", |seed| play(seed, seed % 2 == 0, Ages::Forged));
 }

@@ -45,6 +45,7 @@ impl Handsets {
                     self.now,
                     Address::Handset(HandsetId::at(from)),
                     &parcel.bytes,
+                    None,
                 );
             }
         }

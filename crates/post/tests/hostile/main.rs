@@ -14,7 +14,7 @@ use harrow_base::Dice;
 use harrow_charter::{Address, HandsetId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use valley::{MEMBERS, Sent, Valley};
+use valley::{Ages, MEMBERS, Sent, Valley};
 
 const STEPS: usize = 400;
 const DRAIN_S: u64 = 3600;
@@ -57,8 +57,9 @@ const MIX: [(Step, u32); 15] = [
     (Step::Lose, 4),
 ];
 
-fn play(seed: u64) {
+fn play(seed: u64, ages: Ages) {
     let (mut valley, mut dice) = (Valley::new(seed), Dice::seed_from_u64(!seed));
+    valley.ages = ages;
     let mix = MIX.map(|(step, most)| {
         let is_left_out = !matches!(step, Step::Write | Step::Wait | Step::Deliver) && dice.random_bool(0.2);
         (step, if is_left_out { 0 } else { dice.random_range(1..=most) })
@@ -121,7 +122,12 @@ fn play(seed: u64) {
 
 #[test]
 fn texts_arrive_once_and_in_order_whatever_happens() {
-    play_seeds("0..3000", play);
+    play_seeds("0..3000", |seed| play(seed, Ages::Unknown));
+}
+
+#[test]
+fn texts_arrive_once_and_in_order_though_fresh_ones_skip_the_handshake() {
+    play_seeds("0..3000", |seed| play(seed, Ages::True));
 }
 
 fn play_seeds(usual: &str, play: fn(u64)) {

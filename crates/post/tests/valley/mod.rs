@@ -71,6 +71,26 @@ pub fn handset_of(member: MemberId) -> usize {
 pub struct Sent {
     pub from: usize,
     pub parcel: Parcel,
+    pub at: Time,
+}
+
+/// What the network says of a parcel's age.
+#[derive(Clone, Copy, Debug)]
+pub enum Ages {
+    Unknown,
+    True,
+    /// Every parcel is said to be new.
+    Forged,
+}
+
+impl Ages {
+    pub fn of(self, sent: Time, now: Time) -> Option<Duration> {
+        match self {
+            Self::Unknown => None,
+            Self::True => Some(now.since(sent)),
+            Self::Forged => Some(Duration::ZERO),
+        }
+    }
 }
 
 /// A disk, and which requests the texts on it are.
@@ -98,6 +118,7 @@ struct Request {
 pub struct Valley {
     pub now: Time,
     pub air: Vec<Sent>,
+    pub ages: Ages,
     /// The next handset to write to its disk loses power first.
     pub cuts_next_write: bool,
     handsets: Vec<Handset>,
@@ -116,7 +137,15 @@ impl Valley {
                 clock_ahead: Duration::ZERO,
             })
             .collect();
-        Self { now, air: Vec::new(), cuts_next_write: false, handsets, requests: Vec::new(), dice }
+        Self {
+            now,
+            air: Vec::new(),
+            ages: Ages::Unknown,
+            cuts_next_write: false,
+            handsets,
+            requests: Vec::new(),
+            dice,
+        }
     }
 
     pub fn post(&mut self, member: MemberId) -> &mut Post {
@@ -146,7 +175,8 @@ impl Valley {
     pub fn deliver(&mut self, sent: &Sent) {
         let Address::Handset(to) = sent.parcel.to else { panic!("texts go to handsets") };
         let from = Address::Handset(HandsetId::at(sent.from));
-        self.act(to.index(), |post, now| post.handle_parcel(now, from, &sent.parcel.bytes));
+        let age = self.ages.of(sent.at, self.now);
+        self.act(to.index(), |post, now| post.handle_parcel(now, from, &sent.parcel.bytes, age));
     }
 
     pub fn strand(&mut self, sent: &Sent) {
@@ -270,7 +300,7 @@ impl Valley {
             return self.restart_handset(index);
         }
         effects.writes.apply_to(&mut handset.saved.disk);
-        self.air.extend(effects.parcels.into_iter().map(|parcel| Sent { from: index, parcel }));
+        self.air.extend(effects.parcels.into_iter().map(|parcel| Sent { from: index, parcel, at: self.now }));
         for notice in effects.notices {
             match notice {
                 Notice::Stored(text) => self.see_stored(index, &text),
