@@ -64,10 +64,17 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     RESTORED.load::<Vec<_>>(disk)?.iter().for_each(|(pair, _)| RESTORED.remove(&mut writes, pair));
     // The next text must come after all that were written, though the last to arrive may be lost.
     ARRIVED.put(&mut writes, &(), &arrived(disk)?);
+    let dates = DATES.load::<BTreeMap<_, _>>(disk)?;
     // No text that is kept may be stored again.
     let mut reached = REACHED.load::<BTreeMap<_, Reached>>(disk)?;
     for Stored { pair, origin, .. } in INBOX.load::<BTreeMap<_, _>>(disk)?.into_values() {
-        origin.into_iter().for_each(|origin| reached.entry(pair).or_default().add_text(origin));
+        let Some(origin) = origin else { continue };
+        let reached = reached.entry(pair).or_default();
+        if reached.rank(origin).is_none() && !dates.contains_key(&(pair, origin.author)) {
+            // With no row, a merge would take this life for one that an older version heard, and put it first.
+            DATES.put(&mut writes, &(pair, origin.author), &None);
+        }
+        reached.add_text(origin);
     }
     reached.iter().for_each(|(pair, reached)| REACHED.put(&mut writes, pair, reached));
     writes.apply_to(disk);
