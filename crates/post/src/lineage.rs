@@ -103,10 +103,15 @@ impl Reached {
 
     /// Notes that every text of `lineage` below `next` has been stored.
     pub fn note(&mut self, lineage: &Lineage, next: u64) {
+        // A life that has not advanced keeps its place, ahead of those that followed it on another fork of the sender's disk.
+        let mut has_advanced = false;
         for run in lineage.runs() {
             let place = self.0.iter().rposition(|known| known.life == run.life);
-            let known_end = place.map_or(0, |place| self.0.remove(place).end);
-            self.0.push(Run { life: run.life, end: run.end.min(next).max(known_end) });
+            has_advanced |= place.is_none_or(|place| self.0[place].end < run.end.min(next));
+            if has_advanced {
+                let known_end = place.map_or(0, |place| self.0.remove(place).end);
+                self.0.push(Run { life: run.life, end: run.end.min(next).max(known_end) });
+            }
             if next <= run.end {
                 break;
             }
