@@ -50,7 +50,7 @@ fn taking(at_s: u64, amount: u64, payer: MemberId) -> Taking {
 fn link(Taking { payer, seq, payee, amount, received_at, .. }: &Taking, sale: u16) -> LinkedOrder {
     let deed = Deed::Pay { payee: *payee, amount: *amount };
     LinkedOrder {
-        order: Order { payer: *payer, seq: *seq, deed, mark: None, all_receipted: true },
+        order: Order::plain(*payer, *seq, deed),
         memo: Memo { paid_for: PaidFor::Sale(SaleNumber(sale)), note: String::new() },
         heard: Tick(received_at.as_secs()),
         certified: Some(Tick(received_at.as_secs())),
@@ -64,7 +64,7 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
     let overdue = taking(9000, 450, ADA);
     let late = |linked| LinkedOrder { heard: Tick(50), ..linked };
     let marked = |linked: LinkedOrder, random| LinkedOrder {
-        order: Order { mark: Some(Mark { random, is_guest: false }), ..linked.order },
+        order: Order { mark: Some(Mark { is_legacy: true, ..Mark::new(random) }), ..linked.order },
         ..linked
     };
     for (story, takings, links, settled) in [

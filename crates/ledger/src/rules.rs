@@ -5,15 +5,17 @@
 //! is the ordinary one. Later rounds exist to release a payment, or to find out what another device has signed.
 //!
 //! Votes that are split between two values in one round can lock a number for good, since either may have a certificate
-//! that two liars hide. So wherever the key may have signed two, a round has two phases, as in PBFT. Five witnesses first
-//! *prevote* for the value, which makes nothing final. Those prevotes are its *clearance*, and the votes follow on that.
-//! Only round 0 can do without one. A key that splits that round all the same has the number bypassed: see [`undecided`].
+//! that two liars hide. So a vote takes one phase only in the number's *direct round*, which one device holds. That is
+//! round 0, for the device that settled the number before, until five witnesses back a [claim](Lock::claim) to a later one.
+//! Any other round has two phases, as in PBFT: five witnesses *prevote* for the value, which makes nothing final, and the
+//! votes follow on that *clearance*. A key that splits a direct round has the number bypassed: see [`undecided`].
 //!
 //! Nothing here checks a signature. The caller has made sure that the account's key signed the value
 //! for the round, and that each report and prevote was signed by a different witness.
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use harrow_charter::{QUORUM, SEATS};
 use serde::{Deserialize, Serialize};
@@ -33,12 +35,15 @@ pub const LAST_ROUND: Round = Round::MAX;
 /// Two values never are, so no key can use it up.
 pub const FINISHING_ROUND: Round = LAST_ROUND - 1;
 
+/// The rounds that a claim can make direct.
+pub const CLAIMABLE: Range<Round> = 1..FINISHING_ROUND;
+
 /// Why a witness turns an order down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Objection {
     /// The number is settled already.
     Settled,
-    /// The witness has not seen the earlier numbers settled, or the payee admitted.
+    /// The witness has not seen the earlier numbers settled, the round claimed, or the payee admitted.
     Behind,
     /// The witness has not seen the money.
     Funds,
@@ -81,16 +86,19 @@ impl Standing {
 pub struct Lock<V> {
     /// The witness will cast no new vote or prevote in a round below this one.
     pub promised: Round,
-    /// Its vote in round 0, on which a chain may hang, and then its latest. The clearance behind the latest shows that
+    /// Its vote in the direct round, on which a chain may hang, and then its latest. The clearance behind the latest shows that
     /// no other value was certified before, so no pile of rounds makes a lock any longer.
     pub votes: Vec<(Round, V)>,
     /// Its prevote in the promised round, until it votes there.
     pub prevote: Option<V>,
+    /// The round of the latest certified claim, or else 0. It is read from the log, and so is not saved here.
+    #[serde(skip)]
+    pub direct: Round,
 }
 
 impl<V> Default for Lock<V> {
     fn default() -> Self {
-        Self { promised: 0, votes: Vec::new(), prevote: None }
+        Self { promised: 0, votes: Vec::new(), prevote: None, direct: 0 }
     }
 }
 
@@ -99,6 +107,25 @@ impl<V: Clone + Eq> Lock<V> {
         if round > self.promised {
             (self.promised, self.prevote) = (round, None);
         }
+    }
+
+    /// Backs a device's claim to `round`: a promise with an empty report, as in the first phase of Paxos.
+    /// `is_holder` if the round that is promised was granted to that same device.
+    pub fn claim(&mut self, round: Round, is_holder: bool) -> Result<(), Objection> {
+        let is_free = round > self.promised || round == self.promised && is_holder;
+        if !self.votes.is_empty() || !is_free || !CLAIMABLE.contains(&round) {
+            return Err(Objection::Locked);
+        }
+        self.promise(round);
+        Ok(())
+    }
+
+    /// Five have backed a claim to `round`. Three of them are honest, had not voted, and now never will in an earlier round.
+    /// So no earlier vote can be part of a certificate.
+    pub fn learn_claim(&mut self, round: Round) {
+        self.promise(round);
+        self.direct = self.direct.max(round);
+        self.votes.retain(|(voted_in, _)| *voted_in >= round);
     }
 
     /// Prevotes for `value` in `round`, or repeats that same prevote.
@@ -116,12 +143,12 @@ impl<V: Clone + Eq> Lock<V> {
         if let Some(voted) = self.vote_in(round) {
             return if voted == value { Ok(()) } else { Err(Objection::Locked) };
         }
-        let is_open_to_it = is_cleared || round == 0 && !self.backs_a_rival(round, value);
+        let is_open_to_it = is_cleared || round == self.direct && !self.backs_a_rival(round, value);
         if round < self.promised || round == LAST_ROUND || !is_open_to_it {
             return Err(Objection::Locked);
         }
         (self.promised, self.prevote) = (round, None);
-        self.votes.retain(|(voted_in, _)| *voted_in == 0);
+        self.votes.retain(|(voted_in, _)| *voted_in == self.direct);
         self.votes.push((round, value.clone()));
         Ok(())
     }
@@ -194,7 +221,7 @@ impl<V: Eq> Proof<'_, V> {
 }
 
 /// Whether different witnesses' reports show three votes for each of two values, so that neither can be ruled out but
-/// by the other's clearance. Votes from round 0, or from before there were prevotes, may have none.
+/// by the other's clearance. Votes from a direct round, or from before there were prevotes, may have none.
 pub fn is_split<V: Eq>(reports: &[Report<V>]) -> bool {
     let is_vouched = |value: &&V| reports.iter().filter(|report| report.is_for(value)).count() >= VOUCHERS;
     let mut vouched = reports.iter().filter_map(|report| Some(&report.vote.as_ref()?.1)).filter(is_vouched);

@@ -15,7 +15,7 @@ use harrow_charter::{
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Clearance, Closing, Deed, Figures, Grounds, Mark, Memo, NOTE_BYTES_MAX, Opening,
-    Order, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
+    Order, PaidFor, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
 use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
@@ -104,7 +104,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
 fn messages(charter: &Charter) -> Vec<Message> {
     let (ward, payer, member, seq, until) = (WARD, MEMBER, MEMBER, 1_000_000, Stamp::at(NOW));
     let deed = Deed::Pay { payee: MemberId(MEMBER.0 - 1), amount: 1250.try_into().unwrap() };
-    let order = Order { payer, seq, deed, mark: None, all_receipted: true }.sign(&secret(), charter);
+    let order = Order::plain(payer, seq, deed).sign(&secret(), charter);
     let submission = Submission::gather(&[order], until, charter).unwrap();
     let mut tally = Tally::default();
     (2..7).for_each(|seat| tally.sign(&submission.batch, seat, Default::default(), &secret(), charter));
@@ -235,14 +235,17 @@ fn every_message_about_money_can_name_the_last_of_everything() {
     assert_eq!(kinds, Message::NUMBERS.iter().copied().collect(), "some kind of message was left out");
 }
 
-/// The longest is a ballot, whose grounds hold another batch with its prevotes.
+/// The longest is a ballot, whose grounds hold another batch with its prevotes. A device adds those only if three of
+/// seven reports show one rival, so the reports then hold five different orders at most.
 #[test]
 fn whatever_goes_with_a_batch_fits_in_a_parcel() {
     let order = |random| Order {
         payer: MEMBER,
         seq: 1_000_000,
         deed: Deed::Pay { payee: MEMBER, amount: ((1 << 53) - 1).try_into().unwrap() },
-        mark: Some(Mark { random, is_guest: true }),
+        mark: Some(Mark { random, is_guest: true, is_legacy: false }),
+        round: u16::MAX,
+        paid_for: PaidFor::Refund(u32::MAX),
         all_receipted: true,
     };
     let (round, signature) = (u16::MAX, Signature::NONE);
@@ -253,7 +256,10 @@ fn whatever_goes_with_a_batch_fits_in_a_parcel() {
     };
     let tally = Tally { votes: (0..7).map(objections).collect(), signature };
     let report = |seat| {
-        (seat as usize, Report { promised: round, vote: Some((round, order(seat))), opener: seat + 1 })
+        (
+            seat as usize,
+            Report { promised: round, vote: Some((round, order(u32::min(seat, 4)))), opener: seat + 1 },
+        )
     };
     let reports = Reports { payer: MEMBER, seq: 1_000_000, by_seat: (0..7).map(report).collect(), signature };
     let padding = Batch::BYTES_MAX - batch.to_bytes(&CHARTER).len();
@@ -305,7 +311,7 @@ fn a_batch_is_hardly_longer_for_the_last_market_than_for_the_first() {
             // One of the thirty pays somebody at another market.
             let payee = MemberId(if place == 0 { 30_000 } else { first_stall + 4 * place });
             let deed = Deed::Pay { payee, amount: 1250.try_into().unwrap() };
-            Order { payer, seq: 3, deed, mark: None, all_receipted: true }
+            Order::plain(payer, 3, deed)
         };
         let orders = (0..30).zip(&CHARTER.ward(WARD).members).map(order).collect();
         let batch = Batch { ward: WARD, stamp: Stamp::at(NOW), round: 0, orders };

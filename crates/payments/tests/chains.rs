@@ -71,11 +71,8 @@ impl Carrier for Ideal {
 
 fn order(seq: Seq, sum: u64) -> Order {
     Order {
-        payer: ANN,
-        seq,
-        deed: Deed::Pay { payee: BEN, amount: amount(sum) },
-        mark: ((seq, sum) == (1, EGGS)).then_some(Mark { random: 0, is_guest: false }),
-        all_receipted: true,
+        mark: ((seq, sum) == (1, EGGS)).then_some(Mark::new(0)),
+        ..Order::plain(ANN, seq, Deed::Pay { payee: BEN, amount: amount(sum) })
     }
 }
 

@@ -10,6 +10,8 @@ use crate::directory::{Directory, SEATS};
 
 const ORDERS_MAX: u64 = 64;
 const CHAIN_MAX: usize = 4;
+pub const CLAIM: u8 = 5;
+pub const EXTENDED: u8 = 4;
 const SUM_BOUND: u64 = 1 << 53;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +35,10 @@ pub struct Order {
     pub receipted: bool,
     pub marking: u8,
     pub mark: u32,
+    /// These three are signed only if `marking` is 4 or more.
+    pub round: u16,
+    pub subject: u8,
+    pub reference: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -74,10 +80,7 @@ fn orders(bits: &mut Bits, payers: &[u32], directory: &Directory) -> Result<Vec<
         let seq = bits.ladder(seqs, 1 << 32)? as u32;
         let mut order = Order { payer, seq, receipted: bits.flag()?, ..Order::default() };
         let is_plain = !has_rare || bits.flag()?;
-        if !is_plain && bits.flag()? {
-            (order.marking, order.mark) = (1 + u8::from(bits.flag()?), bits.fixed(32)? as u32);
-        }
-        if is_plain || bits.flag()? {
+        if is_plain || options(bits, &mut order)? {
             order.target = ((base + bits.number(payees, capacity)?) % capacity) as u32;
             ensure!(u64::from(order.target) < members, "a payee is not in this directory: get a later one");
             let (scale, digits) = if !bits.flag()? {
@@ -89,7 +92,7 @@ fn orders(bits: &mut Bits, payers: &[u32], directory: &Directory) -> Result<Vec<
             };
             order.sum = bits.ladder(digits, SUM_BOUND)? * scale;
             ensure!(order.sum < SUM_BOUND, "an amount is too large");
-        } else {
+        } else if order.kind != CLAIM {
             order.kind = 1 + bits.fixed(2)? as u8;
             if order.kind == 4 {
                 (order.target, order.sum) = (bits.number(4, 1 << 32)? as u32, bits.number(12, SUM_BOUND)?);
@@ -103,6 +106,35 @@ fn orders(bits: &mut Bits, payers: &[u32], directory: &Directory) -> Result<Vec<
         ensure!(chain.windows(2).all(follows), "a chain skips a number");
     }
     Ok(orders)
+}
+
+/// Reads what stands between `plain` and the deed, and says whether the order pays.
+fn options(bits: &mut Bits, order: &mut Order) -> Result<bool> {
+    mark(bits, order)?;
+    let pays = bits.flag()?;
+    if !pays || order.marking > 0 {
+        return Ok(pays);
+    }
+    order.round = bits.number(0, 1 << 16)? as u16;
+    mark(bits, order)?;
+    let form = bits.number(0, 5)?;
+    match form {
+        1 => (order.subject, order.reference) = (1, bits.fixed(16)? as u32),
+        2 => order.kind = CLAIM,
+        3 => (order.subject, order.reference) = (2, bits.number(5, 1 << 32)? as u32),
+        _ => {}
+    }
+    if order.round > 0 || order.marking > 0 || (1..=3).contains(&form) {
+        order.marking += EXTENDED;
+    }
+    Ok(matches!(form, 0 | 1 | 3))
+}
+
+fn mark(bits: &mut Bits, order: &mut Order) -> Result<()> {
+    if bits.flag()? {
+        (order.marking, order.mark) = (1 + u8::from(bits.flag()?), bits.fixed(32)? as u32);
+    }
+    Ok(())
 }
 
 fn votes(bits: &mut Bits) -> Result<Vec<Vote>> {

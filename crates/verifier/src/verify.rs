@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};
 use bls12_381::{G1Affine, G1Projective, G2Affine, G2Prepared, Gt, multi_miller_loop};
 
+use crate::certificate::EXTENDED;
 use crate::directory::{Directory, Key};
 use crate::{Certificate, Order};
 
@@ -66,6 +67,8 @@ impl Certificate {
 
 impl Order {
     fn canonical(&self) -> Vec<u8> {
+        let extension =
+            [&self.round.to_be_bytes()[..], &[self.subject], &self.reference.to_be_bytes()].concat();
         [
             &self.payer.to_be_bytes()[..],
             &self.seq.to_be_bytes(),
@@ -74,6 +77,7 @@ impl Order {
             &self.sum.to_be_bytes(),
             &[self.receipted.into(), self.marking],
             &self.mark.to_be_bytes(),
+            if self.marking >= EXTENDED { &extension } else { &[] },
         ]
         .concat()
     }

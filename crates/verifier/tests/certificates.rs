@@ -159,7 +159,7 @@ fn payees_that_are_counted_from_a_base_are_read_as_the_ledger_wrote_them() {
     let length_if_paid_to = |stalls: [u32; 2]| {
         let order = |(&payer, &payee)| {
             let deed = papers::Deed::Pay { payee: MemberId(payee), amount: 100.try_into().unwrap() };
-            papers::Order { payer, seq: 0, deed, mark: None, all_receipted: true }
+            papers::Order::plain(payer, 0, deed)
         };
         let orders =
             charter.ward(ward).members.iter().zip(stalls.iter().cycle()).take(20).map(order).collect();
@@ -185,7 +185,7 @@ fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misr
         let order = |(place, &payer)| {
             let payee = MemberId::at(if place == 0 { 0 } else { last_payee });
             let deed = papers::Deed::Pay { payee, amount: 100.try_into().unwrap() };
-            papers::Order { payer, seq: 0, deed, mark: None, all_receipted: true }
+            papers::Order::plain(payer, 0, deed)
         };
         let orders = charter.ward(ward).members.iter().take(20).enumerate().map(order).collect();
         let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
@@ -199,4 +199,34 @@ fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misr
     let new = written(&grown, founded.members.len());
     assert!(read(&new, &grown).is_some() && read(&new, founded).is_none());
     assert!(papers::Certificate::from_stored(&new, founded).is_err());
+}
+
+#[test]
+fn claims_rounds_ids_tags_and_refunds_give_the_digest_that_the_ledger_signs() {
+    use papers::{Deed, Mark, PaidFor, Reason, SaleNumber};
+    let charter = Scenario::found(&Recipe::HAMLET.draw(1)).unwrap().charter;
+    let (ward, directory) = (charter.member(MemberId(0)).ward, exported(&charter));
+    let pay = Deed::Pay { payee: MemberId(1), amount: 450.try_into().unwrap() };
+    let forms = [
+        (pay, PaidFor::Anything),
+        (pay, PaidFor::Sale(SaleNumber(0xbeef))),
+        (pay, PaidFor::Refund(77)),
+        (Deed::Claim, PaidFor::Anything),
+        (Deed::Void(Reason::Released), PaidFor::Anything),
+    ];
+    for (deed, paid_for) in forms {
+        for mark in [None, Some(Mark::new(7)), Some(Mark { is_guest: true, ..Mark::new(u32::MAX) })] {
+            let order = |(&payer, round)| papers::Order {
+                round,
+                mark,
+                paid_for,
+                ..papers::Order::plain(payer, 3, deed)
+            };
+            let orders = charter.ward(ward).members.iter().zip([0, 1, 4096]).map(order).collect();
+            let batch = papers::Batch { ward, stamp: papers::Stamp(1), round: 0, orders };
+            let digest = batch.digest();
+            let bytes = papers::Certificate { batch, tally: papers::Tally::default() }.to_stored(&charter);
+            assert_eq!(Certificate::parse(&bytes, &directory).unwrap().digest(), digest);
+        }
+    }
 }

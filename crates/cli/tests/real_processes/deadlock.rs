@@ -93,7 +93,7 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
     for (seat, name) in witnesses.iter().enumerate() {
         let (payee, sum) = if seat < 4 { ("Bruno", 300) } else { ("Ines", 200) };
         let deed = Deed::Pay { payee: charter.named(payee).unwrap(), amount: sum.try_into().unwrap() };
-        let order = Order { payer, seq: 0, deed, mark: None, all_receipted: true };
+        let order = Order::plain(payer, 0, deed);
         vote(&Folder::at(nodes.join(name)), seat, order.sign(&key, &charter), &charter);
     }
     witnesses.iter().for_each(|name| drop(mischief("start", name)));

@@ -1,5 +1,7 @@
 //! The step from format 12 to format 13. Each rewrite has its own file in `to_13/`.
 
+mod epochs;
+
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[];
+pub const REWRITES: &[Rewrite] = &[epochs::add];

@@ -66,6 +66,7 @@ impl Wire for Reference {
 pub struct Batch {
     pub ward: WardId,
     pub stamp: Stamp,
+    /// Above 0 for a ballot. In any other batch each order is in its own direct round.
     pub round: Round,
     /// From one to [`Batch::ORDERS_MAX`], in the order of their payers. Orders of one payer make a *chain*:
     /// up to four, at numbers that follow on.
@@ -106,13 +107,18 @@ impl Batch {
         self.chains().filter(|chain| chain[0].payment().is_some()).count() >= MARKET_PAYERS
     }
 
-    /// How many of its orders move money. Fences are no sign of trade.
+    /// How many of its orders move money. Claims and voids are no sign of trade.
     pub fn payments(&self) -> usize {
         self.orders.iter().filter_map(Order::payment).count()
     }
 
-    /// This payer's order at this number, and its place.
+    /// This payer's order at this number, and its place, unless that is a claim.
     pub fn order_of(&self, payer: MemberId, seq: Seq) -> Option<(usize, &Order)> {
+        self.entry_of(payer, seq).filter(|(_, order)| !order.is_claim())
+    }
+
+    /// The same for any entry, be it an order or a claim.
+    pub fn entry_of(&self, payer: MemberId, seq: Seq) -> Option<(usize, &Order)> {
         self.orders.iter().enumerate().find(|(_, order)| (order.payer, order.seq) == (payer, seq))
     }
 
@@ -121,14 +127,20 @@ impl Batch {
         self.orders.get(place.checked_sub(1)?).filter(|before| before.payer == self.orders[place].payer)
     }
 
-    /// Whether witnesses vote for the order at this place only once five have prevoted for it. Of all the devices with
-    /// one key, only the one that settled the number before leaves an order unmarked, or chains one on.
-    pub fn needs_clearance(&self, place: usize) -> bool {
-        self.round > 0 || self.orders[place].mark.is_some() && self.before(place).is_none()
+    /// The round in which one of its orders is voted on: a ballot's, or else the order's own direct round.
+    pub fn round_of(&self, order: &Order) -> Round {
+        if self.round > 0 { self.round } else { order.round }
     }
 
+    /// Whether witnesses vote for the order at this place only once five have prevoted for it.
+    pub fn needs_clearance(&self, place: usize) -> bool {
+        self.round > 0
+            || self.orders[place].mark.is_some_and(|it| it.is_legacy) && self.before(place).is_none()
+    }
+
+    /// Only a ballot, which holds one order, is prevoted on.
     pub fn has_two_phases(&self) -> bool {
-        (0..self.orders.len()).any(|place| self.needs_clearance(place))
+        self.round > 0
     }
 }
 

@@ -131,8 +131,7 @@ pub struct Certificate {
 impl Certificate {
     /// A tour that ran out of witnesses says nothing, and another branch of it may yet succeed.
     pub fn is_telling(&self) -> bool {
-        self.certified().next().is_some()
-            || self.tally.votes.values().any(|objections| !objections.is_empty())
+        self.backed().next().is_some() || self.tally.votes.values().any(|objections| !objections.is_empty())
     }
 
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
@@ -147,8 +146,13 @@ impl Certificate {
             && (self.batch.before(place).is_none() || self.certifies(place - 1))
     }
 
-    /// The certified orders, with their places in the batch.
+    /// The certified orders, which settle their numbers, with their places in the batch.
     pub fn certified(&self) -> impl Iterator<Item = (usize, &Order)> {
+        self.backed().filter(|(_, order)| !order.is_claim())
+    }
+
+    /// The same with the certified claims, which settle nothing.
+    pub fn backed(&self) -> impl Iterator<Item = (usize, &Order)> {
         self.batch.orders.iter().enumerate().filter(|(place, _)| self.certifies(*place))
     }
 

@@ -202,7 +202,7 @@ impl ClosedBooks {
     /// Whether a certificate has nothing left to say, not even by its stamp.
     pub fn cover(&self, certificate: &Certificate) -> bool {
         certificate.batch.stamp < self.closing.until
-            && certificate.certified().all(|(_, order)| self.totals.counts(order))
+            && certificate.backed().all(|(_, order)| self.totals.counts(order))
     }
 
     /// Whether the ward has no more need of a record that it holds.

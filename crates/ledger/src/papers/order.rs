@@ -8,19 +8,24 @@ use harrow_charter::signature::{Claim, Signature};
 use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::stored::Columns;
-use super::{Wire, heading};
-use crate::rules::{Round, Seq};
+use super::stored::{Columns, OrderRow};
+use super::{PaidFor, Wire, heading};
+use crate::rules::{Opener, Round, Seq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "OrderRow", into = "OrderRow")]
 pub struct Order {
     pub payer: MemberId,
     pub seq: Seq,
     pub deed: Deed,
-    /// Present whenever the device cannot be sure that it alone has been signing for the account.
+    /// The id of its request, unless its epoch and number identify that. In a claim, the device's nonce.
     pub mark: Option<Mark>,
     /// Every payment at an earlier number has been receipted, so a blank handset need not look further back.
     pub all_receipted: bool,
+    /// The direct round that it was signed for. Only a claim and the first order of an epoch have any but 0.
+    pub round: Round,
+    /// The sale whose till asked for a tag, or the payment that it refunds.
+    pub paid_for: PaidFor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,25 +41,34 @@ pub enum Deed {
         amendment: u32,
         limit: Amount,
     },
+    /// Asks that the order's round become the direct one, for the device with this nonce. It does not use up the number.
+    Claim,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Reason {
     Refused,
     Released,
-    /// Shuts out whatever the handset signed in a life that it has forgotten.
+    /// Stands for no request. It announces a takeover, or ends a number at which no claim can succeed.
     Fence,
 }
 
-/// Tells an order from one for the same sum that another device, or a forgotten life, signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A random id, which tells an order from one for the same sum that stands for another request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mark {
     pub random: u32,
     /// The device is not the member's own handset, which must therefore be told.
     pub is_guest: bool,
+    /// A release from before claims signed it, perhaps beside a rival. Such an order gets no vote without a clearance.
+    pub is_legacy: bool,
 }
 
 impl Mark {
+    /// For the member's own handset.
+    pub fn new(random: u32) -> Self {
+        Self { random, is_guest: false, is_legacy: false }
+    }
+
     /// Set in `random` by a handset that knows that it is behind, and by a guest that signs a request from before its
     /// start. The closed books keep such marks. The other bits name the request.
     pub const KEPT: u32 = 1 << 31;
@@ -75,10 +89,37 @@ impl Mark {
 }
 
 impl Order {
+    /// With none of the optional fields, as nearly all orders are.
+    pub fn plain(payer: MemberId, seq: Seq, deed: Deed) -> Self {
+        Self { payer, seq, deed, mark: None, all_receipted: true, round: 0, paid_for: PaidFor::Anything }
+    }
+
+    pub fn is_claim(&self) -> bool {
+        self.deed == Deed::Claim
+    }
+
+    /// For a claim: the device that it would give the round to.
+    pub fn claimant(&self) -> Opener {
+        self.mark.map_or(0, |mark| mark.random)
+    }
+
+    /// Whether no other request or epoch can make the same bytes.
+    pub fn is_unique(&self) -> bool {
+        self.mark.is_some() || self.round > 0
+    }
+
+    /// Whether it has any field that a release from before claims could not write.
+    pub(super) fn is_extended(&self) -> bool {
+        self.round > 0
+            || self.is_claim()
+            || self.paid_for != PaidFor::Anything
+            || self.mark.is_some_and(|mark| !mark.is_legacy)
+    }
+
     pub fn payment(&self) -> Option<(MemberId, Amount)> {
         match self.deed {
             Deed::Pay { payee, amount } => Some((payee, amount)),
-            Deed::Void(_) | Deed::Heed { .. } => None,
+            Deed::Void(_) | Deed::Heed { .. } | Deed::Claim => None,
         }
     }
 
@@ -96,10 +137,10 @@ impl Order {
         matches!(self.deed, Deed::Pay { .. } | Deed::Void(Reason::Refused | Reason::Released))
     }
 
-    /// Whether two requests can make this same order: one in a chain that has broken, and one afterwards. A mark tells
-    /// them apart, and a chained order never says that all before it are receipted.
+    /// Whether two requests can make this same order: one in a chain that has broken, and one afterwards.
+    /// A chained order never says that all before it are receipted.
     pub fn may_have_twin(&self) -> bool {
-        self.mark.is_none() && !self.all_receipted
+        !self.is_unique() && !self.all_receipted
     }
 
     /// Whether the charter has both its numbers, if only as vacancies. One that was read from the air always is.
@@ -112,12 +153,13 @@ impl Order {
         self.mark.is_some_and(|mark| mark.is_guest)
     }
 
-    /// The 27 bytes that stand for the order in every signed message.
+    /// The bytes that stand for the order in every signed message: 27, or 34 if it is extended.
     pub fn canonical(&self) -> Vec<u8> {
         let (kind, payee, amount) = match self.deed {
             Deed::Pay { payee, amount } => (0, payee.0, amount.hundredths()),
             Deed::Void(reason) => (1 + reason as u8, 0, 0),
             Deed::Heed { amendment, limit } => (4, amendment, limit.hundredths()),
+            Deed::Claim => (5, 0, 0),
         };
         let (marked, random) = self.mark.map_or((0, 0), |mark| (1 + u8::from(mark.is_guest), mark.random));
         let fields: [&[u8]; 7] = [
@@ -126,10 +168,19 @@ impl Order {
             &[kind],
             &payee.to_be_bytes(),
             &amount.to_be_bytes(),
-            &[u8::from(self.all_receipted), marked],
+            &[u8::from(self.all_receipted), marked | u8::from(self.is_extended()) << 2],
             &random.to_be_bytes(),
         ];
-        fields.concat()
+        let mut bytes = fields.concat();
+        if self.is_extended() {
+            let (subject, number) = match self.paid_for {
+                PaidFor::Anything => (0, 0),
+                PaidFor::Sale(sale) => (1, sale.0.into()),
+                PaidFor::Refund(seq) => (2, seq),
+            };
+            bytes.extend([&self.round.to_be_bytes()[..], &[subject], &u32::to_be_bytes(number)].concat());
+        }
+        bytes
     }
 
     /// What the payer signs to put this order forward in a round.
@@ -142,12 +193,12 @@ impl Order {
         Claim { signers: [&charter.member(self.payer).key.signing].into(), message }
     }
 
-    /// Signs for the first round.
+    /// Signs for its direct round.
     pub fn sign(self, secret: &Secret, charter: &Charter) -> SignedOrder {
         self.sign_with(&[], secret, charter)
     }
 
-    /// Signs for the first round, together with the payer's orders at the numbers that follow.
+    /// Signs for its direct round, together with the payer's orders at the numbers that follow.
     pub fn sign_with(self, ahead: &[Order], secret: &Secret, charter: &Charter) -> SignedOrder {
         let mut signed = SignedOrder {
             order: self,

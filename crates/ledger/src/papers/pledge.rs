@@ -11,7 +11,7 @@ use crate::rules::{Round, Seq};
 pub enum Pledge {
     Promise(Round, MemberId, Seq),
     Prevote(Round, Order),
-    /// In round 0, with no clearance.
+    /// In the direct round, with no clearance.
     DirectVote(Order),
     ClearedVote(Round, Order),
 }
@@ -26,10 +26,10 @@ impl Pledge {
         }
     }
 
-    fn round(&self) -> Round {
+    pub fn round(&self) -> Round {
         match *self {
             Self::Promise(round, ..) | Self::Prevote(round, _) | Self::ClearedVote(round, _) => round,
-            Self::DirectVote(_) => 0,
+            Self::DirectVote(order) => order.round,
         }
     }
 
@@ -84,12 +84,12 @@ impl Wire for Pledge {
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let round = from.small(0)?;
-        let Some(order) = Wire::parse(from, charter)? else {
+        let Some(order) = Option::<Order>::parse(from, charter)? else {
             return Ok(Self::Promise(round, Wire::parse(from, charter)?, from.small(5)?));
         };
         match (from.flag()?, from.flag()?) {
             (false, false) => Ok(Self::Prevote(round, order)),
-            (true, false) if round == 0 => Ok(Self::DirectVote(order)),
+            (true, false) if round == order.round => Ok(Self::DirectVote(order)),
             (true, true) => Ok(Self::ClearedVote(round, order)),
             _ => Err(Malformed),
         }

@@ -26,7 +26,7 @@ impl Record {
         let mut hasher = blake3::Hasher::new();
         let stamp = match self {
             Self::Certificate(certificate) => {
-                let places = certificate.certified().fold(0u64, |places, (place, _)| places | 1 << place);
+                let places = certificate.backed().fold(0u64, |places, (place, _)| places | 1 << place);
                 hasher.update(&certificate.batch.digest()).update(&places.to_be_bytes());
                 certificate.batch.stamp
             }
@@ -50,7 +50,7 @@ impl Record {
     /// Whether five witnesses did sign something in it.
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         match self {
-            Self::Certificate(it) => it.certified().next().is_some() && it.is_genuine(charter, verifier),
+            Self::Certificate(it) => it.backed().next().is_some() && it.is_genuine(charter, verifier),
             Self::Statement(it) => {
                 it.has_quorum() && charter.ever(it.ward, &[], |then| it.is_genuine(then, verifier))
             }

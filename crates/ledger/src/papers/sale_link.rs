@@ -1,6 +1,6 @@
 //! A sale link: a payer's private word to the payee that this very order is for that very sale, with their note.
 //!
-//! An order names no sale, since relays would carry those bytes on every hop. The link goes from handset to handset
+//! An order names a sale only if its till asks for a tag, since relays carry those bytes on every hop. The link goes from handset to handset
 //! instead. It does not repeat the order, so it is made and checked beside one.
 //!
 //! It is encrypted and authenticated under the two members' X25519 key, by Rogaway and Shrimpton's SIV composition
@@ -21,7 +21,7 @@ use crate::rules::Seq;
 pub const NOTE_BYTES_MAX: usize = 200;
 
 /// What a till calls one of its sales, in the code or the request that it gives the customer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SaleNumber(pub u16);
 
 impl SaleNumber {
@@ -36,27 +36,25 @@ impl SaleNumber {
         self.0 & Self::CHALLENGE != 0
     }
 
-    /// A mark that bears this number in its lower half.
-    pub fn in_mark(self, random: u32) -> u32 {
-        random & !u32::from(u16::MAX) | u32::from(self.0)
-    }
-
-    /// A mark that bears no challenge.
-    pub fn in_no_mark(random: u32) -> u32 {
-        random & !u32::from(Self::CHALLENGE)
-    }
-
     /// Whether the order was signed for some till's challenge.
     pub fn is_any_borne_by(order: &Order) -> bool {
-        order.mark.is_some_and(|mark| Self(mark.random as u16).is_challenge())
+        Self::tag_of(order).is_some_and(Self::is_challenge)
     }
 
     pub fn is_borne_by(self, order: &Order) -> bool {
-        order.mark.is_some_and(|mark| mark.random as u16 == self.0)
+        Self::tag_of(order) == Some(self)
+    }
+
+    /// A release from before claims put the tag in the lower half of the mark.
+    fn tag_of(order: &Order) -> Option<Self> {
+        order
+            .paid_for
+            .sale()
+            .or(order.mark.filter(|mark| mark.is_legacy).map(|mark| Self(mark.random as u16)))
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PaidFor {
     /// Whatever the two members have agreed.
     Anything,

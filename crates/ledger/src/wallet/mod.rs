@@ -6,6 +6,7 @@
 //! how often. `docs/safety.md` lists the invariants.
 
 mod deliveries;
+mod epoch;
 mod payer;
 mod payments;
 mod proposer;
@@ -17,6 +18,7 @@ mod takings;
 use harrow_base::RequestId;
 
 pub use self::deliveries::{Deliveries, Delivery, Receipted};
+pub use self::epoch::{Binding, Epoch};
 pub use self::payer::{
     Account, Bypassed, Inquiry, Need, Payer, Resumption, Rival, Settled, TakingsBounds, Verdict, open_account,
 };

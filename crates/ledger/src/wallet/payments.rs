@@ -8,14 +8,14 @@ use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Notice, Outcome, Purchase};
-use crate::papers::{Deed, Mark, Order, Reason, SaleNumber};
+use super::{Binding, Context, Notice, Outcome, Purchase};
+use crate::papers::{Deed, Mark, Order, Reason};
 
 pub(super) const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// Of the requests that may yet be traced, unless an earlier version keyed them in.
 pub(super) const MEANS: Table<RequestId, Means> = Table::new(0x2a);
-/// The request of each member's that last went out of turn, and how many they had keyed in by then.
-const OUT_OF_TURN: Table<MemberId, (RequestId, usize)> = Table::new(0x2d);
+/// The request of each member's that last went out of turn.
+const OUT_OF_TURN: Table<MemberId, RequestId> = Table::new(0x2d);
 /// The requests that the handset has set out to release by itself, since the member may have made them again on another.
 pub(super) const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
 
@@ -42,10 +42,9 @@ pub struct Keyed {
     pub place: usize,
     pub purchase: Purchase,
     pub keyed_at: Time,
-    /// What the ledger knows this request by, in an order that is marked.
+    /// Its id, which its order bears unless that is signed just as the request was bound.
     pub mark: u32,
-    /// It was keyed in while the handset could not be sure of its place in the account, or for a till's challenge.
-    pub must_mark: bool,
+    pub binding: Binding,
     pub wants_release: bool,
     pub stage: Stage,
     /// The date by radio when it was keyed in or, if the handset had none then, when it was certified.
@@ -86,7 +85,7 @@ impl Keyed {
             _ if self.is_lapsed_by(order) => Stage::Lapsed,
             Deed::Pay { .. } => Stage::Certified,
             Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
-            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } => {
+            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } | Deed::Claim => {
                 Stage::Done(Outcome::Released)
             }
         }
@@ -112,8 +111,6 @@ pub struct Payments {
     loaded: usize,
     /// The date by radio at which each has been keyed in since.
     dates: Vec<Time>,
-    /// How many were keyed in before the last one went out of turn.
-    reordered: usize,
 }
 
 impl Payments {
@@ -121,20 +118,11 @@ impl Payments {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
         let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
-        let (first, reordered) = OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member).unzip();
-        let (loaded, reordered) = (all.len(), reordered.unwrap_or_default());
+        let (first, loaded) = (OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member), all.len());
         let lapsing =
             all.iter().filter(|(_, it)| it.stage == Stage::Lapsing).map(|(request, _)| *request).collect();
-        let mut payments = Self {
-            all,
-            means,
-            overtaken,
-            line: VecDeque::new(),
-            lapsing,
-            loaded,
-            dates: Vec::new(),
-            reordered,
-        };
+        let mut payments =
+            Self { all, means, overtaken, line: VecDeque::new(), lapsing, loaded, dates: Vec::new() };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
@@ -146,17 +134,13 @@ impl Payments {
         cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
-        random: u32,
-        must_mark: bool,
+        mark: u32,
+        binding: Binding,
         means: Means,
     ) {
         let (place, keyed_at) = (self.count(), cx.now);
-        let challenge = purchase.sale().filter(|sale| sale.is_challenge());
-        let (mark, must_mark) = challenge
-            .map_or((SaleNumber::in_no_mark(random), must_mark), |sale| (sale.in_mark(random), true));
         let (stage, keyed_on) = (Stage::InLine, cx.has_date.then_some(cx.date));
-        let keyed =
-            Keyed { place, purchase, keyed_at, mark, must_mark, wants_release: false, stage, keyed_on };
+        let keyed = Keyed { place, purchase, keyed_at, mark, binding, wants_release: false, stage, keyed_on };
         PAYMENTS.put(cx.writes, &request, &keyed);
         MEANS.put(cx.writes, &request, &means);
         self.all.insert(request, keyed);
@@ -168,15 +152,8 @@ impl Payments {
     /// Puts the request at this place in the line, if there is one, before all others.
     pub(super) fn move_to_front(&mut self, cx: &mut Context, place: usize) {
         let Some(&first) = self.line.get(place) else { return };
-        self.reordered = self.count();
-        OUT_OF_TURN.put(cx.writes, &self.all[&first].purchase.payer, &(first, self.reordered));
+        OUT_OF_TURN.put(cx.writes, &self.all[&first].purchase.payer, &first);
         self.line.make_contiguous().sort_by_key(|request| (*request != first, self.all[request].place));
-    }
-
-    /// A backup knows an unmarked order only by its turn, so all that were in a line that has been reordered are marked.
-    /// `must_mark` stays as it was, since another copy of the disk may have signed them in turn, with no mark.
-    pub(super) fn needs_mark(&self, keyed: &Keyed) -> bool {
-        keyed.must_mark || keyed.place < self.reordered
     }
 
     /// Notes the wish, and says whether it comes in time to be tried.
@@ -251,7 +228,6 @@ impl Payments {
         self.line().next()
     }
 
-    /// The only one that an unmarked order at the open number can stand for.
     pub(super) fn oldest_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().min_by_key(|(_, keyed)| keyed.place)
     }

@@ -19,6 +19,11 @@ use crate::rules::{self, FINISHING_ROUND, LAST_ROUND, Opener, Round, Seq, VOUCHE
 /// once a split has outlasted so many requests for its papers.
 const FETCHES_FOR_A_CLEARANCE: u32 = 6;
 
+/// Whether a vote for this order in this round needs no clearance.
+pub(super) fn is_direct((round, order): &(Round, Order)) -> bool {
+    *round == order.round && !order.mark.is_some_and(|mark| mark.is_legacy)
+}
+
 /// What to do next.
 pub enum Step {
     Wait,
@@ -121,7 +126,7 @@ impl Proposer {
         verifier: &dyn Verifier,
     ) -> bool {
         let Some((place, order)) = paper.batch.order_of(self.payer, self.seq) else { return false };
-        let vote = (paper.batch.round, *order);
+        let vote = (paper.batch.round_of(order), *order);
         // An order in a chain was signed on condition of the one before it, and lapsed if that lost its number.
         let has_lapsed = paper.batch.before(place).is_some_and(|before| Some(before) != settled_before);
         // Other payers of the batch may have changed keys since. This one may not: a thief can still sign with the old.
@@ -150,8 +155,9 @@ impl Proposer {
     fn missing_papers(&self) -> BTreeMap<(Round, Order), Seats> {
         let mut votes = self.reports.as_ref().map(Reports::latest_votes).unwrap_or_default();
         let is_whole = |vote: &(Round, Order)| {
-            let is_direct = vote.0 == 0 && vote.1.mark.is_none();
-            self.papers.get(vote).is_some_and(|it| it.is_signed && (is_direct || it.clearance.is_some()))
+            self.papers
+                .get(vote)
+                .is_some_and(|it| it.is_signed && (is_direct(vote) || it.clearance.is_some()))
         };
         votes.retain(|vote, _| !is_whole(vote));
         votes
@@ -202,16 +208,17 @@ impl Proposer {
         }
     }
 
-    /// Whether two orders that needed no clearance have three votes or more each. An honest key signs one such at most,
-    /// but before there were prevotes no order needed one.
+    /// Whether two orders have three votes or more each in one direct round. An honest key signs one there at most,
+    /// but before there were prevotes every round was direct.
     fn is_split(&self, reports: &Reports) -> bool {
         let is_direct = |vote: &(Round, Order)| {
-            vote.0 == 0 && (vote.1.mark.is_none() || self.papers.get(vote).is_some_and(|it| it.is_chained))
+            is_direct(vote) || vote.0 == 0 && self.papers.get(vote).is_some_and(|it| it.is_chained)
         };
         let is_uncleared = self.split_for >= Some(FETCHES_FOR_A_CLEARANCE)
             && self.papers.values().all(|it| it.clearance.is_none());
         let votes = reports.latest_votes();
-        votes.iter().filter(|(vote, seats)| seats.count() >= VOUCHERS && is_direct(vote)).count() > 1
+        let sides = votes.iter().filter(|(vote, seats)| seats.count() >= VOUCHERS && is_direct(vote));
+        matches!(Vec::from_iter(sides.map(|(vote, _)| vote.0))[..], [one, other] if one == other)
             || is_uncleared && rules::is_split(&reports.to_vec())
     }
 

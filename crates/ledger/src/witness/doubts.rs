@@ -40,6 +40,13 @@ impl Doubts {
         if is_forbidden { Err(Objection::Locked) } else { Ok(()) }
     }
 
+    /// Asked before a claim is backed, which says that the witness has neither voted nor granted that round.
+    pub fn allow_claim(&self, claim: &Order) -> Result<(), Objection> {
+        let mut here = self.pledges().filter(|it| it.number() == (claim.payer, claim.seq));
+        let is_forbidden = here.any(|it| it.vote().is_some() || it.round() >= claim.round);
+        if is_forbidden { Err(Objection::Locked) } else { Ok(()) }
+    }
+
     /// What to report at this number, given what its lock says. `None` if it cannot say what it has voted for.
     /// It owns to a single doubted vote that four peers bear out, since no three are then left to end that doubt.
     pub fn amend(&self, payer: MemberId, seq: Seq, report: Report<Order>) -> Option<Report<Order>> {

@@ -83,15 +83,23 @@ impl Books {
                 standing_under(limit)
             }
             Deed::Heed { .. } => Standing { room: -1, ..standing_under(binding) },
+            Deed::Claim => Standing { room: 0, ..standing_under(binding) },
         };
-        // A deed that lowers the limit changes what may follow it, so it is never chained.
-        if !chain.is_empty() && chain.iter().chain([order]).any(|order| order.heeded().is_some()) {
+        // A deed that lowers the limit changes what may follow it, a claim takes no number, and a chained vote is in round 0.
+        let goes_alone = |order: &Order| order.heeded().is_some() || order.is_claim();
+        if !chain.is_empty() && (order.round > 0 || chain.iter().chain([order]).any(goes_alone)) {
             return Err(Objection::Behind);
         }
         chain
             .iter()
             .fold(standing, |standing, before| standing.after(before.amount()))
             .admits(seq, order.amount())?;
+        // A chained order can be at a number that is settled beyond a gap in the log.
+        if self.settled(payer, seq).is_some_and(|it| it != order) {
+            return Err(Objection::Settled);
+        } else if order.round > self.direct_round(payer, seq) && !order.is_claim() && !is_under_way {
+            return Err(Objection::Behind);
+        }
         // Nobody holds a vacancy's key. The payer may know of an admission that has yet to reach this witness.
         match order.payment() {
             Some((payee, _)) if !charter.is_member(payee) && !is_under_way => Err(Objection::Behind),

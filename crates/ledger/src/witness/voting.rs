@@ -61,7 +61,11 @@ impl WitnessCore {
         let (books, Context { charter, writes, .. }) = (&mut self.books, context);
         Some(match phase {
             Phase::Prevote => self.locks.prevote(submission, |_| Footing::Signed, books, charter, writes),
-            Phase::Vote => self.locks.vote(submission, |_| Footing::Signed, books, charter, writes),
+            Phase::Vote => {
+                let mut objections = self.locks.vote(submission, |_| Footing::Signed, books, charter, writes);
+                objections.extend(self.locks.back_claims(submission, books, charter, writes));
+                objections
+            }
         })
     }
 }

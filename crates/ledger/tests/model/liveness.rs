@@ -205,7 +205,8 @@ fn seven_honest_witnesses_show_a_split_just_when_their_reports_alone_settle_noth
 fn seven_settle_or_bypass_whatever_votes_were_cast_before_there_were_prevotes() {
     let votes = iproduct!(0..3, VALUES).map(|it| vec![it]).chain([vec![]]);
     for votes in votes.combinations_with_replacement(SEATS) {
-        let survivors = votes.into_iter().map(|votes| Lock { promised: 3, votes, prevote: None }).collect();
+        let survivors =
+            votes.into_iter().map(|votes| Lock { promised: 3, votes, ..Lock::default() }).collect();
         let state = State { survivors, ..State::default() };
         let is_heeded = |cause| state.survivors.iter().all(|lock| lock.heeds(cause));
         let is_bypassed =

@@ -12,8 +12,8 @@ use rand::seq::IteratorRandom;
 use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
+use super::purse::Purse;
 use super::purse::shared_fence::Appointment;
-use super::purse::{Purse, shared_fence};
 use crate::message::Message;
 use crate::papers::{Order, Reports, Submission};
 use crate::rules::Objection;
@@ -121,7 +121,7 @@ impl Attempt {
             self.due = turn.after_about(ANSWER_WAIT * self.questions + bustle.receipt_spread(turn.now) / 5);
             return true;
         }
-        let has_left_market = self.is_entrusted && !is_thronged;
+        let has_left_market = self.is_entrusted && !is_thronged && !order.is_claim();
         if self.ward_questions >= WARD_QUESTIONS
             || !has_left_market && (self.told_settled == 0 || !is_thronged)
         {
@@ -162,7 +162,7 @@ impl Purse {
         let first_round = match self.payer.poll_need() {
             Some(Need::Certify(order)) => Some(order),
             Some(Need::Unlock) => None,
-            None => return,
+            None => return self.attempt = None,
         };
         let (is_walking, waited) = (self.is_walking(), self.waited(turn.now));
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until)));
@@ -175,16 +175,8 @@ impl Purse {
         // A device that is behind asks only to be told a certificate, which takes no tour, and may have many to ask for.
         let may_share = first_round.is_some() && !is_walking;
         let appointment = may_share.then(|| Appointment::for_left_over(turn, self.member, waited)).flatten();
-        // It keeps one kind of appointment or the other, since the two need never coincide.
-        if let Some(appointment) = appointment {
-            if turn.now < appointment.offer_at {
-                return attempt.due = appointment.offer_at;
-            }
-        } else if first_round.is_some_and(|order| order.mark.is_some())
-            && bustle.is_thronged(turn)
-            && let Some(later) = shared_fence::put_off_marked(turn, self.member)
-        {
-            return attempt.due = later;
+        if let Some(appointment) = appointment.filter(|it| turn.now < it.offer_at) {
+            return attempt.due = appointment.offer_at;
         }
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
@@ -236,9 +228,8 @@ impl Purse {
     ) {
         let Some(order) = self.payer.offer(turn.charter) else { return };
         let waited = self.waited(turn.now);
-        let for_fence =
-            self.appointment.filter(|it| it.offer_at <= turn.now && order.order.payment().is_none());
-        let shared_until = appointment.or(for_fence).map(|it| it.leaves_at).filter(|&at| turn.now < at);
+        let for_claim = self.appointment.filter(|it| it.offer_at <= turn.now && order.order.is_claim());
+        let shared_until = appointment.or(for_claim).map(|it| it.leaves_at).filter(|&at| turn.now < at);
         self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until });
     }
 

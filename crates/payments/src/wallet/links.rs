@@ -4,8 +4,8 @@
 //! dropped, since the payer sends it again until a receipt covers it.
 //!
 //! A chain can break after its links were sent, and a later request can then make the same order as one of them. But whoever
-//! signs on after a break marks an order first. So the link of a chained order counts only if the certificate also has the
-//! chain from its head, unmarked.
+//! signs on after a break begins with an order that bears an id or a round. So the link of a chained order counts only if
+//! the certificate also has the chain from its head, with no such order in it.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -59,8 +59,7 @@ pub struct Links {
 
 /// Whether a link that was made in a chain from `head` is that of the request which this certificate pays.
 pub fn is_borne_out(certificate: &Certificate, order: &Order, head: Seq) -> bool {
-    (head..order.seq)
-        .all(|seq| certificate.order_of(order.payer, seq).is_some_and(|(_, it)| it.mark.is_none()))
+    (head..order.seq).all(|seq| certificate.order_of(order.payer, seq).is_some_and(|(_, it)| !it.is_unique()))
 }
 
 impl Links {
@@ -84,7 +83,11 @@ impl Links {
 
     /// Whether another order is in hand at this one's number. It can never be paid if this one is certified.
     pub fn holds_rival_of(&self, order: &Order) -> bool {
-        self.all.get(&(order.payer, order.seq)).is_some_and(|it| it.certified.is_none() && it.order != *order)
+        !order.is_claim()
+            && self
+                .all
+                .get(&(order.payer, order.seq))
+                .is_some_and(|it| it.certified.is_none() && it.order != *order)
     }
 
     /// The payments that may be all that shows a sale as paid.

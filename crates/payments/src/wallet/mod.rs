@@ -73,8 +73,6 @@ pub struct Wallet {
     strangers: Strangers,
     /// In a room a stallholder is deaf to its customers' certificates, and a clerk to its seal.
     must_listen: bool,
-    #[cfg(feature = "lying")]
-    never_reads_first: bool,
 }
 
 /// A certificate as it was heard. A handset cannot afford to verify all that it overhears, so this one
@@ -116,8 +114,6 @@ impl Wallet {
             bustle: Bustle::new(turn.charter),
             strangers: Strangers::default(),
             must_listen: false,
-            #[cfg(feature = "lying")]
-            never_reads_first: false,
         };
         wallet.handle_timeout(turn);
         Ok(wallet)
@@ -162,12 +158,6 @@ impl Wallet {
         };
         self.purses.iter().all(|purse| purse.payer.payments().get(request).is_none())
             && self.purses.iter().any(|purse| purse.member == purchase.payer && refuses(purse))
-    }
-
-    /// For fault tests: from now on, sign for the first round unseen, as a cheat who wants a split would.
-    #[cfg(feature = "lying")]
-    pub fn start_splitting(&mut self) {
-        self.never_reads_first = true;
     }
 
     /// Asks to cancel a payment. It may be too late, and a request that is not known is ignored.
@@ -266,10 +256,6 @@ impl Wallet {
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
-                #[cfg(feature = "lying")]
-                if self.never_reads_first {
-                    purse.payer.skip_reading();
-                }
                 purse.advance(turn, &self.bustle);
                 if clerk.is_gathering(turn.now, purse.member) {
                     purse.lengthen_order(turn);

@@ -156,7 +156,7 @@ impl Witness {
         } else if let Some((submission, _)) = &rumour.submission {
             let certificate = Certificate { batch: submission.batch.clone(), tally };
             (rumour.ask_at, rumour.fruitless) =
-                (None, certificate.certified().next().is_none().then(|| certificate.tally.clone()));
+                (None, certificate.backed().next().is_none().then(|| certificate.tally.clone()));
             self.learn(turn, Record::Certificate(certificate));
         } else {
             rumour.tally = Some(tally);

@@ -60,6 +60,9 @@ impl Witness {
         if seq > next || !has_reported && self.is_awake() {
             self.catch_up.suspect_gap(turn);
         }
+        if let Some(reports) = reports.as_ref().filter(|_| has_reported) {
+            self.spread_claim(turn, reports);
+        }
         self.watch(turn, payer);
 
         let (trip, signatures) =
@@ -73,6 +76,23 @@ impl Witness {
             signatures,
         ) {
             self.pass_inquiry(turn, opening, asker, trip, reports);
+        }
+    }
+
+    /// A seat that has missed a certified claim still reports its vote from before that. With two seats down, such votes
+    /// would stand in the way of any ballot.
+    fn spread_claim(&self, turn: &mut Turn, reports: &Reports) {
+        let books = self.core.books();
+        let direct = books.direct_round(reports.payer, reports.seq);
+        let claim = books.claim(reports.payer, reports.seq).and_then(|(_, key)| books.record(key));
+        let votes = || reports.by_seat.iter().filter_map(|(&seat, report)| Some((seat, report.vote?)));
+        for ((seat, _), record) in votes().filter(|(_, (round, _))| *round < direct).zip(claim.iter().cycle())
+        {
+            turn.send(self.address_of(seat), Urgency::Payment, &Message::Show { record: (*record).clone() });
+        }
+        if let Some((seat, _)) = votes().find(|&(seat, (_, order))| order.round > direct && seat != self.seat)
+        {
+            self.want(turn, seat, self.want_account(reports.payer));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Only the key holder can close a number, and only the member's own handset shows their balance. So a
 //! witness tells that handset when a number stays open, or when a guest has used one.
 //!
-//! The handset answers by settling a number of its own, which ends the nudging. If it stays silent the payee is asked
+//! The handset answers with a claim, which ends the nudging. If it stays silent the payee is asked
 //! too, who may hold a certificate that no witness does.
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -54,9 +54,10 @@ impl Witness {
     /// Starts or stops watching an account, after anything has happened to it.
     pub(super) fn watch(&mut self, turn: &Turn, payer: MemberId) {
         let account = self.core.books().account(payer);
+        let claim = self.core.books().claim(payer, account.next);
         let seq = if self.core.locks().is_open(payer) {
             account.next
-        } else if account.guest_was_last {
+        } else if account.guest_was_last && claim.is_none_or(|(it, _)| it.is_from_guest()) {
             account.next - 1
         } else {
             self.nudges.0.remove(&payer);

@@ -102,7 +102,9 @@ impl Witness {
         let date = turn.date().as_secs();
         let stamp = Stamp::at(Time::from_secs(date - date % ABANDONED_AFTER.as_secs()));
         for payer in payers {
-            let paper = self.core.locks().paper_behind(payer, self.core.books().account(payer).next, 0);
+            let next = self.core.books().account(payer).next;
+            let paper =
+                self.core.locks().paper_behind(payer, next, self.core.books().direct_round(payer, next));
             let Some(mut submission) =
                 paper.filter(|it| turn.date().abs_diff(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
             else {

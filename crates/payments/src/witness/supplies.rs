@@ -112,7 +112,7 @@ impl Witness {
 
     fn account_answers(&self, payer: MemberId, next: Seq, held: Reference) -> Vec<Message> {
         let mut keys: BTreeSet<_> = self.core.books().settling(payer, next).take(2).collect();
-        if keys.is_empty() {
+        if next >= self.core.books().account(payer).next {
             keys.extend(self.core.books().latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
         }
         let records = keys.iter().filter_map(|key| self.core.books().record(key));

@@ -20,7 +20,9 @@ use itertools::{Itertools, iproduct};
 use crate::cheats::{order, signed_by};
 use crate::clogging::{move_key, pay_after};
 use crate::closing_the_books::{WEEK_S, trade};
-use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submissions, submit_only_to};
+use crate::dead_witnesses::{
+    clear_only_for, half_pay, kill, replace, stop_payments_at_four_votes, submissions, submit_only_to,
+};
 use crate::exchange::*;
 use crate::forged_papers::prevotes_of;
 use crate::stewards_word::exchange;
@@ -233,7 +235,8 @@ impl Undecided {
         let mut exchange = exchange();
         exchange.pay(ANN, CAT, 1);
         exchange.wait_s(60);
-        exchange.lose(|from, _, it| from == handset(ANN) && !matches!(it, Message::Open { .. }));
+        exchange
+            .lose(|from, _, it| from == handset(ANN) && !matches!(it, Message::Open { .. }) && !is_claim(it));
         prepare(&mut exchange);
         let request = exchange.pay(ANN, BEN, 300);
         exchange.wait_s(600);
@@ -556,7 +559,7 @@ fn a_split_between_marked_orders_that_were_chained_to_a_common_first_is_bypassed
     let (mut exchange, request) = pay_after(|exchange| {
         let first = order(ANN, 0, CAT, 5);
         for (payee, seats) in [(BEN, FOUR), (DAN, THREE)] {
-            let mark = Some(Mark { is_guest: false, random: payee.0 });
+            let mark = Some(Mark::new(payee.0));
             submit_chain(exchange, &[first, Order { mark, ..order(ANN, 1, payee, 100) }], seats);
         }
     });
@@ -610,6 +613,20 @@ pub fn inquire(exchange: &mut Exchange, seq: u32, round: Round) -> Option<Report
         Message::Reported { reports } => Some(reports.clone()),
         _ => None,
     })
+}
+
+/// A ballot for round 1, on seven reports that show no vote.
+pub fn first_ballot(exchange: &Exchange, order: Order) -> Submission {
+    let mut reports = Reports::none(ANN, order.seq);
+    for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate() {
+        reports.sign(
+            seat,
+            Report { promised: 1, vote: None, opener: 0 },
+            &relay_secret(relay),
+            &exchange.charter,
+        );
+    }
+    ballot(exchange, 1, order, Grounds { reports, clearance: None })
 }
 
 /// What it submits for that round.
@@ -674,9 +691,7 @@ fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_un
     let copy = exchange.disks[&handset(ANN)].clone();
     exchange.wait_s(1);
     pay_from_blank(&mut exchange, 20);
-    exchange.lose(|_, _, it| {
-        matches!(it, Message::Tour { step, .. } if step.prevotes.is_some() && step.tally.votes.len() == 4)
-    });
+    stop_payments_at_four_votes(&mut exchange);
     exchange.restart_from(handset(ANN), copy.clone());
     exchange.wait_s(HOUR_S);
     exchange.switch_off(handset(ANN));
@@ -1014,8 +1029,7 @@ type OldVote = (Round, MemberId, u64, &'static [usize]);
 fn upgrade_with_votes(exchange: &mut Exchange, votes: &[OldVote]) {
     let (ward, witnesses) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN));
     for &(round, payee, sum, seats) in votes {
-        let order =
-            Order { mark: Some(Mark { random: payee.0, is_guest: false }), ..order(ANN, 0, payee, sum) };
+        let order = Order { mark: Some(Mark::new(payee.0)), ..order(ANN, 0, payee, sum) };
         let batch = Batch { ward, stamp: Stamp::at(exchange.now), round, orders: vec![order] };
         let (paper, signature) =
             (batch.reference(), secret(ANN).sign(&order.claim(round, &exchange.charter).message));

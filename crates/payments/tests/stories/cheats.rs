@@ -1,13 +1,17 @@
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Certificate, Deed, Objections, Order, Record, Stamp, Submission, Tally};
-use harrow_ledger::rules::Objection;
+use harrow_ledger::papers::{Certificate, Deed, Mark, Objections, Order, Record, Stamp, Submission, Tally};
+use harrow_ledger::rules::{Objection, Round};
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::Completed;
 
 use crate::exchange::*;
 
 pub fn order(payer: MemberId, seq: u32, payee: MemberId, sum: u64) -> Order {
-    Order { payer, seq, deed: Deed::Pay { payee, amount: amount(sum) }, mark: None, all_receipted: true }
+    Order::plain(payer, seq, Deed::Pay { payee, amount: amount(sum) })
+}
+
+pub fn claim(seq: u32, round: Round, nonce: u32) -> Order {
+    Order { round, mark: Some(Mark::new(nonce)), ..Order::plain(ANN, seq, Deed::Claim) }
 }
 
 /// Signed with `signer`'s key, whoever the payer is.

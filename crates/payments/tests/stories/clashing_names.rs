@@ -17,7 +17,7 @@ fn two_batches(exchange: &Exchange, are_alike: bool) -> [Submission; 2] {
     let alone = chain(exchange, &[first]);
     let stamped = |stamp| Batch { stamp: Stamp(stamp), ..alone.batch.clone() };
     let stamps: BTreeMap<_, _> = (0..5000).map(|stamp| (stamped(stamp).reference(), stamp)).collect();
-    let second = |random| Order { mark: Some(Mark { random, is_guest: false }), ..order(ANN, 1, BEN, 1) };
+    let second = |random| Order { mark: Some(Mark::new(random)), ..order(ANN, 1, BEN, 1) };
     let clash = |random| {
         let longer = Batch { orders: vec![first, second(random)], ..alone.batch.clone() };
         Some((*stamps.get(&longer.reference())?, second(random)))

@@ -46,7 +46,7 @@ fn clog(exchange: &mut Exchange, rounds: RangeInclusive<u16>, voters: &[&[usize]
         let stamp = Stamp::at(exchange.now);
         let grounds = Grounds { reports: reports.unwrap(), clearance: None };
         let ballot = |seat: usize| {
-            let mark = Some(Mark { is_guest: false, random: 8 * u32::from(round) + seat as u32 });
+            let mark = Some(Mark::new(8 * u32::from(round) + seat as u32));
             let order = Order { mark, ..order(ANN, 0, BEN, LIMIT - 1) };
             Submission {
                 batch: Batch { ward: charter.member(ANN).ward, stamp, round, orders: vec![order] },
@@ -182,7 +182,7 @@ fn padded(exchange: &Exchange, mark: Option<Mark>, bytes: usize) -> Submission {
     let charter = &exchange.charter;
     let sign = |orders: &[Order]| orders[0].sign_with(&orders[1..], &secret(orders[0].payer), charter);
     let padding = (1..=ACCOMPLICES).cartesian_product(0..4).map(|(accomplice, place)| Order {
-        mark: Some(Mark { is_guest: false, random: 0 }),
+        mark: Some(Mark::new(0)),
         ..order(MemberId(VENDOR.0 + accomplice), (1 << 30) + place, BEN, (1 << 50) + 1)
     });
     let orders = Vec::from_iter([Order { mark, ..order(ANN, 0, BEN, 100) }].into_iter().chain(padding));
@@ -200,7 +200,7 @@ fn padded(exchange: &Exchange, mark: Option<Mark>, bytes: usize) -> Submission {
 /// A witness wakes only once it holds its peers' certificates, and the papers behind their votes.
 #[test]
 fn no_batch_leaves_a_certificate_or_a_paper_that_is_too_long_to_hand_on() {
-    let marks = [None, Some(Mark { is_guest: false, random: 1 })];
+    let marks = [None, Some(Mark::new(1))];
     for (mark, bytes) in marks.into_iter().cartesian_product([360, 1340]) {
         let mut exchange = Exchange::with_neighbours(ACCOMPLICES);
         let (witnesses, medium) = (exchange.witnesses(ANN), exchange.charter.clone());

@@ -522,9 +522,7 @@ fn a_certificate_that_turns_up_after_the_closing_is_not_counted_again() {
 fn a_batch_that_is_kept_for_one_payers_sake_does_not_pay_the_others_payee_twice() {
     let mut exchange = Exchange::new();
     let deed = Deed::Pay { payee: BEN, amount: amount(30) };
-    let orders = [ANN, CAT].map(|payer| {
-        Order { payer, seq: 0, deed, mark: None, all_receipted: true }.sign(&secret(payer), &exchange.charter)
-    });
+    let orders = [ANN, CAT].map(|payer| Order::plain(payer, 0, deed).sign(&secret(payer), &exchange.charter));
     let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
     exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
     exchange.wait_s(30);
@@ -967,12 +965,11 @@ fn a_new_payment_on_a_backup_older_than_the_books_goes_ahead_though_its_payee_on
     exchange.restart_from(handset(ANN), backup);
     let request = exchange.pay(ANN, CAT, 500);
     exchange.wait_s(3600);
-    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Traced { is_unpaid: false, .. })));
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 1000));
 }
 
 #[test]
-fn a_new_payment_on_a_backup_older_than_the_books_waits_for_a_silent_payee_and_holds_up_no_other() {
+fn a_new_payment_on_a_backup_older_than_the_books_holds_up_no_other_while_its_payee_is_silent() {
     for (is_released, outcome, paid) in [(false, Completed, 500), (true, Released, 0)] {
         let mut exchange = Exchange::new();
         exchange.pay(ANN, DAN, 1);
@@ -983,14 +980,17 @@ fn a_new_payment_on_a_backup_older_than_the_books_waits_for_a_silent_payee_and_h
         exchange.switch_off(handset(CAT));
         exchange.restart_from(handset(ANN), backup);
         let request = exchange.pay(ANN, CAT, 500);
-        exchange.wait_s(3600);
-        let next = exchange.pay(ANN, DAN, 5);
-        let aside = exchange.disks[&handset(ANN)].clone();
-        exchange.wait_s(600);
-        assert_eq!([request, next].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
         if is_released {
             exchange.release(ANN, request);
         }
+        let aside = exchange.disks[&handset(ANN)].clone();
+        exchange.wait_s(3600);
+        let next = exchange.pay(ANN, DAN, 5);
+        exchange.wait_s(600);
+        assert_eq!(
+            [request, next].map(|it| exchange.outcome(it)),
+            [is_released.then_some(Released), Some(Completed)]
+        );
         exchange.switch_on(handset(CAT));
         exchange.settle();
         assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(outcome), paid));
@@ -1188,14 +1188,13 @@ fn a_refund_that_waits_for_a_silent_customer_is_not_made_once_a_forgotten_one_ha
     exchange.restart_from(handset(BEN), backup);
     let again = refund(&mut exchange);
     exchange.wait_s(3600);
-    assert!(exchange.said.iter().any(|(.., it)| matches!(it, Message::Trace { .. })));
     exchange.switch_on(handset(CAT));
     exchange.settle();
     assert_eq!((exchange.outcome(again), exchange.balance(CAT)), (Some(Released), 0), "refunded twice");
 }
 
 #[test]
-fn a_payment_that_waits_for_a_silent_payee_is_released_once_another_handset_has_taken_over() {
+fn a_payment_on_a_backup_older_than_the_books_is_released_once_another_handset_has_taken_over() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, DAN, 1);
     exchange.wait_s(300);
@@ -1204,9 +1203,11 @@ fn a_payment_that_waits_for_a_silent_payee_is_released_once_another_handset_has_
     exchange.wait_s(WEEK_S);
     exchange.switch_off(handset(CAT));
     exchange.restart_from(handset(ANN), backup);
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }) && !is_claim(it));
     let request = exchange.pay(ANN, CAT, 500);
     exchange.wait_s(3600);
     let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    exchange.heal();
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.pay(ANN, CAT, 500);
     exchange.wait_s(3600);
@@ -1393,7 +1394,7 @@ fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
     let stamp = Stamp::at(exchange.now);
     exchange.wait_s(2 * 86_400);
     let deed = Deed::Pay { payee: BEN, amount: amount(30) };
-    let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+    let order = Order::plain(ANN, 0, deed);
     for (stamp, payments) in [(stamp, 0), (Stamp::at(exchange.now), 1)] {
         let orders = [order.sign(&secret(ANN), &exchange.charter)];
         let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
@@ -1407,7 +1408,7 @@ fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
 fn a_batch_that_is_stamped_days_ahead_gets_no_vote() {
     let mut exchange = Exchange::new();
     let deed = Deed::Pay { payee: BEN, amount: amount(30) };
-    let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+    let order = Order::plain(ANN, 0, deed);
     let hours_ahead = |hours: u32| Stamp(Stamp::at(exchange.now).0 + hours * 3600 / 8);
     for (stamp, payments) in [(Stamp(u32::MAX), 0), (hours_ahead(25), 0), (hours_ahead(23), 1)] {
         let orders = [order.sign(&secret(ANN), &exchange.charter)];

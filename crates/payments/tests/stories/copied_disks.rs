@@ -364,7 +364,7 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     exchange.restart_from(handset(ANN), Disk::new());
     let request = exchange.pay(ANN, CAT, 500);
     let older = backup(&exchange);
-    exchange.lose(|_, _, it| matches!(it, Message::Open { .. }));
+    exchange.lose(|_, _, it| is_claim(it));
     exchange.wait_s(60);
     let later = backup(&exchange);
     exchange.switch_off(handset(ANN));

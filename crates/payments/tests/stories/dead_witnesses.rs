@@ -15,6 +15,7 @@ use harrow_payments::wallet::mark_as_restored;
 use itertools::Itertools;
 use rayon::prelude::*;
 
+use crate::cheats::{order, submission};
 use crate::exchange::*;
 use crate::forged_papers::{prevotes_of, take_step};
 use crate::stewards_word::{amend, exchange, freeze};
@@ -37,13 +38,14 @@ fn deliver_only_to(exchange: &mut Exchange, seats: &[usize]) {
 }
 
 pub fn submit_only_to(exchange: &mut Exchange, submission: &Submission, seats: &[usize]) {
-    let (witnesses, vote) = (exchange.witnesses(ANN), (submission.batch.round, submission.batch.orders[0]));
+    let (witnesses, order) = (exchange.witnesses(ANN), submission.batch.orders[0]);
+    let vote = (submission.batch.round_of(&order), order);
     let cast = if submission.batch.has_two_phases() { open_prevotes } else { open_votes };
     for witness in seats.iter().map(|&seat| witnesses[seat]) {
         exchange.lose(move |from, to, _| from != handset(DAN) || to != witness);
         exchange.say(handset(DAN), witness, Message::Submit { submission: submission.clone() });
         exchange.wait_s(1);
-        assert!(cast(&exchange.disks[&witness]).unwrap().contains(&vote));
+        assert!(order.is_claim() || cast(&exchange.disks[&witness]).unwrap().contains(&vote));
     }
     // Until the tours that they began have been given up.
     exchange.lose(|_, _, _| true);
@@ -73,6 +75,31 @@ pub fn clear_only_for(
     exchange.wait_s(600);
 }
 
+/// Ann's pending claim is backed by these five. They and Ann learn of that, the other two do not, and the network is left down.
+pub fn certify_claim_among(exchange: &mut Exchange, backers: [usize; 5]) {
+    let submission = submissions(exchange).next_back().unwrap().clone();
+    assert!(submission.batch.orders[0].is_claim());
+    let witnesses = exchange.witnesses(ANN);
+    let others = (0..SEATS).filter(|seat| !backers.contains(seat));
+    let paused = others.map(|seat| exchange.pause(witnesses[seat])).collect_vec();
+    exchange.lose(|from, _, it| from == handset(ANN) && !is_claim(it));
+    exchange.say(handset(ANN), witnesses[backers[0]], Message::Submit { submission });
+    exchange.wait_s(60);
+    exchange.lose(|_, _, _| true);
+    paused.into_iter().for_each(|it| exchange.resume(it));
+}
+
+/// From now on claims go through, and only four of Ann's witnesses hear of any payment.
+pub fn stop_payments_at_four_votes(exchange: &mut Exchange) {
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, it| match it {
+        Message::Submit { submission } | Message::Call { submission, .. } => {
+            submission.batch.payments() > 0 && witnesses[4..].contains(&to)
+        }
+        _ => false,
+    });
+}
+
 /// Ann pays Ben, and only these seats hear of it.
 pub fn half_pay(exchange: &mut Exchange, voters: &[usize]) -> RequestId {
     exchange.lose(|_, _, _| true);
@@ -93,12 +120,13 @@ pub fn replace(exchange: &mut Exchange, seat: usize) {
     exchange.restart_from(node, Disk::new());
 }
 
-/// Lets an inquiry reach all but these seats, and stops the ballot that follows it.
+/// Lets a claim or an inquiry reach all but these seats, and stops the order that follows it.
 fn inquire_without(exchange: &mut Exchange, seats: [usize; 2]) {
     let deaf = seats.map(|seat| exchange.witnesses(ANN)[seat]);
     let paused = deaf.map(|node| exchange.pause(node));
-    exchange.lose(|_, _, message| matches!(message, Message::Submit { .. }));
-    exchange.wait_until_said(|it| matches!(it, Message::Submit { submission } if submission.batch.round > 0));
+    let is_order = |it: &Message| matches!(it, Message::Submit { .. }) && !is_claim(it);
+    exchange.lose(move |_, _, message| is_order(message));
+    exchange.wait_until_said(is_order);
     paused.into_iter().for_each(|paused| exchange.resume(paused));
 }
 
@@ -115,8 +143,9 @@ fn assert_recovers(exchange: &mut Exchange, story: &str) {
 }
 
 fn assert_never_split(exchange: &Exchange, story: &str) {
-    let votes =
-        submissions(exchange).flat_map(|it| it.batch.orders.iter().map(|order| (it.batch.round, order)));
+    let entries = submissions(exchange)
+        .flat_map(|it| it.batch.orders.iter().map(|order| (it.batch.round_of(order), order)));
+    let votes = entries.filter(|(_, order)| !order.is_claim());
     let turns = votes.unique().map(|(round, order)| (order.payer, order.seq, round));
     assert_eq!(turns.duplicates().collect_vec(), [], "{story}");
 }
@@ -228,7 +257,7 @@ fn a_guest_finishes_what_a_lost_handset_began_and_then_pays() {
     assert_eq!((exchange.outcome(request), exchange.audit().balances[&ANN]), (Some(Completed), -350));
     let is_vote_for_guest = |(.., message): &(_, _, Message)| match message {
         Message::Seal { batch, tally, .. } => submissions(&exchange)
-            .filter(|it| it.batch.reference() == *batch && it.batch.orders[0].seq == 0)
+            .filter(|it| it.batch.reference() == *batch && it.batch.order_of(ANN, 0).is_some())
             .any(|it| it.batch.orders[0].is_from_guest() && tally.backers(0).count() > 0),
         _ => false,
     };
@@ -275,19 +304,29 @@ fn a_half_done_release_outlasts_the_upgrade_to_prevotes() {
     assert!(witnesses.into_iter().all(|witness| exchange.is_awake(witness)));
 }
 
-/// The second handset hears from five witnesses, none of which has seen what the first one signed for round 1.
+/// The second handset hears from five witnesses, none of which has seen what the first one signed.
 #[test]
 fn two_blank_handsets_in_turn_do_not_sign_in_the_same_round() {
-    let mut exchange = Exchange::new();
-    exchange.restart_from(handset(ANN), Disk::new());
-    inquire_without(&mut exchange, [5, 6]);
-    deliver_only_to(&mut exchange, &[5, 6]);
-    exchange.restart_from(handset(ANN), Disk::new());
-    inquire_without(&mut exchange, [5, 6]);
-    deliver_only_to(&mut exchange, &[0, 1]);
-    kill(&mut exchange, &[3, 4]);
-    assert_recovers(&mut exchange, "");
-    assert_never_split(&exchange, "");
+    for must_unlock in [false, true] {
+        let mut exchange = Exchange::new();
+        exchange.switch_off(handset(ANN));
+        if must_unlock {
+            let submission = submission(&exchange, order(ANN, 0, BEN, 1), ANN);
+            submit_only_to(&mut exchange, &submission, &[2]);
+        }
+        for voters in [[5, 6], [0, 1]] {
+            exchange.restart_from(handset(ANN), Disk::new());
+            inquire_without(&mut exchange, [5, 6]);
+            let submission = submissions(&exchange).next_back().unwrap().clone();
+            // The two that were away have missed any claim.
+            exchange.lose(|from, _, _| from == handset(ANN));
+            exchange.wait_s(3 * HOUR_S);
+            submit_only_to(&mut exchange, &submission, &voters);
+        }
+        kill(&mut exchange, &[3, 4]);
+        assert_recovers(&mut exchange, "");
+        assert_never_split(&exchange, "");
+    }
 }
 
 #[test]
@@ -334,12 +373,13 @@ fn five_witnesses_settle_however_an_old_copy_has_divided_them() {
     });
 }
 
-/// Both orders then have votes in the first round, and only the clearance says which of them cannot have five.
+/// Both orders then have votes in a direct round, and only the claim says which of them cannot have five.
 #[test]
-fn five_witnesses_settle_an_old_copys_order_that_was_cleared_and_half_voted_for() {
+fn five_witnesses_settle_an_old_copys_order_that_followed_a_claim_and_was_half_voted_for() {
     for voters in [&[2][..], &[2, 3], &[2, 3, 4], &[4, 5, 6]] {
         let (mut exchange, ..) = after_old_copy(&[0, 1]);
-        clear_and_deliver_only_to(&mut exchange, [2, 3, 4, 5, 6], voters);
+        certify_claim_among(&mut exchange, [2, 3, 4, 5, 6]);
+        deliver_only_to(&mut exchange, voters);
         kill(&mut exchange, &[5, 6]);
         exchange.restart_from(handset(ANN), Disk::new());
         assert_recovers(&mut exchange, &format!("{voters:?}"));
@@ -356,10 +396,10 @@ fn five_witnesses_settle_after_the_same_backup_has_been_put_back_twice() {
     assert_recovers(&mut exchange, "");
 }
 
-/// Both devices know the first payment, and each has others to follow it. Were they both to leave those unmarked,
-/// or to chain them on, they could split the witnesses.
+/// Both devices know the first payment, and each has others to follow it. Were they both to sign those in one round,
+/// they could split the witnesses.
 #[test]
-fn of_two_live_copies_of_one_disk_only_one_signs_orders_that_need_no_clearance() {
+fn of_two_live_copies_of_one_disk_only_one_signs_in_any_round() {
     let mut exchange = Exchange::new();
     exchange.lose(|_, _, _| true);
     [10, 20, 30].into_iter().for_each(|sum| _ = exchange.pay(ANN, BEN, sum));
@@ -373,18 +413,24 @@ fn of_two_live_copies_of_one_disk_only_one_signs_orders_that_need_no_clearance()
     exchange.wait_s(600);
     exchange.heal();
     exchange.wait_s(HOUR_S);
-    let direct = submissions(&exchange).flat_map(|Submission { batch, .. }| {
-        (0..batch.orders.len()).filter(|&it| !batch.needs_clearance(it)).map(|it| batch.orders[it])
-    });
-    // The first was signed before the copy was made.
-    assert_eq!(direct.map(|order| order.seq).filter(|&seq| seq < 3).unique().collect_vec(), [0]);
+    let heads = submissions(&exchange)
+        .flat_map(|it| it.batch.chains().map(|chain| (it.batch.round_of(&chain[0]), chain[0])));
+    assert!(
+        heads
+            .filter(|(_, order)| !order.is_claim())
+            .unique()
+            .map(|(round, order)| (order.seq, round))
+            .all_unique()
+    );
+    assert_eq!([BEN, CAT, DAN].map(|it| exchange.balance(it)), [60, 40, 50]);
     assert_eq!(exchange.audit().findings, Vec::<String>::new());
 }
 
 #[test]
 fn witnesses_finish_an_abandoned_marked_payment_when_its_payee_asks() {
     let (mut exchange, ..) = after_old_copy(&[]);
-    clear_and_deliver_only_to(&mut exchange, [0, 1, 2, 3, 4], &[0, 1, 2, 3]);
+    certify_claim_among(&mut exchange, [0, 1, 2, 3, 4]);
+    deliver_only_to(&mut exchange, &[0, 1, 2, 3]);
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
     exchange.heal();
     exchange.wait_s(12 * HOUR_S);

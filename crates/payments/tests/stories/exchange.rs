@@ -1,4 +1,5 @@
 //! Two wards and a few members, joined by a network with no radio in it. A story says which messages are lost.
+//! With `HARROW_TRACE_STORY=1` every message is printed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -61,6 +62,11 @@ pub fn amount(hundredths: u64) -> Amount {
 
 pub fn purchase(payer: MemberId, payee: MemberId, hundredths: u64, paid_for: PaidFor) -> Purchase {
     Purchase { payer, payee, amount: amount(hundredths), note: String::new(), paid_for }
+}
+
+/// Whether a device puts a claim to its ward by this message.
+pub fn is_claim(message: &Message) -> bool {
+    matches!(message, Message::Submit { submission } if submission.batch.orders[0].is_claim())
 }
 
 /// Two villages too far apart to share witnesses.
@@ -383,6 +389,9 @@ impl Exchange {
     }
 
     pub fn say(&mut self, from: Address, to: Address, message: Message) {
+        if std::env::var_os("HARROW_TRACE_STORY").is_some() {
+            println!("{} {from:?} > {to:?} {message:?}", self.now.as_secs());
+        }
         self.said.push((from, to, message.clone()));
         self.in_flight.push_back((from, to, message));
     }

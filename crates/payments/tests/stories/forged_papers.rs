@@ -94,9 +94,9 @@ pub fn take_step(exchange: &mut Exchange, submission: &Submission, prevotes: Tal
 }
 
 #[test]
-fn a_marked_order_gets_a_vote_only_on_five_true_prevotes_for_its_own_batch() {
-    let marked = |sum| Order { mark: Some(Mark { random: 1, is_guest: false }), ..order(ANN, 0, BEN, sum) };
-    let [paper, other] = [1, 2].map(|sum| submission(&Exchange::new(), marked(sum), ANN));
+fn a_ballot_gets_a_vote_only_on_five_true_prevotes_for_its_own_batch() {
+    let [paper, other] =
+        [1, 2].map(|sum| crate::bypasses::first_ballot(&Exchange::new(), order(ANN, 0, BEN, sum)));
     let prevotes =
         |of: &Submission, count| prevotes_of(&Exchange::new(), &of.batch, &[0, 1, 2, 3, 4][..count]);
     let forged = Tally { signature: prevotes(&paper, 4).signature, ..prevotes(&paper, 5) };
@@ -131,7 +131,7 @@ fn a_later_round_undoes_no_certificate_on_true_forged_borrowed_or_missing_ground
             .map(|reports| Grounds { reports, clearance: None }),
     );
     // Clearances that are too few, forged, and another order's.
-    let marked = |order| Order { mark: Some(Mark { random: 1, is_guest: false }), ..order };
+    let marked = |order| Order { mark: Some(Mark::new(1)), ..order };
     let (rival, exchange) = (marked(rival), Exchange::new());
     let [own, other] = [rival, marked(paid)].map(|order| submission(&exchange, order, ANN).batch);
     let (few, five) =

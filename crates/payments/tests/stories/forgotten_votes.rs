@@ -6,16 +6,16 @@ use harrow_base::RequestId;
 use harrow_base::disk::Disk;
 use harrow_charter::{Address, MemberId, Parcel};
 use harrow_ledger::audit::{open_prevotes, open_votes};
-use harrow_ledger::papers::{Batch, Clearance, Grounds, Mark, Order, Pledge, Stamp, Submission, Wire};
+use harrow_ledger::papers::{Batch, Clearance, Grounds, Order, Pledge, Stamp, Submission, Wire};
 use harrow_ledger::witness::Lacks;
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use itertools::Itertools;
 
-use crate::bypasses::{anns_key, ballot, inquire};
-use crate::cheats::{chain, order, submission};
+use crate::bypasses::{anns_key, ballot, first_ballot, inquire};
+use crate::cheats::{chain, claim, order, submission};
 use crate::clogging::{move_key, split};
-use crate::dead_witnesses::{clear_only_for, half_pay, kill, replace, submit_only_to};
+use crate::dead_witnesses::{certify_claim_among, half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
 use crate::forged_papers::prevotes_of;
 use crate::stewards_word::{self, amend, freeze};
@@ -85,25 +85,21 @@ fn a_wiped_witness_whose_peers_disagree_asks_them_all_and_sides_with_most() {
     assert_eq!(findings_after_wipes_in_turn(false, 1), [""; 0]);
 }
 
-/// The rival shares a batch with an order of Dan's, which has more prevotes than either.
 #[test]
 fn a_wiped_witness_sides_with_most_in_its_prevotes_too() {
-    let mut exchange = exchange();
-    let [first, rival, dans] = [(ANN, BEN), (ANN, CAT), (DAN, CAT)].map(|(payer, payee)| {
-        let mark = Some(Mark { random: 1, is_guest: false });
-        Order { mark, ..order(payer, 0, payee, 1) }.sign(&secret(payer), &exchange.charter)
-    });
-    for (orders, seats) in
-        [(&[rival, dans][..], &[0, 1][..]), (&[dans], &[2, 3, 4]), (&[first], &[2, 3, 4, 5, 6])]
-    {
-        let submission = Submission::gather(orders, Stamp(0), &exchange.charter).unwrap();
-        submit_only_to(&mut exchange, &submission, seats);
+    for payees in [[BEN, CAT], [CAT, BEN]] {
+        let mut exchange = exchange();
+        let [first, rival] = payees.map(|payee| order(ANN, 0, payee, 1));
+        for (order, seats) in [(rival, &[0, 1][..]), (first, &[2, 3, 4, 5, 6])] {
+            let submission = first_ballot(&exchange, order);
+            submit_only_to(&mut exchange, &submission, seats);
+        }
+        let wiped = exchange.witnesses(ANN)[6];
+        exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
+        exchange.restart_from(wiped, Disk::new());
+        exchange.wait_s(300);
+        assert_eq!(open_prevotes(&exchange.disks[&wiped]).unwrap(), [(1, first)]);
     }
-    let wiped = exchange.witnesses(ANN)[6];
-    exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
-    exchange.restart_from(wiped, Disk::new());
-    exchange.wait_s(300);
-    assert_eq!(open_prevotes(&exchange.disks[&wiped]).unwrap(), [(0, first.order), (0, dans.order)]);
 }
 
 #[test]
@@ -236,18 +232,20 @@ fn a_wiped_witness_doubts_more_pledges_than_one_answer_can_state() {
     }
 }
 
-/// An old backup and its handset have each had two votes, and both dead seats had prevoted for the marked order.
+/// An old backup and its handset have each had two votes, and both dead seats had backed the backup's claim.
 /// Either may have chained a second order to its first.
 #[test]
-fn a_clearance_leaves_a_wiped_witness_in_no_doubt() {
+fn a_claim_leaves_a_wiped_witness_in_no_doubt() {
     for (payees, length) in [[BEN, CAT], [CAT, BEN]].into_iter().cartesian_product([1, 2]) {
         let mut exchange = exchange();
-        let mark = Some(Mark { random: 1, is_guest: false });
-        let [plain, marked] = [(payees[0], None), (payees[1], mark)].map(|(payee, mark)| {
-            chain(&exchange, &[0, 1].map(|seq| Order { mark, ..order(ANN, seq, payee, 1) })[..length])
+        let [plain, claimed] = [(payees[0], 0), (payees[1], 1)].map(|(payee, round)| {
+            chain(&exchange, &[Order { round, ..order(ANN, 0, payee, 1) }, order(ANN, 1, payee, 1)][..length])
         });
         submit_only_to(&mut exchange, &plain, &[0, 1]);
-        clear_only_for(&mut exchange, &marked, [2, 3, 4, 5, 6], &[3, 4]);
+        let submission = submission(&exchange, claim(0, 1, 7), ANN);
+        exchange.say(handset(ANN), GUEST, Message::Submit { submission });
+        certify_claim_among(&mut exchange, [2, 3, 4, 5, 6]);
+        submit_only_to(&mut exchange, &claimed, &[3, 4]);
         kill(&mut exchange, &[5, 6]);
         exchange.heal();
         exchange.restart_from(exchange.witnesses(ANN)[2], Disk::new());
@@ -316,14 +314,14 @@ fn votes_that_no_peer_heard_of_do_no_harm_if_the_steward_first_replaces_one_of_t
     assert_eq!(findings, [""; 0]);
 }
 
-/// Five prevote for a marked order of Ann's, and she keeps the clearance. It is overtaken, and three of the five are
+/// Five prevote for a ballot of Ann's, and she keeps the clearance. It is overtaken, and three of the five are
 /// put back in turn. She then gets five votes for a rival, which the clearance would set aside in round 2.
 fn put_back_after_prevotes(overtake: fn(&mut Exchange), relent: fn(&mut Exchange)) {
     let mut exchange = stewards_word::exchange();
     exchange.switch_off(handset(ANN));
     let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
-    let marked = Order { mark: Some(Mark { random: 1, is_guest: false }), ..order(ANN, 0, CAT, LIMIT) };
-    let first = submission(&exchange, marked, ANN);
+    let cleared = order(ANN, 0, CAT, LIMIT);
+    let first = first_ballot(&exchange, cleared);
     submit_only_to(&mut exchange, &first, &[0, 1, 2, 3, 4]);
     let prevotes = prevotes_of(&exchange, &first.batch, &[0, 1, 2, 3, 4]);
     exchange.heal();
@@ -347,7 +345,7 @@ fn put_back_after_prevotes(overtake: fn(&mut Exchange), relent: fn(&mut Exchange
     exchange.heal();
     let reports = inquire(&mut exchange, 0, 2).unwrap();
     let grounds = Grounds { reports, clearance: Some(Clearance { batch: first.batch, prevotes }) };
-    let submission = ballot(&exchange, 2, marked, grounds);
+    let submission = ballot(&exchange, 2, cleared, grounds);
     exchange.say(GUEST, witnesses[0], Message::Submit { submission });
     exchange.wait_s(300);
     assert_eq!(exchange.audit().balances[&CAT], i128::from(LIMIT));

@@ -69,14 +69,16 @@ fn an_account_pays_again_however_long_three_witnesses_reported_and_did_not_vote(
     }
 }
 
-/// Ann pays from a blank handset, which reads before it writes. Nothing is lost, but each of her ballots takes so long.
+/// Ann pays, and must unlock the number, since round 1 is taken. Nothing is lost, but each of her ballots takes so long.
 fn pay_with_ballots_delayed(delay: Duration) {
     let is_ballot = |from: Address, message: &Message| {
         from == handset(ANN)
             && matches!(message, Message::Submit { submission } if submission.batch.round > 0)
     };
     let mut exchange = Exchange::new();
-    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.switch_off(handset(ANN));
+    crate::bypasses::inquire(&mut exchange, 0, 1);
+    exchange.switch_on(handset(ANN));
     let request = exchange.pay(ANN, BEN, 20);
     let (mut queue, mut looked) = (VecDeque::new(), 0);
     for _ in 0..2 * 360 {
@@ -92,7 +94,7 @@ fn pay_with_ballots_delayed(delay: Duration) {
         looked = exchange.said.len();
     }
     assert_eq!(exchange.outcome(request), Some(Completed));
-    assert_eq!(last_round(&exchange), Some(1), "with no rival, one round is enough");
+    assert_eq!(last_round(&exchange), Some(2), "with no rival, one round is enough");
 }
 
 #[test]

@@ -130,7 +130,10 @@ fn a_new_guest_races_the_members_own_handset_and_the_money_is_spent_once() {
 #[test]
 fn reading_a_number_that_nobody_has_voted_on_troubles_only_five_witnesses() {
     let mut exchange = Exchange::new();
-    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.switch_off(handset(ANN));
+    crate::bypasses::inquire(&mut exchange, 0, 1);
+    exchange.said.clear();
+    exchange.switch_on(handset(ANN));
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(120);
     assert_eq!(exchange.outcome(request), Some(Completed));
@@ -418,8 +421,10 @@ fn a_replacements_balance_is_dated_before_the_lost_handset_was_paid_and_a_check_
 fn a_new_taking_does_not_date_a_replacements_balance_after_the_lost_handsets_payment() {
     let mut exchange = after_the_lost_handset_paid_its_own_member();
     let paid_from = exchange.now - Duration::from_secs(1200);
+    exchange.lose(|_, _, it| matches!(it, Message::Missed { .. }));
     exchange.pay(CAT, ANN, 50);
     exchange.wait_s(60);
+    exchange.heal();
     exchange.assert_balance_is_dated(ANN, paid_from, 30);
 }
 
@@ -682,7 +687,7 @@ fn a_frozen_replacement_with_two_witnesses_dead_signs_one_fence_for_each_lease_o
     exchange.wait_s(4 * 3600);
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.wallet(ANN).is_settled());
     let numbers = exchange.said.iter().filter_map(|(.., it)| match it {
-        Message::Submit { submission } => Some(submission.batch.orders[0].seq),
+        Message::Submit { submission } => Some(submission.batch.orders[0].round),
         _ => None,
     });
     let fences = numbers.clone().max().unwrap() - numbers.min().unwrap() + 1;
@@ -892,7 +897,7 @@ fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_l
     exchange.wait_s(300);
     let backup = exchange.disks[&handset(ANN)].clone();
     exchange.switch_on(handset(ANN));
-    exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    crate::dead_witnesses::stop_payments_at_four_votes(&mut exchange);
     exchange.pay(ANN, BEN, 800);
     exchange.wait_s(30);
     exchange.lose(|from, _, _| from == handset(ANN));

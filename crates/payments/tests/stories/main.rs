@@ -3,6 +3,7 @@
 mod audits;
 mod bypasses;
 mod cheats;
+mod claims;
 mod clashing_names;
 mod clogging;
 mod closing_the_books;

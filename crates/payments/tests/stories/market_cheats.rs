@@ -55,7 +55,7 @@ fn absurd_offers_do_not_make_a_batch_too_long_for_the_ward() {
         exchange.piece_bytes = piece_bytes;
         let room = Address::Room(exchange.charter.member(ANN).ward);
         for payer in (1..=16).map(|neighbour| MemberId(VENDOR.0 + neighbour)) {
-            let mark = Some(Mark { is_guest: false, random: 0 });
+            let mark = Some(Mark::new(0));
             let chain = [0, 1, 2, 3]
                 .map(|place| Order { mark, ..order(payer, (1 << 31) + place, BEN, (1 << 52) + 1) });
             let order = chain[0].sign_with(&chain[1..], &secret(payer), &exchange.charter);

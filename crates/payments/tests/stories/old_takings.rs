@@ -100,7 +100,7 @@ fn a_certificate_that_its_payer_hid_for_forty_days_is_counted_if_it_is_receipted
     exchange.switch_off(handset(ANN));
     let [hidden, shown @ ..] = [(0, 700), (1, 1), (2, 1)].map(|(seq, hundredths)| {
         let deed = Deed::Pay { payee: VENDOR, amount: amount(hundredths) };
-        let order = Order { payer: ANN, seq, deed, mark: None, all_receipted: true };
+        let order = Order::plain(ANN, seq, deed);
         exchange.certify_as_ann(order, Stamp::at(exchange.now))
     });
     shown.into_iter().for_each(|show| exchange.say(handset(ANN), handset(VENDOR), show));

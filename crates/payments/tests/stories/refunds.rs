@@ -126,7 +126,7 @@ fn a_blank_till_does_not_refund_twice_a_taking_that_was_stamped_ahead_and_still_
         let mut exchange = Exchange::new();
         exchange.switch_off(handset(ANN));
         let deed = Deed::Pay { payee: BEN, amount: amount(450) };
-        let order = Order { payer: ANN, seq: 0, deed, mark: None, all_receipted: true };
+        let order = Order::plain(ANN, 0, deed);
         let show =
             exchange.certify_as_ann(order, Stamp::at(exchange.now + Duration::from_secs(hours_ahead * 3600)));
         exchange.say(handset(ANN), handset(BEN), show.clone());

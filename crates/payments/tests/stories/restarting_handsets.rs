@@ -230,7 +230,7 @@ fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
     exchange.restart_from(handset(ANN), first_disk(ANN));
     let request = exchange.pay(ANN, BEN, 300);
     exchange.wait_s(60);
-    assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Completed), 1));
+    assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Completed), 2), "a claim and the order");
 
     exchange.market = Some(0.0);
     exchange.wait_s(SUMMARIES_S);
@@ -312,55 +312,50 @@ fn batches(exchange: &Exchange) -> Vec<&[Order]> {
 }
 
 #[test]
-fn neighbours_who_have_restarted_share_one_fence_and_then_pay_with_no_mark() {
+fn neighbours_who_have_restarted_share_one_batch_of_claims_and_then_pay_with_no_mark() {
     let mut exchange = Exchange::with_market(NEIGHBOURS);
     [ANN, BEN, CAT, DAN]
         .into_iter()
         .for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
     exchange.wait_s(1800);
-    assert!(matches!(batches(&exchange)[..], [fences] if fences.len() == 4));
+    assert!(matches!(batches(&exchange)[..], [claims] if claims.len() == 4));
 
     let request = exchange.pay(ANN, BEN, 300);
     exchange.wait_s(300);
     assert_eq!(exchange.outcome(request), Some(Completed));
-    assert!(matches!(batches(&exchange)[1..], [[Order { seq: 1, mark: None, .. }]]));
+    assert!(matches!(batches(&exchange)[1..], [[Order { seq: 0, round: 1, mark: None, .. }]]));
 }
 
 #[test]
-fn a_fence_is_not_shared_at_a_market_and_the_order_is_marked_instead() {
-    let mut exchange = Exchange::with_market(NEIGHBOURS);
-    exchange.market = Some(0.0);
-    exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(3600);
-    exchange.pay(ANN, BEN, 300);
-    exchange.wait_s(300);
-    assert!(matches!(batches(&exchange)[..], [[Order { seq: 0, mark: Some(_), .. }]]));
-}
-
-#[test]
-fn at_a_busy_market_marked_orders_wait_for_each_other_and_unmarked_ones_do_not() {
+fn a_handset_that_comes_to_a_market_with_no_epoch_claims_at_once_and_then_pays_with_no_mark() {
     let mut exchange = Exchange::with_market(NEIGHBOURS);
     exchange.market = Some(0.7);
-    [ANN, BEN].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
-    // A first payment shows when the ward's turn for marked orders is.
+    exchange.restart_from(handset(ANN), first_disk(ANN));
     announce(&mut exchange, VENDOR, 8);
     exchange.wait_s(1);
-    exchange.pay(ANN, DAN, 1);
-    exchange.wait_until_said(|it| matches!(it, Message::Offer { .. }));
-    exchange.wait_s(150);
-    exchange.switch_on(handset(ANN));
-    announce(&mut exchange, VENDOR, 8);
-    exchange.wait_s(1);
-    exchange.said.clear();
+    exchange.pay(CAT, DAN, 3);
+    exchange.wait_s(300);
+    exchange.pay(ANN, BEN, 300);
+    exchange.wait_s(300);
+    assert!(
+        matches!(batches(&exchange)[1..], [[claim], [Order { seq: 0, round: 1, mark: None, .. }]] if claim.is_claim())
+    );
+}
 
-    let mut requests = vec![exchange.pay(ANN, DAN, 2), exchange.pay(CAT, DAN, 3)];
-    exchange.wait_s(120);
-    requests.push(exchange.pay(BEN, DAN, 4));
+#[test]
+fn a_restarted_payer_sends_nobodys_batch_round_twice() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    exchange.market = Some(0.7);
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    announce(&mut exchange, VENDOR, 8);
+    exchange.wait_s(1);
+    let requests = [exchange.pay(ANN, DAN, 2), exchange.pay(CAT, DAN, 3)];
     exchange.wait_s(300);
     let payers =
         Vec::from_iter(batches(&exchange).iter().map(|it| Vec::from_iter(it.iter().map(|it| it.payer))));
-    assert_eq!(payers, [vec![CAT], vec![ANN, BEN]]);
-    assert!(requests.into_iter().all(|request| exchange.outcome(request) == Some(Completed)));
+    assert_eq!(payers, [vec![ANN, CAT], vec![ANN]]);
+    assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed); 2]);
+    assert!(crate::dead_witnesses::submissions(&exchange).all(|it| !it.batch.has_two_phases()));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Scope, Stamp, Wire};
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{Memory, PaidFor, Purchase, SaleOpening, mark_as_restored};
@@ -14,7 +14,7 @@ use crate::restarting_handsets::first_disk;
 
 fn anns_order(seq: u32) -> Order {
     let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
-    Order { payer: ANN, seq, deed, mark: None, all_receipted: true }
+    Order::plain(ANN, seq, deed)
 }
 
 fn memo(sale: u16, note: &str) -> Memo {
@@ -52,7 +52,7 @@ fn a_link_opens_only_for_its_payee_beside_its_own_order_and_unaltered() {
     assert_eq!(forged.check(&order, &secret(VENDOR), &charter), None);
     for other in [
         anns_order(4),
-        Order { mark: Some(Mark { random: 1, is_guest: false }), ..order },
+        Order { mark: Some(Mark::new(1)), ..order },
         Order { deed: Deed::Pay { payee: VENDOR, amount: amount(451) }, ..order },
     ] {
         assert_eq!(link.check(&other, &secret(VENDOR), &charter), None);
@@ -146,7 +146,7 @@ fn a_restored_payers_old_certificate_is_not_tied_to_the_new_sale_of_a_blank_till
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.restart_from(handset(ANN), backup);
 
-    let is_new_order = |message: &Message| matches!(message, Message::Submit { submission } if submission.batch.orders[0].seq == 2);
+    let is_new_order = |message: &Message| matches!(message, Message::Submit { submission } if submission.batch.order_of(ANN, 2).is_some());
     exchange.lose(move |_, _, message| is_new_order(message));
     buy(&mut exchange, handset(ANN), 3);
     exchange.wait_s(900);
@@ -303,8 +303,8 @@ fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option
     let sale = open_sale_among(&mut exchange, BEN, is_busy);
     assert_eq!(matches!(sale.0.memory, Memory::ByStamps { until: None, .. }), is_busy);
 
-    let mark = sale.1.is_challenge().then(|| Mark { random: sale.1.in_mark(0), is_guest: false });
-    let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, mark, ..anns_order(0) };
+    let paid_for = if sale.1.is_challenge() { PaidFor::Sale(sale.1) } else { PaidFor::Anything };
+    let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, paid_for, ..anns_order(0) };
     let link = SaleLink::make(&order, &memo(sale.1.0, ""), &secret(ANN), &exchange.charter).unwrap();
     exchange.say(handset(ANN), handset(BEN), Message::Link { order, link, wants_receipt: false });
     let show = exchange.certify_as_ann(order, Stamp::at(exchange.now - stamping));
@@ -511,8 +511,8 @@ fn cheat_two_tills(borne: Option<usize>) -> [Option<bool>; 2] {
     exchange.wait_s(3600);
     let sales = [first_sale, exchange.open_sale(VENDOR)];
     let replacement = exchange.pause(till);
-    let mark = borne.map(|at| Mark { random: sales[at].1.in_mark(0), is_guest: false });
-    let order = Order { mark, ..anns_order(0) };
+    let paid_for = borne.map_or(PaidFor::Anything, |at| PaidFor::Sale(sales[at].1));
+    let order = Order { paid_for, ..anns_order(0) };
     let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
     [(first, sales[0]), (replacement, sales[1])].map(|(handset_in_use, sale)| {
         exchange.resume(handset_in_use);
@@ -537,9 +537,10 @@ fn verdict_on_an_old_mark(random: u32) -> Option<bool> {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     let sale = exchange.open_sale(VENDOR);
-    let order = Order { mark: Some(Mark { random, is_guest: false }), ..anns_order(0) };
+    let order = Order { mark: Some(Mark { is_legacy: true, ..Mark::new(random) }), ..anns_order(0) };
     tell(&mut exchange, order, sale.1.0);
-    let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
+    let show = Message::Show { record: Record::Certificate(crate::cheats::signed_by(&exchange, order, 5)) };
+    exchange.say(handset(ANN), exchange.witnesses(ANN)[0], show.clone());
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(3600);
     exchange.verdict_on(VENDOR, sale, 450)
@@ -800,7 +801,7 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             let till = exchange.wallet(BEN);
             let last = till.takings().pop().unwrap();
             assert_eq!((last.seq, till.is_recovered(&last)), (1, false));
-            assert_eq!(till.linked_orders(BEN)[0].order.mark.is_some(), sale.1.is_challenge());
+            assert_eq!(till.linked_orders(BEN)[0].order.paid_for.sale().is_some(), sale.1.is_challenge());
         }
     }
 }

@@ -216,9 +216,7 @@ fn an_abandoned_payment_that_is_marked_is_finished_too() {
     exchange.pay(ANN, DAN, 1);
     exchange.wait_s(300);
     exchange.switch_on(handset(ANN));
-    exchange.lose(|_, _, it| {
-        matches!(it, Message::Tour { step, .. } if step.prevotes.is_some() && step.tally.votes.len() == 4)
-    });
+    crate::dead_witnesses::stop_payments_at_four_votes(&mut exchange);
     exchange.pay(ANN, VENDOR, 900);
     exchange.wait_s(30);
     exchange.switch_off(handset(ANN));

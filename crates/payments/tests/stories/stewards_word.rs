@@ -40,7 +40,7 @@ pub fn freeze(is_frozen: bool) -> Change {
 }
 
 fn by_ann(seq: u32, deed: Deed) -> Order {
-    Order { payer: ANN, seq, deed, mark: None, all_receipted: true }
+    Order::plain(ANN, seq, deed)
 }
 
 fn pays_ben(seq: u32, hundredths: u64) -> Order {

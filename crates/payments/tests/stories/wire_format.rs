@@ -2,7 +2,9 @@
 
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Charter, MemberId, SEATS, WardId};
-use harrow_ledger::papers::{Batch, Certificate, Deed, Mark, Objections, Order, Reason, Stamp, Tally, Wire};
+use harrow_ledger::papers::{
+    Batch, Certificate, Deed, Mark, Objections, Order, PaidFor, Reason, SaleNumber, Stamp, Tally, Wire,
+};
 use harrow_ledger::rules::Objection;
 
 use crate::exchange::*;
@@ -15,9 +17,9 @@ const DIRECTORY: &str = include_str!("../../../../docs/protocol-example.json");
 
 fn example() -> Certificate {
     let charter = charter();
-    let plain = |payer, seq, deed| Order { payer, seq, deed, mark: None, all_receipted: true };
+    let plain = |payer, seq, deed| Order::plain(payer, seq, deed);
     let pay = |payee, sum| Deed::Pay { payee, amount: amount(sum) };
-    let mark = Some(Mark { random: 0xdead_beef, is_guest: true });
+    let mark = Some(Mark { random: 0xdead_beef, is_guest: true, is_legacy: true });
     let orders = vec![
         plain(ANN, 7, pay(VENDOR, 1250)),
         plain(BEN, 0, pay(VENDOR, 99_999)),
@@ -68,7 +70,7 @@ fn no_flipped_bit_makes_a_certificate_prove_anything_else() {
 }
 
 /// Certificates that between them take every branch of the stored encoding. Their signatures are not real.
-fn assortment(charter: &Charter) -> impl Iterator<Item = Certificate> {
+fn assortment(charter: &Charter, is_extended: bool) -> impl Iterator<Item = Certificate> {
     let mut stream = blake3::Hasher::new().finalize_xof();
     let mut below = move |limit: usize| {
         let mut bytes = [0; 8];
@@ -88,9 +90,25 @@ fn assortment(charter: &Charter) -> impl Iterator<Item = Certificate> {
                     4 => Deed::Void([Reason::Refused, Reason::Released, Reason::Fence][below(3)]),
                     _ => Deed::Heed { amendment: below(size) as u32, limit: sum },
                 };
-                let mark = Mark { random: below(usize::MAX) as u32, is_guest: below(2) == 0 };
+                let is_legacy = !is_extended;
+                let mark = Mark { random: below(usize::MAX) as u32, is_guest: below(2) == 0, is_legacy };
                 let mark = (!is_plain && below(3) == 0).then_some(mark);
-                orders.push(Order { payer, seq, deed, mark, all_receipted: below(2) == 0 });
+                let mut order =
+                    Order { mark, all_receipted: below(2) == 0, ..Order::plain(payer, seq, deed) };
+                if !is_legacy {
+                    order.round = [0, 1, below(1 << 16) as u16][below(3)];
+                    match below(4) {
+                        0 => order.deed = Deed::Claim,
+                        1 if order.payment().is_some() => {
+                            order.paid_for = PaidFor::Sale(SaleNumber(below(1 << 16) as u16))
+                        }
+                        2 if order.payment().is_some() => {
+                            order.paid_for = PaidFor::Refund(below(usize::MAX) as u32)
+                        }
+                        _ => {}
+                    }
+                }
+                orders.push(order);
             }
         }
         let mut tally = Tally { signature: Signature([below(256) as u8; _]), ..Tally::default() };
@@ -104,17 +122,23 @@ fn assortment(charter: &Charter) -> impl Iterator<Item = Certificate> {
     })
 }
 
-/// Tills and their owners hold these bytes for good. If this fails, mend the code and leave the hash alone.
-#[test]
-fn the_stored_encoding_of_certificates_never_changes() {
+fn hash_of_stored(is_extended: bool) -> String {
     let (charter, mut hasher) = (Exchange::with_neighbours(75).charter, blake3::Hasher::new());
-    for certificate in assortment(&charter) {
+    for certificate in assortment(&charter, is_extended) {
         let bytes = certificate.to_stored(&charter);
         assert_eq!(Certificate::from_stored(&bytes, &charter), Ok(certificate));
         hasher.update(&bytes);
     }
-    assert_eq!(
-        hasher.finalize().to_string(),
-        "d2715f3324490279af6cfa66adb804fee0c3b39376439495a22e0f412e98f0f5"
-    );
+    hasher.finalize().to_string()
+}
+
+/// Tills and their owners hold these bytes for good. If this fails, mend the code and leave the hash alone.
+#[test]
+fn the_stored_encoding_of_certificates_never_changes() {
+    assert_eq!(hash_of_stored(false), "d2715f3324490279af6cfa66adb804fee0c3b39376439495a22e0f412e98f0f5");
+}
+
+#[test]
+fn nor_does_that_of_extended_orders() {
+    assert_eq!(hash_of_stored(true), "8ce8d110fa0ac9d01c0ca71a80e2257ece6ecb837fd523ea47adb019242d872b");
 }

@@ -11,7 +11,6 @@ use rand::Rng;
 
 use super::Simulation;
 use crate::mischief::Prank;
-use crate::station::Machine;
 use crate::{Happening, Watcher};
 
 impl<W: Watcher> Simulation<'_, W> {
@@ -122,12 +121,6 @@ impl<W: Watcher> Simulation<'_, W> {
                 }
                 _ => {}
             }
-        }
-        if self.mischief.cheats_split
-            && self.mischief.cheats.contains(&id)
-            && let Some(Machine::Handset(handset)) = &mut self.stations[id.index()].machine
-        {
-            handset.start_splitting();
         }
         self.medium.switch_on(self.now, RadioId(id.0));
         self.drive(id);

@@ -220,7 +220,6 @@ impl Trial {
         let mut scenario = Scenario::found(&draft).expect("the drawer draws sound scenarios");
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
-        mischief.cheats_split = !matches!(hardship, Some(Hardship::Deaths | Hardship::Calamity));
         mischief.is_warm = business != Business::None && hardship.is_none();
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {

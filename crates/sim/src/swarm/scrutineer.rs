@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::{MemberId, QUORUM, RelayId, WardId};
-use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_prevotes, open_votes};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
 use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
@@ -31,8 +31,8 @@ pub struct Scrutineer<'a> {
     certified: BTreeSet<Order>,
     /// Who has written a vote in a chain, which is always of the first round.
     chained: BTreeSet<(RelayId, Order)>,
-    /// Every order that has had a vote or a prevote in the first round.
-    backed: BTreeSet<Order>,
+    /// The round of the latest certified claim at each number.
+    claimed: BTreeMap<(MemberId, Seq), Round>,
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
     /// The digest of each closing that any witness has gone on from.
@@ -50,7 +50,7 @@ impl<'a> Scrutineer<'a> {
             holders: BTreeSet::new(),
             certified: BTreeSet::new(),
             chained: BTreeSet::new(),
-            backed: BTreeSet::new(),
+            claimed: BTreeMap::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
             closings: BTreeMap::new(),
@@ -60,15 +60,11 @@ impl<'a> Scrutineer<'a> {
 
     pub fn coverage(&self) -> Coverage {
         let count = |is_so: fn(&Votes) -> bool| self.votes.values().filter(|votes| is_so(votes)).count();
-        let backed = Vec::from_iter(&self.backed);
         Coverage {
             numbers: self.votes.len(),
             closings: self.closings.len(),
-            split: backed
-                .chunk_by(|a, b| (a.payer, a.seq) == (b.payer, b.seq))
-                .filter(|rivals| rivals.len() > 1)
-                .count(),
-            unlocked: count(|votes| votes.keys().any(|(round, _)| *round > 0)),
+            split: count(|votes| BTreeSet::from_iter(votes.keys().map(|(_, order)| order)).len() > 1),
+            unlocked: count(|votes| votes.keys().any(|(round, order)| *round != order.round)),
             ..Coverage::default()
         }
     }
@@ -107,6 +103,10 @@ impl<'a> Scrutineer<'a> {
             if rivals.len() > 1 {
                 findings.push(self.breach("only one order at a number can ever be certified", payer, seq));
             }
+            let claimed = self.claimed.get(&(payer, seq));
+            if votes.iter().any(|((round, _), voters)| Some(round) < claimed && could_certify(voters)) {
+                findings.push(self.breach("nothing can be certified below a certified claim", payer, seq));
+            }
             let with_quorum = votes.iter().filter(|(_, voters)| voters.len() >= QUORUM);
             let payments = with_quorum.filter_map(|((_, order), _)| order.payment());
             certified.extend(payments.map(|(payee, amount)| (payer, seq, payee, amount)));
@@ -125,8 +125,6 @@ impl<'a> Scrutineer<'a> {
     }
 
     fn read(&mut self, relay: RelayId, written: &Disk) -> Result<(), Damaged> {
-        let backed = open_votes(written)?.into_iter().chain(open_prevotes(written)?);
-        self.backed.extend(backed.filter(|(round, _)| *round == 0).map(|(_, order)| order));
         for (round, order) in open_votes(written)? {
             self.count(relay, round, order);
         }
@@ -135,13 +133,17 @@ impl<'a> Scrutineer<'a> {
         // A witness that sees a number settled in the turn in which it votes writes the certificate, and no lock.
         for certificate in certificates(written)? {
             let Certificate { batch, tally } = &certificate;
+            for (_, claim) in certificate.backed().filter(|(_, it)| it.is_claim()) {
+                let latest = self.claimed.entry((claim.payer, claim.seq)).or_default();
+                *latest = claim.round.max(*latest);
+            }
             for (place, &order) in certificate.certified() {
                 self.holders.insert((relay, order));
                 self.certified.insert(order);
                 for voter in
                     tally.backers(place).iter().map(|seat| self.scenario.charter.ward(batch.ward).seats[seat])
                 {
-                    let was_on_disk = !self.count(voter, batch.round, order)
+                    let was_on_disk = !self.count(voter, batch.round_of(&order), order)
                         || self.holders.contains(&(voter, order))
                         || (batch.round == 0 && self.chained.contains(&(voter, order)));
                     if !was_on_disk && !self.liars.contains(&voter.into()) {

@@ -60,7 +60,7 @@ fn the_desk_fetches_a_bypass_and_does_not_take_its_number_for_a_missing_one() {
     let scenario = scenario([]);
     let charter = &scenario.charter;
     let deed = Deed::Pay { payee: STEWARD, amount: 1.try_into().unwrap() };
-    let orders = vec![Order { payer: BEN, seq: 1, deed, mark: None, all_receipted: true }];
+    let orders = vec![Order::plain(BEN, 1, deed)];
     let batch = Batch { ward: charter.member(BEN).ward, stamp: Stamp(1), round: 0, orders };
     let (mut reports, mut tally) = (Reports::none(BEN, 0), Tally::default());
     for (seat, &relay) in charter.witnesses(BEN).iter().enumerate().take(QUORUM) {

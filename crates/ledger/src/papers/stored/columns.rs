@@ -22,7 +22,7 @@ pub struct Columns {
     /// Payees are counted from this member on, and round again at the capacity. With several markets, counting from the first
     /// made batches a fifth smaller.
     base: u32,
-    /// Whether any order is marked, or is not a payment.
+    /// Whether any order is not a plain payment.
     pub has_rare: bool,
 }
 

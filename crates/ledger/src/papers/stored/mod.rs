@@ -5,6 +5,7 @@
 
 mod columns;
 mod orders;
+mod row;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -14,6 +15,7 @@ use harrow_charter::signature::Signature;
 use harrow_charter::{Charter, SEATS, WardId};
 
 pub(super) use self::columns::Columns;
+pub(super) use self::row::OrderRow;
 use super::{Batch, Certificate, Objections, Order, SignedOrder, Stamp, Tally, listed};
 use crate::rules::Objection;
 

@@ -4,17 +4,24 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Amount, Charter, MemberId};
 
 use super::Columns;
-use crate::papers::{Deed, Mark, Order, Reason};
+use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SaleNumber};
 
 /// Prices are mostly round, so an amount is written as digits times one of these, the commonest first. Beside each is
 /// the order of its digits' code.
 const SCALES: [(u64, u32); 3] = [(10, 6), (100, 3), (1, 9)];
 const REASONS: [Reason; 3] = [Reason::Refused, Reason::Released, Reason::Fence];
 
+/// The kinds of extended order, the commonest first.
+const PAYS: u64 = 0;
+const PAYS_SALE: u64 = 1;
+const CLAIMS: u64 = 2;
+const REFUNDS: u64 = 3;
+const PAYS_NOTHING: u64 = 4;
+
 impl Order {
-    /// Whether it is an unmarked payment, as nearly all are.
+    /// Whether it is a payment with no optional field, as nearly all are.
     pub(super) fn is_plain(&self) -> bool {
-        self.payment().is_some() && self.mark.is_none()
+        self.payment().is_some() && self.mark.is_none() && !self.is_extended()
     }
 
     pub(in crate::papers) fn emit_after_payer(&self, to: &mut Writer, columns: Columns, charter: &Charter) {
@@ -23,15 +30,14 @@ impl Order {
         if columns.has_rare {
             to.flag(self.is_plain());
         }
-        if !self.is_plain() {
-            to.flag(self.mark.is_some());
-            if let Some(mark) = self.mark {
-                to.flag(mark.is_guest);
-                to.fixed(mark.random.into(), 32);
-            }
+        if self.is_extended() {
+            self.emit_extension(to);
+        } else if !self.is_plain() {
+            emit_mark(to, self.mark);
             to.flag(self.payment().is_some());
         }
         match self.deed {
+            Deed::Claim => {}
             Deed::Void(reason) => to.index(reason as usize, REASONS.len() + 1),
             Deed::Heed { amendment, limit } => {
                 to.index(REASONS.len(), REASONS.len() + 1);
@@ -45,6 +51,27 @@ impl Order {
         }
     }
 
+    /// It begins as would an unmarked payment that is not plain, which no release has written.
+    fn emit_extension(&self, to: &mut Writer) {
+        emit_mark(to, None);
+        to.flag(true);
+        to.number(self.round.into(), 0);
+        emit_mark(to, self.mark);
+        match (self.deed, self.paid_for) {
+            (Deed::Pay { .. }, PaidFor::Anything) => to.number(PAYS, 0),
+            (Deed::Pay { .. }, PaidFor::Sale(sale)) => {
+                to.number(PAYS_SALE, 0);
+                to.fixed(sale.0.into(), u16::BITS);
+            }
+            (Deed::Pay { .. }, PaidFor::Refund(seq)) => {
+                to.number(REFUNDS, 0);
+                to.number(seq.into(), 5);
+            }
+            (Deed::Claim, _) => to.number(CLAIMS, 0),
+            (Deed::Void(_) | Deed::Heed { .. }, _) => to.number(PAYS_NOTHING, 0),
+        }
+    }
+
     pub(in crate::papers) fn parse_after_payer(
         from: &mut Reader,
         payer: MemberId,
@@ -52,22 +79,48 @@ impl Order {
         charter: &Charter,
     ) -> Result<Self, Malformed> {
         let (seq, all_receipted) = (from.ladder(columns.seq)?, from.flag()?);
-        let (mut mark, mut pays) = (None, true);
+        let (mut mark, mut round, mut kind) = (None, 0, PAYS);
         if columns.has_rare && !from.flag()? {
-            if from.flag()? {
-                mark = Some(Mark { is_guest: from.flag()?, random: from.fixed(32)? as u32 });
+            mark = parse_mark(from, true)?;
+            if !from.flag()? {
+                kind = PAYS_NOTHING;
+            } else if mark.is_none() {
+                (round, mark, kind) = (from.small(0)?, parse_mark(from, false)?, from.number(0)?);
             }
-            pays = from.flag()?;
         }
-        let deed = if pays {
-            Deed::Pay { payee: columns.parse_payee(from, charter)?, amount: parse_amount(from)? }
-        } else if let Some(&reason) = REASONS.get(from.index(REASONS.len() + 1)?) {
-            Deed::Void(reason)
-        } else {
-            Deed::Heed { amendment: from.small(4)?, limit: from.small(12)? }
+        let paid_for = match kind {
+            PAYS_SALE => PaidFor::Sale(SaleNumber(from.fixed(u16::BITS)? as u16)),
+            REFUNDS => PaidFor::Refund(from.small(5)?),
+            _ => PaidFor::Anything,
         };
-        Ok(Self { payer, seq, deed, mark, all_receipted })
+        let deed = match kind {
+            PAYS | PAYS_SALE | REFUNDS => {
+                Deed::Pay { payee: columns.parse_payee(from, charter)?, amount: parse_amount(from)? }
+            }
+            CLAIMS => Deed::Claim,
+            PAYS_NOTHING => match REASONS.get(from.index(REASONS.len() + 1)?) {
+                Some(&reason) => Deed::Void(reason),
+                None => Deed::Heed { amendment: from.small(4)?, limit: from.small(12)? },
+            },
+            _ => return Err(Malformed),
+        };
+        Ok(Self { payer, seq, deed, mark, all_receipted, round, paid_for })
     }
+}
+
+fn emit_mark(to: &mut Writer, mark: Option<Mark>) {
+    to.flag(mark.is_some());
+    if let Some(mark) = mark {
+        to.flag(mark.is_guest);
+        to.fixed(mark.random.into(), 32);
+    }
+}
+
+fn parse_mark(from: &mut Reader, is_legacy: bool) -> Result<Option<Mark>, Malformed> {
+    let is_marked = from.flag()?;
+    is_marked
+        .then(|| Ok(Mark { is_guest: from.flag()?, random: from.fixed(32)? as u32, is_legacy }))
+        .transpose()
 }
 
 fn emit_amount(to: &mut Writer, amount: Amount) {

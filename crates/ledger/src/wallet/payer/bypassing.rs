@@ -13,7 +13,7 @@ use harrow_charter::MemberId;
 
 use super::{Account, Payer};
 use crate::papers::{Bypass, Order};
-use crate::wallet::{Context, Stage};
+use crate::wallet::{Binding, Context, Epoch, Keyed, Stage};
 
 /// Each account's latest, for witnesses that missed it.
 const BYPASSES: Table<MemberId, Bypass> = Table::new(0x4b);
@@ -45,10 +45,15 @@ impl Payer {
             return None;
         }
         let mut bypassed = Bypassed::default();
+        let may_begin_epoch = bypass.undecided().iter().any(|order| order.round > 0);
+        let mut epoch = if may_begin_epoch { Epoch::Unknown } else { self.account.epoch };
         for order in bypass.undecided() {
             let request = self.request_for(&order).map(|(it, _)| it).or_else(|| traced_as(self, &order));
             bypassed.requests.extend(request);
-            if request.is_none() {
+            if request.is_some() {
+                // An order that was chained to this one may yet be finished.
+                epoch = self.account.epoch.after(&order);
+            } else {
                 bypassed.other_payees.extend(order.payment().map(|(payee, _)| payee));
                 self.lapse_look_alikes(cx, &order);
             }
@@ -56,22 +61,22 @@ impl Payer {
         // A request whose order may have a certificate is never signed again.
         bypassed.requests.iter().for_each(|&request| self.move_unended(cx, request, Stage::Lapsing));
         BYPASSES.put(cx.writes, &self.member, bypass);
-        (self.is_sole_signer, self.bypass) = (false, Some(bypass.clone()));
+        (self.held, self.bypass) = (None, Some(bypass.clone()));
         let account = Account {
             next: self.account.next + 1,
             spent: self.account.spent + bypass.held(),
-            // An unmarked order that was chained to the member's own is still known by its turn.
             last_was_foreign: bypassed.requests.is_empty(),
             must_read_first: true,
+            epoch,
             ..Account::default()
         };
         self.move_on(cx, account);
         Some(bypassed)
     }
 
-    /// For an order that this device does not know, and that was or may have been finished in a later round.
-    /// An unmarked order is known only by its turn. But one that was chained to an undecided order is finished even if that
-    /// loses its number, and then it is out of turn. So it may stand for any request with its payee and sum.
+    /// For an order that this device does not know. One that was chained to an undecided order is finished even if that
+    /// loses its number, and the history then gives it the wrong epoch. So in an account that can have been bypassed, an
+    /// order with no id may stand for any request with its number, payee and sum.
     pub(super) fn lapse_look_alikes(&mut self, cx: &mut Context, order: &Order) {
         if order.mark.is_some()
             || order.payment().is_none()
@@ -79,7 +84,11 @@ impl Payer {
         {
             return;
         }
-        let alike = self.payments.line().filter(|(_, keyed)| !keyed.must_mark && keyed.fits(order));
+        let may_be_there = |keyed: &Keyed| match keyed.binding {
+            Binding::Slot(_, seq) => seq == order.seq,
+            binding => binding == Binding::LegacyTurn,
+        };
+        let alike = self.payments.line().filter(|(_, keyed)| may_be_there(keyed) && keyed.fits(order));
         for request in Vec::from_iter(alike.map(|(request, _)| request)) {
             self.payments.move_to(cx, request, Stage::Lapsing);
         }

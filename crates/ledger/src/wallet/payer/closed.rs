@@ -10,7 +10,7 @@ use harrow_charter::Charter;
 use super::{Account, Payer};
 use crate::papers::{Certificate, Statement, Verified};
 use crate::rules::Seq;
-use crate::wallet::{Context, Keyed, Stage};
+use crate::wallet::{Context, Epoch, Keyed, Stage};
 
 /// A number to go on from, and all that was paid before it, as five witnesses have stated them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,10 +44,18 @@ impl Payer {
     pub fn skip_to(&mut self, cx: &mut Context, to: Resumption) {
         let (next, spent) = (to.next, to.spent).max((self.account.next, self.account.spent));
         if next > self.account.next || self.account.signed.is_none() {
-            (self.is_blank, self.is_sole_signer) = (false, false);
+            (self.is_blank, self.held) = (false, None);
+            let epoch = if next > self.account.next { Epoch::Unknown } else { self.account.epoch };
             self.move_on(
                 cx,
-                Account { next, spent, last_was_foreign: true, must_read_first: true, ..Account::default() },
+                Account {
+                    next,
+                    spent,
+                    last_was_foreign: true,
+                    must_read_first: true,
+                    epoch,
+                    ..Account::default()
+                },
             );
         }
     }

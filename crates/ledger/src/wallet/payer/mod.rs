@@ -1,20 +1,17 @@
 //! One member's account, as their device walks along it one number at a time.
 //!
-//! The device may be an old backup, or one of several with the key, and cannot tell. Five rules make that harmless:
+//! The device may be an old backup, or one of several with the key, and cannot tell. Four rules make that harmless:
 //!
 //! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
 //!   the ward answers with the certificate, and the device moves on by one (`settling.rs`).
-//! - It leaves an order unmarked, or chains one on, only if the number before is settled by an order that it has made since its
-//!   start. So at each number one device at most does, and all others' orders need a clearance, which cannot split the votes
-//!   (`signing.rs`).
-//! - When it knows that it replaces another handset or a forgotten life, it reads before it writes: it
-//!   opens a round and hears five reports. Any other device does that only when the ward objects (`rounds.rs`).
+//! - It chooses an order for a direct round only while it holds an [`Epoch`], which takes a certified claim after every start
+//!   (`claiming.rs`). So no two devices split such a round.
+//! - If the ward is locked on something else, it opens a later round and hears five reports (`rounds.rs`).
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
-//!   mark. So a backup that brings the request back also finds out what became of it.
-//! - After every start it marks its orders until one of them is settled. Nothing that it signed before and has
-//!   forgotten can be certified after that. With nothing to pay, it can sign a *fence* to that end.
+//!   id. So a backup that brings the request back also finds out what became of it.
 
 mod bypassing;
+mod claiming;
 mod closed;
 mod rivals;
 mod rounds;
@@ -42,7 +39,7 @@ pub use self::signing::Verdict;
 pub use self::terms::{Inquiry, TakingsBounds};
 use super::payments::{Means, Payments, Stage};
 use super::receipts::ReceiptTags;
-use super::{Context, Deliveries, Outcome, Purchase, Receipted};
+use super::{Binding, Context, Deliveries, Epoch, Outcome, Purchase, Receipted};
 use crate::papers::{Bypass, Certificate, Nonce, Order, Record};
 use crate::rules::{Round, Seq};
 
@@ -55,16 +52,20 @@ pub struct Account {
     pub spent: i128,
     /// Whether some other device, or forgotten life, signed the last order.
     pub last_was_foreign: bool,
-    /// Whether the witnesses may hold an order at `next` that this device does not know of.
+    /// The disk is blank or restored, or has met an order that it did not know, and has not caught up since.
     pub must_read_first: bool,
     /// The certificate of the number before `next`, for witnesses that missed it.
     pub last: Option<Certificate>,
-    /// What this device signed at `next` for the first round.
+    /// What this device signed at `next`.
     pub signed: Option<Order>,
     /// And at the numbers after that, for the next payments in line, to go in the same batch.
     pub ahead: Vec<Order>,
-    /// The last round that it has opened or signed in at `next`.
+    /// The last round that it has claimed or opened at `next`.
     pub round: Round,
+    /// That of the order before `next`.
+    pub epoch: Epoch,
+    /// The certificate of its last claim at `next`, for witnesses that missed it.
+    pub claimed: Option<Certificate>,
 }
 
 impl Account {
@@ -75,7 +76,7 @@ impl Account {
 }
 
 /// Sets up the first handset of a member who has never had one. It is then like a backup from the day that the
-/// account was opened, and is trusted no further. Without this a handset is blank, and reads before it writes.
+/// account was opened, and is trusted no further. Without this a handset is blank, and takes the account over.
 pub fn open_account(member: MemberId, writes: &mut Writes) {
     ACCOUNTS.put(writes, &member, &Account::default());
 }
@@ -101,10 +102,14 @@ pub struct Payer {
     rivals: Rivals,
     /// A blank device asks its ward where to resume, rather than walk from the first number. It signs nothing until then.
     is_blank: bool,
-    /// No order that was marked since the start has been settled.
+    /// Nothing has shown, since the start, that the disk lacks none of the account's orders.
     is_unfenced: bool,
-    /// The number before `next` was settled by an order that no other device or life can take for its own.
-    is_sole_signer: bool,
+    /// The claim that awaits its certificate.
+    claim: Option<Order>,
+    /// The epoch that this run holds. It is never saved, so no copy of the disk can hold it too.
+    held: Option<Epoch>,
+    /// Requests may have been bound to the numbers of that epoch before this one.
+    bound_until: Seq,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
     /// Whether a signed order has been given out since the start.
@@ -126,7 +131,7 @@ impl Payer {
         let saved = ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.remove(&member);
         let payments = Payments::load(member, disk)?;
         let bypass = bypassing::load_bypass(member, disk)?;
-        let last = saved.iter().flat_map(|it| &it.last);
+        let last = saved.iter().flat_map(|it| it.last.iter().chain(&it.claimed));
         let mut shown =
             last.flat_map(|it| it.batch.orders.clone()).chain(bypass.iter().flat_map(Bypass::voted));
         if payments.oldest_first().iter().any(|(_, keyed)| !cx.charter.is_member(keyed.purchase.payee))
@@ -153,7 +158,9 @@ impl Payer {
             inquiry: Inquiry::default(),
             rivals,
             is_unfenced: is_restart,
-            is_sole_signer: !is_restart,
+            claim: None,
+            held: (!is_restart).then_some(Epoch::First),
+            bound_until: 0,
             fence_mark: None,
             has_ordered: false,
             is_retired: false,
@@ -190,10 +197,10 @@ impl Payer {
         let is_refused = self.is_surely_refused(purchase.payee, purchase.amount.into(), takings, cx.charter)
             && self.seek_terms_for(self.payments.count(), cx.charter);
         let mark = self.draw_mark(cx);
-        let must_mark = self.is_guest || self.is_unfenced || awaits_fence;
+        let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
         let means =
             Means { funds: self.credit_limit(cx.charter) + takings.at_least, edition: cx.charter.edition() };
-        self.payments.key_in(cx, request, purchase, mark, must_mark, means);
+        self.payments.key_in(cx, request, purchase, mark, binding, means);
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {
             self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));
@@ -256,11 +263,12 @@ impl Payer {
         &self.deliveries
     }
 
-    /// What shows a witness that the number before the open one is over.
-    pub fn last_record(&self) -> Option<Record> {
+    /// What shows a witness that the number before the open one is over, and that this device has claimed the open one.
+    pub fn last_records(&self) -> impl Iterator<Item = Record> + use<> {
         let bypass =
             || self.bypass.clone().filter(|it| it.0.seq + 1 == self.account.next).map(Record::Bypass);
-        self.account.last.clone().map(Record::Certificate).or_else(bypass)
+        let last = self.account.last.clone().map(Record::Certificate).or_else(bypass);
+        last.into_iter().chain(self.account.claimed.clone().map(Record::Certificate))
     }
 
     pub fn is_blank(&self) -> bool {

@@ -1,5 +1,5 @@
-//! Whether the device knows that it is behind the account, as every replacement does. It then says so in its marks, which
-//! make its orders *takeovers*, and it reads before it writes.
+//! Whether the device knows that it is behind the account, as every replacement does. It then says so in its orders' ids,
+//! which makes them *takeovers*.
 
 use alloc::collections::BTreeMap;
 
@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use crate::papers::{Mark, Order};
-use crate::rules::Round;
 use crate::wallet::{Context, Keyed, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
@@ -42,31 +41,25 @@ impl Rivals {
 /// An order that one of the member's own handsets made, and this one does not know.
 #[derive(Clone, Copy)]
 pub struct Rival {
-    /// It is a replacement's first.
+    /// That handset knew that it was behind.
     pub takes_over: bool,
+    /// It has ended this device's epoch, and so is from no forgotten life.
+    pub ends_epoch: bool,
     /// The requests before this place in line were keyed in before the device knew that it was behind.
     pub behind_from: usize,
-}
-
-/// Whether the member's own handset signed the order while it knew that it was behind.
-pub(super) fn is_takeover(order: &Order) -> bool {
-    order.mark.is_some_and(Mark::takes_over)
 }
 
 impl Payer {
     pub(super) fn draw_mark(&self, cx: &mut Context) -> u32 {
         let random: u32 = cx.dice.random();
-        if self.rivals.behind_from.is_some() { random | Mark::KEPT } else { random & !Mark::KEPT }
+        if self.is_behind() { random | Mark::KEPT } else { random & !Mark::KEPT }
     }
 
-    /// Whether the number before was settled by a takeover of this device's own. A lost handset meets that one first.
-    pub(super) fn has_taken_over(&self) -> bool {
-        self.has_ordered
-            && !self.account.last_was_foreign
-            && self.account.last_order(self.member).is_some_and(is_takeover)
+    pub(super) fn is_behind(&self) -> bool {
+        self.rivals.behind_from.is_some()
     }
 
-    /// An order that was marked since the start has been settled.
+    /// An order whose id was drawn since the start has been settled.
     pub(super) fn note_caught_up(&mut self, cx: &mut Context) {
         self.is_unfenced = false;
         if self.rivals.behind_from.take().is_some() {
@@ -74,23 +67,17 @@ impl Payer {
         }
     }
 
-    /// The open number has been settled in this round by an order that this device does not know.
-    pub(super) fn meet_foreign_order(
-        &mut self,
-        cx: &mut Context,
-        order: &Order,
-        round: Round,
-    ) -> Option<Rival> {
+    /// The open number has been settled by an order that this device does not know.
+    pub(super) fn meet_foreign_order(&mut self, cx: &mut Context, order: &Order) -> Option<Rival> {
         // A guest works beside the member's own handset, and replaces nothing.
         if self.is_guest || order.is_from_guest() {
             return None;
         }
         let behind_from = self.rivals.behind_from.replace(0).unwrap_or(usize::MAX);
-        // A replacement reads before it writes, so its first order is in a later round.
-        let takes_over = round > 0 && is_takeover(order);
+        let takes_over = order.mark.is_some_and(Mark::takes_over);
         self.rivals.may_exist |= takes_over;
         RIVALS.put(cx.writes, &self.member, &self.rivals);
-        Some(Rival { takes_over, behind_from })
+        Some(Rival { takes_over, ends_epoch: self.held.is_some(), behind_from })
     }
 
     /// There is some other sign that another of the member's handsets is in use.

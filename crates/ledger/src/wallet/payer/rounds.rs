@@ -1,4 +1,4 @@
-//! Putting the chosen order to the witnesses: in the first round, or by unlocking the number. These are the only places
+//! Putting the chosen order to the witnesses: in its direct round, or by unlocking the number. These are the only places
 //! where the member's key signs.
 
 use alloc::boxed::Box;
@@ -7,15 +7,15 @@ use harrow_charter::Charter;
 use rand::Rng;
 
 use super::Payer;
-use super::rivals::is_takeover;
 use crate::papers::{Certificate, Opening, Order, Reports, SignedOrder, Stamp, Submission, Verified};
 use crate::rules::{LAST_ROUND, Objection};
+use crate::wallet::proposer::is_direct;
 use crate::wallet::{Context, Proposer, Step};
 
 /// What the open number needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// Five votes for this order in the first round: see [`Payer::offer`].
+    /// Five votes for this claim, or for this order in its direct round: see [`Payer::offer`].
     Certify(Order),
     /// A later round: see [`Payer::open_round`].
     Unlock,
@@ -23,7 +23,7 @@ pub enum Need {
 
 /// At one number it never goes back from unlocking.
 pub(super) enum Phase {
-    FirstRound,
+    Direct,
     /// With a proposer once a round has been opened.
     Unlocking(Option<Box<Proposer>>),
 }
@@ -35,45 +35,33 @@ impl Phase {
 }
 
 impl Payer {
-    /// The first call at a number decides whether the first round is tried at all.
+    /// The first call for an order decides whether its direct round is tried at all. An order from before the start is
+    /// sent again as it is: it was saved before it was sent, so it is the only one in its round.
     pub fn poll_need(&mut self) -> Option<Need> {
-        let order = self.account.signed?;
-        if self.phase.is_none() {
-            // A marked order needs a clearance, so it splits no votes, and draws an objection if the ward is locked on another.
-            let reads_first = self.account.must_read_first && is_takeover(&order) && !self.has_taken_over();
-            let must_unlock = self.account.round > 0 || self.wish() != Some(order) || reads_first;
-            self.phase = Some(if must_unlock { Phase::Unlocking(None) } else { Phase::FirstRound });
+        let order = self.in_hand()?;
+        if self.phase.is_none() && !order.is_claim() {
+            let is_direct = is_direct(&(self.account.round, order)) && self.wish() == Some(order);
+            self.phase = Some(if is_direct { Phase::Direct } else { Phase::Unlocking(None) });
         }
         Some(if self.is_unlocking() { Need::Unlock } else { Need::Certify(order) })
     }
 
-    /// The chosen orders under the member's signature for the first round, unless the number has to be unlocked.
+    /// The claim or the chosen orders under the member's signature, unless the number has to be unlocked.
     pub fn offer(&mut self, charter: &Charter) -> Option<SignedOrder> {
         let Need::Certify(order) = self.poll_need()? else { return None };
-        self.has_ordered = true;
+        self.has_ordered |= !order.is_claim();
         Some(order.sign_with(&self.account.ahead, &self.secret, charter))
     }
 
-    /// A witness's word suggests that the ward holds an order which this device does not know of. It needs no proof, since
-    /// it only makes the device more careful.
-    pub fn suspect_unknown_order(&mut self) {
-        self.account.must_read_first = true;
-    }
-
-    /// For fault tests: sign for the first round unseen, as a cheat who wants a split would.
-    #[cfg(feature = "lying")]
-    pub fn skip_reading(&mut self) {
-        self.account.must_read_first = false;
-    }
-
-    /// Votes that do not settle the open number. If any witness is locked, only a later round can.
+    /// Votes that do not certify what is in hand. If any witness is locked, only a later round can settle the number.
     pub fn hear_objections(&mut self, votes: Verified<&Certificate>) {
-        let Some((place, _)) = votes.order_of(self.member, self.account.next) else { return };
-        let is_locked = votes.tally.objections_to(place).any(|it| it == Objection::Locked);
-        match self.phase.as_mut().filter(|_| is_locked) {
-            Some(Phase::Unlocking(Some(proposer))) => proposer.hear_locked(votes.batch.round),
-            Some(phase) => *phase = Phase::Unlocking(None),
-            None => {}
+        let Some((place, _)) = votes.batch.entry_of(self.member, self.account.next) else { return };
+        if self.in_hand().is_none() || votes.tally.objections_to(place).all(|it| it != Objection::Locked) {
+            return;
+        }
+        match self.phase.as_mut().and_then(Phase::proposer) {
+            Some(proposer) => proposer.hear_locked(votes.batch.round),
+            None => (self.phase, self.claim) = (Some(Phase::Unlocking(None)), None),
         }
     }
 

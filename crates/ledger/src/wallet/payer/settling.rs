@@ -4,7 +4,7 @@ use harrow_base::RequestId;
 
 use super::{Account, Payer, Rival};
 use crate::papers::{Certificate, Deed, Order, Reason, Verified};
-use crate::wallet::{Context, Keyed};
+use crate::wallet::{Binding, Context, Epoch, Keyed};
 
 /// How a number was settled.
 #[derive(Clone, Copy)]
@@ -34,19 +34,17 @@ impl Payer {
         let bears_fence_mark = order.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
         let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
         let is_foreign = known.is_none() && !is_own_fence;
-        // Another copy may have let it pass an older request. To a backup that holds only that one, it is foreign.
-        let is_in_turn = request.is_none() || self.payments.oldest_in_line().unzip().0 == request;
-        self.is_sole_signer = is_fresh && is_in_turn && (order.mark.is_some() || self.is_sole_signer);
+        let keeps_epoch = [self.account.signed, self.wish()].contains(&Some(order));
 
         self.note_heeded(cx, &order);
-        if is_foreign && certificate.batch.round > 0 {
+        if is_foreign {
             self.lapse_look_alikes(cx, &order);
         }
-        let rival =
-            if is_foreign { self.meet_foreign_order(cx, &order, certificate.batch.round) } else { None };
+        let rival = if is_foreign { self.meet_foreign_order(cx, &order) } else { None };
         if !is_foreign && is_fresh && order.mark.is_some() {
             self.note_caught_up(cx);
         }
+        self.held = self.held.filter(|_| keeps_epoch);
         self.conclude(cx, request, order, &certificate);
 
         // What was signed ahead was signed on condition of this order, and lapses if another took its number.
@@ -61,6 +59,8 @@ impl Payer {
             signed: (!ahead.is_empty()).then(|| ahead.remove(0)),
             ahead,
             round: 0,
+            epoch: self.account.epoch.after(&order),
+            claimed: None,
         };
         self.move_on(cx, account);
         Some(Settled { order, request, is_fresh, is_foreign, rival })
@@ -68,19 +68,18 @@ impl Payer {
 
     /// The request that a certified order stands for, if it is one that this device knows.
     pub(super) fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
-        match order.mark {
-            Some(mark) => {
-                let mut pending = self.payments.line().chain(self.payments.lapsing());
-                pending.find(|(_, it)| mark.names(it.mark) && it.fits(order) || it.is_lapsed_by(order))
-            }
-            // Only a device that signed the order before, and has not restarted since, leaves one unmarked.
-            None => self.payments.oldest_in_line().filter(|(_, keyed)| {
-                order.payment().is_some()
-                    && keyed.fits(order)
-                    && !keyed.must_mark
-                    && !self.account.last_was_foreign
-            }),
+        let mut pending = self.payments.line().chain(self.payments.lapsing());
+        if let Some(mark) = order.mark {
+            return pending.find(|(_, it)| mark.names(it.mark) && it.fits(order) || it.is_lapsed_by(order));
         }
+        let epoch = self.account.epoch.after(order);
+        let bound = pending.find(|(_, it)| it.binding == Binding::Slot(epoch, order.seq));
+        // An earlier release left the id out only if it had signed the order before, and then took requests in turn.
+        let is_in_turn = epoch == Epoch::First && !self.account.last_was_foreign;
+        let in_turn = || {
+            self.payments.oldest_in_line().filter(|(_, it)| is_in_turn && it.binding == Binding::LegacyTurn)
+        };
+        bound.or_else(in_turn).filter(|(_, it)| order.payment().is_some() && it.fits(order))
     }
 
     /// Ends the request by this certified order, and owes a payment's certificate to its payee.
@@ -103,7 +102,7 @@ impl Payer {
 
     /// Leaves the open number behind.
     pub(super) fn move_on(&mut self, cx: &mut Context, account: Account) {
-        (self.account, self.phase) = (account, None);
+        (self.account, self.phase, self.claim) = (account, None, None);
         self.save(cx);
     }
 }

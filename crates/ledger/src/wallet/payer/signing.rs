@@ -5,9 +5,9 @@ use harrow_base::RequestId;
 use harrow_charter::Charter;
 
 use super::{Payer, TakingsBounds};
-use crate::papers::{Deed, Mark, Order, Reason, SignedOrder};
+use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SignedOrder};
 use crate::rules::Seq;
-use crate::wallet::{Context, Keyed, Notice, Purchase};
+use crate::wallet::{Binding, Context, Keyed, Notice, Purchase};
 
 /// What is to become of a request, or what must be learnt first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,11 +27,9 @@ impl Payer {
     /// The request whose turn it is, at the open number or chained on behind what is signed there.
     pub fn next_to_sign(&self) -> Option<(RequestId, &Keyed)> {
         let may_chain = |first: Order| {
-            // A request from before the start may be on another copy of this disk, which would chain other orders to it.
-            let is_fresh = self.payments.first_in_line().is_some_and(|(_, it)| self.payments.is_fresh(it));
-            first.is_for_request() && is_fresh && self.account.ahead.len() < SignedOrder::AHEAD_MAX
+            first.is_for_request() && self.held.is_some() && self.account.ahead.len() < SignedOrder::AHEAD_MAX
         };
-        let may_sign = !self.is_blank
+        let may_sign = !self.lacks_epoch()
             && self.payments.lapsing().next().is_none()
             && self.account.signed.is_none_or(may_chain);
         self.payments.line().nth(self.chain().count()).filter(|_| may_sign)
@@ -66,18 +64,23 @@ impl Payer {
             Verdict::AwaitTerms | Verdict::AwaitTakings => return None,
         };
         let is_payment = matches!(deed, Deed::Pay { .. });
-        let may_have_rival = self.account.signed.map_or(!self.is_sole_signer, |first| first.mark.is_some());
-        let is_marked = !is_payment || self.payments.needs_mark(keyed) || may_have_rival;
-        let order = self.append(cx, deed, is_marked.then_some(self.mark_for(keyed).random));
+        let slot = self.held.map(|epoch| Binding::Slot(epoch, self.next_free()));
+        let id = (!is_payment || slot != Some(keyed.binding)).then(|| self.mark_for(keyed).random);
+        let paid_for = match keyed.purchase.paid_for {
+            PaidFor::Sale(sale) if !sale.is_challenge() => PaidFor::Anything,
+            _ if !is_payment => PaidFor::Anything,
+            named => named,
+        };
+        let order = self.append(cx, deed, id, paid_for);
         cx.notices.extend(is_payment.then_some(Notice::Signed { request, seq: order.seq }));
         Some(order)
     }
 
     /// Chooses the void that records a request's lapse, if one is owed. No request is signed before it.
     pub fn sign_lapse(&mut self, cx: &mut Context) -> Option<Order> {
-        let (_, keyed) = self.payments.lapsing().next().filter(|_| self.is_open_number_free())?;
+        let (_, keyed) = self.payments.lapsing().next().filter(|_| self.may_begin_chain())?;
         let mark = keyed.lapse_mark() | self.mark_for(keyed).random & Mark::KEPT;
-        Some(self.append(cx, Deed::Void(Reason::Released), Some(mark)))
+        Some(self.append(cx, Deed::Void(Reason::Released), Some(mark), PaidFor::Anything))
     }
 
     /// Chooses a fence, if the open number is free and no request waits for it.
@@ -92,20 +95,34 @@ impl Payer {
     }
 
     fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
-        (self.is_open_number_free() && self.payments.first_in_line().is_none()).then(|| {
+        (self.may_begin_chain() && self.payments.first_in_line().is_none()).then(|| {
             self.fence_mark = Some(self.draw_mark(cx));
-            self.append(cx, deed, self.fence_mark)
+            self.append(cx, deed, self.fence_mark, PaidFor::Anything)
         })
     }
 
-    fn append(&mut self, cx: &mut Context, deed: Deed, mark: Option<u32>) -> Order {
-        let place = self.chain().count();
+    fn may_begin_chain(&self) -> bool {
+        self.is_open_number_free() && !self.lacks_epoch()
+    }
+
+    fn next_free(&self) -> Seq {
+        self.account.next + self.chain().count() as Seq
+    }
+
+    fn append(&mut self, cx: &mut Context, deed: Deed, id: Option<u32>, paid_for: PaidFor) -> Order {
+        assert!(
+            self.held.is_some() || self.account.round > 0,
+            "only an epoch's holder signs in a direct round"
+        );
+        let seq = self.next_free();
         let order = Order {
             payer: self.member,
-            seq: self.account.next + place as Seq,
+            seq,
             deed,
-            mark: mark.map(|random| Mark { random, is_guest: self.is_guest }),
-            all_receipted: place == 0 && !self.is_guest && self.deliveries.are_receipted(),
+            mark: id.map(|random| self.mark(random)),
+            all_receipted: seq == self.account.next && !self.is_guest && self.deliveries.are_receipted(),
+            round: self.held.map_or(0, |epoch| epoch.round_at(seq)),
+            paid_for,
         };
         match self.account.signed {
             None => self.account.signed = Some(order),
@@ -123,17 +140,23 @@ impl Payer {
     }
 
     pub fn is_open_number_free(&self) -> bool {
-        !self.is_blank && self.account.signed.is_none()
+        !self.is_blank && self.in_hand().is_none()
+    }
+
+    /// The claim or the order that the device is putting forward at the open number.
+    pub fn in_hand(&self) -> Option<Order> {
+        self.claim.or(self.account.signed)
+    }
+
+    pub(super) fn mark(&self, random: u32) -> Mark {
+        Mark { is_guest: self.is_guest, ..Mark::new(random) }
     }
 
     /// The run in which a guest's request was keyed in may still be going on another device, and must be able to tell
     /// from the closed books that this one has ended it.
     pub fn mark_for(&self, keyed: &Keyed) -> Mark {
         let is_inherited = self.is_guest && !self.payments.is_fresh(keyed);
-        Mark {
-            random: if is_inherited { keyed.mark | Mark::KEPT } else { keyed.mark },
-            is_guest: self.is_guest,
-        }
+        self.mark(if is_inherited { keyed.mark | Mark::KEPT } else { keyed.mark })
     }
 
     /// The orders that are signed, from the open number on.
@@ -159,7 +182,7 @@ impl Payer {
         Some(stopped.map_or(signed, |(_, keyed)| {
             let mark = Some(self.mark_for(keyed));
             let reason = if keyed.wants_release { Reason::Released } else { Reason::Refused };
-            Order { deed: Deed::Void(reason), mark, ..signed }
+            Order { deed: Deed::Void(reason), mark, paid_for: PaidFor::Anything, ..signed }
         }))
     }
 }

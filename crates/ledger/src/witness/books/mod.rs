@@ -14,7 +14,7 @@ use self::bypasses::Bypassed;
 pub use self::totals::CLOSED;
 use super::Position;
 use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp};
-use crate::rules::{Seq, Standing};
+use crate::rules::{Round, Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
 
@@ -52,6 +52,8 @@ pub struct Books {
     /// A payment is known by its payer and number, however many certificates hold it.
     settled: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
     bypassed: BTreeMap<(MemberId, Seq), Bypassed>,
+    /// The latest certified claim at each number of the ward's own accounts.
+    claims: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
     accounts: BTreeMap<MemberId, Account>,
     takings: BTreeMap<(MemberId, WardId), Takings>,
     latest_takings: BTreeMap<MemberId, Vec<RecordKey>>,
@@ -72,7 +74,7 @@ impl Books {
     pub fn is_concerned(&self, record: &Record, charter: &Charter) -> bool {
         let is_ours = |member| charter.member(member).ward == self.ward;
         match record {
-            Record::Certificate(certificate) => certificate.certified().any(|(_, order)| {
+            Record::Certificate(certificate) => certificate.backed().any(|(_, order)| {
                 is_ours(order.payer) || order.payment().is_some_and(|(payee, _)| is_ours(payee))
             }),
             // The ward's own statements say no more than its certificates do.
@@ -90,8 +92,14 @@ impl Books {
     fn apply(&mut self, key: RecordKey, record: Record, charter: &Charter) {
         match &record {
             Record::Certificate(certificate) => {
-                for (_, order) in certificate.certified() {
-                    self.settle(*order, certificate.batch.ward, key);
+                for (_, order) in certificate.backed() {
+                    if !order.is_claim() {
+                        self.settle(*order, certificate.batch.ward, key);
+                    } else if certificate.batch.ward == self.ward
+                        && order.round > self.direct_round(order.payer, order.seq)
+                    {
+                        self.claims.insert((order.payer, order.seq), (*order, key));
+                    }
                 }
             }
             Record::Statement(statement) if charter.member(statement.member).ward == self.ward => {
@@ -165,6 +173,15 @@ impl Books {
         self.accounts.get(&member).copied().unwrap_or_default()
     }
 
+    /// The latest certified claim at this number, and its record.
+    pub fn claim(&self, payer: MemberId, seq: Seq) -> Option<&(Order, RecordKey)> {
+        self.claims.get(&(payer, seq))
+    }
+
+    pub fn direct_round(&self, payer: MemberId, seq: Seq) -> Round {
+        self.claim(payer, seq).map_or(0, |(claim, _)| claim.round)
+    }
+
     pub fn standing(&self, member: MemberId, limit: Amount) -> Standing {
         let from_each_ward = self.takings.range((member, WardId(0))..=(member, WardId(u16::MAX)));
         let takings: i128 = from_each_ward.map(|(_, takings)| takings.certified.max(takings.stated)).sum();
@@ -236,13 +253,15 @@ impl Books {
         self.log.get(key)
     }
 
-    /// The records that settle this payer's numbers from `seq` on, after any that bypasses that one. None if the books
-    /// are closed on it.
+    /// The records that settle this payer's numbers from `seq` on, after any that bypasses that one, and then the claim
+    /// at the open number. None if the books are closed on `seq`.
     pub fn settling(&self, payer: MemberId, seq: Seq) -> impl Iterator<Item = RecordKey> {
         let is_open = seq >= self.open_from(payer);
         let settled = self.settled.range((payer, seq)..=(payer, Seq::MAX)).map(|(_, (_, key))| *key);
         let bypass = self.bypassed.get(&(payer, seq)).map(|it| it.key);
-        bypass.into_iter().chain(settled).take_while(move |_| is_open)
+        let next = self.account(payer).next;
+        let claim = self.claim(payer, next).filter(|_| seq <= next).map(|(_, key)| *key);
+        bypass.into_iter().chain(settled).chain(claim).take_while(move |_| is_open)
     }
 
     pub fn latest_takings(&self, member: MemberId) -> impl Iterator<Item = RecordKey> {

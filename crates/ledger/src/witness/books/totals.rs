@@ -27,6 +27,7 @@ impl Books {
             log: BTreeMap::new(),
             settled: BTreeMap::new(),
             bypassed: BTreeMap::new(),
+            claims: BTreeMap::new(),
             accounts: BTreeMap::new(),
             takings: BTreeMap::new(),
             latest_takings: BTreeMap::new(),

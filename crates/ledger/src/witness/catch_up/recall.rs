@@ -84,6 +84,8 @@ impl WitnessCore {
     pub fn ended_locks(&self) -> BTreeMap<Reference, RecordKey> {
         let (books, mut ended) = (&self.books, BTreeMap::new());
         let is_settled = |order: &Order| order.seq < books.account(order.payer).next;
+        let is_over =
+            |it: &Order| is_settled(it) || it.is_claim() && it.round <= books.direct_round(it.payer, it.seq);
         let last_of = |payer| books.settling(payer, books.account(payer).next.checked_sub(1)?).next();
         let recent = books.stretch(0, None).rev().take(RECENT_RECORDS).copied();
         for key in recent.chain(books.accounts().filter_map(last_of)).collect::<BTreeSet<_>>() {
@@ -92,7 +94,7 @@ impl WitnessCore {
             let is_recent = |order: &&Order| books.account(order.payer).next - order.seq <= RECENT_NUMBERS;
             let names = |order| [Phase::Prevote, Phase::Vote].map(|phase| (vote_name(phase, 0, order), key));
             ended.extend(settled.filter(is_recent).flat_map(names));
-            ended.extend(batch.orders.iter().all(is_settled).then(|| (batch.reference(), key)));
+            ended.extend(batch.orders.iter().all(is_over).then(|| (batch.reference(), key)));
         }
         ended
     }
@@ -144,7 +146,8 @@ impl WitnessCore {
 
     /// Whether peers back rival orders at one number. Four may be evenly split, but most of the six hold to one that is certified.
     pub(super) fn do_peers_disagree(&self) -> bool {
-        let orders: BTreeSet<_> = self.catch_up.papers.iter().flat_map(Paper::orders).collect();
+        let entries = self.catch_up.papers.iter().flat_map(Paper::orders);
+        let orders: BTreeSet<_> = entries.filter(|it| !it.is_claim()).collect();
         orders.iter().map(|it| (it.payer, it.seq)).collect::<BTreeSet<_>>().len() < orders.len()
     }
 
@@ -171,7 +174,10 @@ impl WitnessCore {
             for (place, order) in chain.iter().enumerate() {
                 if unrefuted.contains_key(&Pledge::DirectVote(*order)) {
                     let conditions = Vec::from_iter(chain[..place].iter().filter(is_open));
-                    rivals.entry((order.payer, order.seq, conditions)).or_default().insert(*order);
+                    rivals
+                        .entry((order.payer, order.seq, order.round, conditions))
+                        .or_default()
+                        .insert(*order);
                 }
             }
         }
@@ -189,13 +195,13 @@ impl WitnessCore {
                 paper.reference(),
             )
         });
-        // In the first round each order is weighed on its own too, since two batches may have others in common.
+        // In a direct round each order is weighed on its own too, since two batches may have others in common.
         // A clearance outweighs any number of voters.
         let cleared: BTreeSet<_> = papers.iter().flat_map(Paper::cleared).collect();
         let weight = |order: &Order| (cleared.contains(&(0, *order)), voters[&(0, *order)].count());
         let is_outvoted = |order: &Order| {
-            let mut rivals =
-                voters.keys().filter(|(round, it)| (*round, it.payer, it.seq) == (0, order.payer, order.seq));
+            let contest = |it: &Order| (it.payer, it.seq, it.round, it.is_claim());
+            let mut rivals = voters.keys().filter(|(round, it)| *round == 0 && contest(it) == contest(order));
             rivals.any(|(_, rival)| weight(rival) > weight(order))
         };
         let mut submissions = Vec::new();
@@ -225,13 +231,14 @@ impl WitnessCore {
                 }
             }
         }
-        // Prevotes come last, so that none stands in the way of a vote that most peers hold.
+        // Prevotes and claims come last, so that none stands in the way of a vote that most peers hold.
         // One peer's word will do, whatever has overtaken the order, since a prevote that is only held counts for nothing.
         for submission in submissions {
             let is_passed_over = |order: &Order| submission.batch.round == 0 && is_outvoted(order);
             let footing =
                 |order: &Order| if is_passed_over(order) { Footing::Hearsay } else { Footing::Recalled };
             self.locks.prevote(&submission, footing, &self.books, context.charter, context.writes);
+            self.locks.take_up_claims(&submission, &self.books, context.charter, context.writes);
         }
     }
 }

@@ -58,7 +58,7 @@ impl Calls {
         let is_wanted = |call: &&mut Call| {
             call.times < CALLS_MAX
                 && turn.now.since(call.called_at) < MEMORY
-                && call.certificate.order_of(payer, seq).is_some()
+                && call.certificate.batch.entry_of(payer, seq).is_some()
         };
         let Some(call) = self.0.iter_mut().find(is_wanted) else { return false };
         call.due.get_or_insert((call.called_at + AGAIN_GAP).max(turn.now));

@@ -8,7 +8,7 @@ use harrow_charter::{Address, MemberId, Urgency};
 use super::sent::Sent;
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare};
-use crate::papers::{Certificate, Record, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::papers::{Certificate, Order, Record, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
 use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
 
@@ -110,9 +110,9 @@ impl Clerk {
     /// Forgets the orders that some other batch has settled, and says whether there were any.
     pub(super) fn strike_off(&mut self, turn: &mut Turn, certificate: &Certificate) -> bool {
         let is_settled = |held: &SignedOrder| {
-            certificate
-                .certified()
-                .any(|(_, order)| (order.payer, order.seq) == (held.order.payer, held.order.seq))
+            let takes_number =
+                |it: &Order| !it.is_claim() && (it.payer, it.seq) == (held.order.payer, held.order.seq);
+            certificate.backed().any(|(_, entry)| *entry == held.order || takes_number(entry))
         };
         let is_news = self.sent.iter().flat_map(|sent| &sent.orders).any(is_settled);
         if !is_news || !certificate.is_genuine(turn.charter, turn.verifier) {

@@ -241,10 +241,8 @@ impl Purse {
         for (ward, drawer) in self.till.drawers.iter_mut().enumerate() {
             drawer.seems_current |= check.freshness.has_heard_of(WardId::at(ward));
         }
-        if doubts.is_account_behind && self.payer.is_unfenced() {
-            self.fence_at = Some(turn.now);
-            self.payer.suspect_unknown_order();
-        } else if summary.used > self.payer.account().next && self.payer.is_unfenced() {
+        if (doubts.is_account_behind || summary.used > self.payer.account().next) && self.payer.is_unfenced()
+        {
             // The order that the witness knows of may be this device's own, or a forgotten payment at the same number.
             self.fence_at = Some(turn.now);
         }

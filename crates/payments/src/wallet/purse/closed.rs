@@ -102,7 +102,8 @@ impl Purse {
             let (mark, is_fresh) = (self.payer.mark_for(keyed), self.payer.payments().is_fresh(keyed));
             // A request with no means is an earlier version's, and may be in books that were closed without their marks.
             let is_filtered = takeovers != Marks::ANY && self.payer.payments().means.contains_key(request);
-            let may_show = is_filtered && keyed.must_mark && (mark.takes_over() || self.is_guest);
+            let may_show =
+                is_filtered && !keyed.binding.was_at_head() && (mark.takes_over() || self.is_guest);
             let is_barred = may_show && keyed.marks().into_iter().any(|it| takeovers.covers(Marks::of(it)));
             // What a guest signs in the run in which it was keyed in leaves no mark in the closed books.
             let would_show = may_show && (!self.is_guest || is_fresh && !signed.contains(request));
@@ -116,13 +117,13 @@ impl Purse {
                 continue;
             }
             let deed = Deed::Pay { payee: keyed.purchase.payee, amount: keyed.purchase.amount };
-            let unmarked = match (keyed.must_mark, place == 0 && is_next) {
+            let unmarked = match (!keyed.binding.was_at_head(), place == 0 && is_next) {
                 (true, _) => Unmarked::Nowhere,
                 (false, true) => Unmarked::AtFirst,
                 (false, false) => Unmarked::Anywhere,
             };
             let sought = Sought {
-                order: Order { payer, seq, deed, mark: Some(mark), all_receipted: false },
+                order: Order { mark: Some(mark), all_receipted: false, ..Order::plain(payer, seq, deed) },
                 unmarked,
             };
             let behind = place.checked_sub(1).map(|before| line[before].0);
@@ -139,7 +140,7 @@ impl Purse {
     /// No other is signed again, since a payee that lies would be paid twice. Books are closed on nothing so young,
     /// unless the date has leapt.
     fn is_young(&self, turn: &Turn, keyed: &Keyed) -> bool {
-        keyed.must_mark
+        !keyed.binding.was_at_head()
             && self.payer.payments().age(keyed, turn.now, turn.date()).is_some_and(|age| age <= DAY)
     }
 

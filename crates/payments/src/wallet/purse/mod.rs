@@ -45,7 +45,7 @@ use crate::turn::{Turn, earliest};
 
 /// Enough to pay every member of a large exchange at once.
 const LINE_MAX: usize = 8192;
-/// A fence waits this long in case a payment comes, which does as well.
+/// A claim that no payment needs waits about this long, so that one which comes meanwhile can be the takeover.
 const FENCE_DELAY: Duration = Duration::from_secs(90);
 /// A device that has just started earns its first frame in about this long, and meanwhile hears whether it is at a market.
 const FIRST_LISTEN: Duration = Duration::from_secs(35);
@@ -82,11 +82,11 @@ pub struct Purse {
     has_guest_paid: bool,
     /// Until proof that the disk is current has been sent for.
     check: Option<Check>,
-    /// When to put up a fence, if there is cause for one.
+    /// When to claim, if there is cause to think that the disk lacks an order.
     fence_at: Option<Time>,
     /// The same for a scrub of a disk that summaries have borne out, which puts nothing in doubt.
     scrub_fence_at: Option<Time>,
-    /// The next chance to share one with the neighbours, until a marked order is settled.
+    /// The next chance to share one with the neighbours, until the first since the start is made.
     pub(super) appointment: Option<Appointment>,
     lookout: lookout::Lookout,
     /// Another device's order, which this one has had to put forward.
@@ -225,9 +225,9 @@ impl Purse {
             if !self.marks_to_seek().is_empty() || self.nudged_at.is_some() {
                 self.till.hurry(turn, self.ward);
             }
-        } else if self.payer.account().signed.is_none() && self.hold.is_none() && !self.awaits_payee() {
+        } else if self.payer.is_open_number_free() && self.hold.is_none() && !self.awaits_payee() {
             self.take_short_cut(turn);
-            self.sign_next(turn);
+            self.sign_next(turn, bustle);
         }
         self.tend_check(turn);
         self.tend_lookout(turn);
@@ -268,14 +268,14 @@ impl Purse {
         self.awaits_summaries() || self.has_cause()
     }
 
-    /// A fence that nothing gave cause for is upkeep, and counts only once it has had to be tried again.
+    /// A claim that nothing gave cause for is upkeep, and counts only once it has had to be tried again.
     pub fn is_settled(&self) -> bool {
         let is_upkeep = |order: Order| {
-            order.deed == Deed::Void(Reason::Fence)
+            matches!(order.deed, Deed::Claim | Deed::Void(Reason::Fence))
                 && !self.attempt.as_ref().is_some_and(Attempt::is_repeated)
         };
-        let is_idle = self.payer.payments().first_in_line().is_none()
-            && self.payer.account().signed.is_none_or(is_upkeep);
+        let is_idle =
+            self.payer.payments().first_in_line().is_none() && self.payer.in_hand().is_none_or(is_upkeep);
         is_idle && self.payer.deliveries().is_empty() && self.traces.is_empty() && !self.is_in_doubt()
     }
 
@@ -355,11 +355,10 @@ impl Purse {
             return;
         }
         self.nudged_at = Some(turn.now);
-        if seq == self.payer.account().next && self.payer.account().signed.is_some() {
+        if seq == self.payer.account().next && self.payer.in_hand().is_some() {
             // This device is at work on that number already, and will hear of any rival from the ward.
         } else if seq >= self.payer.account().next {
             self.fence_at = Some(turn.now);
-            self.payer.suspect_unknown_order();
         } else if matches!(witness, Address::Relay(_)) && !self.is_last_in_queue(turn) {
             self.shown_for_nudge = Some((turn.now, self.payer.account().next));
             self.show_last(turn, witness, Urgency::Errand);
@@ -372,14 +371,14 @@ impl Purse {
     }
 
     pub(super) fn show_last(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
-        if let Some(record) = self.payer.last_record() {
+        for record in self.payer.last_records() {
             turn.send(to, urgency, &Message::Show { record });
         }
     }
 
     /// Whether the device is most likely still behind, and only signs to be told the next certificate.
     pub(super) fn is_walking(&self) -> bool {
-        self.payer.account().last_was_foreign
+        self.payer.account().last_was_foreign && self.payer.account().claimed.is_none()
     }
 
     pub fn list_payments(&self) -> Vec<Payment> {

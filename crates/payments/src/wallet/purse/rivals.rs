@@ -64,8 +64,8 @@ impl Purse {
     /// The open number has been settled by an order from another of the member's handsets. It may be from a forgotten life of
     /// this one instead, unless the disk `was_current`.
     pub(super) fn meet_rival(&mut self, turn: &mut Turn, order: &Order, rival: Rival, was_current: bool) {
-        let Rival { takes_over, behind_from } = rival;
-        if order.mark.is_some() && was_current {
+        let Rival { takes_over, ends_epoch, behind_from } = rival;
+        if order.is_unique() && was_current {
             self.payer.suspect_rival(&mut turn.context());
             // Payers may have given their certificates to that other handset.
             self.till.forget_ceilings();
@@ -74,9 +74,9 @@ impl Purse {
         }
 
         let is_overtaken = |keyed: &Keyed| {
-            let was_at_head = !keyed.must_mark;
             !self.is_recent(turn, keyed)
-                && (was_at_head && order.mark.is_some() || takes_over && keyed.place < behind_from)
+                && ((ends_epoch || keyed.binding.was_at_head()) && order.is_unique()
+                    || takes_over && keyed.place < behind_from)
         };
         let overtaken = self.payable().filter(|(_, keyed)| is_overtaken(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {

@@ -21,13 +21,15 @@ impl Purse {
         self.tend_day(turn);
         // A receipt under a key that has been moved could only stop its payer from finding the member's new handset.
         let is_paid = !self.payer.is_retired() && self.till.hear_certificate(turn, heard, bustle);
-        let (certificate, mut is_payer) = (heard.certificate, false);
+        let (certificate, mut is_payer) = (heard.certificate, self.hear_claim(turn, heard));
         while let Some((place, _)) =
             certificate.order_of(self.member, self.payer.account().next).filter(|_| !self.payer.is_blank())
         {
             is_payer = true;
             if !certificate.certifies(place) {
-                self.hear_refusal(turn, heard, place);
+                if self.payer.account().signed.is_some() {
+                    self.hear_refusal(turn, heard, place);
+                }
                 break;
             } else if !heard.verify(turn).is_some_and(|certificate| self.settle(turn, certificate, bustle)) {
                 break;
@@ -42,7 +44,20 @@ impl Purse {
             self.fence_at = Some(turn.now);
         }
         let is_found = !self.traces.is_empty() && self.find_traced(turn, heard, bustle);
-        is_paid || is_payer || is_found || is_behind
+        is_paid || is_payer || is_found || is_behind || self.has_come_unclaimed(turn, bustle)
+    }
+
+    /// Says whether the votes were on the pending claim.
+    fn hear_claim(&mut self, turn: &mut Turn, heard: &Heard) -> bool {
+        let is_pending = |entry: &Order| entry.is_claim() && self.payer.in_hand() == Some(*entry);
+        let Some(place) = heard.certificate.batch.orders.iter().position(is_pending) else { return false };
+        if !heard.certificate.certifies(place) {
+            self.hear_refusal(turn, heard, place);
+        } else if heard.verify(turn).is_some_and(|it| self.payer.hear_claim(&mut turn.context(), it)) {
+            (self.attempt, self.fence_at, self.scrub_fence_at, self.appointment) = (None, None, None, None);
+            self.lookout.note_own_order();
+        }
+        true
     }
 
     /// Says whether the certificate settled the open number.

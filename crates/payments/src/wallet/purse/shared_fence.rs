@@ -1,9 +1,8 @@
-//! A fence that neighbours share one batch for, while the relays are idle. `journal/shared-fences.md` has the trials.
+//! When a handset claims ahead of need. `journal/claims.md` has the trials.
 //!
-//! Until a marked order has been settled since the start, every order is marked, which more than doubles its length.
-//! Most handsets are switched off now and then, so that would halve what a market's first batches can hold.
-//! One marked order also sends its whole batch round twice, so at a busy market those that are left travel together.
-//! And so do the payments that a market has left over, while their payers are at home behind a jam.
+//! A claim is twice as long as an order, and a payment that has to wait for one takes two round trips. Neither matters at
+//! home, and both do at a market. So neighbours claim in one batch, at an appointment, while the relays are idle. A handset
+//! that has missed them all claims as it reaches the market. Payments that a market has left over share batches likewise.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, Ward};
@@ -11,25 +10,22 @@ use rand::Rng;
 
 use super::Purse;
 use crate::turn::Turn;
+use crate::wallet::bustle::Bustle;
 
-/// Each spot has one appointment in this long. The spots' appointments are spread over it. A batch of fences makes two
-/// laps, so it had better be full.
+/// Each spot has one appointment in this long. The spots' appointments are spread over it.
 const PERIOD: Duration = Duration::from_secs(3600);
-/// A fence saves a market more than it costs, so it is signed among busier relays than a summary is asked of.
+/// A claim saves a market more than it costs, so it is signed among busier relays than a summary is asked of.
 const SCARCITY_MAX: f32 = 0.65;
-/// At a busy market, a ward's marked orders are offered only in the first part of each such period.
-const MARKED_PERIOD: Duration = Duration::from_secs(300);
-const MARKED_OFFERING: Duration = Duration::from_secs(15);
 /// A payment that has waited this long is left over. In a jam, each spot has an appointment for those in each such period.
 const LEFT_OVER_AGE: Duration = Duration::from_secs(600);
 const LEFT_OVER_PERIOD: Duration = Duration::from_secs(1800);
-/// The batch leaves this long after the appointment. Fences are offered in the first part of that, and the rest allows
+/// The batch leaves this long after the appointment. Claims are offered in the first part of that, and the rest allows
 /// for clocks that differ.
 const GATHERING: Duration = Duration::from_secs(60);
 const OFFERING: Duration = Duration::from_secs(45);
 /// A handset that has just started has by then earned the airtime to be a clerk.
 const FIRST_WAIT: Duration = Duration::from_secs(360);
-/// A ward with fewer members seldom fills a batch, so its marks cost nothing.
+/// A ward with fewer members seldom fills a batch, so a claim at its market costs nothing.
 const WARD_MEMBERS_MIN: usize = 100;
 
 #[derive(Clone, Copy)]
@@ -39,7 +35,7 @@ pub(in crate::wallet) struct Appointment {
 }
 
 impl Appointment {
-    /// `None` for a member whose marks would not slow any market.
+    /// `None` for a member whose claim would not slow any market.
     pub(super) fn first(turn: &mut Turn, member: MemberId) -> Option<Self> {
         has_large_market(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
@@ -80,19 +76,17 @@ fn beginning_after(turn: &Turn, member: MemberId, period: Duration, earliest: Ti
     earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(period.as_secs())).since(date)
 }
 
-/// When to offer a marked order at a market, if not now.
-pub(in crate::wallet) fn put_off_marked(turn: &mut Turn, member: MemberId) -> Option<Time> {
-    let date = turn.date() + phase(MARKED_PERIOD, turn.charter.member(member).ward.0);
-    let past = Duration::from_secs(date.as_secs() % MARKED_PERIOD.as_secs());
-    let is_busy = has_large_market(turn, member) && turn.carrier.scarcity() >= SCARCITY_MAX;
-    (is_busy && past > MARKED_OFFERING)
-        .then(|| turn.now + (MARKED_PERIOD - past) + (MARKED_OFFERING / 2).mul_f32(turn.dice.random()))
-}
-
 impl Purse {
-    /// Says whether to sign a fence now. It is asked only when there is nothing else to sign.
-    pub(super) fn keeps_appointment(&mut self, turn: &mut Turn) -> bool {
-        if self.appointment.is_none_or(|it| it.offer_at > turn.now) {
+    pub(super) fn has_come_unclaimed(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        self.appointment.is_some() && self.payer.is_open_number_free() && bustle.is_at_market(turn)
+    }
+
+    /// Says whether to claim now. It is asked only when there is nothing else to sign.
+    pub(super) fn keeps_appointment(&mut self, turn: &mut Turn, bustle: &Bustle) -> bool {
+        if self.has_come_unclaimed(turn, bustle) {
+            self.appointment = None;
+            return true;
+        } else if self.appointment.is_none_or(|it| it.offer_at > turn.now) {
             return false;
         }
         // The handset may have learnt the time since it made the appointment.

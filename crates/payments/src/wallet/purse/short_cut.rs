@@ -109,7 +109,8 @@ impl Purse {
         // The ward cannot find an order with no mark. And only a walk shows a rival's takeover, or an earlier refund.
         let needs_walk = |keyed: &Keyed| {
             let is_refund = matches!(keyed.purchase.paid_for, PaidFor::Refund(_));
-            !keyed.must_mark || !keyed.wants_release && (is_refund || self.fears_takeover(turn, keyed))
+            keyed.binding.was_at_head()
+                || !keyed.wants_release && (is_refund || self.fears_takeover(turn, keyed))
         };
         // One that is being traced is most likely among the first open numbers, if at any. Failing that its payee is asked.
         let has_searched = (self.short_cut.walked / WALK_MAX) as usize >= self.traces.len();

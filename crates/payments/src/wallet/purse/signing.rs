@@ -7,27 +7,38 @@ use super::Purse;
 use crate::papers::SaleLink;
 use crate::turn::Turn;
 use crate::wallet::attempt::Attempt;
+use crate::wallet::bustle::Bustle;
 
 /// Behind a payment that is stuck, the next is often the same one again. For this long it is left unsigned, and so can
 /// surely be released.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
 
 impl Purse {
-    pub(super) fn sign_next(&mut self, turn: &mut Turn) {
+    pub(super) fn sign_next(&mut self, turn: &mut Turn, bustle: &Bustle) {
+        let was_unlocking = self.payer.is_unlocking();
         self.give_way(turn);
-        if self.payer.payments().lapsing().next().is_some() {
+        let is_lapsing = self.payer.payments().lapsing().next().is_some();
+        let has_request = self.payer.payments().first_in_line().is_some();
+        if self.payer.lacks_epoch() && (is_lapsing || has_request || self.can_heed(turn)) {
+            self.appointment = None;
+            self.payer.claim(&mut turn.context());
+        } else if is_lapsing {
             self.payer.sign_lapse(&mut turn.context());
-        } else if self.payer.payments().first_in_line().is_some() {
+        } else if has_request {
             self.sign_request(turn);
-        } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
-            || self.keeps_appointment(turn)
-        {
+        } else if self.payer.owes_fence() {
             self.payer.sign_fence(&mut turn.context());
+        } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
+            || self.keeps_appointment(turn, bustle)
+        {
+            self.payer.claim(&mut turn.context());
         } else if self.can_heed(turn) {
             self.payer.sign_heed(&mut turn.context());
         }
         if !self.payer.is_open_number_free() {
             self.lookout.signed_at = turn.now;
+        } else if self.payer.is_unlocking() && !was_unlocking {
+            self.sign_next(turn, bustle);
         }
     }
 

@@ -3,6 +3,8 @@
 //! The papers are kept so that a peer which has lost its disk can take the same locks without having
 //! to trust anyone.
 
+mod promises;
+
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
@@ -14,8 +16,8 @@ use super::books::Books;
 use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Bypass, Objections, Opening, Order, Pledge, Reference, Seat, Stamp, Submission};
-use crate::rules::{LAST_ROUND, Lock, Objection, Proof, Report, Round, Seq};
+use crate::papers::{Objections, Order, Pledge, Reference, Seat, Stamp, Submission};
+use crate::rules::{Lock, Objection, Proof, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
 const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
@@ -36,9 +38,9 @@ pub struct Open {
     /// And behind the latest prevote.
     prevoted_on: Option<Reference>,
     /// Votes at the numbers after this one, and their batches. Each was cast in a chain, and counts only if
-    /// the first round's vote here is what the number is settled by.
+    /// the direct round's vote here is what the number is settled by.
     pub ahead: Vec<(Order, Reference)>,
-    /// The opening behind the latest promise.
+    /// The opening or the claim behind the latest promise.
     opening: Option<Reference>,
     /// The latest stamp of any batch in which the witness voted on this number.
     until: Stamp,
@@ -61,9 +63,9 @@ impl Open {
         // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
         let may_be_certified =
             |order: &Order| order.seq < books.open_from(order.payer) || books.may_have_certificate(order);
-        let (&(order, batch), ahead) =
-            self.ahead.split_first().filter(|_| self.lock.vote_in(0).is_some_and(may_be_certified))?;
-        let lock = Lock { promised: 0, votes: [(0, order)].into(), prevote: None };
+        let (_, head) = self.lock.votes.first()?;
+        let (&(order, batch), ahead) = self.ahead.split_first().filter(|_| may_be_certified(head))?;
+        let lock = Lock { votes: [(0, order)].into(), ..Lock::default() };
         Some(Self {
             seq: order.seq,
             lock,
@@ -75,6 +77,17 @@ impl Open {
         })
     }
 
+    /// The papers of the votes that it drops go too, and so does any chain that hung on the first.
+    fn learn_claim(&mut self, round: Round) {
+        let before = self.lock.votes.len();
+        self.lock.learn_claim(round);
+        let dropped = before - self.lock.votes.len();
+        if dropped > 0 {
+            self.batches.drain(..dropped.min(self.batches.len()));
+            self.ahead.clear();
+        }
+    }
+
     /// Each vote and prevote, and its paper.
     fn backed(&self) -> impl Iterator<Item = (&Order, &Reference)> {
         let votes = self.lock.votes.iter().map(|(_, order)| order).zip(&self.batches);
@@ -83,10 +96,10 @@ impl Open {
     }
 
     fn pledges(&self, payer: MemberId, papers: &BTreeMap<Reference, Paper>) -> Vec<Pledge> {
-        let Lock { promised, ref votes, prevote } = self.lock;
-        let vote = |(&(round, order), paper)| {
+        let Lock { promised, ref votes, prevote, .. } = self.lock;
+        let vote = |(&(round, order), paper): (&(Round, Order), _)| {
             let is_cleared = papers.get(paper).is_some_and(|it| it.cleared().contains(&(round, order)));
-            if round > 0 || is_cleared {
+            if round != order.round || is_cleared {
                 Pledge::ClearedVote(round, order)
             } else {
                 Pledge::DirectVote(order)
@@ -153,10 +166,12 @@ impl Locks {
             if !batch.needs_clearance(usize::from(place)) || footing(order) == Footing::Hearsay {
                 continue;
             }
-            let mut open = self.opened(order.payer, books.account(order.payer).next);
+            let mut open = self.opened(order.payer, books);
             let before = open.lock.clone();
             let verdict = footing(order).excuse(books.admits(order, &[], submission.is_under_way(), charter));
             let verdict = verdict.and(self.doubts.allow(batch.round, order, false));
+            // A claim is no value, so no ballot may put one forward.
+            let verdict = verdict.and(if order.is_claim() { Err(Objection::Locked) } else { Ok(()) });
             if let Err(objection) = verdict.and_then(|()| open.lock.prevote(batch.round, order, &proof)) {
                 objections.insert(place, objection);
             } else if open.lock != before {
@@ -170,7 +185,7 @@ impl Locks {
         objections
     }
 
-    /// Votes on each order of a genuine submission, and returns what it turned down.
+    /// Votes on each order of a genuine submission, claims aside, and returns what it turned down.
     pub(super) fn vote(
         &mut self,
         submission: &Submission,
@@ -184,13 +199,13 @@ impl Locks {
         let paper = Paper::Submission(Submission { grounds: None, ..submission.clone() });
         let reference = self.key_for(&paper);
         let mut objections = Objections::new();
-        for (place, order) in (0..).zip(&batch.orders) {
-            let next = books.account(order.payer).next;
+        for (place, order) in (0..).zip(&batch.orders).filter(|(_, order): &(u8, _)| !order.is_claim()) {
+            let (next, round) = (books.account(order.payer).next, batch.round_of(order));
             let before = batch
                 .before(place.into())
                 .filter(|before| books.settled(before.payer, before.seq) != Some(before));
-            let mut open = self.opened(order.payer, next);
-            let (is_repeat, ahead) = (open.lock.vote_in(batch.round).is_some(), open.ahead.len());
+            let mut open = self.opened(order.payer, books);
+            let (is_repeat, ahead) = (open.lock.vote_in(round).is_some(), open.ahead.len());
             let may_vote = match footing(order) {
                 Footing::Hearsay => Err(Objection::Locked),
                 // The payer hears only of votes, so what stood in the way of the prevotes is passed on.
@@ -198,7 +213,7 @@ impl Locks {
                     let objections = submission.prevotes.iter().flat_map(|it| it.objections_to(place.into()));
                     Err(objections.max().unwrap_or(Objection::Behind))
                 }
-                _ => self.doubts.allow(batch.round, order, submission.is_cleared(place.into())),
+                _ => self.doubts.allow(round, order, submission.is_cleared(place.into())),
             };
             let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
             let admits = |chain| footing(order).excuse(books.admits(order, chain, is_under_way, charter));
@@ -209,7 +224,7 @@ impl Locks {
                 _ if is_lapsed && order.seq >= next => Err(Objection::Behind),
                 None => admits(&[])
                     .and(may_vote)
-                    .and_then(|()| open.lock.vote(batch.round, order, submission.is_cleared(place.into()))),
+                    .and_then(|()| open.lock.vote(round, order, submission.is_cleared(place.into()))),
                 Some(_) if order.seq < next => Err(Objection::Settled),
                 Some(_) if objections.contains_key(&(place - 1)) => Err(Objection::Behind),
                 Some(_) => {
@@ -262,9 +277,11 @@ impl Locks {
                 bypassed.map_or(0, |(_, it)| it.held - order.amount())
             };
             let more = past.iter().map(excess).sum();
-            let heard = rest.iter().take_while(|order| is_live && footing(order) != Footing::Hearsay);
+            let was_chained = |order: &Order| is_live && order.round == 0 && !order.is_claim();
+            let heard =
+                rest.iter().take_while(|order| was_chained(order) && footing(order) != Footing::Hearsay);
             for (place, order) in heard.enumerate() {
-                let (mut open, key) = (self.opened(payer, next), self.key_for(&paper));
+                let (mut open, key) = (self.opened(payer, books), self.key_for(&paper));
                 let is_new = !open.orders().any(|voted| voted == order);
                 let is_under_way = footing(order) == Footing::Recalled;
                 let verdict = books.admits_with(more, order, &rest[..place], is_under_way, charter);
@@ -286,39 +303,6 @@ impl Locks {
         }
     }
 
-    /// Makes the promise that a genuine opening asks for, and returns what to report.
-    /// `None` unless the number is the account's next, and the witness knows what it has voted for there.
-    /// The last round is promised only if the witness has `cause`, as of a round after its latest vote.
-    pub(super) fn promise(
-        &mut self,
-        opening: &Opening,
-        cause: Option<Round>,
-        books: &Books,
-        charter: &Charter,
-        writes: &mut Writes,
-    ) -> Option<Report<Order>> {
-        if books.account(opening.payer).next != opening.seq {
-            return None;
-        }
-        let mut open = self.opened(opening.payer, opening.seq);
-        let may_bypass = cause.is_some_and(|it| open.lock.heeds(it))
-            && books.bypassed(opening.payer).count() < Bypass::allowance(opening.payer, charter);
-        if open.lock.promised < opening.round && (opening.round < LAST_ROUND || may_bypass) {
-            let paper = Paper::Opening(*opening);
-            open.lock.promise(opening.round);
-            let key = self.key_for(&paper);
-            open.opening = Some(key);
-            self.keep(key, || paper, writes);
-            self.save(opening.payer, open.clone(), writes);
-            self.drop_unused_papers(writes);
-        }
-        let opener = match open.opening.and_then(|it| self.papers.get(&it)) {
-            Some(Paper::Opening(granted)) => granted.opener,
-            _ => 0,
-        };
-        self.doubts.amend(opening.payer, opening.seq, open.lock.report(opener))
-    }
-
     /// The paper behind the vote in this round at an open number.
     pub fn paper_behind(&self, payer: MemberId, seq: Seq, round: Round) -> Option<&Submission> {
         let open = self.open.get(&payer).filter(|open| open.seq == seq)?;
@@ -329,7 +313,7 @@ impl Locks {
         }
     }
 
-    /// Lets go of every number that has been settled.
+    /// Lets go of every number that has been settled, and of all that a certified claim has made needless.
     pub(super) fn release(&mut self, books: &Books, writes: &mut Writes) {
         let is_settled = |payer: &MemberId, open: &Open| open.seq < books.account(*payer).next;
         let settled: Vec<_> = self.open.extract_if(.., |payer, open| is_settled(payer, open)).collect();
@@ -348,6 +332,7 @@ impl Locks {
                 None => LOCKS.remove(writes, &(self.ward, payer)),
             }
         }
+        self.learn_claims(books, writes);
         self.drop_unused_papers(writes);
         self.end_moot_doubts(books, writes);
     }
@@ -372,7 +357,10 @@ impl Locks {
             let (payer, seq) = doubt.number();
             let held =
                 self.open.get(&payer).map(|open| open.pledges(payer, &self.papers)).unwrap_or_default();
-            seq < books.account(payer).next || held.iter().any(|it| it.covers(doubt))
+            let direct = books.direct_round(payer, seq);
+            seq < books.account(payer).next
+                || doubt.round() < direct
+                || held.iter().chain([&Pledge::Promise(direct, payer, seq)]).any(|it| it.covers(doubt))
         };
         self.doubts.end(is_moot, writes);
     }
@@ -383,12 +371,13 @@ impl Locks {
         held.chain(self.doubts.pledges().copied()).collect()
     }
 
-    fn opened(&self, payer: MemberId, seq: Seq) -> Open {
-        self.open
-            .get(&payer)
-            .filter(|open| open.seq == seq)
-            .cloned()
-            .unwrap_or(Open { seq, ..Open::default() })
+    /// The account's next number. A certified claim there is in the log, and takes no row of its own.
+    fn opened(&self, payer: MemberId, books: &Books) -> Open {
+        let seq = books.account(payer).next;
+        let saved = self.open.get(&payer).filter(|open| open.seq == seq).cloned();
+        let mut open = saved.unwrap_or(Open { seq, ..Open::default() });
+        open.learn_claim(books.direct_round(payer, seq));
+        open
     }
 
     fn save(&mut self, payer: MemberId, open: Open, writes: &mut Writes) {
@@ -424,15 +413,6 @@ impl Locks {
         for (reference, _) in self.papers.extract_if(.., |reference, _| !is_used(reference)) {
             PAPERS.remove(writes, &(self.ward, reference));
         }
-    }
-
-    pub fn has_promised(&self, opening: &Opening) -> bool {
-        self.opened(opening.payer, opening.seq).lock.promised >= opening.round
-    }
-
-    /// The numbers at which it has promised the last round.
-    pub fn last_promises(&self) -> impl Iterator<Item = (MemberId, Seq)> {
-        self.open.iter().filter(|(_, it)| it.lock.promised == LAST_ROUND).map(|(&payer, it)| (payer, it.seq))
     }
 
     pub fn is_open(&self, payer: MemberId) -> bool {

@@ -1,0 +1,12 @@
+//! An account gains its epoch and the certificate of its last claim.
+
+use harrow_base::disk::{Damaged, Disk};
+
+const ACCOUNTS: u8 = 0x21;
+/// The first epoch, and no claim.
+const NEW_FIELDS: [u8; 2] = [0, 0];
+
+pub fn add(rows: &mut Disk) -> Result<(), Damaged> {
+    rows.range_mut(vec![ACCOUNTS]..vec![ACCOUNTS + 1]).for_each(|(_, account)| account.extend(NEW_FIELDS));
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! Reading before writing, once for each start, as a leader does in Multi-Paxos.
+//!
+//! The device may have forgotten a half-done order, and a second at that number could split the votes. So it first claims a
+//! round there. Five witnesses back the claim only if none of them has voted, which shuts out all that was signed before,
+//! and shows that the disk lacks no order. If they do not, the device unlocks the number.
+
+use rand::Rng;
+
+use super::{Payer, Phase};
+use crate::papers::{Certificate, Deed, Order, Verified, first_round};
+use crate::rules::{Round, Seq};
+use crate::wallet::{Binding, Context, Epoch};
+
+/// A key claims so many rounds at one number, and then unlocks and settles it. So a handset that is restarted daily and
+/// never pays neither uses up its rounds nor keeps more certificates than this in the witnesses' logs.
+const CLAIMS_PER_NUMBER_MAX: Round = 32;
+
+impl Payer {
+    /// Gives up any epoch that it holds, and claims the next round. It does nothing while the open number is in hand.
+    pub fn claim(&mut self, cx: &mut Context) {
+        if !self.is_open_number_free() || self.is_unlocking() {
+            return;
+        }
+        self.held = None;
+        let first = first_round(self.member, cx.charter);
+        let round = self.account.round.saturating_add(1).max(first);
+        if round - first >= CLAIMS_PER_NUMBER_MAX {
+            return self.phase = Some(Phase::Unlocking(None));
+        }
+        let mark = Some(self.mark(cx.dice.random()));
+        self.claim = Some(Order { round, mark, ..Order::plain(self.member, self.account.next, Deed::Claim) });
+        self.account.round = round;
+        self.save(cx);
+    }
+
+    /// Begins an epoch, and says so, if the certificate is that of the pending claim.
+    pub fn hear_claim(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) -> bool {
+        let Some(claim) = self.claim.take_if(|claim| certificate.backed().any(|(_, it)| it == claim)) else {
+            return false;
+        };
+        (self.held, self.bound_until) = (Some(Epoch::Claimed(claim.seq, claim.round)), claim.seq);
+        self.is_unfenced = false;
+        self.account.must_read_first &= self.is_behind();
+        self.account.claimed = Some(Certificate::clone(&certificate));
+        self.save(cx);
+        true
+    }
+
+    /// Whether it must [claim](Self::claim) before it can choose an order.
+    pub fn lacks_epoch(&self) -> bool {
+        self.held.is_none() && !self.is_unlocking()
+    }
+
+    /// Whether it should settle the open number even with nothing to pay: its claim has failed, or it has taken the
+    /// account over, and the handset that it replaces must find that in the history.
+    pub fn owes_fence(&self) -> bool {
+        self.is_unlocking() || self.held.is_some() && self.is_behind()
+    }
+
+    /// For a request that is about to join the line. The order of a guest or of a takeover says that it is one in its id.
+    pub(super) fn bind(&mut self) -> Binding {
+        let upkeep = self.chain().filter(|order| !order.is_for_request()).count();
+        let seq = self.account.next
+            + (upkeep + self.payments.line().len() + self.payments.lapsing().count()) as Seq;
+        match self.held {
+            Some(epoch) if seq >= self.bound_until && !self.is_guest && !self.is_behind() => {
+                self.bound_until = seq + 1;
+                Binding::Slot(epoch, seq)
+            }
+            _ => Binding::Id,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Promises of a later round, made to an opening or to a claim. Each round is granted to the first device that asks.
+
+use alloc::vec::Vec;
+
+use harrow_base::disk::Writes;
+use harrow_charter::{Charter, MemberId};
+
+use super::{LOCKS, Locks, Open};
+use crate::papers::{Bypass, Objections, Opening, Order, Submission, is_keys_own};
+use crate::rules::{CLAIMABLE, LAST_ROUND, Objection, Opener, Report, Round, Seq};
+use crate::witness::books::Books;
+use crate::witness::paper::Paper;
+
+/// Whether a claim in this submission asks for a round that the account's keys may claim.
+fn is_lawful(claim: &Order, submission: &Submission, charter: &Charter) -> bool {
+    submission.batch.round == 0
+        && CLAIMABLE.contains(&claim.round)
+        && is_keys_own(claim.payer, claim.round, charter)
+}
+
+impl Locks {
+    /// Makes the promise that a genuine opening asks for, and returns what to report.
+    /// `None` unless the number is the account's next, and the witness knows what it has voted for there.
+    /// The last round is promised only if the witness has `cause`, as of a round after its latest vote.
+    pub(in crate::witness) fn promise(
+        &mut self,
+        opening: &Opening,
+        cause: Option<Round>,
+        books: &Books,
+        charter: &Charter,
+        writes: &mut Writes,
+    ) -> Option<Report<Order>> {
+        let Opening { payer, seq, round, .. } = *opening;
+        let open = Some(self.opened(payer, books)).filter(|open| open.seq == seq)?;
+        let may_bypass = cause.is_some_and(|it| open.lock.heeds(it))
+            && books.bypassed(payer).count() < Bypass::allowance(payer, charter);
+        if round < LAST_ROUND || may_bypass {
+            self.grant(payer, open, round, &Paper::Opening(*opening), writes);
+            self.drop_unused_papers(writes);
+        }
+        let open = self.opened(payer, books);
+        self.doubts.amend(payer, seq, open.lock.report(self.holder(payer, &open, books)))
+    }
+
+    /// Backs each claim of a genuine submission, and returns those that it turned down.
+    pub(in crate::witness) fn back_claims(
+        &mut self,
+        submission: &Submission,
+        books: &Books,
+        charter: &Charter,
+        writes: &mut Writes,
+    ) -> Objections {
+        let (mut objections, mut paper) = (Objections::new(), None);
+        for (place, claim) in (0..).zip(&submission.batch.orders).filter(|(_, it)| it.is_claim()) {
+            let open = self.opened(claim.payer, books);
+            let is_holder = self.holder(claim.payer, &open, books) == claim.claimant();
+            let verdict = (books.admits(claim, &[], false, charter))
+                .and(if is_lawful(claim, submission, charter) { Ok(()) } else { Err(Objection::Locked) })
+                .and(self.doubts.allow_claim(claim))
+                .and(open.lock.clone().claim(claim.round, is_holder));
+            if let Err(objection) = verdict {
+                objections.insert(place, objection);
+            } else {
+                let paper = paper.get_or_insert_with(|| Paper::Submission(submission.clone()));
+                self.grant(claim.payer, open, claim.round, paper, writes);
+            }
+        }
+        if paper.is_some() {
+            self.drop_unused_papers(writes);
+        }
+        objections
+    }
+
+    /// For a waking witness, which may have backed these claims before it took up its peers' votes. So it makes their
+    /// promises whatever it now holds. That signs nothing.
+    pub(in crate::witness) fn take_up_claims(
+        &mut self,
+        submission: &Submission,
+        books: &Books,
+        charter: &Charter,
+        writes: &mut Writes,
+    ) {
+        let paper = Paper::Submission(submission.clone());
+        for claim in paper.orders().iter().filter(|it| it.is_claim() && is_lawful(it, submission, charter)) {
+            let open = self.opened(claim.payer, books);
+            if open.seq == claim.seq {
+                self.grant(claim.payer, open, claim.round, &paper, writes);
+            }
+        }
+        self.drop_unused_papers(writes);
+    }
+
+    /// Drops the votes from before each certified claim, and then any lock that says no more than that claim does.
+    pub(super) fn learn_claims(&mut self, books: &Books, writes: &mut Writes) {
+        let claimed = self.open.iter().filter(|(payer, open)| books.claim(**payer, open.seq).is_some());
+        for (payer, saved) in Vec::from_iter(claimed.map(|(payer, open)| (*payer, open.lock.clone()))) {
+            let open = self.opened(payer, books);
+            if open.backed().next().is_none() && open.lock.promised == open.lock.direct {
+                self.open.remove(&payer);
+                LOCKS.remove(writes, &(self.ward, payer));
+            } else if (open.lock.promised, &open.lock.votes) != (saved.promised, &saved.votes) {
+                self.save(payer, open, writes);
+            }
+        }
+    }
+
+    /// Raises the promise to `round` on this paper, unless it is that high already.
+    fn grant(&mut self, payer: MemberId, mut open: Open, round: Round, paper: &Paper, writes: &mut Writes) {
+        if open.lock.promised < round {
+            let key = self.key_for(paper);
+            open.lock.promise(round);
+            open.opening = Some(key);
+            self.keep(key, || paper.clone(), writes);
+            self.save(payer, open, writes);
+        }
+    }
+
+    /// The device to which the promised round was granted.
+    fn holder(&self, payer: MemberId, open: &Open, books: &Books) -> Opener {
+        let certified = books.claim(payer, open.seq).filter(|(claim, _)| claim.round == open.lock.promised);
+        match (certified, open.opening.and_then(|it| self.papers.get(&it))) {
+            (Some((claim, _)), _) => claim.claimant(),
+            (None, Some(Paper::Opening(opening))) => opening.opener,
+            (None, Some(Paper::Submission(it))) => {
+                it.batch.entry_of(payer, open.seq).map_or(0, |(_, claim)| claim.claimant())
+            }
+            (None, None) => 0,
+        }
+    }
+
+    pub fn has_promised(&self, opening: &Opening) -> bool {
+        self.open
+            .get(&opening.payer)
+            .is_some_and(|it| it.seq == opening.seq && it.lock.promised >= opening.round)
+    }
+
+    /// The numbers at which it has promised the last round.
+    pub fn last_promises(&self) -> impl Iterator<Item = (MemberId, Seq)> {
+        self.open.iter().filter(|(_, it)| it.lock.promised == LAST_ROUND).map(|(&payer, it)| (payer, it.seq))
+    }
+}
