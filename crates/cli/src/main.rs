@@ -1,6 +1,7 @@
 //! The one program. Each subcommand has a file of its own, with its `Args` and a `run`.
 
 mod help;
+mod link_test;
 mod member;
 mod node;
 mod output;
@@ -37,6 +38,7 @@ enum Command {
     /// Print the NetworkManager profile of a handset's Wi-Fi, for the service harrow-wifi
     #[command(hide = true)]
     AccessPoint(node::Args),
+    LinkTest(link_test::Args),
     Audit(audit::Args),
     Plan(plan::Args),
     Wards(wards::Args),
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
         Command::Relay(args) => node::relay(args),
         Command::Handset(args) => node::handset(args),
         Command::AccessPoint(args) => node::access_point(args),
+        Command::LinkTest(args) => link_test::run(args),
         Command::Audit(args) => audit::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Wards(args) => wards::run(args),

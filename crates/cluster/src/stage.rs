@@ -113,7 +113,8 @@ impl Stage {
             Part::Relay(relay) => {
                 let listen = layout.listen_at(layout.machine_of(node), node);
                 let tx_delay_ms = TURNAROUND.as_millis() as u64 + u64::from(scenario.hardware.relay_lag_ms);
-                settings.relay = Some(RelaySettings { listen, tx_delay_ms, fault_tests: true });
+                settings.relay =
+                    Some(RelaySettings { listen, tx_delay_ms, power_min_dbm: 0, fault_tests: true });
                 [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
             }
             Part::Handset(handset) => {

@@ -39,6 +39,14 @@ impl Settings {
             return Ok(());
         }
         self.plan.check(band)?;
+        if let Some(RelaySettings { power_min_dbm, .. }) = self.relay {
+            ensure!(
+                !self.plan.is_too_loud_at(power_min_dbm, band),
+                "relay.power_min_dbm: the packet forwarder sends at {power_min_dbm} dBm or more, whatever it is asked, and \
+                 with this antenna that is over the legal limit: use an antenna with less gain, or begin the \
+                 tx_gain_lut of its global_conf.json with a lower power, and then correct this setting"
+            );
+        }
         ensure!(
             self.clock.speed == 1.0,
             "clock.speed: a real radio's airtime must be counted in real time: \
@@ -64,6 +72,9 @@ pub struct RelaySettings {
     pub listen: SocketAddr,
     /// From the forwarder's taking a packet to its first symbol.
     pub tx_delay_ms: u64,
+    /// The first power in the forwarder's table. Asked for less it sends at this, and says so only afterwards.
+    #[serde(default = "semtechs_lowest")]
+    pub power_min_dbm: u8,
     /// Lets the API tell this relay to lie. The program for real relays cannot, and ignores it.
     ///
     /// It lets a fault test on real processes have a faulty witness. That gain was not measured. It is off
@@ -107,6 +118,10 @@ pub struct WifiSettings {
     /// Only a rehearsal changes it: stalls' codes lead to the usual one.
     #[serde(default = "usual_address")]
     pub address: SocketAddr,
+}
+
+fn semtechs_lowest() -> u8 {
+    12
 }
 
 fn stock_firmware() -> Preamble {

@@ -36,3 +36,15 @@ fn settings_that_would_pass_the_duty_cycle_are_refused() {
     }
     assert_eq!(check(&fast.replace("region = \"eu868\"", "region = \"simulated\""), &Band::EU868), Ok(()));
 }
+
+#[test]
+fn a_relay_whose_forwarder_cannot_go_low_enough_for_its_antenna_is_refused() {
+    let shipped = include_str!("../../../deploy/relay/settings.toml");
+    let mut settings: Settings = toml::from_str(&shipped.replace("power_min_dbm = 12", "")).unwrap();
+    settings.plan.power_dbm = 10;
+    settings.check(&Band::EU868).unwrap();
+    settings.plan.antenna_gain_dbi = 5.8;
+    assert!(settings.check(&Band::EU868).unwrap_err().to_string().starts_with("relay.power_min_dbm"));
+    settings.relay.as_mut().unwrap().power_min_dbm = 10;
+    settings.check(&Band::EU868).unwrap();
+}

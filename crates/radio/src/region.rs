@@ -70,6 +70,11 @@ pub enum Illegal {
 }
 
 impl Plan {
+    /// Whether a radio that sends at this power, and not at the plan's, breaks the limit.
+    pub fn is_too_loud_at(&self, power_dbm: u8, band: &Band) -> bool {
+        matches!(Self { power_dbm, ..self.clone() }.check(band), Err(Illegal::Power { .. }))
+    }
+
     /// The duty cycle is one budget for all channels, and a node may spend all of it on one. So every channel
     /// that the exchange uses must allow the whole of it.
     pub fn check(&self, band: &Band) -> Result<(), Illegal> {

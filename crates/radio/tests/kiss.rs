@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, channel};
 use harrow_base::radio::{Answer, Band, Command, Frame, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_radio::kiss::{Deframer, FromModem, Modem, Modulation, Port, Signal};
-use harrow_radio::{Event, Plan, Radio};
+use harrow_radio::{Event, Mismatch, Plan, Radio};
 use nix::fcntl::OFlag;
 use nix::pty;
 use tempfile::TempDir;
@@ -19,6 +19,14 @@ const ROOM: Tuning = Tuning { channel: 3, sf: SpreadingFactor::Sf9 };
 
 /// TXDELAY 0, FullDuplex 1, SetTxPower 14.
 const SET_UP: &[u8] = b"\xc0\x01\x00\xc0\xc0\x05\x01\xc0\xc0\x06\x0a\x0e\xc0";
+/// GetTxPower. SetRadio 868,100,000 Hz, 125,000 Hz, SF12, 4/5, then GetRadio and IsChannelBusy.
+const PROBE: &[u8] =
+    b"\xc0\x06\x0c\xc0\xc0\x06\x09\xa0\x27\xbe\x33\x48\xe8\x01\x00\x0c\x05\xc0\xc0\x06\x0b\xc0\xc0\x06\x0e\xc0";
+/// TxPower 14, that Radio, and a clear channel.
+const PROBED: &[u8] =
+    b"\xc0\x06\x8c\x0e\xc0\xc0\x06\x8b\xa0\x27\xbe\x33\x48\xe8\x01\x00\x0c\x05\xc0\xc0\x06\x8e\x00\xc0";
+/// Two symbols at SF12.
+const SCAN: Duration = Duration::from_millis(66);
 /// SetRadio 868,100,000 Hz, 125,000 Hz, SF7, 4/5, then GetRadio.
 const TUNE_COMMON: &[u8] = b"\xc0\x06\x09\xa0\x27\xbe\x33\x48\xe8\x01\x00\x07\x05\xc0\xc0\x06\x0b\xc0";
 /// SetRadio 867,100,000 Hz, 125,000 Hz, SF9, 4/5, then GetRadio.
@@ -81,8 +89,16 @@ impl Host {
     fn set_up(&mut self, board: &mut Board) {
         self.take_signal();
         self.modem.handle_timeout(Time::ZERO);
-        board.expect(&[SET_UP, TUNE_COMMON]);
-        board.say(TUNED_COMMON);
+        self.hear_set_up(board, SCAN);
+    }
+
+    /// The board's five answers come after this long.
+    fn hear_set_up(&mut self, board: &mut Board, took: Duration) {
+        board.expect(&[SET_UP, PROBE, TUNE_COMMON]);
+        board.say(&[PROBED, TUNED_COMMON].concat());
+        for signal in self.signals.iter().take(5) {
+            self.modem.handle_signal(Time::ZERO + took, signal);
+        }
     }
 }
 
@@ -116,7 +132,7 @@ fn a_handset_hears_asks_and_sends_over_a_serial_port() {
     assert_eq!(host.next_event(), Event::Answer(Answer::Clear));
 
     host.modem.handle_command(Time::ZERO, send(ROOM, b"\xc0\r\n\xdb"));
-    board.expect(&[b"\xc0\x00\xdb\xdc\r\n\xdb\xdd\xc0"]);
+    board.expect(&[SET_UP, b"\xc0\x00\xdb\xdc\r\n\xdb\xdd\xc0"]);
     board.say(b"\xc0\x06\xf8\x01\xc0");
     assert_eq!(host.next_event(), Event::Answer(Answer::Sent));
 
@@ -128,30 +144,60 @@ fn a_handset_hears_asks_and_sends_over_a_serial_port() {
 #[test]
 fn a_board_that_restarts_without_a_word_is_found_out_and_set_up_again() {
     let (_folder, _, mut board, mut host) = plugged_in();
-    host.take_signal();
-    host.take_signal();
-
     host.modem.handle_timeout(host.modem.poll_timeout().unwrap());
     board.expect(&[b"\xc0\x06\x0b\xc0"]);
     board.say(&[b"\xc0\x06\x8b".as_slice(), &[0; 10], b"\xc0"].concat());
     host.take_signal();
     host.modem.handle_timeout(host.modem.poll_timeout().unwrap());
-    board.expect(&[SET_UP, TUNE_COMMON]);
+    board.expect(&[SET_UP, PROBE, TUNE_COMMON]);
 }
 
 /// Once it has been tuned again, nothing that it says shows the restart.
 #[test]
-fn a_board_that_is_only_ever_retuned_is_set_up_again_from_time_to_time() {
+fn every_frame_comes_with_its_power_in_case_the_board_has_restarted() {
     let (_folder, _, mut board, mut host) = plugged_in();
-    host.modem.handle_command(Time::from_secs(600), Command::Sense(ROOM));
-    board.expect(&[SET_UP]);
+    for _ in 0..2 {
+        host.modem.handle_command(Time::ZERO, send(COMMON, b"hello"));
+        board.expect(&[SET_UP, b"\xc0\x00hello\xc0"]);
+        board.say(b"\xc0\x06\xf8\x01\xc0");
+        assert_eq!(host.next_event(), Event::Answer(Answer::Sent));
+    }
+}
+
+#[test]
+fn a_board_that_stays_at_another_power_is_given_no_frame() {
+    let (_folder, _, mut board, mut host) = plugged_in();
+    board.say(b"\xc0\x06\x8c\x16\xc0");
+    host.take_signal();
+    assert_eq!(host.modem.mismatch(), Some(Mismatch::PowerNotSet));
+    host.modem.handle_command(Time::ZERO, send(COMMON, b"too loud"));
+    assert_eq!((host.next_event(), host.modem.refusals().count), (Event::Answer(Answer::Sent), 1));
+
+    host.hear_set_up(&mut board, SCAN);
+    host.modem.handle_command(Time::ZERO, send(COMMON, b"hello"));
+    board.expect(&[SET_UP, b"\xc0\x00hello\xc0"]);
+    assert_eq!(host.modem.mismatch(), None);
+}
+
+#[test]
+fn a_board_that_calls_a_channel_clear_without_listening_is_found_out() {
+    for (took, mismatch) in [(Duration::from_millis(8), Some(Mismatch::CannotSense)), (SCAN, None)] {
+        let folder = tempfile::tempdir().unwrap();
+        let device = folder.path().join("modem");
+        let (mut board, mut host) = (Board::plug_in(&device), Host::listening_on(&device));
+        host.take_signal();
+        host.modem.handle_command(Time::ZERO, Command::Sense(COMMON));
+        host.hear_set_up(&mut board, took);
+        assert_eq!(host.modem.mismatch(), mismatch);
+        // The probe's answer is not taken for the node's.
+        board.say(b"\xc0\x06\x8e\x01\xc0");
+        assert_eq!(host.next_event(), Event::Answer(Answer::Busy));
+    }
 }
 
 #[test]
 fn a_modem_that_is_unplugged_in_mid_frame_is_set_up_again_when_it_comes_back() {
     let (_folder, device, board, mut host) = plugged_in();
-    host.take_signal();
-    host.take_signal();
     assert!(host.modem.is_answering());
 
     host.modem.handle_command(Time::ZERO, send(COMMON, b"hello"));

@@ -5,6 +5,7 @@ mod commands;
 mod daily_use;
 mod deadlock;
 mod founding;
+mod link_test;
 mod old_terms;
 mod rehearsals;
 

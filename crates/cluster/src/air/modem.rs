@@ -19,6 +19,7 @@ struct Board {
     plan: Plan,
     deframer: Deframer,
     modulation: Modulation,
+    power_dbm: u8,
     was_taken: bool,
 }
 
@@ -28,6 +29,7 @@ pub async fn install(address: SocketAddr, antenna: Antenna, plan: Plan) -> Resul
         plan,
         deframer: Deframer::default(),
         modulation: Modulation::default(),
+        power_dbm: 0,
         was_taken: false,
     };
     tokio::spawn(board.serve(TcpListener::bind(address).await?));
@@ -42,7 +44,7 @@ impl Board {
             let mut replies = Vec::new();
             tokio::select! {
                 Ok((stream, _)) = listener.accept() => {
-                    (self.deframer, self.modulation) = Default::default();
+                    (self.deframer, self.modulation, self.power_dbm) = Default::default();
                     line = stream.set_nodelay(true).and(stream.writable().await).ok().map(|()| stream);
                 }
                 count = async { line.as_mut()?.read(&mut buffer).await.ok() }, if line.is_some() => match count {
@@ -78,7 +80,11 @@ impl Board {
             (Some(ToModem::IsChannelBusy), Some(tuning)) => self.antenna.command(Command::Sense(tuning)),
             (Some(ToModem::IsChannelBusy), None) => replies.push(FromModem::ChannelBusy(false)),
             (Some(ToModem::GetRadio), _) => replies.push(FromModem::Radio(self.modulation)),
-            (Some(ToModem::SetTxPower(_)), _) => replies.push(FromModem::Ok),
+            (Some(ToModem::SetTxPower(dbm)), _) => {
+                self.power_dbm = dbm;
+                replies.push(FromModem::Ok);
+            }
+            (Some(ToModem::GetTxPower), _) => replies.push(FromModem::TxPower(self.power_dbm)),
             (Some(ToModem::TxDelay(_) | ToModem::FullDuplex(_)), _) => {}
             (None, _) => replies.push(FromModem::Error(UNKNOWN_COMMAND)),
         }

@@ -16,8 +16,10 @@ const SET_HARDWARE: u8 = 0x06;
 const SET_RADIO: u8 = 0x09;
 const SET_TX_POWER: u8 = 0x0a;
 const GET_RADIO: u8 = 0x0b;
+const GET_TX_POWER: u8 = 0x0c;
 const IS_CHANNEL_BUSY: u8 = 0x0e;
 const RADIO: u8 = 0x8b;
+const TX_POWER: u8 = 0x8c;
 const CHANNEL_BUSY: u8 = 0x8e;
 const OK: u8 = 0xf0;
 const ERROR: u8 = 0xf1;
@@ -70,6 +72,7 @@ pub enum ToModem {
     /// In dBm.
     SetTxPower(u8),
     GetRadio,
+    GetTxPower,
     IsChannelBusy,
 }
 
@@ -82,6 +85,7 @@ impl ToModem {
             [SET_HARDWARE, SET_RADIO, ref rest @ ..] => Self::SetRadio(Modulation::parse(rest)?),
             [SET_HARDWARE, SET_TX_POWER, dbm] => Self::SetTxPower(dbm),
             [SET_HARDWARE, GET_RADIO] => Self::GetRadio,
+            [SET_HARDWARE, GET_TX_POWER] => Self::GetTxPower,
             [SET_HARDWARE, IS_CHANNEL_BUSY] => Self::IsChannelBusy,
             _ => return None,
         })
@@ -95,6 +99,7 @@ impl ToModem {
             Self::SetRadio(modulation) => frame(&[SET_HARDWARE, SET_RADIO], &modulation.bytes(), out),
             Self::SetTxPower(dbm) => frame(&[SET_HARDWARE, SET_TX_POWER], &[*dbm], out),
             Self::GetRadio => frame(&[SET_HARDWARE, GET_RADIO], &[], out),
+            Self::GetTxPower => frame(&[SET_HARDWARE, GET_TX_POWER], &[], out),
             Self::IsChannelBusy => frame(&[SET_HARDWARE, IS_CHANNEL_BUSY], &[], out),
         }
     }
@@ -112,6 +117,8 @@ pub enum FromModem {
     TxDone(bool),
     ChannelBusy(bool),
     Radio(Modulation),
+    /// In dBm.
+    TxPower(u8),
     Ok,
     Error(u8),
 }
@@ -126,6 +133,7 @@ impl FromModem {
             [SET_HARDWARE, TX_DONE, result] => Self::TxDone(result != 0),
             [SET_HARDWARE, CHANNEL_BUSY, result] => Self::ChannelBusy(result != 0),
             [SET_HARDWARE, RADIO, ref rest @ ..] => Self::Radio(Modulation::parse(rest)?),
+            [SET_HARDWARE, TX_POWER, dbm] => Self::TxPower(dbm),
             [SET_HARDWARE, OK] => Self::Ok,
             [SET_HARDWARE, ERROR, code] => Self::Error(code),
             _ => return None,
@@ -141,6 +149,7 @@ impl FromModem {
             Self::TxDone(sent) => frame(&[SET_HARDWARE, TX_DONE], &[u8::from(*sent)], out),
             Self::ChannelBusy(busy) => frame(&[SET_HARDWARE, CHANNEL_BUSY], &[u8::from(*busy)], out),
             Self::Radio(modulation) => frame(&[SET_HARDWARE, RADIO], &modulation.bytes(), out),
+            Self::TxPower(dbm) => frame(&[SET_HARDWARE, TX_POWER], &[*dbm], out),
             Self::Ok => frame(&[SET_HARDWARE, OK], &[], out),
             Self::Error(code) => frame(&[SET_HARDWARE, ERROR], &[*code], out),
         }

@@ -8,13 +8,16 @@ use harrow_base::radio::{Answer, Band, Command, Tuning};
 use harrow_base::{Duration, Time};
 
 use super::{FromModem, Modulation, Port, Signal, ToModem};
-use crate::{Event, Plan, Radio};
+use crate::{Event, Mismatch, Plan, Radio, Refusals, Region};
 
 /// How often an idle modem is asked for its tuning. A board that restarts says nothing, and without this a
 /// handset that only listens would stay deaf.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
-/// A restart does not show if the modem is retuned before the next check, so it is also set up again this often.
-const SET_UP_EVERY: Duration = Duration::from_secs(600);
+/// At each set-up the modem is asked about a channel at this spreading factor, whose symbols last 33 ms. A scan
+/// takes at least two of them, so a modem that says "clear" within [`SCAN_MIN`] has not listened. A slow host can
+/// hide that fault, and cannot make it up.
+const PROBE_SF: u8 = 12;
+const SCAN_MIN: Duration = Duration::from_millis(50);
 
 pub struct Modem {
     plan: Plan,
@@ -32,8 +35,20 @@ pub struct Modem {
     packet: Option<Vec<u8>>,
     owed: Option<Owed>,
     check_at: Time,
-    set_up_at: Time,
+    /// What the modem last said its power is.
+    power_dbm: Option<u8>,
+    probe: Probe,
+    refusals: Refusals,
     events: VecDeque<Event>,
+}
+
+/// The test of whether the modem listens before it calls a channel clear.
+#[derive(Default)]
+struct Probe {
+    asked_at: Time,
+    /// The modem answers in order, so its next word on a channel is for the probe.
+    is_tuned: bool,
+    has_failed: bool,
 }
 
 /// The answer that the node waits for.
@@ -64,24 +79,35 @@ impl Modem {
             packet: None,
             owed: None,
             check_at: Time::ZERO,
-            set_up_at: Time::ZERO,
+            power_dbm: None,
+            probe: Probe::default(),
+            refusals: Refusals::default(),
             events: VecDeque::new(),
         }
     }
 
     /// Tunes, and then says `message`. With no modem there, the words are lost like a frame in a storm.
     fn say(&mut self, now: Time, tuning: Tuning, message: Option<ToModem>) {
-        let mut messages = Vec::new();
-        if self.told.is_none() || self.set_up_at <= now {
-            self.set_up_at = now + SET_UP_EVERY;
-            // The mesh decides when to send, so the modem must neither wait nor listen first.
-            let power = ToModem::SetTxPower(self.plan.power_dbm);
-            messages.extend([ToModem::TxDelay(0), ToModem::FullDuplex(true), power]);
-        }
+        let needs_setting_up = self.told.is_none();
         let is_retuning = self.told.replace(tuning) != Some(tuning);
         let (Some(line), Some(modulation)) = (&mut self.line, Modulation::of(tuning, &self.plan)) else {
             return;
         };
+        let mut messages = Vec::new();
+        // A board may have restarted unseen since the last frame, and it starts at its highest power.
+        if needs_setting_up || matches!(message, Some(ToModem::Data(_))) {
+            // The mesh decides when to send, so the modem must neither wait nor listen first.
+            let power = ToModem::SetTxPower(self.plan.power_dbm);
+            messages.extend([ToModem::TxDelay(0), ToModem::FullDuplex(true), power]);
+        }
+        if needs_setting_up {
+            messages.push(ToModem::GetTxPower);
+        }
+        if needs_setting_up && self.plan.region != Region::Simulated {
+            self.probe.asked_at = now;
+            let slow = ToModem::SetRadio(Modulation { sf: PROBE_SF, ..modulation });
+            messages.extend([slow, ToModem::GetRadio, ToModem::IsChannelBusy]);
+        }
         if is_retuning {
             messages.extend([ToModem::SetRadio(modulation), ToModem::GetRadio]);
         }
@@ -92,7 +118,7 @@ impl Modem {
         }
     }
 
-    fn handle_message(&mut self, message: FromModem) {
+    fn handle_message(&mut self, now: Time, message: FromModem) {
         self.is_answering = true;
         match message {
             FromModem::Data(packet) => self.packet = Some(packet),
@@ -102,8 +128,21 @@ impl Modem {
                     self.events.push_back(Event::Heard { bytes, tuning, snr_db });
                 }
             }
-            FromModem::Radio(modulation) => self.tuned = modulation.tuning(&self.plan),
-            FromModem::TxDone(_) => self.answer(Answer::Sent),
+            FromModem::Radio(modulation) => {
+                (self.tuned, self.probe.is_tuned) =
+                    (modulation.tuning(&self.plan), modulation.sf == PROBE_SF);
+            }
+            FromModem::TxPower(dbm) => self.power_dbm = Some(dbm),
+            FromModem::TxDone(is_sent) => {
+                if !is_sent {
+                    self.refusals.add("the modem failed to send");
+                }
+                self.answer(Answer::Sent);
+            }
+            FromModem::ChannelBusy(busy) if self.probe.is_tuned => {
+                self.probe.is_tuned = false;
+                self.probe.has_failed = !busy && now.since(self.probe.asked_at) < SCAN_MIN;
+            }
             FromModem::ChannelBusy(busy) => self.answer(if busy { Answer::Busy } else { Answer::Clear }),
             FromModem::Ok | FromModem::Error(_) => {}
         }
@@ -128,12 +167,13 @@ impl Radio for Modem {
         match signal {
             Signal::Plugged(line) => {
                 (self.line, self.told, self.tuned) = (Some(line), None, None);
+                (self.power_dbm, self.probe) = (None, Probe::default());
                 // This modem never heard the question.
                 if let Some(owed) = &mut self.owed {
                     owed.give_up_at = now;
                 }
             }
-            Signal::Said(message) => self.handle_message(message),
+            Signal::Said(message) => self.handle_message(now, message),
             Signal::Unplugged => (self.line, self.is_answering) = (None, false),
         }
     }
@@ -144,6 +184,12 @@ impl Radio for Modem {
             Command::Sense(tuning) => {
                 self.owed = Some(Owed { is_sending: false, give_up_at: now + self.patience });
                 self.say(now, tuning, Some(ToModem::IsChannelBusy));
+            }
+            Command::Send(frame) if self.line.is_some() && self.power_dbm != Some(self.plan.power_dbm) => {
+                self.refusals.add("the modem has not confirmed its power");
+                self.events.push_back(Event::Answer(Answer::Sent));
+                self.told = None;
+                self.say(now, frame.tuning, None);
             }
             Command::Send(frame) => {
                 let give_up_at =
@@ -157,6 +203,9 @@ impl Radio for Modem {
     fn handle_timeout(&mut self, now: Time) {
         if let Some(owed) = self.owed.take_if(|owed| owed.give_up_at <= now) {
             (self.told, self.is_answering) = (None, false);
+            if owed.is_sending {
+                self.refusals.add("the modem did not answer");
+            }
             // A silent modem counts as a busy channel, so that the node keeps its frames and its airtime.
             self.events.push_back(Event::Answer(if owed.is_sending { Answer::Sent } else { Answer::Busy }));
         } else if let Some(tuning) = self.way_back() {
@@ -174,6 +223,9 @@ impl Radio for Modem {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
+        if !self.events.is_empty() {
+            return Some(Time::ZERO);
+        }
         let idle = self.way_back().map(|_| Time::ZERO).or(self.told.map(|_| self.check_at));
         self.owed.as_ref().map(|owed| owed.give_up_at).or(idle)
     }
@@ -184,5 +236,14 @@ impl Radio for Modem {
 
     fn is_answering(&self) -> bool {
         self.is_answering
+    }
+
+    fn mismatch(&self) -> Option<Mismatch> {
+        let wrong_power = self.power_dbm.filter(|&dbm| dbm != self.plan.power_dbm);
+        wrong_power.map(|_| Mismatch::PowerNotSet).or(self.probe.has_failed.then_some(Mismatch::CannotSense))
+    }
+
+    fn refusals(&self) -> Refusals {
+        self.refusals.clone()
     }
 }
