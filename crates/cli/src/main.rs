@@ -31,6 +31,7 @@ enum Command {
     Found(found::Args),
     Keys(steward::keys::Args),
     Steward(steward::Args),
+    SignRelease(steward::release::Args),
     /// Run a relay, behind a Semtech packet forwarder
     Relay(node::Args),
     /// Run a handset, behind a KISS modem
@@ -56,6 +57,7 @@ fn main() -> ExitCode {
         Command::Found(args) => found::run(args),
         Command::Keys(args) => steward::keys::run(args),
         Command::Steward(args) => steward::run(args),
+        Command::SignRelease(args) => steward::release::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Directory(args) => directory::run(args),
         Command::Relay(args) => node::relay(args),

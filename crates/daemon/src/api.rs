@@ -24,6 +24,7 @@ mod sales;
 pub mod steward;
 pub mod texts;
 mod till;
+pub mod upgrade;
 
 use axum::Json;
 pub use guard::guarded;

@@ -22,6 +22,7 @@ pub mod names;
 pub mod phones;
 pub mod pins;
 mod radio_watch;
+pub mod release;
 mod restore;
 mod retired_keys;
 mod run;

@@ -6,6 +6,7 @@ pub mod found;
 mod growth;
 pub mod keys;
 pub mod plan;
+pub mod release;
 pub mod wards;
 mod wording;
 

@@ -48,6 +48,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(steward::routes())
         .merge(texts::routes())
         .merge(till::routes())
+        .merge(super::upgrade::routes())
         .with_state(household)
         .merge(harrow_pages::routes("member"))
 }

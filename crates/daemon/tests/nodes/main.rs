@@ -7,6 +7,7 @@ mod forged_backups;
 mod old_backups;
 mod recovery;
 mod relays;
+mod releases;
 mod repairs;
 mod support;
 mod terms;

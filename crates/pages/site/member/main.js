@@ -20,6 +20,7 @@ import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
 import { chat, texts, tidy, write } from "./texts.js";
 import { till } from "./till.js";
+import { upgrade } from "./upgrade.js";
 
 /** Some things change without a notice, such as why a payment is pending. */
 const NEWS_WAIT_S = 2;
@@ -66,7 +67,7 @@ async function start() {
   if (own.has_pin && lockWhenIdle()) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
-  return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
+  return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, upgrade, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });
 }
 
 start().catch((error) => {

@@ -1,0 +1,22 @@
+// @ts-check
+// Installing a release that the steward has signed.
+
+import { get, post } from "../shared/api.js";
+import { field, form, h, show } from "../shared/dom.js";
+import { link } from "../shared/shell.js";
+
+/** @param {{version: string, waiting: boolean, outcome: string | null}} standing */
+const describe = ({ version, waiting, outcome }) => [
+  h("p", {}, `This handset runs Harrow ${version}.`),
+  waiting && h("p.note.waiting", {}, "The upgrade is waiting to be installed. Keep the handset on: it will stop answering for a minute or so."),
+  outcome && h("p.note", {}, outcome),
+];
+
+export function upgrade() {
+  const standing = h("div.stack");
+  const refresh = async () => show(standing, await get("/v1/upgrade"), describe);
+  /** @param {{file: File}} chosen */
+  const submit = ({ file }) => post("/v1/upgrade", file).then(refresh);
+  const file = field("Upgrade file", { name: "file", type: "file" }, "Get it from the steward. Your money, texts and phones stay as they are.");
+  return { title: "Upgrade", back: link("more"), tab: "more", body: [standing, form(submit, file, h("button", {}, "Install it"))], refresh };
+}
