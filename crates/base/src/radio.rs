@@ -187,7 +187,7 @@ pub enum Command {
     Sense(Tuning),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// The frame has left the air, or the radio has given up on it.
     Sent,

@@ -5,12 +5,13 @@ use std::mem;
 use std::sync::Arc;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::radio::Heard;
+use harrow_base::radio::{Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Charter, RelayId};
 use harrow_node::{Atlas, Boot, Handset, Node, Output, Owner, Preopened, Relay, Request, latest_charter};
 use harrow_scenario::{NodeClock, NodeId, Part, Scenario};
+use harrow_tape::Entry;
 use rand::Rng;
 
 use crate::mischief::Trip;
@@ -111,6 +112,8 @@ pub struct Station {
     pub own_atlas: Option<Arc<Atlas>>,
     /// Of a key that has been offered as the steward's.
     pub heirs_seed: Option<[u8; 32]>,
+    /// If it is being recorded.
+    pub tape: Option<Vec<u8>>,
 }
 
 impl Station {
@@ -138,6 +141,14 @@ impl Station {
             meter: Arc::new(meter),
             own_atlas: None,
             heirs_seed: None,
+            tape: None,
+        }
+    }
+
+    /// Adds to its tape, if it has one and is running.
+    pub fn record(&mut self, clock: Time, entry: impl FnOnce(&Disk) -> Entry) {
+        if let Some(tape) = self.tape.as_mut().filter(|_| self.machine.is_some() && !self.is_paused) {
+            entry(&self.disk).emit(clock, tape);
         }
     }
 
@@ -149,6 +160,8 @@ impl Station {
     /// Hands it a frame, and says whether that leaves the simulation anything to do.
     pub fn hear(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
         let clock = self.clock(now);
+        let Heard { tuning, snr_db, bytes } = heard;
+        self.record(clock, |_| Entry::Heard { tuning, snr_db, bytes: bytes.into() });
         if !self.running().is_some_and(|machine| machine.node().handle_preopened(clock, heard, preopened)) {
             return false;
         }
@@ -159,7 +172,11 @@ impl Station {
     /// Gathers the machine's outputs, and notes when it next wants waking.
     pub fn poll(&mut self, now: Time) {
         let clock = self.clock(now);
+        self.record(clock, |_| Entry::Poll);
         while let Some(output) = self.running().and_then(|machine| machine.node().poll_output(clock)) {
+            if let Output::Radio(Command::Send(frame)) = &output {
+                self.record(clock, |_| Entry::Sent { tuning: frame.tuning, bytes: frame.bytes.clone() });
+            }
             if let Some(trip) = self.trip {
                 self.trip = trip.past(&output);
                 if self.trip.is_none() {
@@ -221,6 +238,11 @@ impl Station {
             start_from(&self.disk)
         });
         self.machine = Some(machine.expect("an empty disk has no damage"));
+        if let (Some(_), Part::Handset(handset)) = (&self.tape, scenario.node(id).part) {
+            let seed = |&member| (member, scenario.member_seed(member));
+            let seeds = scenario.charter.handset(handset).members.iter().map(seed);
+            self.record(now, |disk| Entry::Boot { entropy, seeds: seeds.collect(), disk: disk.clone() });
+        }
         self.lie_about_time(self.time_lie_s);
         if mem::take(&mut self.lies) {
             self.start_lying();

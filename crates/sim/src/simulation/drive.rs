@@ -7,6 +7,7 @@ use harrow_base::radio::{Frame, Purpose};
 use harrow_base::{Duration, Start};
 use harrow_node::{Notice, Outcome, Output, Request};
 use harrow_scenario::{NodeId, Seen, Sent};
+use harrow_tape::Entry;
 use rand::Rng;
 
 use super::{Simulation, crowd};
@@ -36,6 +37,7 @@ impl<W: Watcher> Simulation<'_, W> {
                 let clock = station.clock(self.now);
                 if let Some(machine) = station.running() {
                     machine.node().handle_answer(clock, answer);
+                    station.record(clock, |_| Entry::Answer(answer));
                     self.drive(NodeId(radio.0));
                 }
             }
@@ -75,6 +77,7 @@ impl<W: Watcher> Simulation<'_, W> {
         let (clock, is_due) = (station.clock(at), station.due.is_some());
         if let Some(machine) = station.running().filter(|_| is_due) {
             machine.node().handle_timeout(clock);
+            station.record(clock, |_| Entry::Timeout);
             self.drive(id);
         }
     }
@@ -104,11 +107,14 @@ impl<W: Watcher> Simulation<'_, W> {
             let station = &mut self.stations[id.index()];
             let began = self.checking.remove(&id).map(|(_, began)| began).filter(|&it| it >= station.started);
             let (clock, request) = (station.clock(self.now), station.waiting.front().cloned());
+            let waited = began.map(|began| least_wait.unwrap_or(self.now.since(began)));
+            if let Some(request) = &request {
+                station.record(clock, |_| Entry::Request { request: request.clone(), waited });
+            }
             let (Some(Machine::Handset(handset)), Some(request)) = (station.running(), request) else {
                 return;
             };
             let keyed_in = if let Request::Pay(request, purchase) = &request {
-                let waited = began.map(|began| least_wait.unwrap_or(self.now.since(began)));
                 let Some(terms) = handset.check_terms(clock, *request, purchase, waited) else {
                     self.checking.insert(id, (self.now + CHECK_LOOK_GAP, began.unwrap_or(self.now)));
                     return self.drive(id);

@@ -1,0 +1,44 @@
+//! A handset does nothing but by what it is handed, so its tape plays again to the byte.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use harrow_charter::MemberId;
+use harrow_charter::signature::Pairings;
+use harrow_node::Atlas;
+use harrow_scenario::Scenario;
+use harrow_scenario::draft::{Line, Verb};
+use harrow_scenario::draw::Recipe;
+use harrow_sim::Simulation;
+use harrow_sim::mischief::Mischief;
+use harrow_tape::{Counts, Entry, Fault, Player};
+
+fn replay(scenario: &Scenario, mut tape: &[u8], keep: fn(&Entry) -> bool) -> Result<Counts, Fault> {
+    let mut player = Player::new(Arc::new(Atlas::new(scenario.charter.clone())), Arc::new(Pairings));
+    while let Some((now, entry)) = Entry::read(|buffer| tape.read_exact(buffer).is_ok())? {
+        if keep(&entry) {
+            player.play(now, entry)?;
+        }
+    }
+    Ok(player.counts)
+}
+
+#[test]
+fn a_tape_plays_again_through_a_restart_and_not_once_it_is_altered() {
+    let mut draft = Recipe::HAMLET.draw(1);
+    let node = || "h0".into();
+    draft.events.push(Line { t: 1800.0, verb: Verb::Off { node: node() } });
+    draft.events.push(Line { t: 1860.0, verb: Verb::On { node: node() } });
+    draft.sort_events();
+    let scenario = Scenario::found(&draft).unwrap();
+    let stall = scenario.handset_of(MemberId(0));
+    let mut simulation =
+        Simulation::new(&scenario, Mischief { taped: vec![stall], ..Mischief::default() }, ());
+    while simulation.advance() {}
+    let sent = simulation.take_stock().record.frames.iter().filter(|frame| frame.node == stall).count();
+
+    let counts = replay(&scenario, simulation.tape(stall), |_| true).unwrap();
+    assert!(counts.sent as usize == sent && counts.taken > 0, "{counts:?}");
+    let altered = replay(&scenario, simulation.tape(stall), |entry| !matches!(entry, Entry::Heard { .. }));
+    assert!(matches!(altered, Err(Fault::Differs(_))));
+}
