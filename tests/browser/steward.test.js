@@ -59,6 +59,31 @@ test("a freeze that cannot leave the desk is not called in force, and the desk s
   await expect(desk.getByRole("main")).toContainText("radio is not answering");
 });
 
+test("a sheet admits members and changes limits, once its preview is accepted", async ({ valley, context }) => {
+  await expect.poll(async () => (await valley.api("Sam", "/v1/steward")).body.ready).toBe(true);
+  const log = async () => (await valley.api("Sam", "/v1/steward")).body;
+  const [village] = Object.keys((await log()).vacancies);
+  const { slip } = JSON.parse(await harrow(["keys", "--json", "apply"]));
+  const desk = await openDesk(valley, context);
+  await desk.getByText("from a spreadsheet").click();
+  const preview = (rows) => desk.getByLabel("Or paste the rows").fill(`Name\tVillage\tLimit\tApplication\n${rows}`).then(() => press(desk, "Preview"));
+  await preview(`Ada\t\t£700\nNobody\t\t5\nBruno\t${village}\t5\t${slip}`);
+  await expect(problem(desk).getByRole("listitem")).toContainText(["line 3: no member is called “Nobody”", "line 4: “Bruno” is a member already"]);
+
+  const rows = `ada\t\t£700\nZoë\t${village}\t25\t${slip}`;
+  await preview(rows);
+  await expect(desk.getByText("1 member will be admitted, 1 changed")).toBeVisible();
+  expect((await log()).amendments).toEqual([]);
+  await press(desk, "Accept");
+  await expect(desk.getByText("2 changes signed")).toBeVisible();
+  await expect.poll(async () => (await log()).amendments.map(({ name, limit, in_force }) => [name, limit, in_force])).toEqual([["Ada", 70000, true], ["Zoë", 2500, true]]);
+  await preview(rows);
+  await expect(desk.getByText("and 2 left as they are")).toBeVisible();
+  await desk.reload();
+  await desk.getByLabel("Find a member").fill("zoe");
+  await expect(desk.getByRole("link", { name: "Zoë" })).toContainText("Limit 25.00");
+});
+
 test("a notice is shown whatever the handset's clock says", async ({ valley }) => {
   await restartWithClockBack(valley, "Ada", -3 * 86400);
   await pays(valley, "Ada", "Bruno", "1");

@@ -1,3 +1,4 @@
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -6,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{Enrolment, PublicKey};
 use crate::stewardship::{Stewardship, Turnover};
-use crate::{Amount, Counts, HandsetId, MemberId, Numbering, RelayId, SiteId, Survey, WardId, wards};
+use crate::{
+    Amount, Counts, HandsetId, MemberId, Numbering, OpeningBalance, RelayId, SiteId, Survey, WardId, wards,
+};
 
 /// How many witnesses an account has.
 pub const SEATS: usize = 7;
@@ -31,6 +34,8 @@ pub struct Charter {
     pub numbering: Numbering,
     /// Since format 2. New fields go at the end, where an older file can be given their defaults.
     pub turnover: Turnover,
+    /// Since format 3. Any other account begins at zero.
+    pub openings: BTreeMap<MemberId, OpeningBalance>,
 }
 
 /// Its name and place are those of the site with the same number.
@@ -150,6 +155,7 @@ impl Charter {
             stewardship,
             numbering,
             turnover: Turnover::default(),
+            openings: BTreeMap::new(),
         })
     }
 

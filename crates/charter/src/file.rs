@@ -1,13 +1,14 @@
 //! A charter as a file: `"harrow charter\0" ‖ format:2 ‖ the charter in postcard ‖ BLAKE3 of all that:32`.
 //! Only the third part may differ between formats, so any version can tell a newer file from a damaged one.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use crate::Charter;
 use crate::stewardship::Turnover;
+use crate::{Charter, MemberId, OpeningBalance};
 
 /// Raise it with any change to the charter's fields, or to the kinds of amendment.
-pub const FORMAT: u16 = 2;
+pub const FORMAT: u16 = 3;
 const MAGIC: &[u8] = b"harrow charter\0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,15 +34,21 @@ impl Charter {
         let (body, _) = whole.ok_or(FileError::Damaged)?;
         let body = body.strip_prefix(MAGIC).ok_or(FileError::Unversioned)?;
         let (format, body) = body.split_first_chunk().ok_or(FileError::Damaged)?;
+        let mut body = body.to_vec();
         match u16::from_be_bytes(*format) {
-            FORMAT => postcard::from_bytes(body).map_err(|_| FileError::Damaged),
-            1 => {
-                let body =
-                    postcard::to_extend(&Turnover::default(), body.to_vec()).expect("it is plain data");
-                postcard::from_bytes(&body).map_err(|_| FileError::Damaged)
-            }
-            format if format > FORMAT => Err(FileError::Newer(format)),
-            _ => Err(FileError::Damaged),
+            0 => return Err(FileError::Damaged),
+            format if format > FORMAT => return Err(FileError::Newer(format)),
+            format => (format + 1..=FORMAT).for_each(|later| body.extend(defaults_added_by(later))),
         }
+        postcard::from_bytes(&body).map_err(|_| FileError::Damaged)
     }
+}
+
+/// The fields that a format has added at the end, as an older file is taken to have them.
+fn defaults_added_by(format: u16) -> Vec<u8> {
+    let encoded = match format {
+        2 => postcard::to_allocvec(&Turnover::default()),
+        _ => postcard::to_allocvec(&BTreeMap::<MemberId, OpeningBalance>::new()),
+    };
+    encoded.expect("it is plain data")
 }

@@ -12,6 +12,7 @@ mod directory;
 mod file;
 pub mod keys;
 mod numbers;
+mod opening;
 mod path_loss;
 pub mod signature;
 #[cfg(feature = "stand-in")]
@@ -32,3 +33,4 @@ pub use survey::{Link, Site, Survey, heard_above};
 
 /// If not, this build is for simulations only, and anyone can forge its signatures.
 pub const HAS_REAL_CURVES: bool = cfg!(not(feature = "stand-in"));
+pub use opening::OpeningBalance;

@@ -24,7 +24,7 @@ pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
     audit.balances.keys().for_each(|&member| line(format!("account {}", account(member, charter))));
 
     if !audit.brought_forward.is_empty() {
-        line(format!("\n{} * brought forward from the closed books", day(0.0)));
+        line(format!("\n{} * brought forward", day(0.0)));
     }
     for (&member, &balance) in &audit.brought_forward {
         line(format!("    {}  {} {unit}", account(member, charter), money::show(balance)));
@@ -47,7 +47,7 @@ pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
 
 /// The number keeps apart names that are alike once made plain.
 fn account(member: MemberId, charter: &Charter) -> String {
-    let name = plain(&format!("{} {}", charter.member(member).name, member.0));
+    let name = plain(&format!("{} {}", charter.account_name(member), member.0));
     format!("members:{}", name.split_whitespace().collect::<Vec<_>>().join(" "))
 }
 

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use harrow_charter::Charter;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 use unicode_security::skeleton;
@@ -23,6 +24,14 @@ pub enum NameError {
 pub struct Names(BTreeSet<String>);
 
 impl Names {
+    /// Of all who have ever been members.
+    pub fn of(charter: &Charter) -> Self {
+        let mut names = Self::default();
+        // Two that were admitted before names were compared in this way may clash already.
+        charter.accounts().for_each(|(_, member)| _ = names.add(&member.name));
+        names
+    }
+
     pub fn add(&mut self, name: &str) -> Result<(), NameError> {
         let readings = readings(name);
         let is_taken = readings.iter().any(|reading| self.0.contains(reading));
@@ -34,6 +43,11 @@ impl Names {
             _ => Ok(()),
         }
     }
+}
+
+/// As it is compared in a search: without capitals, accents or spaces at its ends.
+pub fn folded(name: &str) -> String {
+    name.trim().nfd().filter(|&it| !is_combining_mark(it)).flat_map(char::to_lowercase).collect()
 }
 
 /// The name's skeletons by Unicode's TS #39, without spaces or punctuation. “I” is both the capital of “i” and the

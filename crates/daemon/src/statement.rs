@@ -29,6 +29,8 @@ pub struct Statement {
     pub lines: Vec<Line>,
     /// How many there are without a limit.
     pub count: usize,
+    /// What the account was founded with. It is 0 unless all the lines are listed.
+    pub opening: i128,
     /// In a whole statement, the part of the balance that only a lost handset, or a second one, had lines for.
     pub unlisted: i128,
 }
@@ -76,9 +78,18 @@ impl Statement {
             };
             [0, 1, 2, 3].map(|place| if place == column { money::show(amount.abs()) } else { String::new() })
         };
-        let unlisted = (self.unlisted != 0).then(|| {
-            let words = ["", "", "payments that this handset has no record of", "completed"];
-            (words.map(String::from), sums(self.unlisted, true, State::Completed), None, None, None)
+        let undated = [
+            ("opening balance", self.opening),
+            ("payments that this handset has no record of", self.unlisted),
+        ];
+        let undated = undated.into_iter().filter(|it| it.1 != 0).map(|(note, sum)| {
+            (
+                ["", "", note, "completed"].map(String::from),
+                sums(sum, true, State::Completed),
+                None,
+                None,
+                None,
+            )
         });
         let lines = self.lines.iter().rev().map(|line| {
             let date = clock.date(line.at_s);
@@ -94,7 +105,7 @@ impl Statement {
             .has_headers(false)
             .from_writer(Vec::from(BYTE_ORDER_MARK));
         table.write_record(COLUMNS).expect("memory takes any write");
-        for row in unlisted.into_iter().chain(lines) {
+        for row in undated.chain(lines) {
             table.serialize(row).expect("memory takes any write");
         }
         String::from_utf8_lossy(&table.into_inner().expect("memory takes any write")).into()

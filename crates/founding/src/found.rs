@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use harrow_charter::keys::{Application, Card, Enrolment, Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{AmendmentError, Slip, Steward};
-use harrow_charter::{Amount, Charter, Founding, MemberId, NewMember};
+use harrow_charter::{Amount, Charter, Founding, MemberId, NewMember, OpeningBalance};
 use harrow_daemon::entropy;
 
 use crate::{Founded, Member, Proposal, Terms};
@@ -87,10 +87,23 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
         _ => None,
     };
     let (mut members, mut recovery, mut desk) = (Vec::new(), BTreeMap::new(), None);
+    let mut openings = BTreeMap::new();
     let mut handsets: Vec<_> = layout.homes.iter().map(|&home| (String::new(), home)).collect();
     for (id, &(listed, handset)) in (0..).map(MemberId).zip(&layout.accounts) {
-        let Some(member) = listed.filter(|&it| it == steward || !it.application.is_empty()) else {
-            members.push(NewMember::vacancy(handset));
+        let founder = listed.filter(|&it| it == steward || !it.application.is_empty());
+        let bringer = listed.filter(|it| it.balance != 0);
+        openings.extend(bringer.map(|it| {
+            (
+                id,
+                OpeningBalance {
+                    hundredths: it.balance,
+                    kept_for: founder.is_none().then(|| it.name.clone()),
+                },
+            )
+        }));
+        let Some(member) = founder else {
+            let credit_limit = bringer.map_or(0, |it| it.limit).try_into()?;
+            members.push(NewMember { credit_limit, ..NewMember::vacancy(handset) });
             continue;
         };
         let mut enrol = || {
@@ -110,6 +123,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let (network_key, nearby_km) = (entropy(), terms.nearby_km);
     let mut charter =
         Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })?;
+    charter.openings = openings;
     charter.mark_as_newly_founded();
     let handset = desk.expect("the steward is one of the members");
     let household = &charter.handset(handset).members;

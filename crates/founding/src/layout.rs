@@ -89,6 +89,9 @@ impl Proposal {
                 "nobody would have anyone to pay: list more members, or leave room in each village".into(),
             );
         }
+        found.extend(
+            self.imbalance().map(|it| it + ": mend them, or list an account that holds the difference"),
+        );
         found
     }
 

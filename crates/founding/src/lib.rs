@@ -13,7 +13,6 @@ mod proposal;
 mod rehearsal;
 mod review;
 mod scenario;
-mod sheet;
 pub mod tables;
 
 pub use folders::Founded;

@@ -16,16 +16,13 @@ use axum::{Json, Router};
 use harrow_charter::keys::Words;
 use harrow_daemon::api::{self, Problem};
 use harrow_daemon::{FileError, entropy, words};
+use harrow_sheet::Import;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
 use crate::found::check_currency;
 use crate::review::Coverage;
-use crate::tables::Imported;
 use crate::{Founded, Place, Proposal, Review, found, tables};
-
-/// Ten thousand members with their slips.
-const BODY_BYTES_MAX: usize = 16 << 20;
 
 type Reply<T> = Result<Json<T>, Problem>;
 type Form<T> = Result<Json<T>, JsonRejection>;
@@ -48,7 +45,7 @@ pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Res
         .route("/v1/review", get(review))
         .route("/v1/words", post(make_words))
         .route("/v1/found", post(found_exchange))
-        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX))
         .with_state(folder.clone())
         .merge(harrow_pages::routes("founding"));
     #[cfg(feature = "rehearsal")]
@@ -61,15 +58,10 @@ pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Res
     Ok(axum::serve(listener, api::guarded(routes, address, &token)).await?)
 }
 
-/// Whatever goes wrong here is for the steward to mend.
-fn refusal(error: anyhow::Error) -> Problem {
-    Problem::invalid(format!("{error:#}"))
-}
-
 /// For work that takes seconds in a large valley.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Reply<T> {
     let done = tokio::task::spawn_blocking(work).await.map_err(anyhow::Error::from)?;
-    done.map(Json).map_err(refusal)
+    done.map(Json).map_err(Problem::unfit)
 }
 
 #[derive(Serialize)]
@@ -83,7 +75,7 @@ struct Shown {
 }
 
 async fn show(State(folder): Folder) -> Reply<Shown> {
-    let proposal = Proposal::read(&folder).map_err(refusal)?;
+    let proposal = Proposal::read(&folder).map_err(Problem::unfit)?;
     let (coverage, founded) =
         (proposal.coverage(), Some(Founded::path_in(&folder)).filter(|path| path.exists()));
     let can_rehearse = cfg!(feature = "rehearsal");
@@ -94,21 +86,15 @@ async fn save(folder: Folder, form: Form<Proposal>) -> Reply<Shown> {
     let Json(proposal) = form?;
     let currency = &proposal.terms.currency;
     if Proposal::read(&folder).is_ok_and(|saved| saved.terms.currency != *currency) {
-        check_currency(currency).map_err(refusal)?;
+        check_currency(currency).map_err(Problem::unfit)?;
     }
-    proposal.write(&folder).map_err(refusal)?;
+    proposal.write(&folder).map_err(Problem::unfit)?;
     show(folder).await
-}
-
-/// A spreadsheet that is not saved as UTF-8 would garble names that can never be changed.
-fn text(file: Result<Bytes, BytesRejection>) -> Result<String, Problem> {
-    String::from_utf8(file?.into())
-        .map_err(|_| Problem::invalid("that is not plain text: save it as “CSV UTF-8”"))
 }
 
 /// This only reads the table. The page puts it in place of the map.
 async fn import_places(file: Result<Bytes, BytesRejection>) -> Reply<Vec<Place>> {
-    let places = tables::read_places(&text(file)?).map_err(refusal)?;
+    let places = tables::read_places(&file?).map_err(Problem::unfit)?;
     if places.is_empty() {
         return Err(Problem::invalid("that file lists no places: put a line for each under the headings"));
     }
@@ -119,16 +105,21 @@ async fn import_places(file: Result<Bytes, BytesRejection>) -> Reply<Vec<Place>>
 #[serde(default, deny_unknown_fields)]
 struct Importing {
     update: bool,
+    /// Otherwise it only says what it would do.
+    accept: bool,
 }
 
 async fn import_members(
     State(folder): Folder,
     importing: Result<Query<Importing>, QueryRejection>,
     file: Result<Bytes, BytesRejection>,
-) -> Reply<Imported> {
-    let mut proposal = Proposal::read(&folder).map_err(refusal)?;
-    let imported = proposal.import_members(&text(file)?, importing?.update).map_err(refusal)?;
-    proposal.write(&folder).map_err(refusal)?;
+) -> Reply<Import> {
+    let mut proposal = Proposal::read(&folder).map_err(Problem::unfit)?;
+    let Query(Importing { update, accept }) = importing?;
+    let imported = proposal.import_members(&file?, update).map_err(Problem::unfit)?;
+    if accept {
+        imported.check().and_then(|()| proposal.write(&folder)).map_err(Problem::unfit)?;
+    }
     Ok(Json(imported))
 }
 
@@ -138,7 +129,7 @@ async fn review(State(folder): Folder) -> Reply<Review> {
 
 /// New words for the steward's own account, if the exchange is ready to be founded. They are not kept.
 async fn make_words(State(folder): Folder) -> Reply<String> {
-    Proposal::read(&folder).and_then(|proposal| proposal.check_ready().map(drop)).map_err(refusal)?;
+    Proposal::read(&folder).and_then(|proposal| proposal.check_ready().map(drop)).map_err(Problem::unfit)?;
     Ok(Json(words::of(&Words(entropy()))))
 }
 

@@ -10,10 +10,10 @@ use harrow_base::radio::Band;
 use harrow_charter::Amount;
 use harrow_charter::stewardship::{AmendmentError, is_fit_name};
 use harrow_daemon::names::{NameError, Names};
-use harrow_daemon::{FileError, write_durably};
+use harrow_daemon::{FileError, money, write_durably};
+use harrow_sheet::OtherCells;
 use serde::{Deserialize, Serialize};
 
-use crate::sheet::OtherCells;
 use crate::tables;
 
 pub(crate) const TERMS: &str = "exchange.toml";
@@ -85,6 +85,9 @@ pub struct Member {
     pub village: String,
     /// In hundredths.
     pub limit: u64,
+    /// What they bring from the exchange's earlier books.
+    #[serde(default)]
+    pub balance: i64,
     /// The slip of a founding member. Without one they get a vacancy, and join by code afterwards.
     #[serde(default)]
     pub application: String,
@@ -104,14 +107,16 @@ impl Proposal {
 
     /// A file that is missing counts as empty.
     pub fn read(folder: &Path) -> Result<Self> {
-        let text = |file| match fs::read_to_string(folder.join(file)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
-            read => read.reading(&folder.join(file), "save it as plain text in UTF-8"),
+        let bytes = |file| match fs::read(folder.join(file)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            read => read.reading(&folder.join(file), "check that it is a file that you can read"),
         };
+        let terms = String::from_utf8(bytes(TERMS)?)
+            .reading(&folder.join(TERMS), "save it as plain text in UTF-8")?;
         let proposal = Self {
-            terms: toml::from_str(&text(TERMS)?).context(TERMS)?,
-            places: tables::read_places(&text(PLACES)?).context(PLACES)?,
-            members: tables::read_members(&text(MEMBERS)?).context(MEMBERS)?,
+            terms: toml::from_str(&terms).context(TERMS)?,
+            places: tables::read_places(&bytes(PLACES)?).context(PLACES)?,
+            members: tables::read_members(&bytes(MEMBERS)?).context(MEMBERS)?,
         };
         proposal.check().map(|()| proposal)
     }
@@ -121,6 +126,12 @@ impl Proposal {
         write_durably(&folder.join(PLACES), &tables::write_places(&self.places))?;
         write_durably(&folder.join(MEMBERS), &tables::write_members(&self.members))?;
         write_durably(&folder.join(TERMS), toml::to_string(&self.terms)?.as_bytes())
+    }
+
+    /// Says by how much the balances miss zero, if they do.
+    pub(crate) fn imbalance(&self) -> Option<String> {
+        let sum: i128 = self.members.iter().map(|it| i128::from(it.balance)).sum();
+        (sum != 0).then(|| format!("the balances sum to {}, and must sum to zero", money::show(sum)))
     }
 
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Place> + Clone {
@@ -156,12 +167,9 @@ impl Proposal {
             );
         }
         let mut names = Names::default();
-        for member @ Member { name, limit, .. } in &self.members {
+        for member in &self.members {
             member.check_name(&mut names)?;
-            ensure!(
-                Amount::try_from(*limit).is_ok(),
-                "the limit of “{name}” is more than an account can hold: lower it"
-            );
+            member.check_sums()?;
             self.check_home(member)?;
         }
         Ok(())
@@ -181,6 +189,23 @@ impl Proposal {
 }
 
 impl Member {
+    pub(crate) fn check_sums(&self) -> Result<()> {
+        let Self { ref name, limit, balance, .. } = *self;
+        for (what, sum) in [("limit", limit), ("balance", balance.unsigned_abs())] {
+            ensure!(
+                Amount::try_from(sum).is_ok(),
+                "the {what} of “{name}” is more than an account can hold: lower it"
+            );
+        }
+        ensure!(
+            limit.checked_add_signed(balance).is_some(),
+            "“{name}” stands at {}, and may only go {} below zero: raise their limit. It can be lowered after the founding",
+            money::show(balance),
+            money::show(limit)
+        );
+        Ok(())
+    }
+
     /// Adds their name to those of the members before them.
     pub(crate) fn check_name(&self, names: &mut Names) -> Result<()> {
         let name = &self.name;

@@ -1,18 +1,18 @@
-//! Places and members as CSV. The same readers take the folder's own files and a spreadsheet's export.
+//! Places and members as sheets. The same readers take the folder's own files and a spreadsheet's export.
 
 use std::collections::HashMap;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use harrow_daemon::money;
 use harrow_daemon::names::Names;
+use harrow_sheet::members::{APPLICATION, BALANCE, HOUSEHOLD, LIMIT, NAME, NAMES, VILLAGE};
+use harrow_sheet::{Column, Import, Row, Sheet, is_negative};
 
-use crate::sheet::{self, Column, Row, Sheet};
 use crate::{Kind, Member, Place, Proposal};
 
 /// A degree of latitude. Over a valley's length the Earth can be taken as flat.
 const KM_PER_DEGREE: f64 = 111.2;
 
-const NAME: Column = &["name"];
 const KIND: Column = &["kind"];
 const EAST: Column = &["east_km"];
 const NORTH: Column = &["north_km"];
@@ -20,15 +20,11 @@ const LATITUDE: Column = &["latitude"];
 const LONGITUDE: Column = &["longitude"];
 const MARKET: Column = &["market"];
 const CARD: Column = &["card"];
-const VILLAGE: Column = &["village"];
-const LIMIT: Column = &["limit", "credit_limit"];
-const HOUSEHOLD: Column = &["household"];
-const APPLICATION: Column = &["application"];
 
 /// Positions are `east_km` and `north_km`, or `latitude` and `longitude`. Then the first place is at 0, 0.
-pub fn read_places(text: &str) -> Result<Vec<Place>> {
-    let sheet =
-        Sheet::read(text, &[NAME, KIND, EAST, NORTH, LATITUDE, LONGITUDE, MARKET, CARD], &[NAME, KIND])?;
+pub fn read_places(file: &[u8]) -> Result<Vec<Place>> {
+    let sheet = Sheet::read(file, &[NAME, KIND, EAST, NORTH, LATITUDE, LONGITUDE, MARKET, CARD])?;
+    sheet.require(NAME).and(sheet.require(KIND))?;
     let mut origin = None;
     sheet.convert(|row| {
         let kind = match row.text(KIND)?.to_lowercase().as_str() {
@@ -60,22 +56,24 @@ fn project([latitude, longitude]: [f64; 2], origin: [f64; 2]) -> [f64; 2] {
 }
 
 /// A `limit` is written as people write money, and is 0 if left out.
-pub fn read_members(text: &str) -> Result<Vec<Member>> {
+pub fn read_members(file: &[u8]) -> Result<Vec<Member>> {
     let mut names = Names::default();
-    members_sheet(text)?.convert(|row| read_member(row, &mut names))
+    members_sheet(file)?.convert(|row| read_member(row, &mut names))
 }
 
 /// It is refused if it has sums of money that the exchange would be founded without.
-fn members_sheet(text: &str) -> Result<Sheet> {
-    let sheet = Sheet::read(text, &[NAME, VILLAGE, LIMIT, HOUSEHOLD, APPLICATION], &[NAME, VILLAGE])?;
+fn members_sheet(file: &[u8]) -> Result<Sheet> {
+    let sheet =
+        Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, BALANCE, HOUSEHOLD, APPLICATION]].concat())?;
+    sheet.require_names().and(sheet.require(VILLAGE))?;
     for (heading, mut cells) in sheet.other_columns() {
         cells.retain(|cell| cell.contains(|it| matches!(it, '1'..='9')));
         let is_headed = |word| !cells.is_empty() && heading.to_lowercase().contains(word);
         let mut figures = cells.iter().filter(|cell| !cell.contains(char::is_alphabetic));
         // Balances sum to zero, so under any heading some of them are negative.
         ensure!(
-            !is_headed("balance") && !figures.clone().any(|cell| is_negative(cell)),
-            "the column “{heading}” holds balances, and every account here starts at zero: delete that column, and settle them by payments after the founding"
+            sheet.has(BALANCE) || !is_headed("balance") && !figures.clone().any(|cell| is_negative(cell)),
+            "the column “{heading}” seems to hold balances: head it “balance” if it does, or else add a column “balance”"
         );
         ensure!(
             sheet.has(LIMIT) || !is_headed("limit") && figures.next().is_none(),
@@ -85,54 +83,32 @@ fn members_sheet(text: &str) -> Result<Sheet> {
     Ok(sheet)
 }
 
-/// As spreadsheets write a debt: `-30`, `£-30`, `30-` or `(30)`.
-fn is_negative(figures: &str) -> bool {
-    let mut margins = figures.split(|it: char| it.is_ascii_digit());
-    let (before, after) = (margins.next().unwrap_or_default(), margins.next_back().unwrap_or_default());
-    [before, after].iter().any(|it| it.contains(['-', '−', '–']))
-        || before.contains('(') && after.contains(')')
-}
-
 /// `names` are those of the rows above.
 fn read_member(row: &Row, names: &mut Names) -> Result<Member> {
-    let limit = match row.figures(LIMIT)?.as_str() {
-        "" => 0,
-        written => money::parse(written)
-            .map_err(|cure| anyhow!("mend “limit”, which is “{}”: {cure}", row.optional(LIMIT)))?,
-    };
-    let (name, village) = (row.text(NAME)?, row.text(VILLAGE)?);
+    let (limit, balance) = (row.limit()?.unwrap_or(0), row.money(BALANCE)?.unwrap_or(0));
+    let (name, village) = (row.name()?, row.text(VILLAGE)?);
     let (application, household) = (row.optional(APPLICATION), row.optional(HOUSEHOLD));
-    let member = Member { name, village, limit, application, household, other: row.other_cells() };
+    let member = Member { name, village, limit, balance, application, household, other: row.other_cells() };
     member.check_name(names).map(|()| member)
 }
 
-/// What an import of members did.
-#[derive(Debug, Default, PartialEq, serde::Serialize)]
-pub struct Imported {
-    pub added: usize,
-    pub updated: usize,
-    pub unchanged: usize,
-    /// The headings of the columns that Harrow has no use for. They are kept in the folder's file.
-    pub unused: Vec<String>,
-}
-
 impl Proposal {
-    /// Adds a sheet's members, or on any error nobody. A row that differs from the listed member of its name is an
-    /// error, since it may be someone else, unless the steward has asked to `update`.
-    pub fn import_members(&mut self, text: &str, update: bool) -> Result<Imported> {
-        let sheet = members_sheet(text)?;
+    /// Adds the members on a sheet's sound lines. One that differs from the listed member of its name is a
+    /// fault, since it may be someone else, unless the steward has asked to `update`.
+    pub fn import_members(&mut self, file: &[u8], update: bool) -> Result<Import> {
+        let sheet = members_sheet(file)?;
         // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
         let listed: HashMap<_, _> = self.members.iter().map(|it| it.name.to_lowercase()).zip(0..).collect();
         let villages: HashMap<_, _> =
             self.of_kind(Kind::Village).map(|it| (it.name.to_lowercase(), &it.name)).collect();
         let (mut in_sheet, mut in_list) = (Names::default(), Names::default());
         self.members.iter().try_for_each(|member| member.check_name(&mut in_list))?;
-        let rows = sheet.convert(|row| {
+        let (rows, mut imported) = sheet.convert_each(|row| {
             let mut member = read_member(row, &mut in_sheet)?;
             villages.get(&member.village.to_lowercase()).inspect(|name| member.village.clone_from(name));
             self.check_home(&member)?;
             let Some(&place) = listed.get(&member.name.to_lowercase()) else {
-                return member.check_name(&mut in_list).map(|()| (None, member));
+                return member.check_name(&mut in_list).and(member.check_sums()).map(|()| (None, member));
             };
             let old: &Member = &self.members[place];
             let member = updated(old, member, row);
@@ -143,11 +119,10 @@ impl Proposal {
                 old.village,
                 money::show(old.limit)
             );
-            Ok((Some(place), member))
-        })?;
-        ensure!(!rows.is_empty(), "that file lists nobody: put a line for each member under the headings");
-        let unused = sheet.other_columns().filter(|it| !it.1.is_empty()).map(|it| it.0.into()).collect();
-        let mut imported = Imported { unused, ..Imported::default() };
+            member.check_sums().map(|()| (Some(place), member))
+        });
+        let is_blank = rows.is_empty() && imported.faults.is_empty();
+        ensure!(!is_blank, "that file lists nobody: put a line for each member under the headings");
         for (place, member) in rows {
             match place {
                 Some(place) if self.members[place] == member => imported.unchanged += 1,
@@ -161,6 +136,7 @@ impl Proposal {
                 }
             }
         }
+        imported.notes.extend(self.imbalance().map(|it| format!("With these, {it} by the founding.")));
         Ok(imported)
     }
 }
@@ -179,6 +155,7 @@ fn updated(old: &Member, new: Member, row: &Row) -> Member {
         name: old.name.clone(),
         village: new.village,
         limit: if row.optional(LIMIT).is_empty() { old.limit } else { new.limit },
+        balance: if row.optional(BALANCE).is_empty() { old.balance } else { new.balance },
         application: or_old(new.application, &old.application),
         household: or_old(new.household, &old.household),
         other,
@@ -191,13 +168,20 @@ pub(crate) fn write_places(places: &[Place]) -> Vec<u8> {
         let [east, north] = [it.east_km, it.north_km].map(|km| km.to_string());
         ([it.name.clone(), kind, east, north, it.market.clone(), it.card.clone()], &it.other)
     });
-    sheet::write([NAME, KIND, EAST, NORTH, MARKET, CARD].map(|column| column[0]), rows)
+    harrow_sheet::write([NAME, KIND, EAST, NORTH, MARKET, CARD].map(|column| column[0]), rows)
 }
 
 pub(crate) fn write_members(members: &[Member]) -> Vec<u8> {
     let rows = members.iter().map(|it| {
-        let own = [&it.name, &it.village, &money::show(it.limit), &it.household, &it.application];
+        let own = [
+            &it.name,
+            &it.village,
+            &money::show(it.limit),
+            &it.household,
+            &it.application,
+            &money::show(it.balance),
+        ];
         (own.map(String::clone), &it.other)
     });
-    sheet::write([NAME, VILLAGE, LIMIT, HOUSEHOLD, APPLICATION].map(|column| column[0]), rows)
+    harrow_sheet::write([NAME, VILLAGE, LIMIT, HOUSEHOLD, APPLICATION, BALANCE].map(|column| column[0]), rows)
 }

@@ -1,7 +1,17 @@
 //! Sheets as people keep them give the members that they list, or an error that names the cause.
 
-use harrow_founding::Proposal;
-use harrow_founding::tables::{Imported, read_members, read_places};
+use anyhow::Result;
+use harrow_founding::{Member, Place, Proposal, tables};
+use harrow_sheet::Import;
+use rust_xlsxwriter::Workbook;
+
+fn read_members(sheet: impl AsRef<[u8]>) -> Result<Vec<Member>> {
+    tables::read_members(sheet.as_ref())
+}
+
+fn read_places(sheet: &str) -> Result<Vec<Place>> {
+    tables::read_places(sheet.as_bytes())
+}
 
 fn limits(sheet: &str) -> Vec<u64> {
     read_members(sheet).unwrap().iter().map(|member| member.limit).collect()
@@ -31,13 +41,55 @@ fn limits_are_read_however_the_sheet_is_laid_out() {
     }
 }
 
+const CLEAN: &str = "name,village,limit,balance\nZoë Café,Foot,1500,-12.30\nRené B,Foot,0,12.30\n";
+
 #[test]
-fn balances_are_refused_by_their_columns_name() {
-    for (heading, cell) in
-        [("Balance", "30"), ("Opening balance", "30 CR"), ("Saldo", "-30"), ("Owed", "(£30.00)")]
-    {
+fn every_usual_form_gives_the_members_of_the_clean_sheet() {
+    let latin = CLEAN.chars().map(|it| it as u8).collect();
+    let utf_16 =
+        format!("\u{feff}{CLEAN}").replace(',', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let pasted = "Our members\n\nFirst name\tSurname\tVillage\tCredit limit\tOpening balance\n\
+                  Zoë\tCafé\tFoot\t£1,500.00\t(£12.30)\nRené\tB\tFoot\t£ -\t£12.30\nTotal\t\t\t£1,500.00\t£0.00";
+    let mut workbook = Workbook::new();
+    let page = workbook.add_worksheet();
+    page.write_row(1, 0, ["Name", "Village", "Limit", "Balance"]).unwrap();
+    page.write_row_matrix(2, 0, [["Zoë Café", "Foot"], ["René B", "Foot"]]).unwrap();
+    page.write_row_matrix(2, 2, [[1500.0, -4.1 * 3.0], [0.0, 12.3]]).unwrap();
+    for file in [latin, utf_16, pasted.into(), workbook.save_to_buffer().unwrap()] {
+        assert_eq!(read_members(file).unwrap(), read_members(CLEAN).unwrap());
+    }
+    assert_eq!(read_members(CLEAN).unwrap()[0].balance, -1230);
+}
+
+#[test]
+fn a_file_that_is_too_large_or_no_sheet_is_refused() {
+    let mut workbook = Workbook::new();
+    workbook.add_worksheet().write(1_000_000, 16_000, "far").unwrap();
+    for (file, cause) in [
+        (workbook.save_to_buffer().unwrap(), "200 columns"),
+        (format!("name,village\n{}", "A,Foot\n".repeat(20_000)).into(), "20000 rows"),
+        (vec![b' '; 17 << 20], "16 MB"),
+        (b"\xd0\xcf\x11\xe0\0\0".into(), "save it as .xlsx or as CSV"),
+    ] {
+        assert!(read_members(file).unwrap_err().to_string().contains(cause), "{cause}");
+    }
+}
+
+#[test]
+fn balances_must_keep_to_the_limits_and_sum_to_zero() {
+    let mut proposal = plan();
+    let import =
+        proposal.import_members(b"name,village,limit,balance\nB,Top,5,-6\nC,Top,5,2.5\n", false).unwrap();
+    assert!(import.faults[0].starts_with("line 2: “B” stands at -6.00, and may only go 5.00 below zero"));
+    assert_eq!(import.notes, ["With these, the balances sum to 2.50, and must sum to zero by the founding."]);
+    assert!(proposal.check_ready().unwrap_err().to_string().contains("the balances sum to 2.50"));
+}
+
+#[test]
+fn balances_under_an_unknown_heading_are_not_dropped() {
+    for (heading, cell) in [("Old balance", "30"), ("Saldo", "-30"), ("Owed", "(£30.00)")] {
         let said = refusal(&format!("Name,Village,Credit limit,{heading}\nA,Foot,50,{cell}\nB,Foot,80,30\n"));
-        assert!(said.starts_with(&format!("the column “{heading}” holds balances")), "{said}");
+        assert!(said.starts_with(&format!("the column “{heading}” seems to hold balances")), "{said}");
     }
 }
 
@@ -52,13 +104,9 @@ fn limits_under_an_unknown_heading_are_not_taken_as_zero() {
 
 #[test]
 fn a_limit_with_a_comma_between_its_thousands_is_refused_by_its_line() {
-    for (more_headings, limit) in [
-        ("", "1,500"),
-        (",", "1,500"),
-        ("", "\"1,500\""),
-        (",household", "1,500,"),
-        (",household,application", "1,500.00"),
-    ] {
+    for (more_headings, limit) in
+        [("", "1,500"), (",", "1,500"), (",household", "1,500,"), (",household,application", "1,500.00")]
+    {
         let said =
             refusal(&format!("name,village,limit{more_headings}\r\nA,Foot,50\r\n\r\nB,Foot,{limit}\r\n"));
         assert!(said.starts_with("line 4: ") && said.contains("500"), "{said}");
@@ -82,7 +130,11 @@ fn a_file_with_no_headings_is_refused() {
 #[test]
 fn a_namesake_in_a_second_sheet_replaces_nobody() {
     let mut proposal = plan();
-    let said = proposal.import_members("name,village,limit\nB,Top,1\nmember a,Top,80\n", false).unwrap_err();
+    let said = proposal
+        .import_members(b"name,village,limit\n\nmember a,Top,80\n", false)
+        .unwrap()
+        .check()
+        .unwrap_err();
     assert!(
         said.to_string().starts_with("line 3: “Member A” is listed already, in Foot with a limit of 50.00")
     );
@@ -91,15 +143,15 @@ fn a_namesake_in_a_second_sheet_replaces_nobody() {
 
 #[test]
 fn a_sheet_can_be_imported_again_and_updates_only_what_it_gives() {
-    let (mut proposal, sheet) = (plan(), "name,village,limit\nmember a,foot,50\nB,top,1\n");
-    let nothing = Imported::default;
+    let (mut proposal, sheet) = (plan(), b"name,village,limit\nmember a,foot,50\nB,top,1\n");
+    let nothing = Import::default;
     assert_eq!(
         proposal.import_members(sheet, false).unwrap(),
-        Imported { added: 1, unchanged: 1, ..nothing() }
+        Import { added: 1, unchanged: 1, ..nothing() }
     );
-    assert_eq!(proposal.import_members(sheet, false).unwrap(), Imported { unchanged: 2, ..nothing() });
-    let moved = proposal.import_members("name,village,Trade\nMember A,Top,baker\n", true).unwrap();
-    assert_eq!(moved, Imported { updated: 1, unused: vec!["Trade".into()], ..nothing() });
+    assert_eq!(proposal.import_members(sheet, false).unwrap(), Import { unchanged: 2, ..nothing() });
+    let moved = proposal.import_members(b"name,village,Trade\nMember A,Top,baker\n", true).unwrap();
+    assert_eq!(moved, Import { updated: 1, unused: vec!["Trade".into()], ..nothing() });
     let member = &proposal.members[0];
     assert_eq!((member.village.as_str(), member.limit, member.household.as_str()), ("Top", 5000, "mill"));
 }
@@ -111,6 +163,9 @@ fn saving_the_plan_keeps_the_stewards_own_columns() {
     let proposal = Proposal { members, ..plan() };
     proposal.write(folder.path()).unwrap();
     let saved = std::fs::read_to_string(folder.path().join("members.csv")).unwrap();
-    assert_eq!(saved, "name,village,limit,household,application,Note,Note\nA,Foot,5.00,,,bees,hens\n");
+    assert_eq!(
+        saved,
+        "name,village,limit,household,application,balance,Note,Note\nA,Foot,5.00,,,0.00,bees,hens\n"
+    );
     assert_eq!(Proposal::read(folder.path()).unwrap(), proposal);
 }

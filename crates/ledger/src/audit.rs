@@ -82,7 +82,7 @@ pub fn audit<'a>(
         }
     }
 
-    let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
+    let mut balances = charter.opening_balances();
     findings.extend(closed.values().filter_map(|books| bring_forward(books, &mut balances)));
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
     settled.retain(|&(payer, seq), _| seq >= carried(payer).open_from);

@@ -91,6 +91,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         members: (0..MEMBERS).map(member).collect(),
         wards: (0..WARDS).map(ward).collect(),
         stewardship: Default::default(),
+        openings: Default::default(),
         turnover: Default::default(),
         numbering: Numbering::fixed(Counts {
             relays: RELAYS,

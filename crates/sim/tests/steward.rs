@@ -17,7 +17,7 @@ use harrow_base::Time;
 use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::stewardship::{Change, Membership, Move, Successor};
-use harrow_charter::{Amount, Charter, HandsetId, MemberId, RelayId};
+use harrow_charter::{Amount, Charter, HandsetId, MemberId, OpeningBalance, RelayId};
 use harrow_node::{Handset, Outcome, Relay};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
@@ -299,6 +299,21 @@ fn a_finished_audit_is_kept_through_a_restart_of_the_desk() {
     let audit = audit_at(&scenario([payment].into_iter().chain(restart_desk(4 * HOUR, 0.0))), 700);
     assert!(audit.is_in_order());
     assert_eq!((audit.payments.len(), audit.balances[&BEN]), (1, 500));
+}
+
+#[test]
+fn an_opening_balance_can_be_spent_and_an_opening_debt_uses_up_credit() {
+    let (mut valley, debtor) = (QUIET.draw(1), MemberId(2));
+    valley.members.iter_mut().for_each(|member| member.credit_limit = 1000);
+    let payments = [(BEN, 1701), (BEN, 1700), (debtor, 301), (debtor, 300)];
+    let events = (1..).zip(payments).map(|(n, (payer, sum))| (300 * n, pay(n, payer, STEWARD, sum)));
+    let mut scenario = scenario_in(valley, events);
+    let opening = |hundredths| OpeningBalance { hundredths, kept_for: None };
+    std::sync::Arc::make_mut(&mut scenario.charter).openings =
+        [(BEN, opening(700)), (debtor, opening(-700))].into();
+    let audit = audit_at(&scenario, HOUR);
+    assert!(audit.is_in_order());
+    assert_eq!([STEWARD, BEN, debtor].map(|it| audit.balances[&it]), [2000, -1000, -1000]);
 }
 
 fn pay(id: u64, payer: MemberId, payee: MemberId, amount: u64) -> Verb {

@@ -170,6 +170,8 @@ pub enum AmendmentError {
     NotLeaving,
     #[error("the steward's handset would be left with no member: hand the stewardship over first")]
     StewardLeaving,
+    #[error("they bring a debt with them that is more than that limit: give a limit that covers it")]
+    LimitBelowDebt,
 }
 
 pub(super) fn demand(holds: bool, otherwise: AmendmentError) -> Result<(), AmendmentError> {
@@ -204,6 +206,11 @@ impl Charter {
         charter.change(*number, change, verifier)?;
         charter.stewardship.log.push(amendment.clone());
         Ok(charter)
+    }
+
+    /// Makes the change with no amendment. It is for a copy, to see whether a run of changes could be signed.
+    pub fn try_out(&mut self, change: &Change, verifier: &dyn Verifier) -> Result<(), AmendmentError> {
+        self.change(self.edition() + 1, change, verifier)
     }
 
     fn change(
@@ -265,6 +272,7 @@ impl Charter {
         demand(self.members.get(member.index()).ok_or(Unknown)?.is_vacant(), NotVacant)?;
         demand(is_fit_name(name), BadName)?;
         demand(self.named(name).is_none(), NameTaken)?;
+        demand(i128::from(limit) + self.opening_balance(member) >= 0, LimitBelowDebt)?;
         let key = self.unused(application.enrolment(verifier))?;
         self.stewardship.recovery.insert(member, application.recovery);
         let entry = &mut self.members[member.index()];

@@ -128,9 +128,12 @@ impl Charter {
         self.accounts().find(|(_, member)| member.name == name).map(|(id, _)| id)
     }
 
-    /// With the spot that each is for.
+    /// Those that are not [kept](Self::kept_vacancies) for anyone, with the spot that each is for.
     pub fn vacancies(&self) -> impl Iterator<Item = (MemberId, SiteId)> {
-        let vacant = (0..).map(MemberId).zip(&self.members).filter(|(_, member)| member.is_vacant());
+        let vacant = (0..)
+            .map(MemberId)
+            .zip(&self.members)
+            .filter(|(id, it)| it.is_vacant() && !self.openings.contains_key(id));
         vacant.map(|(id, member)| (id, self.handset(member.handset).home))
     }
 

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<()> {
     audit.findings.retain(|finding| is_complete || !audit.shortfalls.contains(finding));
     audit.findings.extend(unheard);
 
-    let balances = audit.balances.iter().map(|(&member, &balance)| (&charter.member(member).name, balance));
+    let balances = audit.balances.iter().map(|(&member, &balance)| (charter.account_name(member), balance));
     let (sum, read, relays) =
         (audit.balances.values().sum::<i128>(), disks.len(), charter.relays_in_service().count());
     if args.json {

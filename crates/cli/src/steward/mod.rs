@@ -13,12 +13,13 @@ mod wording;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use harrow_charter::Charter;
 use harrow_daemon::api::steward::forms::{
     Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
 };
-use harrow_daemon::{ClientError, Visit, money};
+use harrow_daemon::{ClientError, FileError, Visit, money};
+use harrow_sheet::Import;
 use serde_json::json;
 
 use crate::member::handset::{Handset, lines};
@@ -57,6 +58,15 @@ enum Command {
         name: String,
         #[arg(value_parser = money::parse, allow_negative_numbers = true)]
         limit: u64,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Admit members and change limits from a spreadsheet. Without --accept it only says what it would do
+    Import {
+        /// An .xlsx or CSV file with the columns name and limit, and for newcomers village and application
+        file: PathBuf,
+        #[arg(long)]
+        accept: bool,
         #[command(flatten)]
         desk: Handset,
     },
@@ -148,6 +158,13 @@ async fn work(command: Command) -> Result<()> {
         }
         Command::Limit { name, limit, desk } => {
             desk.post("/v1/steward/limit", &NewLimit { member: name, limit }, wording::entry).await
+        }
+        Command::Import { file, accept, desk } => {
+            let sheet = std::fs::read(&file).reading(&file, "check its name")?;
+            let path = format!("/v1/steward/import?accept={accept}");
+            let import: Import = desk.visit(async |visit| visit.upload(&path, sheet).await).await?;
+            desk.print(&import, |import| wording::import(import, accept))?;
+            import.check().map_err(|_| anyhow!("nothing can be imported until those lines are mended"))
         }
         Command::Freeze { name, undo, desk } => {
             desk.post("/v1/steward/freeze", &Freeze { member: name, frozen: !undo }, wording::entry).await

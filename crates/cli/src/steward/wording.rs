@@ -4,6 +4,7 @@ use harrow_daemon::api::steward::forms::{
     Audit, Entry, Leaving, Member, Overview, Relay, Report, Vitals, Witness,
 };
 use harrow_daemon::money;
+use harrow_sheet::Import;
 
 use crate::member::handset::lines;
 
@@ -15,6 +16,14 @@ pub fn entry(Entry { number, kind, name, limit, count, witnesses, in_force, wait
     format!(
         "amendment {number}: {kind} {name}{limit}{count}: {state}, held by {witnesses} of 7 witnesses{waiting}"
     )
+}
+
+pub fn import(Import { added, updated, unchanged, unused, notes, faults }: &Import, is_done: bool) -> String {
+    let state = if is_done { "signed" } else { "with --accept it would sign" };
+    let mut all =
+        vec![format!("{state}: {added} admissions and {updated} limits; {unchanged} are unchanged")];
+    all.extend((!unused.is_empty()).then(|| format!("columns that are not used: {}", unused.join(", "))));
+    lines(&[&all[..], notes, faults].concat(), String::clone)
 }
 
 pub fn notice_sent(_: &Overview) -> String {

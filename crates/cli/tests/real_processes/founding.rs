@@ -180,6 +180,29 @@ fn founding_members_and_relays_can_bring_keys_that_the_steward_never_sees() {
 }
 
 #[test]
+fn three_hundred_balances_are_founded_and_wait_for_their_members() {
+    let exchange = Exchange::with(SEVENTH, "");
+    let balance = |n: i32| if n % 2 == 0 { n } else { 1 - n };
+    let rows = String::from_iter((0..300).map(|n| format!("Member {n},Fell Foot,300,{}\n", balance(n))));
+    let write = |own| {
+        fs::write(
+            exchange.at("members.csv"),
+            format!("name,village,limit,balance\nAnn Lee,Fell Foot,0,{own}\n{rows}"),
+        )
+    };
+    write("0.05").unwrap();
+    assert!(fails(&mut exchange.run("found", &["--now"])).contains("the balances sum to 0.05"));
+    write("0").unwrap();
+    succeeds(&mut exchange.run("found", &["--now"]));
+
+    let charter = Folder::at(exchange.at("founded/blank-handset")).charter().unwrap();
+    let audit = harrow_node::audit(&charter, &harrow_charter::signature::Pairings, []);
+    let (member, _) = charter.kept_vacancies().find(|it| it.1 == "Member 299").unwrap();
+    assert_eq!((audit.balances[&member], audit.findings), (-29_800, vec![]));
+    assert!(charter.vacancies().all(|(free, _)| charter.opening_balance(free) == 0));
+}
+
+#[test]
 fn a_relay_tells_its_keeper_of_a_silent_forwarder_a_wrong_address_and_an_earlier_foundings_database() {
     let exchanges = [(); 2].map(|()| Exchange::with(SEVENTH, ""));
     let [earlier, later] = exchanges.each_ref().map(|exchange| {

@@ -176,8 +176,9 @@ async fn statement(
     lines.truncate(listing.limit.unwrap_or(usize::MAX));
     let is_whole =
         !listing.today && listing.since_s.is_none() && listing.search.is_empty() && lines.len() == count;
-    let unlisted = balance.filter(|_| is_whole).map_or(0, |balance| balance - taken + spent);
-    Ok(Statement { lines, count, unlisted })
+    let opening = if is_whole { caller.charter().opening_balance(own) } else { 0 };
+    let unlisted = balance.filter(|_| is_whole).map_or(0, |balance| balance - opening - taken + spent);
+    Ok(Statement { lines, count, opening, unlisted })
 }
 
 async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {

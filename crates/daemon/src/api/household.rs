@@ -12,6 +12,7 @@ use harrow_node::Handset;
 
 use super::Problem;
 use crate::driver::Handle;
+use crate::names::folded;
 use crate::pins::Pins;
 use crate::{Clock, Folder, hold};
 
@@ -56,14 +57,14 @@ impl Household {
     pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
         let charter = self.charter();
         charter.named(name).ok_or_else(|| {
-            let typed = name.trim().to_lowercase();
+            let typed = folded(name);
             let names = charter.directory().map(|(_, member)| &member.name);
-            let mut alike: Vec<_> = names.filter(|it| it.to_lowercase().contains(&typed)).collect();
+            let mut alike: Vec<_> = names.filter(|it| folded(it).contains(&typed)).collect();
             alike.sort_by_key(|it| it.len());
             let if_new =
                 "If they have just joined, press “Ask the network for new members” or run `harrow refresh`";
             let cure = match alike.as_slice() {
-                [same, ..] if same.to_lowercase() == typed => format!("write it as {same:?}"),
+                [same, ..] if folded(same) == typed => format!("write it as {same:?}"),
                 [] => format!("check the spelling. {if_new}"),
                 [nearest, ..] => format!("give the whole name, such as {nearest:?}. {if_new}"),
             };

@@ -22,6 +22,11 @@ impl Problem {
     pub fn invalid(sentence: impl Into<String>) -> Self {
         Self(StatusCode::UNPROCESSABLE_ENTITY, sentence.into())
     }
+
+    /// For an error that is the caller's to mend.
+    pub fn unfit(error: anyhow::Error) -> Self {
+        Self::invalid(format!("{error:#}"))
+    }
 }
 
 impl IntoResponse for Problem {
@@ -55,11 +60,17 @@ impl From<anyhow::Error> for Problem {
     }
 }
 
+const TOO_LARGE: &str =
+    "that is far too long: a text holds 1,000 bytes and a spreadsheet 16 MB, so send less";
+
 macro_rules! unreadable {
     ($($rejection:ty),*) => {$(
         impl From<$rejection> for Problem {
             fn from(rejection: $rejection) -> Self {
-                let sentence = format!("{}: docs/api.md shows what to send", rejection.body_text());
+                let sentence = match rejection.status() {
+                    StatusCode::PAYLOAD_TOO_LARGE => TOO_LARGE.into(),
+                    _ => format!("{}: docs/api.md shows what to send", rejection.body_text()),
+                };
                 Self(rejection.status(), sentence)
             }
         }

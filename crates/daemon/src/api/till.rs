@@ -18,6 +18,7 @@ use super::account::{is_spent, payments_of, sum};
 use super::forms::{self, SaleForms};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
+use crate::names::folded;
 
 /// Whose lines to list, and which of them.
 #[derive(Default, Deserialize)]
@@ -37,7 +38,7 @@ pub(super) struct Listing {
 
 impl Listing {
     pub fn finds(&self, name: &str) -> bool {
-        name.to_lowercase().contains(&self.search.to_lowercase())
+        self.search.is_empty() || folded(name).contains(&folded(&self.search))
     }
 }
 

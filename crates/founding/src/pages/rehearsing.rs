@@ -14,7 +14,7 @@ use harrow_daemon::{Client, entropy};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
-use super::{Reply, refusal};
+use super::Reply;
 use crate::Proposal;
 use crate::rehearsal::{self, Rehearsal};
 
@@ -71,8 +71,9 @@ async fn show(stage: Shared) -> Reply<Option<Shown>> {
 async fn start(stage: Shared) -> Reply<()> {
     let mut running = stage.running.lock().await;
     if running.is_none() {
-        let proposal = Proposal::read(&stage.folder).map_err(refusal)?;
-        *running = Some(Rehearsal::start(proposal, &Words(entropy()), stage.speed).await.map_err(refusal)?);
+        let proposal = Proposal::read(&stage.folder).map_err(Problem::unfit)?;
+        *running =
+            Some(Rehearsal::start(proposal, &Words(entropy()), stage.speed).await.map_err(Problem::unfit)?);
     }
     Ok(Json(()))
 }
@@ -80,7 +81,7 @@ async fn start(stage: Shared) -> Reply<()> {
 async fn add_handset(stage: Shared) -> Reply<()> {
     let mut running = stage.running.lock().await;
     let rehearsal = running.as_mut().ok_or_else(|| Problem::invalid("no rehearsal is running: start one"))?;
-    rehearsal.add_handset().await.map(Json).map_err(refusal)
+    rehearsal.add_handset().await.map(Json).map_err(Problem::unfit)
 }
 
 async fn end(stage: Shared) -> Json<()> {

@@ -66,7 +66,7 @@ impl Books {
         let binding = charter.binding_limit(payer, self.account(payer).heeded);
         let standing_under = |limit| {
             let standing = self.standing(payer, limit);
-            Standing { room: standing.room + more, ..standing }
+            Standing { room: standing.room + charter.opening_balance(payer) + more, ..standing }
         };
         let standing = match deed {
             Deed::Pay { .. } if is_under_way => standing_under(binding),

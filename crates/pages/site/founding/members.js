@@ -2,37 +2,37 @@
 
 import { post, withQuery } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { folded, money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
-import { change, foundedNote, importer, next, ofKind, plan } from "./plan.js";
+import { importer, summaryOf } from "../shared/sheets.js";
+import { change, foundedNote, next, ofKind, plan } from "./plan.js";
 
 const LISTED_MAX = 50;
 
-const fields = ({ name, village, limit = 0 } = {}) => [
+const fields = ({ name, village, limit = 0, balance = 0 } = {}) => [
   field("Name", { name: "name", value: name }),
   choice("Village", "village", ofKind("village").map(({ name }) => [name, name]), village),
   field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) },
-    "How far below zero they may go. Everyone starts at zero, so with a limit of 0 they must be paid before they can pay."),
+    "How far below zero they may go. With a limit of 0 they can spend only what they have."),
+  field("Opening balance", { name: "balance", value: money(balance) }, "From your earlier books, if you have any. Write a debt with a minus sign."),
 ];
 
-const read = (typed) => ({ name: typed.name.trim(), village: typed.village, limit: readMoney(typed.limit, "limit") });
+const readBalance = (typed) => (/^\s*[-−]/.test(typed) ? -1 : 1) * readMoney(typed.replace(/^\s*[-−]/, ""), "balance") || 0;
 
-async function importMembers({ file, update }) {
-  const { added, updated, unchanged, unused } = await post(withQuery("/v1/import/members", { update }), file);
-  wake();
-  return [
-    `${plural(added, "member")} imported.`,
-    updated > 0 && `${updated} updated.`,
-    unchanged > 0 && `${unchanged} listed already.`,
-    unused.length > 0 && `Columns that are not used: “${unused.join("”, “")}”.`,
-  ].filter(Boolean).join(" ");
+const read = (typed) => ({ name: typed.name.trim(), village: typed.village, limit: readMoney(typed.limit, "limit"), balance: readBalance(typed.balance) });
+
+async function previewMembers(file, { update }) {
+  const send = (accept) => post(withQuery("/v1/import/members", { update, accept }), file);
+  const found = await send(false);
+  const accept = () => send(true).then(wake).then(() => `${plural(found.added + found.updated, "member")} imported.`);
+  return { summary: summaryOf(found, "added"), faults: found.faults, accept };
 }
 
 const hasSteward = ({ members, terms }) => members.some(({ name }) => name === terms.steward);
 
-const row = ({ name, village, limit, isSteward }) =>
+const row = ({ name, village, limit, balance, isSteward }) =>
   h("li", {}, h("a.row", { href: link("member", { name }) },
-    h("div.grow", {}, h("strong", {}, theirs(name)), h("small", {}, theirs(village), ` · limit ${money(limit)}`)),
+    h("div.grow", {}, h("strong", {}, theirs(name)), h("small", {}, theirs(village), ` · limit ${money(limit)}`, balance !== 0 && ` · balance ${money(balance)}`)),
     isSteward && badge("quiet", "Steward")));
 
 export function members() {
@@ -49,8 +49,8 @@ export function members() {
     element.elements.name.focus();
   }
   function refresh() {
-    const [{ members, terms }, wanted] = [plan.proposal, search.querySelector("input").value.trim().toLowerCase()];
-    const found = members.filter(({ name }) => name.toLowerCase().includes(wanted));
+    const [{ members, terms }, wanted] = [plan.proposal, folded(search.querySelector("input").value)];
+    const found = members.filter(({ name }) => folded(name).includes(wanted));
     const first = members.length ? "Add yourself, the steward, or pick yourself below" : "First add yourself, the steward";
     show(heading, hasSteward(plan.proposal) ? "Add a member" : first, (words) => words);
     showEach(list, found.slice(0, LISTED_MAX).map((member) => ({ ...member, isSteward: member.name === terms.steward })), row);
@@ -58,7 +58,7 @@ export function members() {
     count.textContent = `${plural(members.length, "member")} listed. Only the steward has to be. Listing the others sizes the wards for them, and each still joins later by showing you a code.`;
   }
   const adding = h("div.card", {}, heading, form(add, fields(), h("button", {}, "Add")));
-  const importing = importer("members", "Columns: name, village and limit. They are added to the list.", importMembers,
+  const importing = importer("Import members from a spreadsheet", "Columns: name, village, limit and balance. They are added to the list.", previewMembers,
     choice("If someone is listed already", "update", [["false", "Stop, as they may be two people"], ["true", "Update those who are listed"]]));
   return { title: "Members", refresh, body: [foundedNote(), adding, importing, search, list, count, next("check", "check the plan")] };
 }

@@ -4,7 +4,8 @@ import { post } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
 import { plural } from "../shared/format.js";
 import { SHAPES, steadyMap } from "../shared/map.js";
-import { change, foundedNote, importer, next, obstacles, ofKind, plan } from "./plan.js";
+import { importer } from "../shared/sheets.js";
+import { change, foundedNote, next, obstacles, ofKind, plan } from "./plan.js";
 
 const KINDS = { relay: "Relay", village: "Village", market: "Market" };
 
@@ -37,10 +38,10 @@ const extras = ({ kind, market, card }) => [
     field("Its slip", { name: "card", value: card, class: "slip" }, "What “harrow keys relay” printed on it. If left empty, the founding makes a key here.")),
 ];
 
-async function importPlaces({ file }) {
+async function previewPlaces(file) {
   const places = await post("/v1/import/places", file);
-  await change((proposal) => Object.assign(proposal, { places }));
-  return `The map has ${plural(places.length, "place")}.`;
+  const accept = () => change((proposal) => Object.assign(proposal, { places })).then(() => `The map has ${plural(places.length, "place")}.`);
+  return { summary: [`${plural(places.length, "place")} will replace the ${plan.proposal.places.length} on the map.`], accept };
 }
 
 export function places() {
@@ -92,7 +93,7 @@ export function places() {
     showEach(list, places.map((place, index) => ({ place, cutOff: coverage.cut_off.includes(index), faint: coverage.faint.includes(index) })), row);
   }
 
-  const importing = importer("places", "Columns: name, kind (relay, village or market), and either latitude and longitude, or east_km and north_km. It replaces the map.", importPlaces);
+  const importing = importer("Import places from a spreadsheet", "Columns: name, kind (relay, village or market), and either latitude and longitude, or east_km and north_km. It replaces the map.", previewPlaces);
   const key = h("small", {}, Object.keys(KINDS).map((kind) => [shape(kind), ` ${kind} `]), "· The grid is in kilometres. Lines are radio links, guessed from distance, and the dotted ones are faint.");
   edit(null, plan.proposal.places.length ? "relay" : "village");
   const body = h("div.columns", {}, h("div.stack", {}, map.element, key), h("div.stack", {}, editor, state, importing, list, next("members", "members")));

@@ -2,12 +2,10 @@
 
 import { get, post } from "../shared/api.js";
 import { action, field, h, show, showEach } from "../shared/dom.js";
-import { plural } from "../shared/format.js";
+import { folded, plural } from "../shared/format.js";
 import { me, personRow } from "./me.js";
 
 const NAMES_SHOWN_MAX = 30;
-
-const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
 /**
  * A view's `body` and `refresh`. `dealings` names the lists of `/v1/recent` whose members come first.
@@ -25,14 +23,14 @@ export function directory(label, dealings, linkTo) {
   };
   const newcomers = action("Ask the network for new members", ask, ".plain");
   function search() {
-    const found = names.filter((name) => plain(name).includes(wanted));
-    found.sort((one, other) => plain(other).startsWith(wanted) - plain(one).startsWith(wanted));
+    const found = names.filter((name) => folded(name).includes(wanted));
+    found.sort((one, other) => folded(other).startsWith(wanted) - folded(one).startsWith(wanted));
     showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name, recent.has(name) && "Recent"));
     show(tally, found.length, (count) => [plural(count, "member"), count > NAMES_SHOWN_MAX && ". Type more of the name to see the rest."]);
     newcomers.hidden = found.length > 0;
   }
   const oninput = (event) => {
-    wanted = plain(event.target.value.trim());
+    wanted = folded(event.target.value);
     search();
   };
   const onkeydown = (event) => event.key === "Enter" && rows.querySelector("a")?.click();

@@ -85,7 +85,10 @@ export function statement() {
       const found = await get("/v1/statement", wanted);
       showEach(lines, found.lines, line);
       older.hidden = found.lines.length === found.count;
-      show(unlisted, found.unlisted, (sum) => sum !== 0 && `Payments that this handset has no record of come to ${money(sum)}.`);
+      show(unlisted, [found.opening, found.unlisted], ([opening, sum]) => [
+        opening !== 0 && `Your opening balance was ${money(opening)}. `,
+        sum !== 0 && `Payments that this handset has no record of come to ${money(sum)}.`,
+      ]);
     },
   };
 }

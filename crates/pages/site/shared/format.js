@@ -15,6 +15,9 @@ export function readMoney(typed, name = "amount") {
   return Number(units + cents.padEnd(2, "0"));
 }
 
+/** A name as it is compared in a search: without capitals, accents or spaces at its ends. */
+export const folded = (name) => name.trim().normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+
 export const plural = (count, thing) => `${count.toLocaleString("en")} ${thing}${count === 1 ? "" : "s"}`;
 
 export function duration(seconds) {

@@ -3,7 +3,7 @@
 import { get, post } from "../shared/api.js";
 import { largeCode, valuesIn } from "../shared/code.js";
 import { choice, field, form, h, sentence, show, theirs } from "../shared/dom.js";
-import { money, readMoney } from "../shared/format.js";
+import { folded, money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { SLIP, desk, onceReleased, savingCharter, state } from "./desk.js";
 
@@ -26,18 +26,18 @@ function askCode() {
 }
 
 async function terms({ name = "", application, edition }) {
-  const homes = Object.entries(desk.vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
+  const expected = await get("/v1/steward/expected");
+  const vacancies = { ...Object.fromEntries(expected.map(({ home }) => [home, "listed members"])), ...desk.vacancies };
+  const homes = Object.entries(vacancies).map(([spot, room]) => [spot, `${spot} (room for ${room})`]);
   if (!homes.length) return { body: h("p.note.waiting", {}, "Every vacancy has been filled. ", h("a", { href: link("room") }, "Make room for more members")) };
   async function submit(typed) {
     await post("/v1/steward/admit", { name: typed.name.trim(), home: typed.home, limit: readMoney(typed.limit, "limit"), application });
     go("welcome", { application, edition }, { replace: true });
   }
-  const expected = await get("/v1/steward/expected");
   function fillIn() {
     const { name, home, limit } = element.elements;
-    const listed = expected.find((one) => one.name.toLowerCase() === name.value.trim().toLowerCase());
-    if (listed) limit.value = money(listed.limit);
-    if (desk.vacancies[listed?.home]) home.value = listed.home;
+    const listed = expected.find((one) => folded(one.name) === folded(name.value));
+    if (listed) [limit.value, home.value] = [money(listed.limit), listed.home];
   }
   const element = form(submit,
     field("Name", { name: "name", value: name, list: "expected", oninput: fillIn }, "As everyone will see it in the directory."),

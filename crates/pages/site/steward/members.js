@@ -1,12 +1,20 @@
 // The members: finding one, admitting one, and what can be done to an account.
 
-import { get } from "../shared/api.js";
+import { get, post, withQuery } from "../shared/api.js";
 import { action, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { folded, money, plural, readMoney } from "../shared/format.js";
+import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
 import { SLIP, amend, desk, radioWarning } from "./desk.js";
 
 const LISTED_MAX = 50;
+
+async function previewSheet(file) {
+  const send = (accept) => post(withQuery("/v1/steward/import", { accept }), file);
+  const found = await send(false);
+  const signed = `${plural(found.added + found.updated, "change")} signed. Each takes some minutes by radio. To be quicker, save today’s charter from the Log, and take it to the relays.`;
+  return { summary: summaryOf(found, "admitted"), faults: found.faults, accept: () => send(true).then(() => signed) };
+}
 
 export async function members() {
   const [all, list, count] = [await get("/v1/steward/members"), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
@@ -17,13 +25,14 @@ export async function members() {
       h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving")
         : !in_force ? badge("waiting", "Not yet in force") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
   function find(typed) {
-    const found = all.filter(({ member }) => member.toLowerCase().includes(typed.trim().toLowerCase()));
+    const found = all.filter(({ member }) => folded(member).includes(folded(typed)));
     showEach(list, found.slice(0, LISTED_MAX), row);
     count.textContent = found.length > LISTED_MAX ? `The first ${LISTED_MAX} of ${found.length}. Type more to narrow it.` : plural(found.length, "member");
   }
   find("");
   const search = field("Find a member", { type: "search", oninput: (event) => find(event.target.value) });
-  return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
+  const importing = importer("Admit many, or change their limits, from a spreadsheet", "Columns: name and limit, and for newcomers village and application.", previewSheet);
+  return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), importing, search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
 }
 
 function aboutFreezing(freeze) {

@@ -32,6 +32,8 @@ pub enum Departure {
 }
 
 struct Poll {
+    /// The opening balance, in the poll of the member's own ward.
+    opening: i128,
     /// Each witness's latest answer.
     answers: BTreeMap<RelayId, NetPosition>,
     due: Time,
@@ -42,7 +44,7 @@ impl Poll {
     fn agreed(&self) -> Option<i128> {
         let is_agreed =
             |it: &&NetPosition| self.answers.values().filter(|other| other == it).count() >= AGREEING_MIN;
-        self.answers.values().find(is_agreed).map(|position| position.net)
+        self.answers.values().find(is_agreed).map(|position| self.opening + position.net)
     }
 
     /// Those who have not answered, or everyone if the answers differ.
@@ -65,6 +67,11 @@ impl Departures {
             for ward in (0..charter.wards.len()).map(WardId::at) {
                 let due = turn.now + WARD_PACE * (1 + u32::from(ward.0));
                 self.0.entry((member, since, ward)).or_insert(Poll {
+                    opening: if ward == charter.member(member).ward {
+                        charter.opening_balance(member)
+                    } else {
+                        0
+                    },
                     answers: BTreeMap::new(),
                     due,
                     tries: 0,

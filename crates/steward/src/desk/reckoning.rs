@@ -21,7 +21,7 @@ pub struct Audit {
     /// It is finished, and five witnesses of each ward have shown all that they hold, and agree. Otherwise it neither
     /// clears the books, nor finds anything that a missing certificate would explain.
     pub is_complete: bool,
-    /// What the payments come to that the wards have closed their books on.
+    /// The opening balances, and the payments that the wards have closed their books on.
     pub brought_forward: BTreeMap<MemberId, i128>,
     /// The rest, oldest first.
     pub payments: Vec<Entry>,
@@ -75,7 +75,8 @@ pub fn reckon<'a>(
 ) -> Audit {
     let name = |member| &charter.member(member).name;
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
-    let mut brought_forward = BTreeMap::new();
+    let mut brought_forward = charter.opening_balances();
+    brought_forward.retain(|_, balance| *balance != 0);
     let mut findings: Vec<_> =
         closed.values().filter_map(|books| bring_forward(books, &mut brought_forward)).collect();
     let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();

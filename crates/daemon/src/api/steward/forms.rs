@@ -378,7 +378,7 @@ impl Audit {
                 proven,
             }
         };
-        let named = audit.balances.iter().map(|(&member, &sum)| (charter.member(member).name.clone(), sum));
+        let named = audit.balances.iter().map(|(&member, &sum)| (charter.account_name(member).into(), sum));
         Self {
             as_of_s: audit.as_of.as_secs_f64(),
             finished: audit.is_finished,

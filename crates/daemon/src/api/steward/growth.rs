@@ -19,6 +19,7 @@ use crate::api::forms::Code;
 use crate::api::locks::read_words;
 use crate::api::{Household, Problem, Reply};
 use crate::driver::Turn;
+use crate::names::{Names, folded};
 use crate::{entropy, hold, words};
 
 /// A position further out than this is a slip of the hand, and would not fit the amendment.
@@ -96,7 +97,8 @@ pub(super) fn homes(charter: &Charter) -> impl Iterator<Item = (SiteId, &str)> {
 }
 
 pub(super) fn home_named(charter: &Charter, name: &str) -> Result<SiteId, Problem> {
-    let found = homes(charter).find(|&(_, spot)| spot == name).map(|(site, _)| site);
+    let alike = homes(charter).filter(|it| folded(it.1) == folded(name));
+    let found = alike.min_by_key(|it| it.1 != name).map(|(site, _)| site);
     found.ok_or_else(|| super::none_called("home", name, homes(charter).map(|(_, spot)| spot)))
 }
 
@@ -118,13 +120,9 @@ async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
             "household: everyone on that handset has left: admit the newcomer with a handset of their own",
         ));
     }
-    let home = charter.handset(household).home;
-    let (member, _) = charter.vacancies().find(|&(_, spot)| spot == home).ok_or_else(|| {
-        let spot = &charter.survey.site(home).name;
-        Problem::invalid(format!("household: there is no vacancy at {spot}: make room there first"))
-    })?;
+    let member = super::vacancy_for(&name, charter.handset(household).home, "household", &charter)?;
     let (limit, application) = (amount(limit)?, slip("application", &application)?);
-    let name = super::distinct_name(name, &charter)?;
+    let name = super::distinct_name(name, &mut Names::of(&charter))?;
     steward.amend(Change::Join { member, household, name, limit, application }).await
 }
 

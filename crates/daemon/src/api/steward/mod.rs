@@ -2,6 +2,7 @@
 
 pub mod forms;
 pub mod growth;
+mod sheets;
 mod terms;
 mod welcoming;
 
@@ -9,8 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::FromRequestParts;
 use axum::extract::rejection::JsonRejection;
+use axum::extract::{DefaultBodyLimit, FromRequestParts};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::routing::{get, post};
@@ -28,7 +29,7 @@ pub(super) use terms::await_terms;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::{Handle, Turn};
 use crate::journal::journal;
-use crate::names::Names;
+use crate::names::{Names, folded};
 
 type Form<T> = Result<Json<T>, JsonRejection>;
 
@@ -44,6 +45,10 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward", get(overview))
         .route("/v1/steward/members", get(members))
         .route("/v1/steward/admit", post(admit))
+        .route(
+            "/v1/steward/import",
+            post(sheets::import).layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX)),
+        )
         .route("/v1/steward/expected", get(welcoming::expected))
         .route("/v1/steward/welcome", post(welcoming::welcome))
         .route("/v1/steward/limit", post(limit))
@@ -232,11 +237,39 @@ fn none_called<'a>(field: &str, name: &str, names: impl Iterator<Item = &'a str>
     Problem::invalid(format!("{field}: no village is called {name:?}: pick one of {names}"))
 }
 
-fn distinct_name(name: String, charter: &Charter) -> Result<String, Problem> {
-    let mut names = Names::default();
-    // Two that were admitted before names were compared in this way may clash already.
-    charter.accounts().for_each(|(_, member)| _ = names.add(&member.name));
-    names.add(&name).map(|()| name).map_err(|error| Problem::invalid(format!("name: {error}")))
+fn distinct_name(name: String, taken: &mut Names) -> Result<String, Problem> {
+    taken.add(&name).map(|()| name).map_err(|error| Problem::invalid(format!("name: {error}")))
+}
+
+/// The one in which a balance waits for this name, or else any that is free at `home`.
+fn vacancy_for(name: &str, home: SiteId, field: &str, charter: &Charter) -> Result<MemberId, Problem> {
+    let (sought, spot) = (folded(name), |site| &charter.survey.site(site).name);
+    let exact = charter.kept_vacancies().find(|it| it.1 == name);
+    let Some((member, kept_for)) =
+        exact.or_else(|| charter.kept_vacancies().find(|it| folded(it.1) == sought))
+    else {
+        let free = charter.vacancies().find(|&(_, at)| at == home).map(|(member, _)| member);
+        return free.ok_or_else(|| {
+            Problem::invalid(format!(
+                "{field}: there is no vacancy at {:?}: make room there first",
+                spot(home)
+            ))
+        });
+    };
+    match charter.handset(charter.member(member).handset).home {
+        at if at == home => Ok(member),
+        at => Err(Problem::invalid(format!(
+            "{field}: the balance of {kept_for} waits at {:?}: admit them there, or if this is someone else, add something to their name",
+            spot(at)
+        ))),
+    }
+}
+
+fn admission(form: forms::Admission, charter: &Charter, taken: &mut Names) -> Result<Change, Problem> {
+    let forms::Admission { name, home, limit, application } = form;
+    let member = vacancy_for(&name, growth::home_named(charter, &home)?, "home", charter)?;
+    let application: Application = slip("application", &application)?;
+    Ok(Change::Admit { member, name: distinct_name(name, taken)?, limit: amount(limit)?, application })
 }
 
 fn amount(limit: u64) -> Result<Amount, Problem> {
@@ -256,17 +289,8 @@ async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
 }
 
 async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::Entry> {
-    let (Json(forms::Admission { name, home, limit, application }), charter) = (form?, steward.0.charter());
-    let spot = growth::home_named(&charter, &home)?;
-    let vacancy = charter.vacancies().find(|&(_, at)| at == spot);
-    let (member, _) = vacancy.ok_or_else(|| {
-        Problem::invalid(format!(
-            "home: there is no vacancy at {home:?}: make room there, or pick a village that has one"
-        ))
-    })?;
-    let application: Application = slip("application", &application)?;
-    let name = distinct_name(name, &charter)?;
-    steward.amend(Change::Admit { member, name, limit: amount(limit)?, application }).await
+    let charter = steward.0.charter();
+    steward.amend(admission(form?.0, &charter, &mut Names::of(&charter))?).await
 }
 
 async fn limit(steward: Steward, form: Form<forms::NewLimit>) -> Reply<forms::Entry> {

@@ -87,6 +87,7 @@ pub struct Payer {
     secret: Secret,
     /// The device has the member's key, and is not their handset.
     is_guest: bool,
+    opening_balance: i128,
     account: Account,
     payments: Payments,
     deliveries: Deliveries,
@@ -146,6 +147,7 @@ impl Payer {
         let mut payer = Self {
             member,
             is_guest,
+            opening_balance: cx.charter.opening_balance(member),
             is_blank: is_restart && saved.is_none() && payments.first_in_line().is_none(),
             account: saved.unwrap_or(Account { must_read_first: is_restart, ..Account::default() }),
             payments,
@@ -198,8 +200,10 @@ impl Payer {
             && self.seek_terms_for(self.payments.count(), cx.charter);
         let mark = self.draw_mark(cx);
         let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
-        let means =
-            Means { funds: self.credit_limit(cx.charter) + takings.at_least, edition: cx.charter.edition() };
+        let means = Means {
+            funds: self.credit_limit(cx.charter) + self.opening_balance + takings.at_least,
+            edition: cx.charter.edition(),
+        };
         self.payments.key_in(cx, request, purchase, mark, binding, means);
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {

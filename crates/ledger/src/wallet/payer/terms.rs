@@ -60,7 +60,11 @@ impl Payer {
 
     /// What may be spent without any takings.
     pub fn credit_left(&self, charter: &Charter) -> i128 {
-        self.credit_limit(charter) - self.account.spent
+        self.credit_limit(charter) + self.balance_before_takings()
+    }
+
+    pub fn balance_before_takings(&self) -> i128 {
+        self.opening_balance - self.account.spent
     }
 
     /// Whether this charter bars the payment, or no takings that the member can have would cover it.

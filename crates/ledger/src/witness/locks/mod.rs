@@ -459,7 +459,7 @@ impl Locks {
     pub fn is_uncovered(&self, payer: MemberId, books: &Books, charter: &Charter) -> bool {
         let voted = self.open.get(&payer).into_iter().flat_map(Open::orders).map(Order::amount);
         let limit = charter.binding_limit(payer, books.account(payer).heeded);
-        voted.sum::<i128>() > books.standing(payer, limit).room
+        voted.sum::<i128>() > books.standing(payer, limit).room + charter.opening_balance(payer)
     }
 
     /// The most that the votes at open and bypassed numbers could yet bring `payee`.

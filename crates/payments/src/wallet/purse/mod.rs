@@ -163,7 +163,7 @@ impl Purse {
     }
 
     pub fn balance(&self) -> i128 {
-        self.till.at_least() - self.payer.account().spent
+        self.till.at_least() + self.payer.balance_before_takings()
     }
 
     /// What may be spent without any takings.

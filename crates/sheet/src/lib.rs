@@ -1,13 +1,45 @@
-//! A spreadsheet's CSV export, read by its headings. Columns may come in any order and either case, under a title,
-//! and parted by commas, semicolons or tabs. Every cell is read, kept as it is, or named in an error.
+//! A spreadsheet, read by its headings: an `.xlsx` workbook, or text parted by commas, semicolons or tabs. Columns may
+//! come in any order and either case, under a title and over a total. Every cell is read, kept as it is, or named.
+
+mod file;
+pub mod members;
+mod money;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::StringRecord;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
+use self::file::Table;
+pub use self::money::is_negative;
+
+/// Room for twenty thousand members with their applications.
+pub const BYTES_MAX: usize = 16 << 20;
 /// How many faulty lines one error names.
 const FAULTS_SHOWN_MAX: usize = 10;
-const COLUMNS_MAX: usize = 200;
+
+/// What importing a sheet does, or would do.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Import {
+    pub added: usize,
+    pub updated: usize,
+    pub unchanged: usize,
+    /// The headings of the filled columns that Harrow has no use for.
+    pub unused: Vec<String>,
+    /// Sentences on how the file was read.
+    pub notes: Vec<String>,
+    /// One for each bad line. With any, nothing is imported.
+    pub faults: Vec<String>,
+}
+
+impl Import {
+    pub fn check(&self) -> Result<()> {
+        let more =
+            self.faults.len().checked_sub(FAULTS_SHOWN_MAX + 1).map(|it| format!("and {} more", it + 1));
+        ensure!(self.faults.is_empty(), self.faults.iter().take(FAULTS_SHOWN_MAX).chain(&more).join("; "));
+        Ok(())
+    }
+}
 
 /// The headings that a column may have. Messages use the first.
 pub type Column = &'static [&'static str];
@@ -18,36 +50,42 @@ pub type OtherCells = Vec<(String, String)>;
 pub struct Sheet {
     /// As they were written, each with its column if that is a known one.
     headings: Vec<(String, Option<Column>)>,
-    /// Each with its line in the file.
-    records: Vec<(usize, StringRecord)>,
-    delimiter: u8,
+    /// Their line in the file.
+    line: usize,
+    /// The rows below them.
+    table: Table,
 }
 
 impl Sheet {
-    /// The `required` columns must be among the `known`. A blank file has no rows, and needs no headings.
-    pub fn read(text: &str, known: &[Column], required: &[Column]) -> Result<Self> {
-        let count_known = |&delimiter: &u8| {
-            let header = records(text, delimiter).flatten().find(|(_, cells)| !is_title(cells, known));
-            header.map_or(0, |(_, cells)| cells.iter().filter_map(|cell| column_of(cell, known)).count())
-        };
-        let delimiter = b"\t;,".iter().copied().max_by_key(count_known).expect("there are three");
-        let mut records: Vec<_> = records(text, delimiter).try_collect()?;
-        if records.is_empty() {
-            return Ok(Self { headings: Vec::new(), records, delimiter });
+    pub fn read(file: &[u8], known: &[Column]) -> Result<Self> {
+        let mut table = Table::read(file, |mut rows| {
+            let header = (&mut rows).find(|cells| !is_title(cells, known));
+            header.map_or(0, |cells| cells.iter().filter_map(|cell| column_of(cell, known)).count())
+        })?;
+        let place = table.rows.iter().position(|(_, cells)| !is_title(cells, known)).unwrap_or(0);
+        let (line, header) =
+            table.rows.drain(..table.rows.len().min(place + 1)).next_back().unwrap_or_default();
+        if let Some((line, _)) = table.rows.pop_if(|(_, cells)| is_total(cells)) {
+            table.notes.push(format!("Line {line} is a total, and is left out."));
         }
-        let place = records.iter().position(|(_, cells)| !is_title(cells, known)).unwrap_or(0);
-        let (line, header) = records.drain(..=place).next_back().expect("the range is not empty");
-        ensure!(width(&header) <= COLUMNS_MAX, "keep the sheet to {COLUMNS_MAX} columns");
         let headings = header.iter().take(width(&header)).map(|it| (it.into(), column_of(it, known)));
-        let sheet = Self { headings: headings.collect(), records, delimiter };
-        if let Some(missing) = required.iter().find(|column| !sheet.has(column)) {
-            bail!("line {line}: add a column headed “{}”, with the headings in the first line", missing[0]);
-        }
+        let sheet = Self { headings: headings.collect(), line, table };
         if let Some(twice) = sheet.headings.iter().filter_map(|it| it.1).duplicates().next() {
             let both = sheet.headings.iter().filter(|it| it.1 == Some(twice)).map(|it| &it.0).join("” and “");
             bail!("line {line}: the columns “{both}” both give the {}: keep one", twice[0]);
         }
         Ok(sheet)
+    }
+
+    /// A blank file has no rows, and needs no headings.
+    pub fn require(&self, column: Column) -> Result<()> {
+        ensure!(
+            self.has(column) || self.headings.is_empty(),
+            "line {}: add a column headed “{}”, with the headings in the first line",
+            self.line,
+            column[0]
+        );
+        Ok(())
     }
 
     pub fn has(&self, column: Column) -> bool {
@@ -66,24 +104,26 @@ impl Sheet {
     /// The heading and the filled cells of each column that is not a known one.
     pub fn other_columns(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
         self.other_headings().map(|(place, heading)| {
-            let cells = self.records.iter().filter_map(|(_, cells)| cells.get(place));
+            let cells = self.table.rows.iter().filter_map(|(_, cells)| cells.get(place));
             (heading, cells.filter(|cell| !cell.is_empty()).collect())
         })
     }
 
     /// Converts every row, or names the lines that fail.
-    pub fn convert<T>(&self, mut convert: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
-        let converted = self.records.iter().map(|(line, cells)| {
+    pub fn convert<T>(&self, convert: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
+        let (rows, import) = self.convert_each(convert);
+        import.check().map(|()| rows)
+    }
+
+    /// Converts the rows that it can. The caller fills in the counts.
+    pub fn convert_each<T>(&self, mut convert: impl FnMut(&Row) -> Result<T>) -> (Vec<T>, Import) {
+        let converted = self.table.rows.iter().map(|(line, cells)| {
             let row = Row { sheet: self, cells };
             row.check_width().and_then(|()| convert(&row)).map_err(|error| format!("line {line}: {error:#}"))
         });
-        let (rows, mut faults): (Vec<_>, Vec<_>) = converted.partition_result();
-        if faults.len() > FAULTS_SHOWN_MAX {
-            let more = faults.split_off(FAULTS_SHOWN_MAX).len();
-            faults.push(format!("and {more} more"));
-        }
-        ensure!(faults.is_empty(), faults.join("; "));
-        Ok(rows)
+        let (rows, faults) = converted.partition_result();
+        let unused = self.other_columns().filter(|it| !it.1.is_empty()).map(|it| it.0.into()).collect();
+        (rows, Import { faults, unused, notes: self.table.notes.clone(), ..Import::default() })
     }
 }
 
@@ -102,19 +142,31 @@ impl Row<'_> {
         text.with_context(|| format!("fill in “{}”", column[0]))
     }
 
-    /// The cell with a point for any decimal comma. It is refused if a comma may have split it in two.
-    pub fn figures(&self, column: Column) -> Result<String> {
+    /// In hundredths, or `None` if the cell is blank. It is refused if a comma may have split it in two.
+    pub fn money(&self, column: Column) -> Result<Option<i64>> {
         let cell = self.optional(column);
         let next =
             self.sheet.place_of(column).and_then(|place| self.cells.get(place + 1)).unwrap_or_default();
-        let is_ragged = self.sheet.delimiter == b',' && self.cells.len() != self.sheet.headings.len();
+        let is_ragged =
+            self.sheet.table.delimiter == Some(b',') && self.cells.len() != self.sheet.headings.len();
         let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
         ensure!(
-            !(is_ragged && is_digits(&cell) && next.split('.').all(is_digits)),
+            !(is_ragged
+                && cell.ends_with(|it: char| it.is_ascii_digit())
+                && next.split('.').next().is_some_and(|it| it.len() == 3)
+                && next.split('.').all(is_digits)),
             "“{cell},{next}” may be one number or two cells: write “{}” with no comma, and give the line a cell for each heading",
             column[0]
         );
-        Ok(cell.replace(',', "."))
+        // A spreadsheet's accounting format shows zero as a dash.
+        let is_zero = cell.trim_start_matches(['£', '$', '€', ' ']) == "-";
+        let sum = money::hundredths(&cell, self.sheet.table.delimiter == Some(b';')).or(is_zero.then_some(0));
+        ensure!(
+            sum.is_some() || cell.is_empty(),
+            "mend “{}”, which is “{cell}”: write it in digits with at most two after the point, like 1500.50",
+            column[0]
+        );
+        Ok(sum)
     }
 
     pub fn number(&self, column: Column) -> Result<f64> {
@@ -138,22 +190,14 @@ impl Row<'_> {
     }
 }
 
-/// The rows that are not blank, each with its line.
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<(usize, StringRecord)>> {
-    let mut reader = ReaderBuilder::new();
-    reader.delimiter(delimiter).trim(Trim::All).flexible(true).has_headers(false);
-    let all = reader.from_reader(text.as_bytes()).into_records();
-    all.filter_ok(|cells| width(cells) > 0).map_ok(|cells| {
-        // A record's position is where the last one ended, which is before any line ends that lie between.
-        let position = cells.position().expect("a reader gives each record its position");
-        let gap = text.bytes().skip(position.byte() as usize).take_while(|byte| b"\r\n".contains(byte));
-        (position.line() as usize + gap.filter(|&byte| byte == b'\n').count(), cells)
-    })
-}
-
 /// The count of cells up to the last that is filled.
 fn width(cells: &StringRecord) -> usize {
     cells.len() - cells.iter().rev().take_while(|cell| cell.is_empty()).count()
+}
+
+fn is_total(cells: &StringRecord) -> bool {
+    let words = cells.iter().filter(|cell| cell.contains(char::is_alphabetic)).exactly_one();
+    words.is_ok_and(|cell| column_of(cell, &[&["total", "totals", "grand_total", "sum"]]).is_some())
 }
 
 fn is_title(cells: &StringRecord, known: &[Column]) -> bool {

@@ -1,0 +1,120 @@
+//! Admitting many members, and changing many limits, from one spreadsheet.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::Query;
+use axum::extract::rejection::{BytesRejection, QueryRejection};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::Change;
+use harrow_charter::{Charter, MemberId};
+use harrow_sheet::members::{APPLICATION, LIMIT, NAMES, VILLAGE};
+use harrow_sheet::{Import, Row, Sheet};
+use harrow_steward::desk::Task;
+use serde::Deserialize;
+
+use super::forms::Admission;
+use super::{Steward, admission, slip};
+use crate::api::{Problem, Reply};
+use crate::expected::{self, Expected};
+use crate::names::{Names, folded};
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Choice {
+    accept: bool,
+}
+
+/// Says what the sheet would do, and does it if that is accepted. What is done already is passed over, so an import that
+/// was cut short can be repeated.
+pub(super) async fn import(
+    steward: Steward,
+    choice: Result<Query<Choice>, QueryRejection>,
+    file: Result<Bytes, BytesRejection>,
+) -> Reply<Import> {
+    let (file, expected) = (file?, expected::read(&steward.0.folder)?);
+    let charter = steward.ask(None, |_, charter, _| charter.clone()).await?;
+    let planned = tokio::task::spawn_blocking(move || plan(&file, charter, &expected));
+    let (import, changes) = planned.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
+    if choice?.accept {
+        import.check().map_err(Problem::unfit)?;
+        for change in changes {
+            steward.ask(Some(Task::Amend(change)), |_, _, _| ()).await?;
+        }
+    }
+    Ok(Json(import))
+}
+
+/// Tries each row's change on `charter`, a copy.
+fn plan(file: &[u8], mut charter: Charter, expected: &[Expected]) -> Result<(Import, Vec<Change>)> {
+    let sheet = Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, APPLICATION]].concat())?;
+    sheet.require_names()?;
+    ensure!(sheet.has(LIMIT) || sheet.has(APPLICATION), "add a column headed “limit” or “application”");
+    let (mut in_sheet, mut taken) = (Names::default(), Names::of(&charter));
+    let directory = Vec::from_iter(charter.directory().map(|(id, it)| (id, it.name.to_lowercase())));
+    let (changes, mut import) = sheet.convert_each(|row| {
+        let name = row.name()?;
+        in_sheet
+            .add(&name)
+            .ok()
+            .with_context(|| format!("“{name}” is on an earlier line too, or is no name"))?;
+        let sought = name.to_lowercase();
+        let change = match directory.iter().find(|it| it.1 == sought) {
+            Some(&(member, _)) => new_limit(row, member, &charter)?,
+            None => Some(newcomer(row, name, &charter, expected, &mut taken)?),
+        };
+        change.iter().try_for_each(|change| charter.try_out(change, &Pairings))?;
+        Ok(change)
+    });
+    import.unchanged = changes.iter().filter(|it| it.is_none()).count();
+    import.added = changes.iter().filter(|it| matches!(it, Some(Change::Admit { .. }))).count();
+    import.updated = changes.len() - import.unchanged - import.added;
+    Ok((import, changes.into_iter().flatten().collect()))
+}
+
+fn new_limit(row: &Row, member: MemberId, charter: &Charter) -> Result<Option<Change>> {
+    let (account, application) = (charter.member(member), row.optional(APPLICATION));
+    if !application.is_empty() {
+        let application: harrow_charter::keys::Application =
+            slip("application", slip_in(&application)).map_err(reason)?;
+        ensure!(
+            charter.stewardship.recovery.get(&member) == Some(&application.recovery),
+            "“{}” is a member already, with another application: if this is someone else, add something to tell them apart",
+            account.name
+        );
+    }
+    let limit = row.limit()?.map(TryInto::try_into).transpose()?;
+    Ok(limit.filter(|&it| it != account.credit_limit).map(|limit| Change::Limit { member, limit }))
+}
+
+/// What the row leaves blank is taken from the founding's list.
+fn newcomer(
+    row: &Row,
+    name: String,
+    charter: &Charter,
+    expected: &[Expected],
+    taken: &mut Names,
+) -> Result<Change> {
+    let application = slip_in(&row.optional(APPLICATION)).to_owned();
+    ensure!(
+        !application.is_empty(),
+        "no member is called “{name}”: mend the name, or give their application"
+    );
+    let sought = folded(&name);
+    let listed = expected
+        .iter()
+        .find(|it| it.name == name)
+        .or_else(|| expected.iter().find(|it| folded(&it.name) == sought));
+    let home = row.text(VILLAGE).or_else(|blank| listed.map(|it| it.home.clone()).ok_or(blank))?;
+    let limit = row.limit()?.or(listed.map(|it| it.limit)).context("fill in “limit”")?;
+    admission(Admission { name, home, limit, application }, charter, taken).map_err(reason)
+}
+
+/// A phone gives its application as a link that ends in the slip.
+fn slip_in(application: &str) -> &str {
+    application.rsplit_once("application=").map_or(application, |(_, slip)| slip)
+}
+
+fn reason(problem: Problem) -> anyhow::Error {
+    anyhow!(problem.1)
+}
