@@ -21,20 +21,20 @@ use crate::Value::{Cheese, Eggs, Void};
 use crate::{Lock, OATH, Report, VALUES, Value, Vote, every_report, more_rounds};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct State {
+pub struct State {
     /// Sorted. Each has promised the round about to be played.
-    survivors: Vec<Lock>,
+    pub survivors: Vec<Lock>,
     /// The values that were voted for with no clearance.
-    unmarked: BTreeSet<Value>,
+    pub unmarked: BTreeSet<Value>,
     /// The latest round in which each value had a clearance.
-    cleared: BTreeMap<Value, Round>,
+    pub cleared: BTreeMap<Value, Round>,
     /// The value that has five votes, if the other witnesses add theirs.
-    certified: Option<Value>,
+    pub certified: Option<Value>,
 }
 
 /// What a new device makes of the papers behind the survivors' votes.
 #[derive(Clone, Copy, PartialEq)]
-enum Papers {
+pub enum Papers {
     Unseen,
     WithoutClearances,
     /// The account has a new key, which does not go by the old one's signatures.
@@ -44,7 +44,7 @@ enum Papers {
 
 impl State {
     /// Round 0 is under way, and the survivors have cast these votes with no clearance.
-    fn after_unmarked(votes: &[Option<Value>]) -> Self {
+    pub fn after_unmarked(votes: &[Option<Value>]) -> Self {
         let mut survivors = vec![Lock::default(); votes.len()];
         for (lock, value) in survivors.iter_mut().zip(votes).filter_map(|(lock, it)| Some((lock, (*it)?))) {
             assert_eq!(lock.vote(0, &value, false), Ok(()));
@@ -52,15 +52,15 @@ impl State {
         Self { survivors, unmarked: votes.iter().flatten().copied().collect(), ..Self::default() }
     }
 
-    fn reports(&self) -> Vec<Report> {
+    pub fn reports(&self) -> Vec<Report> {
         self.survivors.iter().map(|lock| lock.report(0)).collect()
     }
 
-    fn has_quorum(&self, is_backer: impl Fn(&mut Lock) -> bool) -> bool {
+    pub fn has_quorum(&self, is_backer: impl Fn(&mut Lock) -> bool) -> bool {
         self.survivors.iter().filter(|&lock| !is_backer(&mut lock.clone())).count() <= SEATS - QUORUM
     }
 
-    fn successors(&self, round: Round) -> BTreeSet<Self> {
+    pub fn successors(&self, round: Round) -> BTreeSet<Self> {
         let mut reports = self.reports();
         reports.resize(SEATS, OATH);
         let mut states = vec![self.clone()];
@@ -80,9 +80,10 @@ impl State {
         states.into_iter().map(|state| state.end(round)).collect()
     }
 
-    fn end(mut self, round: Round) -> Self {
+    pub fn end(mut self, round: Round) -> Self {
         let is_certified = |value: &Value| self.has_quorum(|lock| lock.vote_in(round) == Some(value));
-        self.certified = self.certified.or(VALUES.into_iter().find(is_certified));
+        let certified = self.certified.into_iter().chain(VALUES.into_iter().filter(is_certified)).unique();
+        self.certified = certified.at_most_one().expect("only one value is certified");
         self.survivors.iter_mut().for_each(|lock| lock.promise(round + 1));
         self.survivors.sort();
         self
@@ -96,7 +97,7 @@ impl State {
     }
 
     /// Their reports on the last round, after which none of them casts a new vote.
-    fn last_reports(&self) -> Vec<Report> {
+    pub fn last_reports(&self) -> Vec<Report> {
         let report = |mut lock: Lock| {
             lock.promise(LAST_ROUND);
             for (round, value) in iproduct!([0, 1, LAST_ROUND - 1, LAST_ROUND], VALUES) {
@@ -108,7 +109,7 @@ impl State {
     }
 
     /// Whether a new device gets every survivor's vote, whatever it wishes.
-    fn settles(&self, round: Round, other: Option<&Report>, papers: Papers) -> bool {
+    pub fn settles(&self, round: Round, other: Option<&Report>, papers: Papers) -> bool {
         let votes: Vec<Vote> = self.reports().into_iter().filter_map(|report| report.vote).collect();
         let has_signatures = matches!(papers, Papers::WithoutClearances | Papers::Whole);
         let signed = votes.iter().map(|vote| vote.1).filter(|_| has_signatures).collect_vec();
@@ -215,14 +216,17 @@ fn seven_settle_or_bypass_whatever_votes_were_cast_before_there_were_prevotes() 
     }
 }
 
-/// Each honest report in it may be from the last round or from before any vote, and two liars may say anything.
 #[test]
 fn no_bypass_leaves_out_a_value_that_is_certified_or_takes_in_one_that_liars_made_up() {
+    assert_no_false_bypass(after_a_thief(QUORUM).into_iter());
+}
+
+/// Each honest report in it may be from the last round or from before any vote, and two liars may say anything.
+pub fn assert_no_false_bypass(states: impl Iterator<Item = State>) {
     let votes = VALUES.map(|it| Some((0, it))).into_iter().chain([None]);
     let lies = votes.map(|vote| Report { promised: LAST_ROUND, vote, opener: 0 });
     let lies = (0..=2).flat_map(|liars| lies.clone().combinations_with_replacement(liars)).collect_vec();
-    let gists: BTreeSet<_> =
-        after_a_thief(QUORUM).iter().map(|it| (it.last_reports(), it.certified)).collect();
+    let gists: BTreeSet<_> = states.map(|it| (it.last_reports(), it.certified)).collect();
     gists.par_iter().for_each(|(truths, certified)| {
         for (heard, lies) in iproduct!(truths.iter().cloned().powerset(), &lies) {
             let early = vec![Lock::default().report(0); QUORUM - heard.len()];

@@ -5,10 +5,12 @@
 //!   bypass any, and two liars cannot keep a certified value out of the bypass. A key with no rounds left can either
 //!   finish a value or bypass the number, and never both.
 //! - `payer`: two liars cannot talk an honest payer into anything.
+//! - `claims`: all that still holds when rounds are claimed, and each request ends once.
 //!
 //! `payments/tests/chains.rs` extends this to chains of orders.
 //! With `HARROW_LONG_MODEL=1` the searches go on for one round more, which takes minutes.
 
+mod claims;
 mod liveness;
 mod locks;
 mod payer;

@@ -6,12 +6,13 @@ use harrow_ledger::papers::{Mark, Order, Record, Submission};
 use harrow_ledger::rules::{FINISHING_ROUND, Round};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
+use rayon::prelude::*;
 
 use crate::bypasses::first_ballot;
 use crate::cheats::{chain, claim, order, signed_by, submission, submit_everywhere};
 use crate::clogging::move_key;
-use crate::dead_witnesses::{submissions, submit_only_to};
+use crate::dead_witnesses::{certify_claim_among, kill, submissions, submit_only_to};
 use crate::exchange::*;
 use crate::stewards_word;
 
@@ -186,4 +187,42 @@ fn a_handset_that_restarts_daily_and_never_pays_uses_up_no_rounds() {
     let claims = certified(&exchange).into_iter().filter(Order::is_claim).collect_vec();
     assert_eq!(claims.iter().map(|it| it.round).max(), Some(32));
     assert_eq!(claims.last().map(|it| it.seq), Some(3));
+}
+
+/// The last `stale` seats vote for Ben's payment. The first five back a claim, and so many `voters` then vote for Cat's
+/// in its round. Three seats lose their disks in turn, and Ann's altered firmware tries all that it can.
+fn after_wipes_around_a_claim(stale: usize, voters: usize, wiped: [usize; 3]) -> Exchange {
+    let mut exchange = exchange();
+    let witnesses = exchange.witnesses(ANN);
+    let [old, new] = [order(ANN, 0, BEN, 1), in_round(1, order(ANN, 0, CAT, 1))];
+    put_to(&mut exchange, old, &[5, 6][..stale]);
+    let [claimed, new] = [claim(0, 1, 7), new].map(|it| submission(&exchange, it, ANN));
+    exchange.say(handset(ANN), GUEST, Message::Submit { submission: claimed });
+    certify_claim_among(&mut exchange, [0, 1, 2, 3, 4]);
+    submit_only_to(&mut exchange, &new, &[0, 1, 2, 3, 4][..voters]);
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
+    for seat in wiped {
+        exchange.restart_from(witnesses[seat], Disk::new());
+        exchange.wait_s(300);
+        assert!(exchange.is_awake(witnesses[seat]));
+    }
+    exchange.heal();
+    submit_everywhere(&mut exchange, old, ANN);
+    submit_everywhere(&mut exchange, claim(0, 2, 8), ANN);
+    exchange
+}
+
+#[test]
+fn wipes_revive_no_order_below_a_claim_undo_no_five_votes_after_it_and_leave_any_five_able_to_settle() {
+    let wipes = [[0, 1, 2], [2, 3, 4], [4, 5, 6], [6, 0, 3]];
+    iproduct!([0, 2], [0, 2, 3, 5], wipes).par_bridge().for_each(|case @ (stale, voters, wiped)| {
+        let mut exchange = after_wipes_around_a_claim(stale, voters, wiped);
+        kill(&mut exchange, &[wiped[0], 1 + (wiped[0] + 2) % 4]);
+        exchange.restart_from(handset(ANN), Disk::new());
+        let request = exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(3600);
+        let audit = exchange.audit();
+        assert_eq!((exchange.outcome(request), audit.findings), (Some(Completed), vec![]), "{case:?}");
+        assert!(audit.balances[&BEN] == 0 && (voters < 5 || audit.balances[&CAT] == 1), "{case:?}");
+    });
 }
