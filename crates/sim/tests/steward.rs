@@ -269,7 +269,11 @@ fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_i
 
     // It stops again before it can be asked a second time.
     let stopped = scenario(events.iter().cloned().chain([(1250, Verb::Pause { node: node() })]));
-    let simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
+    let mut simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
+    // A run ends once the money has settled, whatever the desk is doing.
+    while simulation.now() < Time::from_secs(10_000) {
+        simulation.advance();
+    }
     let steward = handset(&stopped, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
     assert!(audit.is_finished && audit.findings.is_empty() && audit.is_in_order());
