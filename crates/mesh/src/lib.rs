@@ -278,6 +278,16 @@ impl Mesh {
         matches!(&self.0, Kind::Handset(handset) if handset.is_in_square())
     }
 
+    /// Whether this is a handset that places itself in its home village.
+    pub fn is_at_home(&self) -> bool {
+        matches!(&self.0, Kind::Handset(handset) if handset.is_in_home_village())
+    }
+
+    /// For how long a handset has listened for a market's crowd and heard none.
+    pub fn square_silent_for(&self, now: Time) -> Duration {
+        if let Kind::Handset(handset) = &self.0 { handset.square_silent_for(now) } else { Duration::MAX }
+    }
+
     /// For how long a handset has been neither in a room nor waiting for a ward's answer.
     pub fn listened_for(&self, now: Time) -> Duration {
         if let Kind::Handset(handset) = &self.0 { handset.listened_for(now) } else { Duration::MAX }

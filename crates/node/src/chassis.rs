@@ -65,6 +65,14 @@ impl Carrier for MeshAt<'_> {
         self.0.is_in_crowd(self.1)
     }
 
+    fn is_at_home(&self) -> bool {
+        self.0.is_at_home()
+    }
+
+    fn square_silent_for(&self) -> Duration {
+        self.0.square_silent_for(self.1)
+    }
+
     fn listened_for(&self) -> Duration {
         self.0.listened_for(self.1)
     }

@@ -9,3 +9,122 @@ pub mod drafts {
     /// Drafts. More than a seat has the airtime to pass on in that window.
     pub const REMEMBERED_MAX: usize = 64;
 }
+
+/// `wallet/visit.rs`
+pub mod visit {
+    use harrow_base::Duration;
+
+    /// A market in trade announces a batch or a certificate every few seconds. A handset that has listened for this long
+    /// and heard neither has left it.
+    pub const SILENCE: Duration = Duration::from_secs(60);
+    /// For so long after a visit, neighbours who stayed longer may still bring a payment's outcome home.
+    pub const NEIGHBOURS_STAY: Duration = Duration::from_secs(3 * 3600);
+    /// About how often they are asked for it.
+    pub const ASK_NEIGHBOURS: Duration = Duration::from_secs(240);
+    /// The strain of a market's relays is taken to fall by one step in this long, once they are out of earshot.
+    pub const STRAIN_STEP: Duration = Duration::from_secs(5400);
+    /// For so long after a visit, the stallholders are more likely at the market than at home.
+    pub const STALLS_STAY: Duration = Duration::from_secs(3600);
+    /// For so long after a visit, the relays may still be working off what the market left over.
+    pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
+}
+
+/// `wallet/receipts.rs`
+pub mod receipts {
+    use harrow_base::Duration;
+
+    /// Receipts that fit in one frame.
+    pub const PER_FRAME: usize = 28;
+    /// A certificate may be shown several times within this, and one receipt answers them all.
+    pub const REPEAT_GAP: Duration = Duration::from_secs(5);
+    /// Airtime that a stall must have in hand for each reading after the first. A busy one can afford no second.
+    pub const RESERVE_PER_READING: Duration = Duration::from_millis(4500);
+    /// A stall with this much airtime in hand answers at once.
+    pub const AMPLE_RESERVE: Duration = Duration::from_secs(11);
+    /// Its bulletins are so many seconds apart for each second that it lacks of that.
+    pub const GAP_PER_SHORTFALL: u32 = 3;
+    /// On a narrow band they are at least this far apart, since they share the channel with orders.
+    pub const NARROW_GAP: Duration = Duration::from_secs(100);
+    /// A receipt is in so many bulletins, since one in four is missed,
+    pub const BULLETINS: u8 = 3;
+    /// if they are sent within this.
+    pub const BULLETIN_LIFE: Duration = Duration::from_secs(600);
+    /// Receipts that wait for a bulletin. It is more than the busiest stall takes in a rush.
+    pub const LISTED_MAX: usize = 256;
+}
+
+/// `wallet/gossip.rs`
+pub mod gossip {
+    use harrow_base::Duration;
+
+    /// Batches. A shopper pays in about ten.
+    pub const BATCHES_MAX: usize = 16;
+    /// How often a handset gives one batch's outcome. Anyone can ask, so this bounds the airtime that it gives away.
+    pub const ANSWERS_MAX: u32 = 4;
+    /// Neighbours who can all answer begin within this.
+    pub const ANSWER_SPREAD: Duration = Duration::from_secs(4);
+}
+
+/// `wallet/admission.rs`. `journal/late-payments.md` has the trials.
+pub mod admission {
+    use harrow_base::Duration;
+
+    /// The longest queue that a payment joins. In a longer one its aggregator would often go home with it.
+    pub const QUEUE_MAX: Duration = Duration::from_secs(480);
+    /// The same on a narrow band, where the aggregators' word that they still wait would fill the channel.
+    pub const NARROW_QUEUE_MAX: Duration = Duration::from_secs(90);
+    /// The share of that for a payment that spends takings. Its payer has a stall and will stay, while shoppers go home.
+    pub const STALLHOLDERS_SHARE: f32 = 0.4;
+    /// About how often a payment that waits for a market's queue looks at it again.
+    pub const LOOK: Duration = Duration::from_secs(150);
+    /// A payment accepts a queue that is longer by this share of its own wait, so the oldest go first.
+    pub const AGE_SHARE: f32 = 0.05;
+    /// Nobody is standing at a stall for a payment that has waited this long.
+    pub const LATE_AGE: Duration = Duration::from_secs(600);
+    /// Between a spot's slots for late payments. It doubles with each level of congestion.
+    pub const SLOT_PERIOD: Duration = Duration::from_secs(600);
+    /// Levels of congestion for each of the three steps of the relays' strain, and for word of a jam.
+    pub const LEVELS_PER_STEP: f32 = 2.0;
+    /// At this level the slots are over five hours apart, which outlasts a market.
+    pub const LEVEL_MAX: u32 = 5;
+    /// Orders are offered in this first part of a slot,
+    pub const OFFERING: Duration = Duration::from_secs(30);
+    /// and their batch leaves after this, which allows for clocks that differ.
+    pub const GATHERING: Duration = Duration::from_secs(60);
+    /// A slot lasts this long, for a second try and for the payments that did not fit in the first chain.
+    pub const SLOT: Duration = Duration::from_secs(240);
+}
+
+/// `wallet/deliveries.rs`. `journal/late-payments.md` has the trials.
+pub mod deliveries {
+    use harrow_base::Duration;
+
+    use crate::Backoff;
+
+    /// Between two questions to a payee in earshot. They cost the relays nothing.
+    pub const IN_EARSHOT: Backoff = Backoff::secs(8, 240);
+    /// Questions in earshot before the first goes by relays. A crowded channel drops over half of them.
+    pub const EARSHOT_TRIES: u32 = 8;
+    /// The least retransmission timeout by relays: the last relay keeps looking for the payee for about this long.
+    pub const TIMEOUT_MIN: Duration = Duration::from_secs(20);
+    /// The same for a late payment's certificate, which crosses the valley to a busy market.
+    pub const LATE_TIMEOUT_MIN: Duration = Duration::from_secs(600);
+    /// And for a question about a market's payment, which queues among the texts.
+    pub const LEFT_OVER_TIMEOUT_MIN: Duration = Duration::from_secs(3600);
+    /// The longest timeout among idle relays, where silence means a loss or a payee who is switched off.
+    pub const IDLE_TIMEOUT_MAX: Duration = Duration::from_secs(600);
+    /// The same among busy relays, where it more likely means a queue.
+    pub const BUSY_TIMEOUT_MAX: Duration = Duration::from_secs(3 * 3600);
+    /// The timeout in a jam, for a try that went as a text. Relays keep one for this long.
+    pub const JAM_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+    /// No money waits for a sale link, so it waits this long for a jam to clear.
+    pub const LINK_JAM_WAIT: Duration = Duration::from_secs(20 * 3600);
+    /// After this much silence a delivery gives up a payment's urgency.
+    pub const URGENT_FOR: Duration = Duration::from_secs(1800);
+    /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
+    pub const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
+    /// A handset that has just started earns a try in about this long.
+    pub const DRY_TIMEOUT_MIN: Duration = Duration::from_secs(80);
+    /// Tries at a payee who has left the exchange. That is some hours, in case their handset is still on.
+    pub const PARTING_TRIES: u32 = 48;
+}

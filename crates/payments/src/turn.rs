@@ -60,6 +60,14 @@ pub trait Carrier {
     fn is_in_square(&self) -> bool {
         false
     }
+    /// Whether this is a handset that places itself in its home village.
+    fn is_at_home(&self) -> bool {
+        true
+    }
+    /// For how long this handset has listened for a market's crowd and heard none.
+    fn square_silent_for(&self) -> Duration {
+        if self.is_in_crowd() { Duration::ZERO } else { Duration::MAX }
+    }
     /// For how long this handset has been listening where the crowd does.
     fn listened_for(&self) -> Duration {
         Duration::MAX

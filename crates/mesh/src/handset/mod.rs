@@ -190,6 +190,17 @@ impl Handset {
         if self.room.is_some() { Duration::ZERO } else { now.since(self.left_room_at.max(self.answer_due)) }
     }
 
+    pub fn square_silent_for(&self, now: Time) -> Duration {
+        self.access.crowd_heard.map_or(Duration::MAX, |at| now.since(at)).min(self.listened_for(now))
+    }
+
+    pub fn is_in_home_village(&self) -> bool {
+        let atlas = &self.core.atlas;
+        self.end()
+            .home(atlas)
+            .is_some_and(|home| atlas.village(home.spot) == atlas.village(self.locator.place().spot))
+    }
+
     pub fn spoke_in_room_at(&self, now: Time) -> Time {
         if self.waits_to_speak_in_room() { now } else { self.spoke_in_room_at }
     }

@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::hop::{Held, patience};
+use crate::hop::Held;
 use crate::wire::{End, Piece};
 
 /// A market's batches queue on their clerks' handsets, which send them again. One that came out of a relay's queue any
@@ -14,6 +14,8 @@ const QUEUE_LIFE: Duration = Duration::from_secs(60);
 /// The same of a ward's answer. Even where the relays are dry, its clerk has by then taken the batch for lost.
 const ANSWER_LIFE: Duration = Duration::from_secs(120);
 
+/// Nothing shorter can be a certificate.
+const SIGNATURE_BYTES: usize = 48;
 /// A relay that a market hears less surely than this passes on an answer that was missed. Two in five of those lost on
 /// the last hop were tried four times by such a relay.
 const LOUD_CHANCE: f32 = 0.85;
@@ -25,8 +27,7 @@ impl Relay {
             return;
         }
         let Piece { from, to, ref bytes, .. } = held.piece;
-        let (is_market_on, is_long) =
-            (self.core.shares.is_market_on(now), bytes.len() > patience::BATCH_BYTES);
+        let is_market_on = self.core.shares.is_market_on(now);
         // Further off, a late answer is still cheaper than a new one. And on a narrow band a clerk waits longer.
         let is_last_hop =
             self.core.atlas.is_in_square(self.id.into()) && !self.core.atlas.charter().band.is_narrow();
@@ -39,8 +40,8 @@ impl Relay {
             _ if is_last_hop && self.is_market_answer(now, &held.piece) => {
                 (held.is_newest_first, held.stale) = (true, now + ANSWER_LIFE)
             }
-            // A batch's certificate is called out there, for all its payers and payees.
-            (_, End::Pocket(..)) if is_long && self.is_at_market(to) => {}
+            // A late payment's certificate has waited for its turn at its source, and its payee is waiting here.
+            (_, End::Pocket(..)) if bytes.len() > SIGNATURE_BYTES && self.is_at_market(to) => {}
             (End::Pocket(..), End::Pocket(..)) => held.is_aside = true,
             (End::Pocket(..), _) => held.is_aside = is_market_on,
             _ => {}

@@ -1,95 +1,29 @@
-//! Turning payments away when a market has more than the relays can carry. `journal/overload.md` and
-//! `journal/one-channel.md` have the trials.
+//! Admission control: a payment that there is no room for waits on its payer's handset, where it costs nothing and the next
+//! can be chained to it.
 //!
-//! A payment that there is no room for waits unsigned on its payer's handset, where it costs nothing and the next can be
-//! chained to it. In a long line it would be taken home by its clerk, given up for lost, and sent twice.
+//! At a market it waits while its ward's queue is long. A *late* payment, which its payer has taken away from the market, needs
+//! a batch of its own and so ranks below fresh trade. Under congestion it waits for a time slot that all who live at one spot
+//! share. The worse the congestion, the further apart the slots, and the fuller their batches.
 
 use harrow_base::{Duration, Time};
+use harrow_ledger::wallet::Keyed;
 use rand::Rng;
 
+use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::pace::market_gap;
 use super::purse::Purse;
+use super::purse::shared_fence::{beginning_after, has_large_market};
+use crate::parameters::admission::{
+    AGE_SHARE, GATHERING, LATE_AGE, LEVEL_MAX, LEVELS_PER_STEP, LOOK, NARROW_QUEUE_MAX, OFFERING, QUEUE_MAX,
+    SLOT, SLOT_PERIOD, STALLHOLDERS_SHARE,
+};
+use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::turn::Turn;
-
-struct Limits {
-    /// A payment is turned away while the line of batches is longer than this, and a share of its own wait.
-    line: Duration,
-    /// One that spends takings needs evidence, which costs the relays as much as a batch. Its payer has a stall and will
-    /// stay, while shoppers go home. So it waits for a shorter line, and for relays under less strain.
-    takings_line: Duration,
-    takings_strain: f32,
-    /// A payment from home costs as much too. So one that was taken away from a line waits for the relays near home to be
-    /// at ease. Looks are far apart, so that a village does not all go at once.
-    home_look: Duration,
-    /// The relays near home know nothing of those round the market. So while any relay has a jam, such a payment waits this
-    /// long, which is until that market has closed. On a narrow band its tour and its certificate would slow the line there,
-    /// and so send more payments home.
-    jam_wait: Duration,
-}
-
-/// A rush's line, or a storm's, seldom comes to half of this.
-const WIDE: Limits = Limits {
-    line: Duration::from_secs(480),
-    takings_line: Duration::from_secs(240),
-    takings_strain: f32::INFINITY,
-    home_look: Duration::from_secs(900),
-    jam_wait: Duration::ZERO,
-};
-const NARROW: Limits = Limits {
-    line: Duration::from_secs(90),
-    takings_line: Duration::from_secs(10),
-    takings_strain: 1.0,
-    home_look: Duration::from_secs(1800),
-    jam_wait: Duration::from_secs(5 * 3600),
-};
-const AGE_SHARE: f32 = 0.05;
-/// About how soon a payment that was turned away tries again.
-const LOOK: Duration = Duration::from_secs(150);
-/// It waits this long whatever the relays say. Any member can tell of a line that is not there, and the longest has run
-/// down in twenty minutes, so the two together stay within an hour.
-const HOME_WAIT: Duration = Duration::from_secs(2400);
-/// Any member can tell of a jam too, and the word lasts 48 minutes. A payment that waits for one looks about this often, so
-/// that these two stay within an hour as well.
-const JAM_LOOK: Duration = Duration::from_secs(300);
-const HOME_STRAIN_MAX: f32 = 0.1;
-const HOME_SCARCITY_MAX: f32 = 1.3;
-/// A clerk that left the square so lately may have a batch of the square's.
-const JUST_LEFT: Duration = Duration::from_secs(600);
-/// For so long after such a market the relays are catching up, and its certificates and receipts travel as texts.
-const AFTERMATH: Duration = Duration::from_secs(48 * 3600);
-
-fn limits(turn: &Turn) -> Limits {
-    if turn.is_narrow() { NARROW } else { WIDE }
-}
-
-/// The last that a handset heard of a market that was overloaded, as any on a narrow band is taken to be.
-#[derive(Clone, Copy)]
-pub struct Visit {
-    at: Time,
-    had_line: bool,
-}
 
 impl Bustle {
     fn line_length(&self, turn: &Turn) -> Duration {
         self.line.wait(turn.now, market_gap(turn))
-    }
-
-    pub(super) fn note_visit(&mut self, turn: &Turn) {
-        if turn.carrier.is_in_crowd() {
-            let had_line = self.line_length(turn) > limits(turn).line / 2;
-            self.visit = (had_line || turn.is_narrow()).then_some(Visit { at: turn.now, had_line });
-        }
-    }
-
-    pub fn has_just_left(&self, turn: &Turn) -> bool {
-        !turn.carrier.is_in_crowd() && self.visit.is_some_and(|visit| turn.now.since(visit.at) < JUST_LEFT)
-    }
-
-    /// On a wide band it is only hearsay that there was a line, so the relays must bear that out.
-    pub fn is_aftermath(&self, turn: &Turn) -> bool {
-        self.visit.is_some_and(|visit| turn.now.since(visit.at) < AFTERMATH)
-            && (turn.is_narrow() || turn.is_queueing() || turn.is_any_jam_on())
     }
 }
 
@@ -97,49 +31,121 @@ impl Bustle {
 #[derive(Clone, Copy)]
 pub struct Hold {
     pub until: Time,
-    pub is_at_home: bool,
+    reason: Reason,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    Queue,
+    Neighbours,
+    Slot,
 }
 
 impl Purse {
-    /// A member who asks to release a payment is never kept waiting. Numbers are settled in order, so the payments
-    /// before it go ahead too.
     pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let (now, limits) = (turn.now, limits(turn));
-        let is_curbed = self.payer.is_curbed();
-        let is_release_wanted =
-            || is_curbed || self.payer.payments().line().any(|(_, keyed)| keyed.wants_release);
-        let visit = bustle.visit.filter(|_| !is_release_wanted());
-        let (Some((_, keyed)), Some(visit)) = (self.payer.payments().first_in_line(), visit) else {
-            self.hold = None;
-            return;
+        let reason = self.reason_to_hold(turn, bustle);
+        // Those who wait for the same thing must not all go at the moment that it comes.
+        let is_kept = |hold: Hold| {
+            let may_go_early = hold.reason == Reason::Neighbours || !self.may_hold();
+            turn.now < hold.until && reason.map_or(!may_go_early, |it| it == hold.reason)
         };
-        let is_at_home = !turn.carrier.is_in_crowd();
-        if self.hold.is_some_and(|hold| now < hold.until && hold.is_at_home == is_at_home) {
+        if self.hold.is_some_and(is_kept) {
             return;
         }
-        let waits_for_jam = turn.is_any_jam_on() && now < visit.at + limits.jam_wait;
-        let is_held = if is_at_home {
-            let is_pressed =
-                turn.carrier.strain() > HOME_STRAIN_MAX || turn.carrier.scarcity() > HOME_SCARCITY_MAX;
-            // A square that has gone quiet sounds like home. One who has gone home has by now placed themselves there.
-            let is_market_over = turn.carrier.is_in_square() && !bustle.has_just_left(turn) && !is_pressed;
-            visit.had_line
-                && !is_market_over
-                && keyed.keyed_at < visit.at + LOOK
-                && (now < visit.at + HOME_WAIT || waits_for_jam || is_pressed && bustle.is_aftermath(turn))
-        } else if self.payer.account().signed.is_some() {
-            false
-        } else if i128::from(keyed.purchase.amount) > self.credit_left(turn) {
-            bustle.line_length(turn) > limits.takings_line || turn.carrier.strain() > limits.takings_strain
+        if let (Some(Reason::Neighbours | Reason::Slot), Some(order)) = (reason, self.payer.account().signed)
+        {
+            ask_nearby(turn, &order);
+        }
+        if reason.is_none() && self.hold.is_some_and(|hold| hold.reason != Reason::Queue) {
+            self.attempt.iter_mut().for_each(|attempt| attempt.resume(turn.now));
+        }
+        self.hold = reason.map(|reason| {
+            let until = match reason {
+                Reason::Queue => turn.now + LOOK.mul_f32(turn.dice.random_range(0.2..1.8)),
+                Reason::Neighbours => turn.after_about(ASK_NEIGHBOURS),
+                Reason::Slot => {
+                    beginning_after(turn, self.member, SLOT_PERIOD, turn.now)
+                        + OFFERING.mul_f32(turn.dice.random())
+                }
+            };
+            Hold { until, reason }
+        });
+    }
+
+    /// A member who asks to release a payment is never kept waiting. Numbers are settled in order, so the payments before it
+    /// go ahead too.
+    fn may_hold(&self) -> bool {
+        let payments = self.payer.payments();
+        payments.first_in_line().is_some()
+            && !self.payer.is_curbed()
+            && !payments.line().any(|(_, keyed)| keyed.wants_release)
+    }
+
+    fn reason_to_hold(&self, turn: &Turn, bustle: &Bustle) -> Option<Reason> {
+        let (_, keyed) = self.payer.payments().first_in_line()?;
+        let reason = if !self.is_late(turn, bustle) {
+            self.is_queue_too_long(turn, keyed, bustle).then_some(Reason::Queue)
+        } else if self.is_most_likely_paid() && bustle.visit.awaits_neighbours(turn) {
+            Some(Reason::Neighbours)
         } else {
-            bustle.line_length(turn) > limits.line + now.since(keyed.keyed_at).mul_f32(AGE_SHARE)
+            let level = self.congestion(turn, keyed, bustle);
+            (level > 0 && self.slot_began(turn, level).is_none()).then_some(Reason::Slot)
         };
-        let home_look = if waits_for_jam { JAM_LOOK } else { limits.home_look };
-        let gap = if is_at_home { home_look } else { LOOK };
-        let look = |turn: &mut Turn| now + gap.mul_f32(turn.dice.random_range(0.2..1.8));
-        let latest = Some(visit.at + HOME_WAIT).filter(|&end| is_at_home && now < end);
-        self.hold = is_held
-            .then(|| look(turn))
-            .map(|at| Hold { until: latest.map_or(at, |end| end.min(at)), is_at_home });
+        reason.filter(|_| self.may_hold())
+    }
+
+    fn is_queue_too_long(&self, turn: &Turn, keyed: &Keyed, bustle: &Bustle) -> bool {
+        let longest = if turn.is_narrow() { NARROW_QUEUE_MAX } else { QUEUE_MAX };
+        let spends_takings = i128::from(keyed.purchase.amount) > self.credit_left(turn);
+        let longest = match spends_takings {
+            true => longest.mul_f32(STALLHOLDERS_SHARE),
+            false => longest + turn.now.since(keyed.keyed_at).mul_f32(AGE_SHARE),
+        };
+        turn.carrier.is_in_crowd()
+            && self.payer.account().signed.is_none()
+            && bustle.line_length(turn) > longest
+    }
+
+    /// A device that is catching up with its account asks only for certificates, and may have many to ask for.
+    fn is_late(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        let is_late = |(_, keyed): (_, &Keyed)| {
+            bustle.visit.has_left_over(turn, keyed.keyed_at)
+                || turn.now.since(keyed.keyed_at) > LATE_AGE
+                    && !turn.carrier.is_in_crowd()
+                    && !turn.carrier.is_in_square()
+        };
+        self.payer.payments().first_in_line().is_some_and(is_late)
+            && has_large_market(turn, self.member)
+            && !self.is_walking()
+    }
+
+    /// Whether every payment in line went into a market's batch, so that only the payer is still waiting.
+    fn is_most_likely_paid(&self) -> bool {
+        self.attempt.as_ref().is_some_and(Attempt::is_entrusted)
+            && self.payer.in_hand().is_some_and(|order| !order.is_claim())
+            && self.payer.payments().line().len() <= self.payer.chain().count()
+    }
+
+    /// A payee may still be waiting for a young payment, so only heavy strain holds that up.
+    fn congestion(&self, turn: &Turn, keyed: &Keyed, bustle: &Bustle) -> u32 {
+        let is_awaited = turn.now.since(keyed.keyed_at) <= LATE_AGE && !self.is_most_likely_paid();
+        let steps =
+            bustle.visit.strain(turn) + if is_awaited { -1.0 } else { f32::from(turn.carrier.is_jammed()) };
+        (libm::ceilf(steps * LEVELS_PER_STEP) as u32).min(LEVEL_MAX)
+    }
+
+    /// When the spot's slot began, if one is open at this level of congestion.
+    fn slot_began(&self, turn: &Turn, level: u32) -> Option<Time> {
+        let began = beginning_after(turn, self.member, SLOT_PERIOD, turn.now - SLOT);
+        let home = turn.charter.handset(turn.charter.member(self.member).handset).home;
+        let number = turn.carrier.date(began).as_secs() / SLOT_PERIOD.as_secs() + u64::from(home.0);
+        (began <= turn.now && number.trailing_zeros() >= level).then_some(began)
+    }
+
+    /// Until when a late order waits for the neighbours' to share its batch.
+    pub(super) fn gathers_until(&self, turn: &Turn, bustle: &Bustle) -> Option<Time> {
+        self.slot_began(turn, 0)
+            .map(|at| at + GATHERING)
+            .filter(|&at| turn.now < at && self.is_late(turn, bustle))
     }
 }

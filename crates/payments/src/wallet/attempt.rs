@@ -13,7 +13,6 @@ use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
 use super::purse::Purse;
-use super::purse::shared_fence::Appointment;
 use crate::message::Message;
 use crate::papers::{Order, Reports, Submission};
 use crate::rules::Objection;
@@ -97,12 +96,22 @@ impl Attempt {
         self.due
     }
 
+    /// Whatever has held the order back has spaced its tries enough.
+    pub fn resume(&mut self, now: Time) {
+        self.due = self.due.min(now);
+    }
+
     pub fn tries(&self) -> u32 {
         self.tries
     }
 
     pub fn is_repeated(&self) -> bool {
         self.tries > 1
+    }
+
+    /// Whether the order went into a market's batch, and no objection to it has been heard.
+    pub fn is_entrusted(&self) -> bool {
+        self.is_entrusted && self.began.is_some()
     }
 
     /// An order that went in a market's batch and seems lost has most likely been certified unheard, or soon will be.
@@ -122,7 +131,7 @@ impl Attempt {
             return true;
         }
         let has_left_market = self.is_entrusted && !is_thronged && !order.is_claim();
-        if self.ward_questions >= WARD_QUESTIONS
+        if self.ward_questions >= if has_left_market { 1 } else { WARD_QUESTIONS }
             || !has_left_market && (self.told_settled == 0 || !is_thronged)
         {
             return false;
@@ -134,7 +143,11 @@ impl Attempt {
             &Message::Missed { payer: order.payer, seq: order.seq },
         );
         self.ward_questions += 1;
-        self.due = turn.after_about(turn.allow_for_queues(WARD_WAIT) * self.ward_questions);
+        self.due = turn.after_about(if has_left_market {
+            WARD_WAIT / 2
+        } else {
+            turn.allow_for_queues(WARD_WAIT) * self.ward_questions
+        });
         true
     }
 
@@ -164,19 +177,13 @@ impl Purse {
             Some(Need::Unlock) => None,
             None => return self.attempt = None,
         };
-        let (is_walking, waited) = (self.is_walking(), self.waited(turn.now));
+        let (is_walking, gathers_until) = (self.is_walking(), self.gathers_until(turn, bustle));
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until)));
         if turn.now < attempt.due {
             return;
         }
         if first_round.is_some_and(|order| attempt.inquire(turn, &order, is_walking, bustle)) {
             return;
-        }
-        // A device that is behind asks only to be told a certificate, which takes no tour, and may have many to ask for.
-        let may_share = first_round.is_some() && !is_walking;
-        let appointment = may_share.then(|| Appointment::for_left_over(turn, self.member, waited)).flatten();
-        if let Some(appointment) = appointment.filter(|it| turn.now < it.offer_at) {
-            return attempt.due = appointment.offer_at;
         }
         (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
         (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
@@ -199,8 +206,8 @@ impl Purse {
             && !lane.is_silent(turn.now)
             && !turn.is_queueing()
             && turn.dice.random_bool(WARY_CHANCE);
-        let is_alone = is_wary || is_owed_haste && !bustle.is_thronged(turn) && appointment.is_none();
-        self.hand_over(turn, is_alone, tries == 1, appointment);
+        let is_alone = is_wary || is_owed_haste && !bustle.is_thronged(turn) && gathers_until.is_none();
+        self.hand_over(turn, is_alone, tries == 1, gathers_until);
     }
 
     /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
@@ -219,17 +226,11 @@ impl Purse {
         self.payer.payments().first_in_line().map_or(Duration::ZERO, |(_, keyed)| now.since(keyed.keyed_at))
     }
 
-    fn hand_over(
-        &mut self,
-        turn: &Turn,
-        is_alone: bool,
-        is_first_try: bool,
-        appointment: Option<Appointment>,
-    ) {
+    fn hand_over(&mut self, turn: &Turn, is_alone: bool, is_first_try: bool, gathers_until: Option<Time>) {
         let Some(order) = self.payer.offer(turn.charter) else { return };
         let waited = self.waited(turn.now);
         let for_claim = self.appointment.filter(|it| it.offer_at <= turn.now && order.order.is_claim());
-        let shared_until = appointment.or(for_claim).map(|it| it.leaves_at).filter(|&at| turn.now < at);
+        let shared_until = gathers_until.or(for_claim.map(|it| it.leaves_at)).filter(|&at| turn.now < at);
         self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until });
     }
 

@@ -5,10 +5,10 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, WardId};
 
-use super::admission::Visit;
 use super::lane::Lane;
 use super::line::Line;
 use super::narrow;
+use super::visit::Visit;
 use crate::message::{Spare, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;
@@ -20,7 +20,7 @@ const BRISK_PAYMENTS: f32 = 3.0;
 /// With this many, frames collide often enough that things must be said more often and asked less.
 const RUSH_PAYMENTS: f32 = 300.0;
 /// With so many orders a batch was gathered at a market.
-pub const MARKET_ORDERS: usize = 6;
+const MARKET_ORDERS: usize = 6;
 /// And with so many it most likely left because it was full, which may be the start of a rush.
 pub const FULL_ORDERS: usize = 26;
 /// How long one such batch is taken to mean that a market is on, and the same while a crowd can be heard.
@@ -42,7 +42,7 @@ pub struct Bustle {
     pub line: Line,
     /// When word of the line last came.
     pub line_heard_at: Time,
-    pub(super) visit: Option<Visit>,
+    pub(super) visit: Visit,
 }
 
 impl Bustle {
@@ -55,7 +55,7 @@ impl Bustle {
             market_batch_at: None,
             line: Line::default(),
             line_heard_at: Time::ZERO,
-            visit: None,
+            visit: Visit::default(),
         }
     }
 
@@ -116,17 +116,13 @@ impl Bustle {
     /// arrived than its own count does.
     pub fn is_thronged(&self, turn: &Turn) -> bool {
         let memory = if turn.carrier.is_in_crowd() { CROWD_MEMORY } else { THRONG_MEMORY };
-        self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory) || narrow::is_throng(turn)
+        (self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory) || narrow::is_throng(turn))
+            && !self.visit.is_over(turn)
     }
 
     /// Whether the payees are in earshot too. A village that finishes a market's payments from home is thronged without them.
     pub fn is_at_market(&self, turn: &Turn) -> bool {
         self.is_thronged(turn) && (turn.carrier.is_in_square() || turn.carrier.is_in_crowd())
-    }
-
-    /// Whether it has been at one lately, though it may have left.
-    pub fn was_thronged(&self, now: Time) -> bool {
-        self.market_batch_at.is_some_and(|at| now.since(at) < CROWD_MEMORY)
     }
 
     /// Whether a clerk calls this certificate out, so that payees in earshot need not be shown it.

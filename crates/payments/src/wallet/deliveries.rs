@@ -1,4 +1,8 @@
-//! Seeing a certified payment to its payee: when, and by which way, the payer shows what the ledger says that it owes.
+//! Seeing a certified payment to its payee. The payer owns the retries, until it has the receipt.
+//!
+//! A payee who has most likely heard the certificate is only asked for the receipt, which takes a few bytes. At a market the
+//! question is said in earshot. Whatever goes by relays is repeated after one retransmission timeout, which grows with the
+//! payee's silence and with congestion.
 
 use alloc::collections::BTreeMap;
 
@@ -12,255 +16,171 @@ use super::narrow;
 use super::reading::Attendance;
 use super::receipts::urgency_of_answer;
 use crate::message::Message;
-use crate::papers::{Order, Record, SaleLink};
+use crate::papers::{Certificate, Order, Record};
+use crate::parameters::deliveries::{
+    BUSY_TIMEOUT_MAX, DRY_TIMEOUT_MIN, EARSHOT_TRIES, FORGOTTEN_WAIT, IDLE_TIMEOUT_MAX, IN_EARSHOT,
+    JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES, TIMEOUT_MIN,
+    URGENT_FOR,
+};
+use crate::parameters::receipts::{BULLETINS, NARROW_GAP};
+use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::rules::Seq;
-use crate::turn::{Backoff, Turn, rest_after};
-
-/// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
-const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
-const AGAIN: Backoff = Backoff::secs(8, 90);
-/// A payee that has been silent for this many tries, or this long, is probably switched off, and is tried only rarely.
-const PROMPT_TRIES: u32 = 16;
-const PROMPT_SPELL: Duration = Duration::from_secs(1800);
-/// A handset that has just started earns a try within this many of the shortest waits.
-const PUT_OFFS_MAX: u32 = 8;
-const SLOW_AGAIN: Duration = Duration::from_secs(600);
-/// Behind a backlog it is tried after half its silence, up to this. A storm leaves thousands of payers asking.
-const BACKLOG_AGAIN_MAX: Duration = Duration::from_secs(10_800);
-/// While the ledger's parcels are jammed, a try that went as a text is taken to be in a queue for this long.
-const JAM_WAIT: Duration = Duration::from_secs(12 * 3600);
-/// Below this scarcity the relays have no queue that a question could add to.
-const AT_REST: f32 = 0.125;
-/// Where trade is brisk the payee is almost surely in earshot, so only one try in this many troubles the
-/// relays. In a throng it is fewer still.
-const TRIES_PER_SEARCH: u32 = 2;
-const THRONG_TRIES_PER_SEARCH: u32 = 8;
-/// Between two questions that go back to a market by way of the relays.
-const SEARCH_AGAIN: Backoff = Backoff::secs(60, 900);
-/// And any two tries that go by way of the relays: the last relay keeps looking for about this long.
-const SEARCH_WAIT_MIN: Duration = Duration::from_secs(20);
-/// The same for a payer who has come home from a market, into which a lone certificate waits behind the batches.
-const MARKET_DAY_WAIT_MIN: Duration = Duration::from_secs(600);
-/// A payee who lives nearer another market is asked this often in earshot, in case they have come to this one.
-const FAR_PAYEE_CALLS: u32 = 2;
-/// Between two tries at such a payee. Each queues behind the trade of both markets, and a question that overtakes the
-/// certificate has it sent twice. See `journal/growth.md`.
-const FAR_AGAIN: Backoff = Backoff::secs(5400, 10_800);
-/// While the relays round a market are queueing, such a try waits on the handset, and looks again after this.
-const FAR_HOLD_BACK: Duration = Duration::from_secs(240);
-/// A link that a receipt has shown to be missing is said promptly so often in a throng, and then rarely.
-const LINK_CALLS: u32 = 3;
-/// Elsewhere it goes by relays. Some relays never stop queueing, so it is put off for them only so often.
-const LINK_PUT_OFFS_MAX: u32 = 6;
-/// A jam, in which it would take hours and hold up payments and texts, is waited out for about a day.
-const LINK_JAM_PUT_OFFS_MAX: u32 = 100;
-const LINK_AGAIN: Backoff = Backoff::secs(15, 10_800);
-/// A payee who has left the exchange is tried so many times more, which is most of a day, in case their handset is still on.
-const PARTING_TRIES: u32 = 48;
+use crate::turn::Turn;
 
 /// The tries at one delivery since the start.
 #[derive(Default)]
 struct Tries {
     due: Time,
-    tries: u32,
-    /// The tries that troubled the relays.
-    searches: u32,
-    first_search_at: Option<Time>,
-    /// When a try last went as a text. Relays keep such a one until its turn comes.
-    queued_at: Option<Time>,
-    /// Until when the last try is taken to be in a backlog, unless that clears sooner.
-    backlogged_until: Time,
-    /// Whether a try has met queues. Those in another ward can last for hours after the relays in earshot have come to rest.
-    may_queue_afar: bool,
-    /// How often a try was put off for want of airtime.
-    put_offs: u32,
-    /// How often the link has been put off for the relays' sake since it last went by them.
-    link_put_offs: u32,
+    /// The certificate was called out at the payee's market, or has been sent there for that.
+    was_broadcast: bool,
+    /// It was keyed in at a market, so the relays on its way are busy, whatever those in earshot say.
+    is_from_market: bool,
+    in_earshot: u32,
+    by_relays: Option<Relayed>,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
-    /// The tries since the payee was heard to have left.
-    parting_tries: u32,
+    /// All the links that have waited for a jam leave together, and may queue where the payer cannot hear it.
+    has_met_jam: bool,
+    /// The tries since the payee was heard to have left the exchange.
+    parting: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Relayed {
+    first_at: Time,
+    last_at: Time,
+    urgency: Urgency,
 }
 
 fn show(owed: &Delivery) -> Message {
     Message::Show { record: Record::Certificate(owed.certificate.clone()) }
 }
 
-/// Whether it was paid at a market, to a payee who is most likely at another. A payee cannot tell where a guest is, unless it is
-/// shown the certificate.
-fn is_far(turn: &Turn, owed: &Delivery, bustle: &Bustle) -> bool {
+/// A payee who lives nearer another market is seldom at the payer's.
+fn is_far(turn: &Turn, owed: &Delivery) -> bool {
     !turn.charter.share_market(owed.order.payer, owed.payee)
-        && was_called(turn, owed, bustle)
-        && !owed.order.is_from_guest()
-}
-
-fn was_called(turn: &Turn, owed: &Delivery, bustle: &Bustle) -> bool {
-    bustle.is_at_market(turn) || owed.certificate.batch.is_from_market()
 }
 
 impl Tries {
-    fn send(&mut self, turn: &mut Turn, to: Address, urgency: Urgency, message: &Message) {
-        self.queued_at = (urgency == Urgency::Text).then_some(turn.now);
-        turn.send(to, urgency, message);
-    }
-
-    fn is_in_queue(&self, turn: &Turn) -> bool {
-        let is_at_rest = turn.carrier.scarcity() < AT_REST && !turn.is_any_jam_on();
-        turn.carrier.is_jammed() && self.queued_at.is_some_and(|at| turn.now.since(at) < JAM_WAIT)
-            || (turn.is_queueing() || self.may_queue_afar && !is_at_rest) && turn.now < self.backlogged_until
-    }
-
-    fn silence(&self, now: Time) -> Duration {
-        self.first_search_at.map_or(Duration::ZERO, |at| now.since(at))
-    }
-
-    /// A far payee has not heard the certificate called out, so it is shown once, and after that asked after.
-    fn try_afar(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
-        if bustle.is_at_market(turn) && turn.is_queueing() {
-            return FAR_HOLD_BACK;
-        }
-        let searches = self.searches;
-        self.search_as_text(turn, owed, searches > 0);
-        FAR_AGAIN.after(searches)
-    }
-
-    /// After a market that was overloaded, thousands do this at once, and the relays queue for hours.
-    fn try_from_home(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
-        let searches = self.searches;
-        let is_likely_held = self.tries > 0 || was_called(turn, owed, bustle) && bustle.has_just_left(turn);
-        self.search_as_text(turn, owed, is_likely_held && !owed.order.is_from_guest());
-        if !bustle.is_aftermath(turn) {
-            // It is the jam that keeps the next try back, and a small valley's can be over long before an hour is.
-            return SLOW_AGAIN;
-        }
-        narrow::SEARCH_AGAIN.after(if turn.carrier.scarcity() < AT_REST { 0 } else { searches })
-    }
-
-    /// One try by way of the relays, sharing frames with the texts.
-    fn search_as_text(&mut self, turn: &mut Turn, owed: &Delivery, only_asks: bool) {
-        self.has_asked = only_asks;
-        let to = Address::Handset(turn.charter.member(owed.payee).handset);
-        self.send(turn, to, Urgency::Text, &self.ask_or_show(owed));
-        (self.tries, self.searches) = (self.tries + 1, self.searches + 1);
-    }
-
-    fn ask_or_show(&self, owed: &Delivery) -> Message {
-        let Order { payer, seq, .. } = owed.order;
+    /// A payee cannot tell where a guest is, unless it is shown the certificate.
+    fn ask(&mut self, owed: &Delivery, wants_receipt: bool) -> Message {
+        let order @ Order { payer, seq, .. } = owed.order;
+        self.has_asked = !order.is_from_guest() || owed.owed_link().is_some();
         match &owed.link {
-            Some((_, link)) if self.has_asked => {
-                Message::Link { order: owed.order, link: link.clone(), wants_receipt: true }
-            }
-            _ if self.has_asked => Message::WantReceipt { payer, seq, payee: owed.payee },
-            _ => show(owed),
+            _ if !self.has_asked => show(owed),
+            Some((_, link)) => Message::Link { order, link: link.clone(), wants_receipt },
+            None => Message::WantReceipt { payer, seq, payee: owed.payee },
         }
     }
 
-    /// A restart forgets the count, so the first try since the start also goes by the certificate's age.
-    fn has_link_waited_out_jam(&self, turn: &Turn, owed: &Delivery) -> bool {
-        let age = turn.date().since(owed.certificate.batch.stamp.time());
-        self.link_put_offs >= LINK_JAM_PUT_OFFS_MAX
-            || self.searches == 0 && age >= SLOW_AGAIN * LINK_JAM_PUT_OFFS_MAX * 3 / 2
+    /// Makes whatever try is due, and says how soon to look again.
+    fn poll(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
+        let is_unpaid = owed.owed_link().is_none();
+        if bustle.is_at_market(turn) {
+            let question = self.ask(owed, is_unpaid);
+            turn.send(
+                Address::InEarshot(turn.charter.member(owed.payee).handset),
+                Urgency::Payment,
+                &question,
+            );
+            if is_unpaid && self.in_earshot >= if is_far(turn, owed) { 1 } else { EARSHOT_TRIES } {
+                self.poll_relays(turn, owed, bustle);
+            }
+            let wait = IN_EARSHOT.after(self.in_earshot) + bustle.receipt_spread(turn.now);
+            self.in_earshot += 1;
+            if narrow::is_throng(turn) { wait.max(NARROW_GAP * 2) } else { wait }
+        } else if self.was_broadcast && bustle.visit.awaits_neighbours(turn) {
+            let Order { payer, seq, .. } = owed.order;
+            if is_unpaid {
+                turn.send(
+                    Address::Nearby,
+                    Urgency::Payment,
+                    &Message::WantReceipt { payer, seq, payee: owed.payee },
+                );
+            }
+            ASK_NEIGHBOURS
+        } else if !is_unpaid
+            && turn.is_any_jam_on()
+            && turn.date().abs_diff(owed.certificate.batch.stamp.time()) < LINK_JAM_WAIT
+        {
+            self.has_met_jam = true;
+            IDLE_TIMEOUT_MAX
+        } else {
+            self.poll_relays(turn, owed, bustle)
+        }
     }
 
-    /// No money waits for a link, but its sale does not show as paid without it. In a throng it is only said in earshot.
-    fn send_link_again(
+    /// The timeout is worked out afresh at each look, so a try follows soon after congestion has cleared.
+    fn poll_relays(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
+        let is_left_over = self.was_broadcast || self.is_from_market;
+        let least = if self.has_met_jam { LEFT_OVER_TIMEOUT_MIN } else { Duration::ZERO };
+        let left = |turn: &Turn, sent: Relayed| {
+            (sent.last_at + sent.timeout(turn, is_left_over).max(least)).since(turn.now)
+        };
+        let sent = match self.by_relays {
+            Some(sent) if !left(turn, sent).is_zero() => sent,
+            _ => self.try_by_relays(turn, owed, bustle),
+        };
+        left(turn, sent).min(IDLE_TIMEOUT_MAX)
+    }
+
+    fn try_by_relays(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Relayed {
+        // What was shown behind queues is most likely in one, or else its receipt is.
+        let is_congested = self.is_from_market || turn.is_queueing() || turn.carrier.is_jammed();
+        let is_awaited = !self.was_broadcast
+            && owed.owed_link().is_none()
+            && self.by_relays.is_none_or(|it| turn.now.since(it.first_at) < URGENT_FOR);
+        let message = if is_awaited && (self.by_relays.is_none() || !is_congested) {
+            self.has_asked = false;
+            show(owed)
+        } else {
+            self.ask(owed, true)
+        };
+        let to = bustle.visit.address_of(turn, owed.order.payer, owed.payee);
+        let urgency = match self.by_relays {
+            _ if !is_awaited => Urgency::Text,
+            None if !is_far(turn, owed) || !is_congested => Urgency::Payment,
+            _ if is_congested => urgency_of_answer(turn, owed.order.payer, owed.payee, to),
+            _ => Urgency::Payment,
+        };
+        self.send_by_relays(turn, to, urgency, &message)
+    }
+
+    fn send_by_relays(
         &mut self,
         turn: &mut Turn,
-        owed: &Delivery,
-        link: SaleLink,
-        bustle: &Bustle,
-    ) -> Duration {
-        let (order, payee) = (owed.order, turn.charter.member(owed.payee).handset);
-        if bustle.is_at_market(turn) {
-            let message = Message::Link { order, link, wants_receipt: false };
-            turn.send(Address::InEarshot(payee), Urgency::Payment, &message);
-            self.tries += 1;
-            let soon = if narrow::is_throng(turn) { narrow::LINK_WAIT } else { AGAIN.after(self.tries) };
-            return if self.tries <= LINK_CALLS { soon } else { SLOW_AGAIN };
-        } else if turn.is_queueing() && self.link_put_offs < LINK_PUT_OFFS_MAX
-            || turn.is_any_jam_on() && !self.has_link_waited_out_jam(turn, owed)
-        {
-            self.link_put_offs += 1;
-            return SLOW_AGAIN;
-        }
-        self.send(
-            turn,
-            Address::Handset(payee),
-            Urgency::Text,
-            &Message::Link { order, link, wants_receipt: true },
-        );
-        // All the links that have waited leave together, and so may queue for as long as one to a far market.
-        let may_queue = self.link_put_offs > 0 || was_called(turn, owed, bustle);
-        (self.has_asked, self.searches, self.link_put_offs) = (true, self.searches + 1, 0);
-        let wait = LINK_AGAIN.after(self.searches);
-        if may_queue { wait.max(FAR_AGAIN.first) } else { wait }
-    }
-
-    /// Shows the certificate or asks for the receipt, and says how long to wait for that.
-    fn try_again(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
-        if self.is_in_queue(turn) && !bustle.is_at_market(turn) {
-            return SLOW_AGAIN;
-        }
-        if let Some(link) = owed.owed_link() {
-            return self.send_link_again(turn, owed, link.clone(), bustle);
-        }
-        let is_far = is_far(turn, owed, bustle);
-        if is_far && (self.tries >= FAR_PAYEE_CALLS || !bustle.is_at_market(turn)) {
-            return self.try_afar(turn, owed, bustle);
-        }
-        // A certificate that set out as a payment would starve on the way, and the next question would overtake it.
-        let is_left_over =
-            turn.carrier.is_jammed() && bustle.was_thronged(turn.now) && !was_called(turn, owed, bustle);
-        if is_left_over || bustle.is_aftermath(turn) && !bustle.is_at_market(turn) {
-            return self.try_from_home(turn, owed, bustle);
-        }
-        let handset = turn.charter.member(owed.payee).handset;
-        let is_at_market = bustle.is_at_market(turn);
-        let per_search = if is_at_market { THRONG_TRIES_PER_SEARCH } else { TRIES_PER_SEARCH };
-        let is_near =
-            (is_at_market || bustle.is_brisk(turn.now)) && !(self.tries + 1).is_multiple_of(per_search);
-
-        // What was called out at a market has all but surely reached its payee, and only the receipt is missing.
-        let was_called = was_called(turn, owed, bustle);
-        self.may_queue_afar |= turn.is_queueing() && turn.charter.wards.len() > 1;
-        let is_overdue = self.tries >= PROMPT_TRIES
-            || self.silence(turn.now) >= PROMPT_SPELL
-            || (turn.is_backlogged() || turn.carrier.is_jammed()) && self.searches > 0 && !is_near;
-        // And what was shown behind queues is most likely in one, or else its receipt is.
-        let may_be_queued = self.searches > 0 && turn.is_queueing();
-        self.has_asked = (was_called || is_overdue || may_be_queued) && !owed.order.is_from_guest();
-        let message = self.ask_or_show(owed);
-        let to = if is_near { Address::InEarshot(handset) } else { Address::Handset(handset) };
-        // Thirty payers may be waiting for the batch that this would hold up.
-        let can_wait = !is_near && (is_overdue || was_called);
-        self.send(turn, to, if can_wait { Urgency::Text } else { Urgency::Payment }, &message);
-        if is_overdue && (turn.is_backlogged() || self.may_queue_afar) {
-            self.backlogged_until = turn.after_about((self.silence(turn.now) / 2).min(BACKLOG_AGAIN_MAX));
-        }
-        let wait = if is_overdue {
-            SLOW_AGAIN
-        } else if narrow::is_throng(turn) {
-            narrow::ASK_GAP
-        } else if is_near {
-            AGAIN.after(self.tries) + bustle.receipt_spread(turn.now)
-        } else if was_called && !is_at_market || turn.is_queueing() && self.searches > 0 {
-            turn.allow_for_queues(SEARCH_AGAIN.after(self.searches))
-        } else {
-            turn.allow_for_queues(AGAIN.after(self.tries))
-        };
-        (self.tries, self.searches) = (self.tries + 1, self.searches + u32::from(!is_near));
-        if is_near {
-            return wait;
-        }
-        wait.max(if bustle.was_thronged(turn.now) && !is_at_market {
-            MARKET_DAY_WAIT_MIN
-        } else {
-            SEARCH_WAIT_MIN
-        })
-        .max(rest_after(turn.now.since(*self.first_search_at.get_or_insert(turn.now))))
+        to: Address,
+        urgency: Urgency,
+        message: &Message,
+    ) -> Relayed {
+        turn.send(to, urgency, message);
+        let first_at = self.by_relays.map_or(turn.now, |it| it.first_at);
+        *self.by_relays.insert(Relayed { first_at, last_at: turn.now, urgency })
     }
 }
 
+impl Relayed {
+    fn timeout(self, turn: &Turn, is_left_over: bool) -> Duration {
+        let may_be_queued = self.urgency != Urgency::Payment;
+        if may_be_queued && turn.carrier.is_jammed() {
+            return JAM_TIMEOUT;
+        }
+        let least = match () {
+            _ if may_be_queued && is_left_over => LEFT_OVER_TIMEOUT_MIN,
+            _ if is_left_over => LATE_TIMEOUT_MIN,
+            _ if turn.is_dry() => DRY_TIMEOUT_MIN,
+            _ => turn.allow_for_queues(TIMEOUT_MIN),
+        };
+        let is_idle = turn.are_relays_idle() && !turn.is_any_jam_on();
+        (self.last_at.since(self.first_at) / 2).max(least).min(if is_idle {
+            IDLE_TIMEOUT_MAX
+        } else {
+            BUSY_TIMEOUT_MAX
+        })
+    }
+}
+
+#[derive(Default)]
 pub struct Deliveries {
     /// For each of the payer's deliveries, by its number.
     tries: BTreeMap<Seq, Tries>,
@@ -268,26 +188,40 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    pub fn new(now: Time, payer: &Payer) -> Self {
-        let tries = payer.deliveries().keys().map(|&seq| (seq, Tries { due: now, ..Tries::default() }));
-        Self { tries: tries.collect(), attendance: Attendance::default() }
-    }
-
     /// The payer has just seen the order at this number certified.
     pub fn begin(&mut self, turn: &mut Turn, payer: &Payer, seq: Seq, bustle: &Bustle) {
-        let Some(Delivery { order, certificate, request, .. }) = payer.deliveries().get(&seq) else { return };
+        let Some(owed @ Delivery { order, certificate, request, .. }) = payer.deliveries().get(&seq) else {
+            return;
+        };
+        let is_sent_back = bustle.visit.is_over(turn) && certificate.batch.payments() > 1;
         let due = if request.is_none() && turn.is_dry() {
             turn.after_about(FORGOTTEN_WAIT)
+        } else if is_sent_back {
+            // The question must not overtake the certificate.
+            turn.after_about(IN_EARSHOT.longest)
+        } else if bustle.visit.is_over(turn) || !bustle.is_called_out(turn, certificate) {
+            turn.now
         } else if narrow::is_throng(turn) {
-            turn.after_about(narrow::RECEIPT_WAIT)
-        } else if bustle.is_called_out(turn, certificate) {
+            turn.after_about(NARROW_GAP * BULLETINS.into())
+        } else {
             let place = certificate.order_of(order.payer, seq).map_or(0, |(place, _)| place);
             let read_by = self.attendance.plan(turn, &certificate.batch, place, bustle.is_rush(turn.now));
             read_by + bustle.receipt_spread(turn.now).mul_f32(turn.dice.random_range(0.0..0.5))
-        } else {
-            turn.now
         };
-        self.tries.insert(seq, Tries { due, ..Tries::default() });
+        let was_broadcast = !is_far(turn, owed)
+            && (is_sent_back || bustle.is_at_market(turn) || certificate.batch.is_from_market());
+        let keyed = request.and_then(|request| payer.payments().get(request));
+        let is_from_market = bustle.is_at_market(turn)
+            || keyed.is_some_and(|it| bustle.visit.has_left_over(turn, it.keyed_at));
+        self.tries.insert(seq, Tries { due, was_broadcast, is_from_market, ..Tries::default() });
+    }
+
+    /// This handset has gathered the batch and got its certificate away from the market. One payee is shown it, who calls it out
+    /// there. Says whether that is one of this payer's.
+    pub fn send_back(&mut self, now: Time, payer: &Payer, certificate: &Certificate) -> bool {
+        let is_in_it = |seq| payer.deliveries().get(seq).is_some_and(|it| it.certificate == *certificate);
+        let own = self.tries.iter_mut().find(|(seq, tries)| tries.was_broadcast && is_in_it(*seq));
+        own.map(|(_, tries)| (tries.due, tries.was_broadcast) = (now, false)).is_some()
     }
 
     pub fn note_receipt(&mut self, now: Time, payer: &Payer, Receipted { seq, request }: Receipted) {
@@ -295,44 +229,41 @@ impl Deliveries {
             self.tries.remove(&seq);
         } else if let Some(tries) = self.tries.get_mut(&seq).filter(|_| request.is_some()) {
             // The first receipt has shown that the link is missing.
-            (tries.due, tries.tries, tries.searches) = (now, 0, 0);
+            (tries.due, tries.in_earshot, tries.by_relays) = (now, 0, None);
         }
         if payer.deliveries().are_receipted() {
-            self.attendance.call_off();
+            self.attendance.leave_early();
         }
     }
 
+    /// A payee who was asked for a receipt says that the certificate never came.
     pub fn hear_missed(&mut self, turn: &mut Turn, own: &Payer, from: Address, payer: MemberId, seq: Seq) {
         if let Some(tries) = self.tries.get_mut(&seq).filter(|it| it.has_asked)
             && let Some(owed) = own.deliveries().get(&seq).filter(|it| it.order.payer == payer)
-            && from.handset() == Some(turn.charter.member(owed.payee).handset)
+            && let payee = turn.charter.member(owed.payee).handset
+            && from.handset() == Some(payee)
         {
             tries.has_asked = false;
-            tries.due = tries.due.max(turn.now + rest_after(tries.silence(turn.now)));
-            let payee = Address::Handset(turn.charter.member(owed.payee).handset);
             let urgency = urgency_of_answer(turn, payer, owed.payee, from);
-            tries.send(turn, payee, urgency, &show(owed));
+            tries.send_by_relays(turn, Address::Handset(payee), urgency, &show(owed));
         }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, payer: &mut Payer, bustle: &Bustle) {
-        let now = turn.now;
-        self.attendance.handle_timeout(now);
+        self.attendance.handle_timeout(turn.now);
         for (&seq, owed) in payer.deliveries().iter() {
-            let tries = self.tries.entry(seq).or_default();
-            if now < tries.due {
-                continue;
+            let after_start = || {
+                let was_broadcast = owed.certificate.batch.is_from_market() && !is_far(turn, owed);
+                Tries { was_broadcast, ..Tries::default() }
+            };
+            let tries = self.tries.entry(seq).or_insert_with(after_start);
+            if tries.due <= turn.now {
+                let wait = tries.poll(turn, owed, bustle);
+                tries.due = turn.after_about(wait);
+                tries.parting = if turn.charter.has_left(owed.payee) { tries.parting + 1 } else { 0 };
             }
-            // The last try may not have left yet.
-            if tries.tries > 0 && turn.is_dry() && tries.put_offs < PUT_OFFS_MAX {
-                (tries.due, tries.put_offs) = (now + AGAIN.first, tries.put_offs + 1);
-                continue;
-            }
-            let wait = tries.try_again(turn, owed, bustle);
-            tries.due = turn.after_about(wait);
-            tries.parting_tries = if turn.charter.has_left(owed.payee) { tries.parting_tries + 1 } else { 0 };
         }
-        for (seq, _) in self.tries.extract_if(.., |_, it| it.parting_tries > PARTING_TRIES) {
+        for (seq, _) in self.tries.extract_if(.., |_, it| it.parting > PARTING_TRIES) {
             payer.give_up_on_leaver(&mut turn.context(), seq);
         }
     }

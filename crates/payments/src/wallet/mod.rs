@@ -12,6 +12,7 @@ mod detours;
 mod drawer;
 mod evidence;
 mod freshness;
+mod gossip;
 mod headway;
 mod lane;
 mod lease;
@@ -31,6 +32,7 @@ mod suspicion;
 mod terms;
 mod till;
 mod today;
+mod visit;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -44,9 +46,10 @@ use harrow_ledger::wallet::Held;
 pub use harrow_ledger::wallet::restoring::has_own_past;
 pub use harrow_ledger::wallet::{Tick, open_account};
 
-use self::bustle::{Bustle, MARKET_ORDERS};
+use self::bustle::Bustle;
 use self::clerk::Clerk;
 pub use self::client::{Notice, Obstacle, Outcome, PayError, Payment, Purchase, Taking, Terms, Waiting};
+use self::gossip::Gossip;
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
@@ -70,6 +73,7 @@ pub struct Wallet {
     /// One for each ward that the household has a member in.
     clerks: Vec<Clerk>,
     bustle: Bustle,
+    gossip: Gossip,
     strangers: Strangers,
     /// In a room a stallholder is deaf to its customers' certificates, and a clerk to its seal.
     must_listen: bool,
@@ -112,6 +116,7 @@ impl Wallet {
             purses,
             clerks: wards.into_iter().map(Clerk::new).collect(),
             bustle: Bustle::new(turn.charter),
+            gossip: Gossip::default(),
             strangers: Strangers::default(),
             must_listen: false,
         };
@@ -168,6 +173,9 @@ impl Wallet {
 
     /// Says whether anything came of it. In a market most messages concern somebody else.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        if matches!(message, Message::Cry { .. } | Message::Departed { .. } | Message::Delayed { .. }) {
+            self.bustle.visit.hear_trade(turn);
+        }
         let mut mattered = false;
         for clerk in &mut self.clerks {
             mattered |= clerk.handle_message(turn, from, message, &self.bustle);
@@ -175,7 +183,13 @@ impl Wallet {
         for purse in &mut self.purses {
             mattered |= purse.handle_message(turn, from, message);
         }
+        if let Message::Missed { payer, seq } | Message::WantReceipt { payer, seq, .. } = message {
+            mattered |= self.bustle.visit.is_over(turn) && self.gossip.hear_question(turn, *payer, *seq);
+        }
         match message {
+            Message::Receipts { paid } => {
+                self.purses.first().inspect(|own| self.gossip.hear_receipts(paid, own.member, turn.charter));
+            }
             Message::Show { record: Record::Certificate(certificate) } => {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
@@ -188,6 +202,11 @@ impl Wallet {
                 if let Some(certificate) = self.clerks.iter_mut().find_map(seal) {
                     self.bustle.hear_spare(turn.now, certificate.batch.ward, *spare);
                     self.hear_certificate(turn, from, &certificate);
+                    if self.bustle.visit.is_over(turn) {
+                        let sends =
+                            |it: &mut Purse| it.deliveries.send_back(turn.now, &it.payer, &certificate);
+                        self.purses.iter_mut().any(sends);
+                    }
                     mattered = true;
                 }
             }
@@ -223,7 +242,10 @@ impl Wallet {
     }
 
     fn hear_certificate(&mut self, turn: &mut Turn, from: Address, certificate: &Certificate) -> bool {
-        let is_news = self.bustle.hear_return(turn, Ticket::of(&certificate.batch));
+        self.bustle.hear_return(turn, Ticket::of(&certificate.batch));
+        let ticks = |wallet: &Self| Vec::from_iter(wallet.purses.iter().map(|purse| purse.till.next_tick()));
+        let ticks_before =
+            (from.handset().is_some() && certificate.batch.payments() > 1).then(|| ticks(self));
         let heard = Heard { certificate, from, verified: OnceCell::new() };
         for purse in self.purses.iter().filter(|purse| !purse.is_guest) {
             self.strangers.hear(turn, &heard, purse.member);
@@ -232,11 +254,12 @@ impl Wallet {
             |mattered, purse: &mut Purse| purse.hear_certificate(turn, &heard, &self.bustle) | mattered;
         let mattered = self.purses.iter_mut().fold(false, hear);
         self.purses.iter().for_each(|purse| self.strangers.note_failure(&heard, purse.member));
-        // Its clerk has gone home with it, and its payers are waiting here.
-        let is_sent_back =
-            is_news && from.handset().is_some() && certificate.batch.orders.len() >= MARKET_ORDERS;
-        if mattered
-            && is_sent_back
+        let has_paid = |it: &&Purse| mattered && it.payer.account().last.as_ref() == Some(certificate);
+        if let Some(own) = self.purses.iter().find(has_paid) {
+            self.gossip.keep(certificate, own.member, turn.charter);
+        }
+        // A payee who had to be shown it is seldom the only one here who has missed it.
+        if ticks_before.is_some_and(|before| before != ticks(self))
             && turn.carrier.is_in_crowd()
             && heard.is_genuine(turn)
             && let Some(clerk) = self.clerks.first_mut()
@@ -247,6 +270,7 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        self.gossip.handle_timeout(turn);
         let is_stallholder =
             !turn.is_narrow() && self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);
@@ -291,7 +315,8 @@ impl Wallet {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.purses.iter().filter_map(Purse::due).chain(self.clerks.iter().filter_map(Clerk::due)).min()
+        let clerks = self.clerks.iter().filter_map(Clerk::due);
+        self.purses.iter().filter_map(Purse::due).chain(clerks).chain(self.gossip.due()).min()
     }
 
     /// The ward's room in which the handset should be listening, if any.

@@ -4,10 +4,9 @@
 //! The square and the relays round it then carry about what a busy hour asks, and no rush. So payments are
 //! turned away much sooner than on a wide band: `admission.rs`.
 
-use harrow_base::{Duration, Time};
-use harrow_charter::MemberId;
+use harrow_base::Duration;
 
-use crate::turn::{Backoff, Turn};
+use crate::turn::Turn;
 
 /// Between two roll calls. A payer in the room is deaf to nothing, and can wait.
 pub const CALL_GAP: Duration = Duration::from_secs(8);
@@ -15,20 +14,6 @@ pub const CALL_GAP: Duration = Duration::from_secs(8);
 /// one wastes about five offers.
 pub const LAST_CALL: Duration = Duration::from_secs(20);
 pub const ASSURANCE_GAP: Duration = Duration::from_secs(60);
-
-/// A stallholder reads out its receipts this often, each so many times. That takes half of what it did to read them at
-/// once, and to be asked for the third that were missed.
-const READING_GAP: Duration = Duration::from_secs(120);
-const READINGS: u32 = 3;
-/// A prime, so that neighbouring payees read far apart.
-const READING_STAGGER_MS: u64 = 7919;
-/// A payer asks for its receipt once the readings are over, and then this often, or this often from home.
-pub const RECEIPT_WAIT: Duration = READING_GAP.saturating_mul(READINGS);
-pub const ASK_GAP: Duration = READING_GAP;
-/// A link that came late is acknowledged in so many readings, which its payer waits for.
-pub const LINK_READINGS: u32 = 2;
-pub const LINK_WAIT: Duration = READING_GAP.saturating_mul(LINK_READINGS);
-pub const SEARCH_AGAIN: Backoff = Backoff::secs(3600, 9000);
 
 /// The least time between two batches, and how much more for each step of the relays' strain. On a single channel a
 /// batch costs the relays round the market 2.3 s, and with a second one 1.4 s.
@@ -45,12 +30,4 @@ pub fn batch_gap(turn: &Turn) -> Duration {
     let (least, per_strain) =
         if turn.charter.band.channels > 1 { GAPS } else { (SINGLE_GAP, SINGLE_GAP_PER_STRAIN) };
     least + per_strain.mul_f32(turn.carrier.strain())
-}
-
-/// When a receipt that is owed from now is read out. Each payee has its own moment in the gap.
-pub fn readings(now: Time, payee: MemberId) -> impl Iterator<Item = Time> {
-    let gap_s = READING_GAP.as_secs();
-    let phase = Duration::from_millis(payee.index() as u64 * READING_STAGGER_MS % (1000 * gap_s));
-    let first = Time::from_secs(((now - phase).as_secs() + 1).next_multiple_of(gap_s)) + phase;
-    (0..READINGS).map(move |reading| first + READING_GAP * reading)
 }

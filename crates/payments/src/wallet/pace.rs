@@ -81,7 +81,6 @@ impl Bustle {
     pub fn hear_queue(&mut self, turn: &Turn, queue: Queue) {
         self.line.hear(turn.now, market_gap(turn), queue);
         self.line_heard_at = turn.now;
-        self.note_visit(turn);
     }
 
     pub fn queue(&self, turn: &Turn) -> Queue {

@@ -19,11 +19,15 @@ const DELAY: Duration = Duration::from_millis(2200);
 const SLOT: Duration = Duration::from_millis(100);
 /// In a rush the rooms are needed for offers, so there is one reading, and it is put off for this long.
 const RUSH_DELAY: Duration = Duration::from_secs(60);
+/// By when a full batch's receipts have all been read once.
+const FIRST_PASS: Duration = Duration::from_secs(6);
+/// From the first reading to the last, which is for payers who heard only the third call.
+const LAST_READING: Duration = Duration::from_secs(8);
 /// How long a payer stays in the room. Its payee may have heard only the third call.
 const STAY: Duration = Duration::from_secs(15);
 
 const GLIMPSE: Duration = Duration::from_millis(700);
-const ATTENDANCES_MAX: usize = 15;
+const ATTENDANCES_MAX: usize = 18;
 
 /// In a rush the large wards' rooms are full, and the small wards' are shared. So it is one of the middling ones.
 pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
@@ -33,7 +37,7 @@ pub fn room_for(batch: &Batch, charter: &Charter) -> WardId {
     wards[middling.saturating_sub((batch.stamp.0 as usize + batch.ward.index()) % 2)]
 }
 
-/// When the payee of the order at this place reads out. It is twice, since one in four is missed.
+/// When the payee of the order at this place reads out. It is up to three times, since one in four is missed.
 pub fn turns(
     called_at: Time,
     batch: &Batch,
@@ -43,12 +47,12 @@ pub fn turns(
     let payee = |order: &Order| order.payment().map(|(to, _)| to);
     let first = batch.orders.iter().position(|order| payee(order) == payee(&batch.orders[place]));
     let turn = called_at + DELAY + SLOT * first.unwrap_or(place) as u32;
-    let (first, again) = if is_rush {
-        (turn + RUSH_DELAY, None)
+    let first = if is_rush { turn + RUSH_DELAY } else { turn };
+    [first, turn + SLOT * batch.orders.len() as u32, turn + LAST_READING].into_iter().take(if is_rush {
+        1
     } else {
-        (turn, Some(turn + SLOT * batch.orders.len() as u32))
-    };
-    [first].into_iter().chain(again)
+        3
+    })
 }
 
 /// The readings that a payer means to attend.
@@ -90,8 +94,10 @@ impl Attendance {
         self.as_of = now;
     }
 
-    pub fn call_off(&mut self) {
-        self.readings.clear();
+    /// The payer has its receipts. It stays for the rest of the first pass, whose receipts it may bring home to a neighbour.
+    pub fn leave_early(&mut self) {
+        self.readings.retain(|it| !it.is_glimpse && it.span.contains(&self.as_of));
+        self.readings.iter_mut().for_each(|it| it.span.end = it.span.start + FIRST_PASS);
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -21,7 +21,6 @@ use super::bustle::Bustle;
 use super::detours::Detours;
 use super::drawer::{Drawer, Question};
 use super::links::{LinkedOrder, Links, is_borne_out};
-use super::narrow;
 use super::open_votes::OpenVotes;
 use super::pairing::{SALES, Sale};
 use super::purse::is_idle;
@@ -312,15 +311,10 @@ impl Till {
         }
     }
 
-    /// For a link that has come after its certificate. A busy stall needs its airtime for receipts, and is asked later.
+    /// For a link that has come after its certificate.
     pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
         let is_held = self.links.holds(order) && matches!(from, Address::InEarshot(_));
-        let Some(order) = is_held.then(|| self.counted(turn, order.payer, order.seq)).flatten() else {
-            return;
-        };
-        if narrow::is_throng(turn) {
-            self.receipts.read_out_again(turn.now, self.member, order);
-        } else if has_ample_airtime(turn) {
+        if let Some(order) = is_held.then(|| self.counted(turn, order.payer, order.seq)).flatten() {
             self.receipts.send(turn.now, order, from);
         }
     }
@@ -340,7 +334,7 @@ impl Till {
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
         match self.counted(turn, payer, seq) {
             Some(order) if matches!(from, Address::Guest { .. }) => self.receipts.send(turn.now, order, from),
-            Some(order) => self.receipts.answer(turn.now, order, home),
+            Some(order) => self.receipts.send(turn.now, order, home),
             None => {
                 // A guest's certificate may be on no other device.
                 let to = if matches!(from, Address::Guest { .. }) { from } else { home };

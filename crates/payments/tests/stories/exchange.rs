@@ -126,6 +126,7 @@ struct Network {
     reserve: Duration,
     market: Option<f32>,
     scarcity_at_home: f32,
+    strain_at_home: f32,
     is_jammed: bool,
     is_in_square: bool,
     piece_bytes: usize,
@@ -141,6 +142,10 @@ impl Carrier for Network {
 
     fn scarcity(&self) -> f32 {
         self.market.unwrap_or(self.scarcity_at_home)
+    }
+
+    fn strain(&self) -> f32 {
+        self.market.map_or(self.strain_at_home, |_| 0.0)
     }
 
     fn is_jammed(&self) -> bool {
@@ -198,8 +203,11 @@ pub struct Exchange {
     pub market: Option<f32>,
     /// But for these.
     pub at_home: Vec<Address>,
+    /// Whether what those say aloud goes unheard by the rest, and the other way round.
+    pub is_home_out_of_earshot: bool,
     /// That of the relays round whoever is in no crowd.
     pub scarcity_at_home: f32,
+    pub strain_at_home: f32,
     /// Whether every node has word of a jam somewhere.
     pub is_jammed: bool,
     /// Whether everyone is in a market square, with or without a crowd.
@@ -248,7 +256,9 @@ impl Exchange {
             reserve: Duration::from_secs(10),
             market: None,
             at_home: Vec::new(),
+            is_home_out_of_earshot: false,
             scarcity_at_home: 0.0,
+            strain_at_home: 0.0,
             is_jammed: false,
             is_in_square: false,
             piece_bytes: 180,
@@ -353,6 +363,7 @@ impl Exchange {
                 reserve: self.reserve,
                 market: self.market.filter(|_| !self.at_home.contains(&node)),
                 scarcity_at_home: self.scarcity_at_home,
+                strain_at_home: self.strain_at_home,
                 is_jammed: self.is_jammed,
                 is_in_square: self.is_in_square,
                 piece_bytes: self.piece_bytes,
@@ -607,6 +618,8 @@ impl Exchange {
             (Address::Handset(handset), Address::InEarshot(_)) => Address::InEarshot(handset),
             _ => from,
         };
+        let is_aloud =
+            !is_relay(from) && matches!(to, Address::Nearby | Address::InEarshot(_) | Address::Room(_));
         let to = match to {
             Address::Ward(ward) => entry(ward).unwrap_or(to),
             Address::Seats(_) => Address::Nearby,
@@ -618,7 +631,8 @@ impl Exchange {
                 .with_machine(from, |machine, turn| machine.witness().handle_stranded(turn, to, message));
         }
         for node in nodes {
-            if (self.is_lost)(from, node, message) {
+            let is_apart = self.at_home.contains(&from) != self.at_home.contains(&node);
+            if is_aloud && is_apart && self.is_home_out_of_earshot || (self.is_lost)(from, node, message) {
                 continue;
             }
             let is_named = node == to || to == Address::Nearby && is_relay(node) == is_relay(from);

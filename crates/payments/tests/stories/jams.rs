@@ -269,15 +269,15 @@ fn a_certificate_that_was_called_out_in_a_village_is_shown_to_its_payee_unasked(
 }
 
 #[test]
-fn such_a_certificate_waits_its_turn_in_a_jam_with_no_question_behind_it() {
+fn such_a_certificate_waits_its_turn_in_a_jam_with_one_question_behind_it() {
     let mut exchange = Exchange::with_neighbours(20);
     exchange.is_jammed = true;
     exchange.lose(|_, to, _| to == handset(VENDOR));
     announce(&mut exchange, VENDOR, 8);
     exchange.pay(ANN, VENDOR, 20);
     exchange.wait_s(8 * HOUR);
-    let is_try = |it: &Message| matches!(it, Message::WantReceipt { .. } | Message::Show { .. });
-    assert_eq!(count_said(&exchange, 0, is_try), 1);
+    assert_eq!(count_said(&exchange, 0, |it| matches!(it, Message::Show { .. })), 1);
+    assert_eq!(count_said(&exchange, 0, |it| matches!(it, Message::WantReceipt { .. })), 1);
 }
 
 #[test]
@@ -318,8 +318,8 @@ fn batches_of_left_overs(is_jammed: bool) -> Vec<usize> {
 }
 
 #[test]
-fn in_a_jam_neighbours_send_what_is_left_over_in_one_batch_each_half_hour() {
-    assert_eq!(batches_of_left_overs(true), [4; 4]);
+fn in_a_jam_neighbours_send_what_is_left_over_in_one_batch_each_forty_minutes() {
+    assert_eq!(batches_of_left_overs(true), [4; 3]);
     assert!(batches_of_left_overs(false).len() > 4);
 }
 
@@ -387,7 +387,6 @@ fn a_false_claim_of_a_jam_only_delays_a_backlogged_payer() {
 }
 
 #[test]
-#[should_panic(expected = "it sends four each half hour")]
-fn a_false_claim_of_a_jam_holds_a_backlogged_payer_for_one_appointment_at_most() {
-    assert_eq!(made_under_a_false_jam(HOUR * 2 / 3), 12, "it sends four each half hour");
+fn a_false_claim_of_a_jam_holds_a_backlogged_payer_for_one_slot_at_most() {
+    assert_eq!(made_under_a_false_jam(HOUR * 2 / 3), 12);
 }

@@ -17,6 +17,7 @@ mod forgetful_wards;
 mod forgotten_votes;
 mod impostors;
 mod jams;
+mod late_payments;
 mod long_unlocking;
 mod lost_handsets;
 mod market;

@@ -1,7 +1,7 @@
 //! Clerks, the line and receipts, in a market that is in full swing.
 
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::{Address, MemberId, SiteId};
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::papers::Stamp;
 use harrow_payments::message::{Message, Queue, Ticket};
 use harrow_payments::wallet::Outcome::Completed;
@@ -113,7 +113,11 @@ fn a_stallholder_reads_its_receipts_out_together_in_a_room() {
 #[test]
 fn a_payer_who_misses_the_reading_asks_the_stallholder_and_troubles_no_relay() {
     let mut exchange = market(0.0);
-    exchange.lose(|_, to, message| to == handset(BEN) && matches!(message, Message::Receipts { .. }));
+    let mut has_asked = false;
+    exchange.lose(move |_, to, message| {
+        has_asked |= matches!(message, Message::WantReceipt { .. });
+        to == handset(BEN) && matches!(message, Message::Receipts { .. }) && !has_asked
+    });
     let requests = pay_in_turn(&mut exchange, &[ANN, BEN], 5);
     exchange.wait_until_said(|message| matches!(message, Message::Cry { .. }));
     exchange.wait_s(5);
@@ -145,24 +149,19 @@ fn a_round_up_for_one_payer_who_missed_a_rushs_reading_answers_the_others_too() 
 }
 
 #[test]
-fn a_clerk_who_has_gone_home_sends_the_certificate_back_and_a_payee_calls_it_out() {
+fn a_stall_that_is_short_of_airtime_reads_once_and_answers_later_questions_together() {
     let mut exchange = market(0.0);
-    exchange.charter.wards.iter_mut().for_each(|ward| ward.market = Some(SiteId(0)));
-    exchange.at_home.push(handset(ANN));
-    // Ann gathers the batch, and after that the square does not hear her.
-    exchange.lose(|from, _, message| {
-        let is_aloud =
-            matches!(message, Message::Departed { .. } | Message::Delayed { .. } | Message::Cry { .. });
-        from == handset(ANN) && is_aloud
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN], 5);
+    exchange.reserve = Duration::from_secs(4);
+    let mut has_asked = false;
+    exchange.lose(move |_, _, message| {
+        has_asked |= matches!(message, Message::WantReceipt { .. });
+        matches!(message, Message::Receipts { .. }) && !has_asked
     });
-    let mut requests = pay_in_turn(&mut exchange, &[ANN; 3], 3);
-    requests.extend(pay_in_turn(&mut exchange, &[BEN; 3], 1));
-    exchange.wait_until_said(|message| matches!(message, Message::Seal { .. }));
-    exchange.wait_s(10);
-    assert!(are_completed(&exchange, &requests[3..]));
-    let has_called =
-        |(from, _, it): &(_, _, _)| *from == handset(VENDOR) && matches!(it, Message::Cry { .. });
-    assert!(exchange.said.iter().any(has_called));
+    exchange.wait_s(300);
+    assert!(are_completed(&exchange, &requests));
+    let frames = exchange.said.iter().filter(|(from, ..)| *from == handset(VENDOR)).map(|&(_, to, _)| to);
+    assert!(matches!(Vec::from_iter(frames)[..], [Address::Room(_), Address::Nearby, Address::Nearby]));
 }
 
 /// In a rush Ann's batch is lost on its way. How long she waits before sending it again.

@@ -54,9 +54,8 @@ fn a_held_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
 #[test]
 fn a_release_does_not_wait_behind_an_earlier_payment_that_is_held() {
     let (mut exchange, requests) = held(&[ANN, ANN]);
-    exchange.market = None;
-    exchange.wait_s(60);
     exchange.release(ANN, requests[1]);
+    exchange.market = None;
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(requests[1]), Some(Released));
     exchange.settle();
@@ -64,34 +63,11 @@ fn a_release_does_not_wait_behind_an_earlier_payment_that_is_held() {
 }
 
 #[test]
-fn a_forged_line_holds_a_payment_that_is_taken_home_for_an_hour_at_most() {
-    let (mut exchange, requests) = held(&[ANN]);
-    exchange.market = None;
-    exchange.wait_s(1800);
-    assert!(exchange.takings(VENDOR).is_empty());
-    exchange.wait_s(900);
-    assert!(are_completed(&exchange, &requests));
-}
-
-/// Ann takes her payment to a village whose relays have run dry, and an hour passes.
-fn held_among_pressed_relays() -> (Exchange, Vec<RequestId>) {
-    let (mut exchange, requests) = held(&[ANN]);
-    (exchange.market, exchange.scarcity_at_home) = (None, SCARCE);
-    exchange.wait_s(3600);
-    (exchange, requests)
-}
-
-#[test]
-fn a_payment_that_was_taken_home_goes_within_half_an_hour_of_the_relays_there_easing() {
-    let (mut exchange, requests) = held_among_pressed_relays();
-    exchange.scarcity_at_home = 0.0;
-    exchange.wait_s(1800);
-    assert!(are_completed(&exchange, &requests));
-}
-
-#[test]
-#[should_panic(expected = "it is still held")]
-fn a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are_pressed() {
-    let (mut exchange, _) = held_among_pressed_relays();
-    assert_ne!(exchange.payments(ANN)[0].waiting, Some(Waiting::Market), "it is still held");
+fn a_forged_line_holds_no_payment_that_is_taken_home() {
+    for scarcity_at_home in [0.0, SCARCE] {
+        let (mut exchange, requests) = held(&[ANN]);
+        (exchange.market, exchange.scarcity_at_home) = (None, scarcity_at_home);
+        exchange.wait_s(300);
+        assert!(are_completed(&exchange, &requests));
+    }
 }

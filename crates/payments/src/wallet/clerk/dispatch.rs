@@ -3,28 +3,18 @@
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::{Address, MemberId, Urgency};
+use harrow_charter::MemberId;
 
 use super::sent::Sent;
 use super::{Assurance, Clerk};
 use crate::message::{Message, Spare};
-use crate::papers::{Certificate, Order, Record, Reference, SignedOrder, Stamp, Submission, Tally};
+use crate::papers::{Certificate, Order, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
-use crate::wallet::bustle::{Bustle, MARKET_ORDERS};
+use crate::wallet::bustle::Bustle;
 
 const SENT_MAX: usize = 8;
 /// No frame opens for a relay whose date is further than this from its speaker's.
 const DATE_ERROR_MAX: Duration = Duration::from_secs(64);
-
-/// The clerk has gone home with a market's batch. One of its payees can call it out, where otherwise every payer there
-/// would fetch it from the ward.
-fn send_back_to_market(turn: &mut Turn, certificate: &Certificate) {
-    let payees = certificate.certified().filter_map(|(_, order)| Some(order.payment()?.0));
-    if let (Some(payee), Some(near)) = (payees.last(), turn.charter.ward(certificate.batch.ward).market) {
-        let to = Address::HandsetAt { handset: turn.charter.member(payee).handset, near };
-        turn.send(to, Urgency::Payment, &Message::Show { record: Record::Certificate(certificate.clone()) });
-    }
-}
 
 impl Clerk {
     pub(super) fn dispatch_orders(&mut self, turn: &mut Turn, mut orders: Vec<SignedOrder>) {
@@ -100,9 +90,6 @@ impl Clerk {
         // A payer that was alone delivers its own certificate.
         if bustle.is_called_out(turn, &certificate) {
             self.calls.add(turn.now, certificate.clone(), Some(spare));
-        }
-        if certificate.batch.orders.len() >= MARKET_ORDERS && !turn.carrier.is_in_crowd() {
-            send_back_to_market(turn, &certificate);
         }
         Some(certificate)
     }

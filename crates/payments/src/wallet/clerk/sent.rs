@@ -153,11 +153,12 @@ impl Sent {
     }
 
     fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        // Its payers would never hear the certificate, and to ask the ward for it costs more than to order again.
-        if bustle.has_just_left(turn) && self.is_shared() {
-            false
-        } else if self.is_shared() && bustle.is_thronged(turn) {
-            turn.date().abs_diff(self.submission.batch.stamp.time()) < MARKET_LIFE
+        let stamped_on = self.submission.batch.stamp.time();
+        // Some of its payers may have left too, and it is then the only copy of their orders.
+        let is_taken_home = self.submission.batch.is_from_market()
+            && bustle.visit.has_left_over(turn, turn.reading_at(stamped_on));
+        if self.is_shared() && bustle.is_thronged(turn) || is_taken_home {
+            turn.date().abs_diff(stamped_on) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
         }

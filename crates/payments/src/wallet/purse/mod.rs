@@ -130,7 +130,7 @@ impl Purse {
             attempt: None,
             handover: None,
             traces: closed::load_traces(member, disk)?,
-            deliveries: Deliveries::new(turn.now, &payer),
+            deliveries: Deliveries::default(),
             till,
             days: day::Days::load(member, disk)?,
             obstacles: refusals::load(member, disk)?,

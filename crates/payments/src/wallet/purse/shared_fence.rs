@@ -2,7 +2,7 @@
 //!
 //! A claim is twice as long as an order, and a payment that has to wait for one takes two round trips. Neither matters at
 //! home, and both do at a market. So neighbours claim in one batch, at an appointment, while the relays are idle. A handset
-//! that has missed them all claims as it reaches the market. Payments that a market has left over share batches likewise.
+//! that has missed them all claims as it reaches the market.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, Ward};
@@ -16,9 +16,6 @@ use crate::wallet::bustle::Bustle;
 const PERIOD: Duration = Duration::from_secs(3600);
 /// A claim saves a market more than it costs, so it is signed among busier relays than a summary is asked of.
 const SCARCITY_MAX: f32 = 0.65;
-/// A payment that has waited this long is left over. In a jam, each spot has an appointment for those in each such period.
-const LEFT_OVER_AGE: Duration = Duration::from_secs(600);
-const LEFT_OVER_PERIOD: Duration = Duration::from_secs(1800);
 /// The batch leaves this long after the appointment. Claims are offered in the first part of that, and the rest allows
 /// for clocks that differ.
 const GATHERING: Duration = Duration::from_secs(60);
@@ -40,23 +37,13 @@ impl Appointment {
         has_large_market(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
 
-    /// `None` for a payment that is to go at once, having waited so long.
-    pub fn for_left_over(turn: &mut Turn, member: MemberId, waited: Duration) -> Option<Self> {
-        let is_jammed_at_home = turn.carrier.is_jammed() && !turn.carrier.is_in_square();
-        (is_jammed_at_home && waited > LEFT_OVER_AGE && has_large_market(turn, member)).then(|| {
-            let begins = beginning_after(turn, member, LEFT_OVER_PERIOD, turn.now - OFFERING);
-            let spread = (OFFERING / 2).mul_f32(if begins > turn.now { turn.dice.random() } else { 0.0 });
-            Self { offer_at: begins + spread, leaves_at: begins + GATHERING }
-        })
-    }
-
     fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
         let begins = beginning_after(turn, member, PERIOD, earliest);
         Self { offer_at: begins + OFFERING.mul_f32(turn.dice.random()), leaves_at: begins + GATHERING }
     }
 }
 
-pub(super) fn has_large_market(turn: &Turn, member: MemberId) -> bool {
+pub(in crate::wallet) fn has_large_market(turn: &Turn, member: MemberId) -> bool {
     is_large_with_market(turn.charter.ward(turn.charter.member(member).ward))
 }
 
@@ -70,7 +57,12 @@ fn phase(period: Duration, number: u16) -> Duration {
 }
 
 /// By this handset's own clock. It is worked out from the relays' time, so everyone who lives at one spot agrees on it.
-fn beginning_after(turn: &Turn, member: MemberId, period: Duration, earliest: Time) -> Time {
+pub(in crate::wallet) fn beginning_after(
+    turn: &Turn,
+    member: MemberId,
+    period: Duration,
+    earliest: Time,
+) -> Time {
     let home = turn.charter.handset(turn.charter.member(member).handset).home;
     let date = turn.carrier.date(earliest) + phase(period, home.0);
     earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(period.as_secs())).since(date)

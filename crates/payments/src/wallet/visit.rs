@@ -1,0 +1,64 @@
+//! Whether this handset has been at a market, and has left it. Nothing tells it so, and its payments go on all the same.
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, MemberId};
+
+use crate::parameters::visit::{MEMORY, NEIGHBOURS_STAY, SILENCE, STALLS_STAY, STRAIN_STEP};
+use crate::turn::Turn;
+
+#[derive(Clone, Copy, Default)]
+pub struct Visit {
+    /// When a market's trade was last heard.
+    heard_at: Option<Time>,
+    /// How far its relays had then spent their reserves.
+    strain: f32,
+}
+
+impl Visit {
+    /// A batch or a certificate has been announced in earshot.
+    pub fn hear_trade(&mut self, turn: &Turn) {
+        // Every handset in the square hears every announcement, so most are passed over.
+        if !self.is_within(turn, SILENCE / 10) && turn.carrier.is_in_crowd() {
+            *self = Self { heard_at: Some(turn.now), strain: turn.carrier.strain() };
+        }
+    }
+
+    fn is_within(self, turn: &Turn, span: Duration) -> bool {
+        self.heard_at.is_some_and(|at| turn.now.since(at) < span)
+    }
+
+    /// Whether the handset was at a market today, and has left it or seen it close.
+    pub fn is_over(self, turn: &Turn) -> bool {
+        let is_elsewhere = !turn.carrier.is_in_crowd() && !turn.carrier.is_in_square();
+        let is_silent = !self.is_within(turn, SILENCE) && turn.carrier.square_silent_for() >= SILENCE;
+        self.is_within(turn, MEMORY) && (is_elsewhere || is_silent)
+    }
+
+    /// Whether the visit is over, and this was begun during it.
+    pub fn has_left_over(self, turn: &Turn, begun_at: Time) -> bool {
+        self.is_over(turn) && self.heard_at.is_some_and(|at| begun_at < at + SILENCE)
+    }
+
+    /// Whether to leave the relays alone, and wait for neighbours to bring the outcome of a payment that was most likely made.
+    /// An answer by relays would miss a traveller, and among busy relays it would hold up fresh trade.
+    pub fn awaits_neighbours(self, turn: &Turn) -> bool {
+        let is_cheap = turn.carrier.is_at_home() && turn.are_relays_idle() && !turn.is_any_jam_on();
+        self.is_over(turn) && self.is_within(turn, NEIGHBOURS_STAY) && !is_cheap
+    }
+
+    /// That of the relays in earshot, or what is likely to be left of the market's if that is more.
+    pub fn strain(self, turn: &Turn) -> f32 {
+        let left = |at| self.strain - turn.now.since(at).div_duration_f32(STRAIN_STEP);
+        self.heard_at.map_or(0.0, left).max(turn.carrier.strain())
+    }
+
+    /// Where a member's payee is most likely to be.
+    pub fn address_of(self, turn: &Turn, payer: MemberId, payee: MemberId) -> Address {
+        let (charter, handset) = (turn.charter, turn.charter.member(payee).handset);
+        let is_at_stall = self.is_within(turn, STALLS_STAY) && charter.share_market(payer, payee);
+        match charter.ward(charter.member(payer).ward).market {
+            Some(near) if is_at_stall && self.is_over(turn) => Address::HandsetAt { handset, near },
+            _ => Address::Handset(handset),
+        }
+    }
+}

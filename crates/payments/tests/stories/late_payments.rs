@@ -1,0 +1,178 @@
+//! Shoppers who leave a large market before their payments have ended.
+
+use harrow_base::RequestId;
+use harrow_charter::{Address, MemberId};
+use harrow_payments::message::Message;
+use harrow_payments::wallet::Outcome::{Completed, Released};
+use harrow_payments::wallet::Waiting;
+
+use crate::exchange::*;
+use crate::market::{announce, are_completed, pay_in_turn};
+
+const HOUR: u64 = 3600;
+
+/// The relays at home are busy, and have not touched their reserves.
+fn large_market() -> Exchange {
+    let mut exchange = Exchange::with_market(150);
+    (exchange.market, exchange.scarcity_at_home) = (Some(0.0), 0.9);
+    trade_for(&mut exchange, 20);
+    exchange
+}
+
+fn trade_for(exchange: &mut Exchange, seconds: u64) {
+    for _ in 0..seconds / 20 {
+        announce(exchange, VENDOR, 8);
+        exchange.wait_s(20);
+    }
+}
+
+/// From now on just these are at home. They hear each other, and the square only by way of the relays.
+fn be_at_home(exchange: &mut Exchange, members: &[MemberId]) {
+    exchange.at_home = members.iter().copied().map(handset).collect();
+    exchange.is_home_out_of_earshot = true;
+}
+
+/// What has gone by relays to or from this member's handset, since so many messages had been said.
+fn relayed(exchange: &Exchange, member: MemberId, since: usize) -> Vec<&Message> {
+    let is_relayed = |to| !matches!(to, Address::Nearby | Address::InEarshot(_) | Address::Room(_));
+    let is_meant = |(from, to, _): &&(Address, Address, Message)| {
+        is_relayed(*to) && [from, to].iter().any(|it| it.handset() == handset(member).handset())
+    };
+    exchange.said[since..].iter().filter(is_meant).map(|(.., message)| message).collect()
+}
+
+/// Ben gathers the batch, and Ann goes home as soon as he has her order.
+fn ann_leaves_her_order() -> (Exchange, RequestId) {
+    let mut exchange = large_market();
+    let requests = pay_in_turn(&mut exchange, &[BEN, ANN], 5);
+    be_at_home(&mut exchange, &[ANN]);
+    trade_for(&mut exchange, HOUR);
+    assert_eq!((exchange.balance(VENDOR), exchange.outcome(requests[1])), (200, None));
+    (exchange, requests[1])
+}
+
+#[test]
+fn a_neighbour_brings_home_the_certificate_and_the_receipt_and_no_relay_is_troubled() {
+    let (mut exchange, request) = ann_leaves_her_order();
+    be_at_home(&mut exchange, &[ANN, BEN]);
+    trade_for(&mut exchange, 400);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    assert_eq!(relayed(&exchange, ANN, 0), Vec::<&Message>::new());
+}
+
+#[test]
+fn if_no_neighbour_comes_the_payer_asks_by_relays_and_sends_no_certificate() {
+    let (mut exchange, request) = ann_leaves_her_order();
+    trade_for(&mut exchange, 3 * HOUR);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    let relayed = relayed(&exchange, ANN, 0);
+    use Message::{Missed, Receipt, Show, WantReceipt};
+    assert!(
+        matches!(relayed[..], [Missed { .. }, Show { .. }, WantReceipt { .. }, Receipt { .. }]),
+        "{relayed:?}"
+    );
+}
+
+#[test]
+fn among_idle_relays_the_payer_does_not_wait_for_neighbours() {
+    let (mut exchange, request) = ann_leaves_her_order();
+    exchange.scarcity_at_home = 0.0;
+    trade_for(&mut exchange, 800);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn nor_does_a_later_payment() {
+    let (mut exchange, _) = ann_leaves_her_order();
+    let request = exchange.pay(ANN, CAT, 5);
+    trade_for(&mut exchange, 60);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_neighbour_answers_only_so_often_whoever_asks() {
+    let (mut exchange, _) = ann_leaves_her_order();
+    exchange.switch_off(handset(ANN));
+    be_at_home(&mut exchange, &[BEN, DAN]);
+    let since = exchange.said.len();
+    for _ in 0..50 {
+        exchange.say(handset(DAN), Address::Nearby, Message::Missed { payer: ANN, seq: 0 });
+        exchange.wait_s(10);
+    }
+    let is_call = |(from, _, it): &&(_, _, _)| *from == handset(BEN) && matches!(it, Message::Cry { .. });
+    assert_eq!(exchange.said[since..].iter().filter(is_call).count(), 4);
+}
+
+#[test]
+fn an_aggregator_who_goes_home_finishes_the_batch_and_one_payee_calls_it_out() {
+    let mut exchange = large_market();
+    let mut requests = pay_in_turn(&mut exchange, &[ANN], 5);
+    requests.push(exchange.pay(BEN, CAT, 100));
+    exchange.wait_s(5);
+    be_at_home(&mut exchange, &[ANN]);
+    trade_for(&mut exchange, 100);
+    assert!(are_completed(&exchange, &requests));
+    assert_eq!(relayed(&exchange, BEN, 0), Vec::<&Message>::new());
+}
+
+/// Nobody takes their orders. They go home, where the ward is out of reach until the payments are late.
+fn left_over(payers: &[MemberId], strain: f32, is_jammed: bool) -> (Exchange, Vec<RequestId>) {
+    let mut exchange = large_market();
+    exchange
+        .lose(|_, _, it| matches!(it, Message::Submit { .. } | Message::Offer { .. } | Message::Roll { .. }));
+    let requests = pay_in_turn(&mut exchange, payers, 1);
+    be_at_home(&mut exchange, payers);
+    (exchange.strain_at_home, exchange.is_jammed) = (strain, is_jammed);
+    exchange.wait_s(900);
+    while exchange.payments(payers[0])[0].waiting != Some(Waiting::Market) {
+        exchange.wait_s(60);
+    }
+    exchange.heal();
+    exchange.said.clear();
+    (exchange, requests)
+}
+
+#[test]
+fn under_congestion_neighbours_late_payments_share_one_batch_and_one_way_to_the_market() {
+    let (mut exchange, requests) = left_over(&[ANN, BEN, CAT, DAN], 0.5, false);
+    trade_for(&mut exchange, 1300);
+    assert_eq!(exchange.balance(VENDOR), 400);
+    let count = |is_meant: fn(&Message) -> bool| exchange.said.iter().filter(|(.., it)| is_meant(it)).count();
+    assert_eq!(count(|it| matches!(it, Message::Submit { .. })), 1);
+    assert_eq!(count(|it| matches!(it, Message::Show { .. })), 1);
+    trade_for(&mut exchange, 3 * HOUR);
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+fn the_worse_the_congestion_the_fewer_the_slots_but_there_are_always_some() {
+    let slots = [(0.5, false), (0.0, true), (3.0, true)].map(|(strain, is_jammed)| {
+        let (mut exchange, _) = left_over(&[ANN], strain, is_jammed);
+        exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
+        let (mut slots, mut was_sending) = (0, false);
+        for _ in 0..64 {
+            exchange.wait_s(600);
+            let is_sending = exchange.said.drain(..).any(|(.., it)| matches!(it, Message::Submit { .. }));
+            slots += u32::from(is_sending && !was_sending);
+            was_sending = is_sending;
+        }
+        slots
+    });
+    assert_eq!(slots, [32, 16, 2]);
+}
+
+#[test]
+fn a_late_payment_goes_within_ten_minutes_of_the_congestions_end() {
+    let (mut exchange, requests) = left_over(&[ANN], 3.0, true);
+    (exchange.strain_at_home, exchange.is_jammed) = (0.0, false);
+    trade_for(&mut exchange, 700);
+    assert!(are_completed(&exchange, &requests));
+}
+
+#[test]
+fn a_late_payment_can_be_released_at_once() {
+    let (mut exchange, requests) = left_over(&[ANN], 3.0, true);
+    exchange.release(ANN, requests[0]);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(requests[0]), Some(Released));
+}
