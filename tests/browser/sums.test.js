@@ -88,3 +88,15 @@ test("an old refusal gives the sum that was left then, and a balance can be chec
   await press(ada, "Check now");
   await expect.poll(async () => (await account()).checked_s ?? 0).toBeGreaterThanOrEqual(now_s);
 });
+
+test("a long note is counted as it is typed, and its payee can read all of it", async ({ valley }) => {
+  const ada = await valley.open("Ada", "pay?payee=Bruno");
+  await ada.getByLabel("Note").fill("ж".repeat(120));
+  await expect(ada.getByText("Too long by 20")).toBeVisible();
+  const note = "cheese ".repeat(28).trim();
+  await valley.cli("Ada", ["pay", "Bruno", "1", "--note", note, "--wait"]);
+  const bruno = await valley.open("Bruno", "till");
+  await follow(bruno, "Ada");
+  await expect(heading(bruno, "Paid to you")).toBeVisible();
+  expect(await bruno.getByText(note).evaluate(({ parentElement }) => parentElement.scrollWidth <= parentElement.clientWidth)).toBe(true);
+});

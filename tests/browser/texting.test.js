@@ -154,3 +154,22 @@ test("a page fetches only the new texts, and still sees one go that was archived
   await note(2);
   await expect(bubbles).toHaveText(["Note 1", "Note 1", "Note 2", "Note 2"]);
 });
+
+test("a muted member's texts are delivered, and stay out of sight until they are unmuted", async ({ valley }) => {
+  await valley.cli("Bruno", ["text", "Ada", "First"]);
+  const ada = await valley.open("Ada", "texts");
+  await follow(ada, "Bruno");
+  await follow(ada, "or mute");
+  await press(ada, "Mute");
+  await expect(ada.getByText("Muted", { exact: true })).toBeVisible();
+  await valley.cli("Bruno", ["text", "Ada", "Second"]);
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/texts")).body.map(({ delivered }) => delivered)).toEqual([true, true]);
+  await ada.reload();
+  await ada.getByText("Muted", { exact: true }).click();
+  await expect(ada).toHaveTitle("Texts · Harrow");
+  await expect(ada.getByText("Second")).toHaveCount(0);
+  await follow(ada, "Bruno");
+  await follow(ada, "or mute");
+  await press(ada, "Unmute");
+  await expect(ada.getByRole("link", { name: "Bruno" })).toContainText("Second");
+});

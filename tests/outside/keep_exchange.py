@@ -12,7 +12,18 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from stories import MEMBERS, PLACES, audits, closes_the_books, enacts, ends, pays, refunds, takes, writes
+from stories import (
+    MEMBERS,
+    PLACES,
+    audits,
+    closes_the_books,
+    enacts,
+    ends,
+    pays,
+    refunds,
+    takes,
+    writes,
+)
 from valley import DAY, FIRST_READING_S, HOUR, LISTS, PIN, Valley, together
 
 FORMATS = Path(__file__).parents[2] / "crates/daemon/tests/formats"

@@ -14,6 +14,7 @@ pub mod handset;
 mod household;
 pub mod locks;
 pub mod lodger;
+mod muting;
 mod phone_guard;
 pub mod phones;
 mod problem;

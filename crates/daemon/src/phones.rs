@@ -3,13 +3,12 @@
 //! A code works once. If it worked twice, a phone that had been unpaired could come back with the link in
 //! its history. Only hashes are kept, of the code and of each phone's key.
 
-use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::FileError;
 use crate::{Folder, entropy, write_durably};
 
 const FILE: &str = "phones.json";
@@ -38,6 +37,8 @@ pub struct Phone {
     pub number: u32,
     pub name: String,
     pub paired_unix_s: u64,
+    /// It works this member's till with no PIN, and can do nothing else.
+    pub sells_for: Option<MemberId>,
     key: Hashed,
 }
 
@@ -59,6 +60,7 @@ impl Hashed {
 struct Code {
     secret: Hashed,
     ends_unix_s: u64,
+    sells_for: Option<MemberId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -75,13 +77,8 @@ pub struct Phones {
 
 impl Phones {
     pub fn load(folder: &Folder) -> Result<Self> {
-        let path = folder.path().join(FILE);
-        let cure = "remove it, and pair each phone again";
-        let saved = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Saved::default(),
-            bytes => serde_json::from_slice(&bytes.reading(&path, cure)?).reading(&path, cure)?,
-        };
-        Ok(Self { path, saved })
+        let saved = folder.json(FILE, "remove it, and pair each phone again")?;
+        Ok(Self { path: folder.path().join(FILE), saved })
     }
 
     pub fn all(&self) -> &[Phone] {
@@ -93,25 +90,25 @@ impl Phones {
     }
 
     /// The new code takes the place of any that is still unused.
-    pub fn new_code(&mut self, ends_unix_s: u64) -> Result<String> {
+    pub fn new_code(&mut self, ends_unix_s: u64, sells_for: Option<MemberId>) -> Result<String> {
         let secret = hex::encode(&entropy()[..CODE_BYTES]);
-        let code = Some(Code { secret: Hashed::of(&secret), ends_unix_s });
+        let code = Some(Code { secret: Hashed::of(&secret), ends_unix_s, sells_for });
         self.save(Saved { code, ..self.saved.clone() }).map(|()| secret)
     }
 
     /// Uses the code up, and returns the phone's key.
     pub fn pair_by_code(&mut self, secret: &str, name: &str, unix_s: u64) -> Result<String, PairError> {
         let mut saved = self.saved.clone();
-        saved
+        let code = saved
             .code
             .take_if(|code| code.secret.is(secret) && unix_s < code.ends_unix_s)
             .ok_or(PairError::BadCode)?;
-        self.add(saved, name, unix_s)
+        self.add(saved, name, unix_s, code.sells_for)
     }
 
     /// For one who has proved in some other way that the handset is theirs. Returns the phone's key.
     pub fn pair(&mut self, name: &str, unix_s: u64) -> Result<String, PairError> {
-        self.add(self.saved.clone(), name, unix_s)
+        self.add(self.saved.clone(), name, unix_s, None)
     }
 
     /// Returns the phone, if there was one with that number. An unused code goes too, since that phone may
@@ -123,14 +120,20 @@ impl Phones {
         self.save(saved).map(|()| Some(phone))
     }
 
-    fn add(&mut self, mut saved: Saved, name: &str, unix_s: u64) -> Result<String, PairError> {
+    fn add(
+        &mut self,
+        mut saved: Saved,
+        name: &str,
+        unix_s: u64,
+        sells_for: Option<MemberId>,
+    ) -> Result<String, PairError> {
         if saved.phones.len() >= PHONES_MAX {
             return Err(PairError::Full);
         }
         let key = hex::encode(entropy());
         saved.last_number += 1;
         let (number, name) = (saved.last_number, name.into());
-        saved.phones.push(Phone { number, name, paired_unix_s: unix_s, key: Hashed::of(&key) });
+        saved.phones.push(Phone { number, name, paired_unix_s: unix_s, sells_for, key: Hashed::of(&key) });
         self.save(saved)?;
         Ok(key)
     }

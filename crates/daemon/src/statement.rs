@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::forms::State;
 use crate::{Clock, money};
 
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "time",
     "member",
     "note",
@@ -19,6 +19,7 @@ const COLUMNS: [&str; 11] = [
     "local time",
     "kind",
     "sale",
+    "server",
 ];
 /// Without it, a spreadsheet takes UTF-8 for an older encoding.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -47,6 +48,8 @@ pub struct Line {
     pub kind: Kind,
     /// The number of the sale that it was made for.
     pub sale: Option<u16>,
+    /// The phone that rang that sale up.
+    pub server: Option<String>,
     pub note: String,
     /// Of a payment out.
     pub id: Option<u64>,
@@ -89,6 +92,7 @@ impl Statement {
                 None,
                 None,
                 None,
+                None,
             )
         });
         let lines = self.lines.iter().rev().map(|line| {
@@ -98,7 +102,14 @@ impl Statement {
                 Timestamp::try_from(date).ok().map(|it| zone.to_datetime(it).strftime("%F %T").to_string());
             let state = format!("{:?}", line.state).to_lowercase();
             let words = [time, inert(&line.with), inert(&line.note), state];
-            (words, sums(line.amount, line.moved, line.state), local, Some(line.kind), line.sale)
+            (
+                words,
+                sums(line.amount, line.moved, line.state),
+                local,
+                Some(line.kind),
+                line.sale,
+                line.server.as_deref().map(inert),
+            )
         });
         let mut table = csv::WriterBuilder::new()
             .quote_style(csv::QuoteStyle::NonNumeric)

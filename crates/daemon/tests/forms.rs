@@ -89,6 +89,7 @@ fn line(at_s: f64, amount: i128) -> Line {
         moved: true,
         kind: Kind::Taking,
         sale: None,
+        server: None,
         note,
         id: None,
         seq: None,
@@ -114,7 +115,7 @@ fn export(line: Line) -> String {
 fn an_export_has_a_byte_order_mark_local_times_and_the_sales_number() {
     let table = export(Line { note: "comté".into(), sale: Some(4711), ..line(60.0, 450) });
     assert!(table.starts_with("\u{feff}\"time\","));
-    let row = r#""1970-01-01T00:01:00Z","Ben","comté","completed",4.50,"","","","1970-01-01 09:01:00","taking",4711"#;
+    let row = r#""1970-01-01T00:01:00Z","Ben","comté","completed",4.50,"","","","1970-01-01 09:01:00","taking",4711,"""#;
     assert_eq!(table.lines().nth(1), Some(row));
 }
 

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 fn a_code_outlasts_a_restart_and_wrong_guesses_but_not_its_time() {
     let scratch = tempfile::tempdir().unwrap();
     let load = || Phones::load(&Folder::at(scratch.path())).unwrap();
-    let code = load().new_code(100).unwrap();
+    let code = load().new_code(100, None).unwrap();
     for (guess, unix_s) in [("", 0), (&code[1..], 0), (&code, 100)] {
         assert!(matches!(load().pair_by_code(guess, "mine", unix_s), Err(PairError::BadCode)));
     }

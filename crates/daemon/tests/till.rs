@@ -30,6 +30,7 @@ fn sale(at_s: u64) -> Sale {
         opened_at: Time::from_secs(at_s),
         cancelled_at: None,
         opened_on: None,
+        server: None,
     }
 }
 

@@ -17,6 +17,8 @@ use harrow_scenario::Scenario;
 use tokio::net::TcpListener;
 
 pub struct Options {
+    /// 0 for any that is free.
+    pub port: u16,
     pub speed: f64,
     pub is_quiet: bool,
     pub visitors: Vec<String>,
@@ -34,6 +36,9 @@ pub struct Demo {
 impl Demo {
     /// Returns once every node is answering.
     pub async fn start(options: Options, folder: &Path) -> Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, options.port)).await;
+        let listener =
+            listener.map_err(|error| anyhow::anyhow!("port {}: {error}: choose another", options.port))?;
         let mut scenario = Scenario::found(&valley::draft(&options.visitors))?;
         let desk = scenario.charter.member(member(&scenario, valley::STEWARD)).handset;
         scenario.appoint_steward(desk, valley::VACANCIES_PER_SPOT);
@@ -45,7 +50,6 @@ impl Demo {
             let is_spare = live.scenario().node(node).name == valley::SPARE;
             if is_spare { live.lose(node).await? } else { live.switch_on(node).await? }
         }
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let token = format!("{:032x}", rand::random::<u128>());
         let link = format!("http://{}/#token={token}", listener.local_addr()?);
         Ok(Self { live, listener, token, link, is_quiet: options.is_quiet })

@@ -39,7 +39,7 @@ impl Handset {
         if !cfg!(target_os = "linux") {
             return Ok(Self { card: folder.link()?, folder });
         }
-        let form = NewInvitation { printed: true };
+        let form = NewInvitation { printed: true, sell_only: false };
         let invitation: Invitation = Client(folder.clone()).post("/v1/phones/invitation", &form).await?;
         Ok(Self { card: invitation.pair.link, folder })
     }

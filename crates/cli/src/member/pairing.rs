@@ -20,6 +20,9 @@ pub enum Command {
         /// Write them as a page to print, which stays good for 90 days
         #[arg(long, value_name = "FILE.html")]
         card: Option<PathBuf>,
+        /// Let that phone ring up sales at the till, and do nothing else
+        #[arg(long)]
+        sell_only: bool,
         #[command(flatten)]
         handset: Handset,
     },
@@ -37,8 +40,8 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Pair { card, handset } => {
-            let form = NewInvitation { printed: card.is_some() };
+        Command::Pair { card, sell_only, handset } => {
+            let form = NewInvitation { printed: card.is_some(), sell_only };
             let invitation: Invitation =
                 handset.visit(async |visit| visit.post("/v1/phones/invitation", &form).await).await?;
             let Some(file) = card else { return handset.print(&invitation, on_screen) };
@@ -47,7 +50,10 @@ pub async fn run(command: Command) -> Result<()> {
             handset.report(&invitation, |_| format!("print {}, and keep it with the handset", file.display()))
         }
         Command::Phones(handset) => {
-            handset.list("/v1/phones", |phone: &Phone| format!("{}  {}", phone.number, phone.name)).await
+            let line = |it: &Phone| {
+                format!("{}  {}{}", it.number, it.name, if it.sell_only { " (sells only)" } else { "" })
+            };
+            handset.list("/v1/phones", line).await
         }
         Command::Unpair { number, handset } => {
             let words = |phone: &Phone| format!("{} is unpaired", phone.name);

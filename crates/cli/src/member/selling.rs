@@ -1,5 +1,7 @@
 use anyhow::Result;
-use harrow_daemon::api::forms::{Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleState, Till};
+use harrow_daemon::api::forms::{
+    Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleState, ServerTotal, Till,
+};
 use harrow_daemon::{Client, money};
 
 use super::handset::{Handset, Request, json, lines, with_query};
@@ -41,7 +43,13 @@ pub enum Command {
         handset: Handset,
     },
     /// Show the day's total, and its sales
-    Till(Handset),
+    Till {
+        /// An earlier day, like 2027-03-21
+        #[arg(long)]
+        date: Option<String>,
+        #[command(flatten)]
+        handset: Handset,
+    },
     /// Show the same, and begin a new day
     EndDay(Handset),
     /// Pay a taking back. Its refunds can add up to its sum
@@ -85,8 +93,14 @@ pub async fn run(command: Command) -> Result<()> {
             ];
             handset.get(&with_query("/v1/code", price), code).await
         }
-        Command::Till(handset) => handset.get("/v1/till", till).await,
-        Command::EndDay(handset) => handset.post("/v1/till/end-day", &(), till).await,
+        Command::Till { date, handset } => {
+            handset
+                .get(&with_query("/v1/till", [("date", date.clone())]), |it| {
+                    till(date.as_deref().unwrap_or("today"), it)
+                })
+                .await
+        }
+        Command::EndDay(handset) => handset.post("/v1/till/end-day", &(), |it| till("today", it)).await,
         Command::Refund { taking: Taking { payer, seq, handset }, amount, id } => {
             // A refund of all that is left is safe to repeat without an id.
             let form = NewRefund { payer, seq, amount, id: id.or(amount.map(|_| Client::fresh_id())) };
@@ -154,7 +168,10 @@ fn remarks(sale: &Sale) -> String {
     remarks.into_iter().flatten().collect()
 }
 
-fn till(Till { count, total, refunded, may_be_incomplete, waiting, paid, .. }: &Till) -> String {
+fn till(
+    day: &str,
+    Till { count, total, refunded, by_server, may_be_incomplete, waiting, paid, .. }: &Till,
+) -> String {
     let (sales, total, refunded) =
         ([&waiting[..], paid].concat(), money::show(*total), money::show(*refunded));
     let doubt = if *may_be_incomplete {
@@ -162,7 +179,14 @@ fn till(Till { count, total, refunded, may_be_incomplete, waiting, paid, .. }: &
     } else {
         ""
     };
-    format!("{}\ntoday: {total} from {count} payments, {refunded} refunded{doubt}", lines(&sales, sale))
+    let served = |it: &ServerTotal| {
+        Some(format!("\n{}: {} from {} payments", it.server.as_ref()?, money::show(it.total), it.count))
+    };
+    let servers = String::from_iter(by_server.iter().filter_map(served));
+    format!(
+        "{}{servers}\n{day}: {total} from {count} payments, {refunded} refunded{doubt}",
+        lines(&sales, sale)
+    )
 }
 
 /// The light squares are the ones drawn, for a dark terminal.

@@ -1,7 +1,8 @@
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use harrow_cluster::process;
+use harrow_daemon::FileError;
 use harrow_demo::{Demo, Options};
 
 /// Start a small valley of real processes, and print the address at which to watch it and join in
@@ -16,6 +17,12 @@ pub struct Args {
     /// Bring one more member to the market
     #[arg(long, value_name = "NAME")]
     visitor: Vec<String>,
+    /// Serve its page on this port of 127.0.0.1 [default: any that is free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Make the nodes' folders under this one. They are removed at the end
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    folder: PathBuf,
 }
 
 fn for_shell(path: &Path) -> Result<String> {
@@ -23,8 +30,13 @@ fn for_shell(path: &Path) -> Result<String> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let scratch = tempfile::Builder::new().prefix("harrow").tempdir()?;
-    let options = Options { speed: args.speed, is_quiet: args.quiet, visitors: args.visitor };
+    let scratch = tempfile::Builder::new().prefix("harrow").tempdir_in(&args.folder).writing(&args.folder)?;
+    let options = Options {
+        speed: args.speed,
+        is_quiet: args.quiet,
+        visitors: args.visitor,
+        port: args.port.unwrap_or(0),
+    };
     process::runtime()?.block_on(async {
         let interrupted = process::interruption()?;
         let demo = Demo::start(options, scratch.path()).await?;

@@ -10,7 +10,6 @@ use axum::{Json, Router};
 use harrow_base::Duration;
 use harrow_charter::MemberId;
 use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
-use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::forms::State;
@@ -125,14 +124,15 @@ async fn statement(
     let ask = move |mut turn: Turn<Handset>| {
         let balance = turn.node.balance(own);
         let (mut till, mut payments) = (load_till(&turn, own)?, payments_of(turn.node, own));
+        let servers = BTreeMap::from_iter(till.servers().map(|(sale, name)| (sale, name.clone())));
         if listing.today {
             let day = day_of(&mut turn, own)?;
             till.paid.retain(|paid| turn.node.arrival(&paid.taking).0 >= day.first_tick);
             payments.drain(..day.payments_before.min(payments.len()));
         }
-        Ok::<_, Problem>((till, payments, balance))
+        Ok::<_, Problem>((till, servers, payments, balance))
     };
-    let (till, payments, balance) = caller.handle.ask(ask).await??;
+    let (till, servers, payments, balance) = caller.handle.ask(ask).await??;
     let taken: i128 = till.paid.iter().map(|paid| i128::from(paid.taking.amount)).sum();
     let spent = sum(payments.iter().filter(|payment| is_spent(payment)));
 
@@ -149,6 +149,7 @@ async fn statement(
             None => Kind::Taking,
         },
         sale: paid.for_sale.map(|number| number.0),
+        server: paid.for_sale.and_then(|number| servers.get(&number).cloned()),
         note: if paid.is_recovered {
             format!("(earlier payment) {}", paid.note()).trim_end().into()
         } else {
@@ -165,17 +166,19 @@ async fn statement(
         moved: is_spent(&payment),
         kind: payment.purchase.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
         sale: payment.purchase.sale().map(|number| number.0),
+        server: None,
         note: payment.purchase.note,
         id: Some(payment.request.0),
         seq: None,
     });
-    let is_wanted =
-        |line: &Line| line.at_s >= listing.since_s.unwrap_or_default() && listing.finds(&line.with);
+    let span_s = listing.span_s(&caller.clock)?;
+    let is_wanted = |line: &Line| {
+        span_s.as_ref().is_none_or(|span_s| span_s.contains(&line.at_s)) && listing.finds(&line.with)
+    };
     let mut lines = newest_first(paid_in.filter(is_wanted), paid_out.filter(is_wanted));
     let count = lines.len();
     lines.truncate(listing.limit.unwrap_or(usize::MAX));
-    let is_whole =
-        !listing.today && listing.since_s.is_none() && listing.search.is_empty() && lines.len() == count;
+    let is_whole = !listing.today && span_s.is_none() && listing.search.is_empty() && lines.len() == count;
     let opening = if is_whole { caller.charter().opening_balance(own) } else { 0 };
     let unlisted = balance.filter(|_| is_whole).map_or(0, |balance| balance - opening - taken + spent);
     Ok(Statement { lines, count, opening, unlisted })
@@ -183,9 +186,7 @@ async fn statement(
 
 async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {
     let listing = listing?;
-    let zone = listing.zone.as_deref().map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
-    let zone = zone
-        .map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))?;
+    let zone = listing.zone()?;
     Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone))
 }
 

@@ -155,7 +155,14 @@ impl Blank {
         let members = self.household().into_iter().map(resident).collect();
         let leavers = self.past_seeds.keys().filter(|&&own| self.charter.has_left(own));
         let leavers = leavers.map(|&own| self.name(own)).collect();
-        Door { exchange: self.charter.name.clone(), blank: true, members, leavers, clock: self.clock }
+        Door {
+            exchange: self.charter.name.clone(),
+            blank: true,
+            sells_for: None,
+            members,
+            leavers,
+            clock: self.clock,
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use harrow_charter::{Charter, MemberId};
 use harrow_node::Handset;
 
 use super::Problem;
+use super::phones::{Actor, Asker};
 use crate::driver::Handle;
 use crate::names::folded;
 use crate::pins::Pins;
@@ -94,6 +95,7 @@ pub struct Caller {
     home: Arc<Household>,
     unlocked: Vec<MemberId>,
     session: Option<MemberId>,
+    pub(super) phone: Option<Asker>,
 }
 
 impl Caller {
@@ -131,10 +133,21 @@ impl FromRequestParts<Arc<Household>> for Caller {
         }
         let pins = home.pins();
         let holder = |key: &[u8]| pins.holder(key, pins.uptime_s()).ok_or_else(locked);
-        let session = request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?;
+        let phone = request.extensions.get::<Asker>().cloned();
+        let session = match phone.as_ref().and_then(|phone| phone.sells_for) {
+            Some(seller) => Some(seller),
+            None => request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?,
+        };
         let is_unlocked = |&own: &MemberId| session.map_or(!pins.has(own), |holder| holder == own);
         let unlocked: Vec<_> = home.members().into_iter().filter(is_unlocked).collect();
-        if unlocked.is_empty() { Err(locked()) } else { Ok(Self { home: home.clone(), unlocked, session }) }
+        if let [only] = unlocked[..] {
+            request.extensions.insert(Actor(only));
+        }
+        if unlocked.is_empty() {
+            Err(locked())
+        } else {
+            Ok(Self { home: home.clone(), unlocked, session, phone })
+        }
     }
 }
 

@@ -6,11 +6,12 @@ use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use harrow_charter::MemberId;
 use harrow_charter::keys::Words;
 use serde::{Deserialize, Serialize};
 
+use super::phones::Asker;
 use super::{Household, Problem, Reply, SESSION_HEADER};
 use crate::pins::PinError;
 use crate::{Clock, words};
@@ -26,6 +27,9 @@ pub struct Door {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leavers: Vec<String>,
     pub clock: Clock,
+    /// Whose till this phone works, if it is paired only to sell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sells_for: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,10 +72,11 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/pin", post(set_pin))
 }
 
-async fn door(State(home): Home) -> Json<Door> {
+async fn door(State(home): Home, asker: Option<Extension<Asker>>) -> Json<Door> {
     let resident = |&own| Resident { member: home.name(own), has_pin: home.pins().has(own) };
     let (exchange, members) = (home.charter().name.clone(), home.members().iter().map(resident).collect());
-    Json(Door { exchange, blank: false, members, leavers: Vec::new(), clock: home.clock })
+    let sells_for = asker.and_then(|phone| phone.sells_for).map(|seller| home.name(seller));
+    Json(Door { exchange, blank: false, members, leavers: Vec::new(), clock: home.clock, sells_for })
 }
 
 async fn unlock(State(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Session> {

@@ -58,6 +58,10 @@ async fn admit(
     }
     let (is_renewing, is_reading) = (path == RENEWING_PATH, request.method() == Method::GET);
     let (asker, key) = identify(&pairing, request.headers()).ok_or_else(unpaired)?;
+    if asker.sells_for.is_some() && !is_selling(path, is_reading) {
+        let sentence = "this phone is paired only to sell: ask the stallholder to do that on theirs";
+        return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
+    }
     request.extensions_mut().insert(asker);
     let mut response = next.run(request).await;
     // A question to the feed waits for minutes, and the phone may have been unpaired meanwhile.
@@ -70,13 +74,21 @@ async fn admit(
     Ok(response)
 }
 
+fn is_selling(path: &str, is_reading: bool) -> bool {
+    match path {
+        "/v1/household" | "/v1/till" | "/v1/code" | "/v1/directory" => is_reading,
+        "/v1/sales" | "/v1/directory/refresh" => true,
+        _ => path.starts_with("/v1/sales/"),
+    }
+}
+
 fn identify(pairing: &Pairing, headers: &HeaderMap) -> Option<(Asker, String)> {
     let lines = headers.get_all(header::COOKIE).into_iter().filter_map(|line| line.to_str().ok());
     let cookies = lines.flat_map(|line| line.split(';'));
     let mut keys =
         cookies.filter_map(|cookie| Some(cookie.trim().strip_prefix(COOKIE_PREFIX)?.split_once('=')?.1));
     let phones = hold(&pairing.phones);
-    keys.find_map(|key| Some((Asker(phones.holder(key)?.number), key.into())))
+    keys.find_map(|key| Some((phones.holder(key)?.clone(), key.into())))
 }
 
 fn cookie(key: &str) -> HeaderValue {

@@ -8,6 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::forms::Code;
@@ -29,9 +30,12 @@ pub struct Pairing {
     pub address: Option<SocketAddr>,
 }
 
-/// The number of the phone that a request came from.
+/// The phone that a request came from.
+pub(super) type Asker = phones::Phone;
+
+/// The one member whom a request acts for.
 #[derive(Clone, Copy)]
-pub(super) struct Asker(pub u32);
+pub(super) struct Actor(pub MemberId);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Phone {
@@ -39,12 +43,14 @@ pub struct Phone {
     pub name: String,
     pub paired_unix_s: u64,
     pub this_one: bool,
+    pub sell_only: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NewInvitation {
     pub printed: bool,
+    pub sell_only: bool,
 }
 
 /// A phone scans `join` to get on the handset's Wi-Fi, and then `pair`.
@@ -67,19 +73,24 @@ pub fn routes<S>(pairing: Arc<Pairing>) -> Router<S> {
 }
 
 async fn list(State(pairing): Shared, asker: Option<Extension<Asker>>) -> Json<Vec<Phone>> {
-    Json(hold(&pairing.phones).all().iter().map(|phone| describe(phone, asker)).collect())
+    Json(hold(&pairing.phones).all().iter().map(|phone| describe(phone, asker.as_deref())).collect())
 }
 
 async fn invite(
     State(pairing): Shared,
+    actor: Option<Extension<Actor>>,
     form: Result<Json<NewInvitation>, JsonRejection>,
 ) -> Reply<Invitation> {
-    let valid_s = if form?.printed { PRINTED_S } else { SHOWN_S };
+    let Json(NewInvitation { printed, sell_only }) = form?;
+    let whose = || Problem::invalid("sell_only: unlock the handset as the member whose till it is");
+    let sells_for =
+        sell_only.then(|| actor.map(|Extension(Actor(member))| member).ok_or_else(whose)).transpose()?;
+    let valid_s = if printed { PRINTED_S } else { SHOWN_S };
     let address = pairing.address.ok_or_else(|| {
         Problem::invalid("this handset has no Wi-Fi of its own: open its pages with `harrow open`, or add [handset.wifi] to its settings.toml and restart it")
     })?;
     let network = Network::of(&pairing.folder)?;
-    let code = hold(&pairing.phones).new_code(Clock::unix_now().as_secs() + valid_s)?;
+    let code = hold(&pairing.phones).new_code(Clock::unix_now().as_secs() + valid_s, sells_for)?;
     let draw = |link| {
         super::code::draw(link).ok_or_else(|| anyhow::anyhow!("wifi.toml does not fit a code: shorten its name and passphrase, and restart the service harrow-wifi"))
     };
@@ -96,10 +107,16 @@ async fn unpair(
     let phone = hold(&pairing.phones).unpair(number)?.ok_or_else(|| {
         Problem(StatusCode::NOT_FOUND, format!("no phone has the number {number}: look at the list again"))
     })?;
-    Ok(Json(describe(&phone, asker)))
+    Ok(Json(describe(&phone, asker.as_deref())))
 }
 
-fn describe(phone: &phones::Phone, asker: Option<Extension<Asker>>) -> Phone {
-    let this_one = asker.is_some_and(|Extension(Asker(number))| number == phone.number);
-    Phone { number: phone.number, name: phone.name.clone(), paired_unix_s: phone.paired_unix_s, this_one }
+fn describe(phone: &phones::Phone, asker: Option<&Asker>) -> Phone {
+    let this_one = asker.is_some_and(|asker| asker.number == phone.number);
+    Phone {
+        number: phone.number,
+        name: phone.name.clone(),
+        paired_unix_s: phone.paired_unix_s,
+        this_one,
+        sell_only: phone.sells_for.is_some(),
+    }
 }

@@ -39,6 +39,7 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
     let (id, seller) = (RequestId(form.id), caller.own("seller", form.seller.as_deref())?);
     let customer = form.customer.map(|name| caller.anyone("customer", &name)).transpose()?;
     let (amount, note) = (amount(form.amount)?, form.note);
+    let server = caller.phone.as_ref().map(|phone| phone.name.clone());
     if caller.is_guest {
         return Err(Problem::invalid("a guest can only pay: open the sale on the member's own handset"));
     } else if amount == Amount::ZERO {
@@ -74,6 +75,7 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
                     opened_at,
                     cancelled_at,
                     opened_on,
+                    server,
                 }
             }
         };
@@ -133,13 +135,14 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
             )
         };
         let till = load_till(&turn, sale.ok_or_else(unknown)?.seller)?;
-        let forms = SaleForms::new(&charter, &till.paid, turn.node);
+        let forms = SaleForms::new(&charter, &till, turn.node);
         if let Some(paid) = till.paid.iter().find(|paid| paid.sale.as_ref().is_some_and(|sale| sale.id == id))
         {
             let form = forms.paid(turn.node, paid);
             return Ok(forms::Sale { amount: form.price.unwrap_or(form.amount), ..form });
         }
-        let mut unpaid = till.unpaid.into_iter().find(|unpaid| unpaid.sale.id == id).ok_or_else(unknown)?;
+        let mut unpaid =
+            till.unpaid.iter().find(|unpaid| unpaid.sale.id == id).cloned().ok_or_else(unknown)?;
         if cancels {
             let mut writes = Writes::default();
             unpaid.sale.cancelled_at.get_or_insert(turn.now);

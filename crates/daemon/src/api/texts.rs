@@ -28,6 +28,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/texts/changes", get(outbox_changes))
         .route("/v1/texts", get(outbox).post(write))
         .route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
+        .merge(super::muting::routes())
 }
 
 #[derive(Default, Deserialize)]

@@ -1,6 +1,7 @@
 //! A stallholder's till: the day's trade, and ending that day.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -12,11 +13,14 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_node::pairing::{Paid, SALES, Sale, TABLE, Till};
 use harrow_node::{Day, Handset, Payment, Tick};
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
 use serde::Deserialize;
 
 use super::account::{is_spent, payments_of, sum};
-use super::forms::{self, SaleForms};
+use super::forms::{self, SaleForms, ServerTotal};
 use super::{Caller, Household, Problem, Reply};
+use crate::Clock;
 use crate::driver::Turn;
 use crate::names::folded;
 
@@ -30,13 +34,32 @@ pub(super) struct Listing {
     pub since_tick: Option<u64>,
     /// For the statement alone: only the lines of the till's day.
     pub today: bool,
-    /// For the export alone: the name of the time zone for its local times.
+    /// Only the lines of this calendar day.
+    pub date: Option<String>,
+    /// The name of the time zone for that, and for an export's local times.
     pub zone: Option<String>,
     pub search: String,
     pub limit: Option<usize>,
 }
 
 impl Listing {
+    pub fn zone(&self) -> Result<TimeZone, Problem> {
+        let zone = self.zone.as_deref().map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
+        zone.map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))
+    }
+
+    /// The readings of the handset's clock that `date` or `since_s` asks for.
+    pub fn span_s(&self, clock: &Clock) -> Result<Option<Range<f64>>, Problem> {
+        let Some(date) = &self.date else { return Ok(self.since_s.map(|since_s| since_s..f64::INFINITY)) };
+        let zone = self.zone()?;
+        let start_s = |date: Date| {
+            let unix = zone.to_timestamp(date.into())?.as_duration();
+            Ok::<_, jiff::Error>(clock.at(unix.try_into().unwrap_or_default()).as_secs_f64())
+        };
+        let span = date.parse().and_then(|date: Date| Ok(start_s(date)?..start_s(date.tomorrow()?)?));
+        span.map(Some).map_err(|_| Problem::invalid("date: write it like 2027-03-21"))
+    }
+
     pub fn finds(&self, name: &str) -> bool {
         self.search.is_empty() || folded(name).contains(&folded(&self.search))
     }
@@ -90,8 +113,9 @@ async fn till(
 ) -> Reply<forms::Till> {
     let Query(listing) = listing?;
     let own = caller.own("member", listing.member.as_deref())?;
+    let span_s = listing.span_s(&caller.clock)?;
     let ask = move |mut turn: Turn<Handset>| {
-        let trade = list_trade(&mut turn, own, &listing)?;
+        let trade = list_trade(&mut turn, own, &listing, span_s)?;
         if ends_day {
             turn.node.end_day(own, turn.now);
         }
@@ -100,11 +124,16 @@ async fn till(
     caller.handle.ask(ask).await?.map(Json)
 }
 
-fn list_trade(turn: &mut Turn<Handset>, own: MemberId, listing: &Listing) -> Result<forms::Till, Problem> {
+fn list_trade(
+    turn: &mut Turn<Handset>,
+    own: MemberId,
+    listing: &Listing,
+    span_s: Option<Range<f64>>,
+) -> Result<forms::Till, Problem> {
     let (day, till) = (day_of(turn, own)?, load_till(turn, own)?);
     let (node, charter) = (&*turn.node, turn.node.charter());
-    let is_listed = |paid: &&Paid| match (listing.since_tick, listing.since_s) {
-        (None, Some(since_s)) => paid.taking.received_at.as_secs_f64() >= since_s,
+    let is_listed = |paid: &&Paid| match (listing.since_tick, &span_s) {
+        (None, Some(span_s)) => span_s.contains(&paid.taking.received_at.as_secs_f64()),
         (since_tick, _) => node.arrival(&paid.taking).0 >= since_tick.map_or(day.first_tick, Tick),
     };
     let (trade, others): (Vec<_>, Vec<_>) =
@@ -113,16 +142,30 @@ fn list_trade(turn: &mut Turn<Handset>, own: MemberId, listing: &Listing) -> Res
 
     let payments = payments_of(node, own);
     let is_counted = |payment: &&Payment| {
-        let is_in_time = listing.since_s.is_none_or(|since_s| payment.keyed_at.as_secs_f64() >= since_s);
+        let is_in_time =
+            span_s.as_ref().is_none_or(|span_s| span_s.contains(&payment.keyed_at.as_secs_f64()));
         payment.purchase.paid_for.refund_of().is_some() && is_spent(payment) && is_in_time
     };
-    let skipped = if listing.since_s.is_some() { 0 } else { day.payments_before };
+    let skipped = if span_s.is_some() { 0 } else { day.payments_before };
 
-    let forms = SaleForms::new(charter, &till.paid, node);
+    let forms = SaleForms::new(charter, &till, node);
     let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open());
     let found = trade.iter().filter(|paid| listing.finds(&charter.member(paid.taking.payer).name));
+    let mut by_server = BTreeMap::new();
+    for paid in counted() {
+        let server = forms.server_of(paid);
+        let entry = by_server.entry(server).or_insert_with(|| ServerTotal {
+            server: server.cloned(),
+            count: 0,
+            total: 0,
+        });
+        (entry.count, entry.total) = (entry.count + 1, entry.total + i128::from(paid.taking.amount));
+    }
     Ok(forms::Till {
-        since_s: listing.since_s.unwrap_or_else(|| reading_s(node, turn.now, day.began_on)),
+        by_server: by_server.into_values().collect(),
+        since_s: span_s
+            .as_ref()
+            .map_or_else(|| reading_s(node, turn.now, day.began_on), |span_s| span_s.start),
         next_tick: node.next_tick(own).map_or(0, |tick| tick.0),
         count: counted().count(),
         total: counted().map(|paid| i128::from(paid.taking.amount)).sum(),

@@ -1,7 +1,8 @@
 //! The step from format 12 to format 13. Each rewrite has its own file in `to_13/`.
 
 mod epochs;
+mod servers;
 
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[epochs::add];
+pub const REWRITES: &[Rewrite] = &[epochs::add, servers::add];

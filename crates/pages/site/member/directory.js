@@ -39,8 +39,8 @@ export function directory(label, dealings, linkTo) {
     body: [box, rows, tally, newcomers, asked],
     async refresh() {
       if (!newcomers.hidden) {
-        const [all, lately] = [await get("/v1/directory"), await get("/v1/recent")];
-        recent = new Set(dealings.flatMap((kind) => lately[kind]));
+        const [all, lately] = [await get("/v1/directory"), me.sellsOnly ? {} : await get("/v1/recent")];
+        recent = new Set(dealings.flatMap((kind) => lately[kind] ?? []));
         names = [...recent, ...all.filter((name) => name !== me.name && !recent.has(name)).sort(new Intl.Collator().compare)];
       }
       search();

@@ -43,6 +43,8 @@ export function home() {
   const notices = h("div.stack", { role: "status" });
   const toAll = h("a", { href: link("notices"), hidden: true }, "All notices");
   const top = h("div.stack");
+  const restored = sessionStorage.isRestored && h("p.note.good", { role: "status" }, "The backup has been restored.");
+  delete sessionStorage.isRestored;
   const lines = h("ul.rows", { "data-empty": "No payments yet." });
   const buttons = h("div.pair", {},
     h("a.button", { href: link("pay") }, "Pay"),
@@ -50,7 +52,7 @@ export function home() {
   const heading = h("div.spread", {}, h("h2", {}, "Latest"), h("a", { href: link("statement") }, "Statement"));
   return {
     title: theirs(me.name),
-    body: h("div.columns", {}, h("div.stack", {}, top, buttons), h("div.stack", {}, notices, toAll, heading, lines)),
+    body: h("div.columns", {}, h("div.stack", {}, restored, top, buttons), h("div.stack", {}, notices, toAll, heading, lines)),
     async refresh() {
       show(top, { ...me.account, now_s: null }, standing);
       const all = await get("/v1/notices");

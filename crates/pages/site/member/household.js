@@ -22,6 +22,7 @@ const words = () => ({
 function restore() {
   async function submit({ backup }) {
     await post("/v1/backup", backup);
+    sessionStorage.isRestored = true;
     history.replaceState(null, "", link("home"));
     location.reload();
   }

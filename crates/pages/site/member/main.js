@@ -58,6 +58,10 @@ function onRefusal({ status }) {
 async function start() {
   const household = await get("/v1/household");
   if (household.blank) return run({ views: { blank: (values) => blank(household, values) } });
+  if (household.sells_for) {
+    Object.assign(me, { name: household.sells_for, sellsOnly: true, clock: household.clock });
+    return run({ views: { till, ask, sale, code }, onRefusal });
+  }
   const isOpen = household.members.length === 1 && !household.members[0].has_pin;
   if (isOpen) Object.assign(sessionStorage, await post("/v1/unlock"));
   const own = household.members.find(({ member }) => member === sessionStorage.member);

@@ -7,13 +7,15 @@ import { when } from "../shared/format.js";
 const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 
 /** `account` and `inbox` are the API's answers, kept fresh. */
-export const me = { name: null, hasPin: false, clock: null, account: null, inbox: [] };
+export const me = { name: null, hasPin: false, sellsOnly: false, muted: [], clock: null, account: null, inbox: [] };
 
 export const time = (seconds) => when(seconds, me.clock);
 
+export const ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
+
 /** Saves the statement for a spreadsheet, with the times as this phone shows them. */
 export const exportStatement = (name, query) =>
-  download(name, "/v1/statement.csv", { ...query, zone: Intl.DateTimeFormat().resolvedOptions().timeZone });
+  download(name, "/v1/statement.csv", { ...query, zone: ZONE });
 
 export function avatar(name) {
   const letters = [...name];

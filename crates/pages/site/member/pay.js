@@ -1,13 +1,14 @@
 // Paying, in three steps: who, how much, and are you sure. A stall's code leads straight to the last.
 
 import { freshId, get, post, unanswered } from "../shared/api.js";
+import { withCounter } from "../shared/counter.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { duration, money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
 
-const NOTE_LETTERS_MAX = 200;
+const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
 const REPEAT_S = 10 * 60;
 /** How many payments' first tries the browser remembers. */
@@ -40,7 +41,7 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
     body: [greet(payee), form((typed) => toConfirm({ payee, sale, ...typed }),
       field("Amount", { name: "amount", class: "figure", inputmode: "decimal", placeholder: "0.00", value: amount, autofocus: true },
         `You have ${money(me.account.room)} left to spend.${sale ? " A smaller amount leaves the rest of the sale unpaid." : ""}`),
-      field("Note", { name: "note", value: note, maxlength: NOTE_LETTERS_MAX }, "Optional. You and they see it, and nobody else."),
+      withCounter(NOTE_BYTES_MAX, field("Note", { name: "note", value: note, maxlength: NOTE_BYTES_MAX }, "Optional. You and they see it, and nobody else.")),
       h("button", {}, "Continue"))],
   };
 }

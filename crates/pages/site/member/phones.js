@@ -2,7 +2,7 @@
 
 import { get, post } from "../shared/api.js";
 import { qr } from "../shared/code.js";
-import { action, field, form, h, show, theirs } from "../shared/dom.js";
+import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
 import { duration } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { wordsField } from "../shared/words.js";
@@ -48,9 +48,9 @@ export function unpaired() {
 
 export function phones() {
   const list = h("ul.rows", { "aria-label": "Paired phones", "data-empty": "No phone is paired." });
-  const row = ({ number, name, paired_unix_s, this_one }) =>
+  const row = ({ number, name, paired_unix_s, this_one, sell_only }) =>
     h("li", {}, h("div.row", {},
-      h("span.grow", {}, h("strong", {}, theirs(name)), h("small", {}, this_one ? "This phone" : `Since ${DATE.format(1000 * paired_unix_s)}`)),
+      h("span.grow", {}, h("strong", {}, theirs(name)), h("small", {}, this_one ? "This phone" : `Since ${DATE.format(1000 * paired_unix_s)}`, sell_only && " · sells only")),
       h("a.button.small.plain", { href: link("unpair", { number }), "aria-label": `Unpair ${name}` }, "Unpair")));
   return {
     title: "Phones",
@@ -84,14 +84,15 @@ export async function invite() {
   const known = (await get("/v1/phones")).map((phone) => phone.number);
   const step = h("div.stack");
   const card = (heading, code, ...words) => h("div.card.centred", {}, h("h2", {}, heading), qr(code), h("p", {}, words));
-  const start = async () => {
-    const { network, join, pair, valid_s } = await post("/v1/phones/invitation");
+  const start = async ({ may }) => {
+    const { network, join, pair, valid_s } = await post("/v1/phones/invitation", { sell_only: may === "sell" });
     const next = () => step.replaceChildren(card("2. Pair it", pair, `This works once, within ${duration(valid_s)}.`));
     step.replaceChildren(
       card("1. Join the Wi-Fi", join, "Network ", h("code", {}, network.name), h("br"), "Password ", h("code", {}, network.passphrase)),
       h("button", { onclick: next }, "It has joined"));
   };
-  step.append(h("p", {}, "The other phone scans two codes with its camera. Let nobody else see them."), action("Show the codes", start));
+  step.append(h("p", {}, "The other phone scans two codes with its camera. Let nobody else see them."), form(start,
+    choice("What it may do", "may", [["all", "All that this phone can"], ["sell", "Only sell at my till"]]), h("button", {}, "Show the codes")));
   return {
     title: "Pair another phone",
     back: link("phones"),

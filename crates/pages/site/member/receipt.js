@@ -9,7 +9,7 @@ import { stateBadge, time, verdict } from "./me.js";
 const MAY_BE_REFUNDED = "This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.";
 
 export async function receipt(which) {
-  const { payer, seq, amount, signers, received_s, made_s, recovered, refund_of } = await get("/v1/receipt", which);
+  const { payer, seq, amount, signers, received_s, made_s, recovered, refund_of, note } = await get("/v1/receipt", which);
   const refunding = h("div.stack");
   const drawRefund = ({ refunds, refundable, may_be_refunded }) => [
     refunds.map((made) => h("a.card.row", { href: link("payment", { id: made.id }) }, h("span.grow", {}, `Refund of ${money(made.amount)}`), stateBadge(made.state))),
@@ -22,6 +22,7 @@ export async function receipt(which) {
     body: [
       verdict(...(recovered ? ["quiet", "An earlier payment"] : ["good", refund_of == null ? "Paid to you" : "Refunded to you"]), h("p.figure", {}, money(amount)),
         h("p", {}, "by ", h("strong", {}, theirs(payer)), recovered ? ", from before this handset started. It pays no sale." : ` · ${time(made_s ?? received_s)}`)),
+      note && h("p.note.wraps", {}, theirs(note)),
       h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),
       action("Save the receipt", () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
       h("small", {}, "Anyone can check the saved file with “harrow verify”, without a radio."),

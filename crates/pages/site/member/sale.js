@@ -27,6 +27,8 @@ export const code = async () => ({
   body: h("div.card.centred", {}, h("h2", {}, "Pay ", theirs(me.name)), await drawCode({}), h("p", {}, "Scan it, and type the amount yourself.")),
 });
 
+export const receiptLink = (payer, seq) => !me.sellsOnly && link("receipt", { payer, seq });
+
 export const sumOf = (payments) => payments.reduce((sum, { amount }) => sum + amount, 0);
 
 /**
@@ -66,7 +68,7 @@ export async function ask({ id, amount, customer }) {
 /** Whatever makes a sale other than one payment of its price. */
 function remarks({ amount, state, customer, payments, refunded, was_cancelled }) {
   const [come, isSettled] = [sumOf(payments), SETTLED.includes(state)];
-  const line = (made) => personRow(link("receipt", { payer: made.customer, seq: made.seq }), made.customer,
+  const line = (made) => personRow(receiptLink(made.customer, made.seq), made.customer,
     made.refunded > 0 && `${money(made.refunded)} refunded`, h("span.sum", {}, money(made.amount)));
   return [
     come > amount && h("p.note", {}, `${money(come)} has come for this sale, which is ${money(come - amount)} over its price.`),
@@ -79,7 +81,7 @@ function remarks({ amount, state, customer, payments, refunded, was_cancelled })
 }
 
 export async function sale({ id }) {
-  const { amount, note, number } = await get(`/v1/sales/${id}`);
+  const { amount, note, number, server } = await get(`/v1/sales/${id}`);
   const picture = await drawCode({ amount, note, sale: number });
   const [sign, notes, choices] = [h("div", { role: "status" }), h("div.stack"), h("div.stack")];
   const figure = () => h("p.figure", {}, money(amount));
@@ -105,13 +107,14 @@ export async function sale({ id }) {
   const drawChoices = ({ state, customer, seq, order_from }) => [
     state === "waiting" && order_from && h("details.centred", {}, h("summary", {}, "Show the code again"), picture),
     state === "waiting" && action("Cancel this sale", cancel, ".danger"),
-    SETTLED.includes(state) && h("a.button.plain", { href: link("receipt", { payer: customer, seq }) }, "Receipt"),
+    SETTLED.includes(state) && !me.sellsOnly && h("a.button.plain", { href: receiptLink(customer, seq) }, "Receipt"),
   ];
   return {
     title: "Sale",
     back: link("till"),
     tab: "till",
-    body: [sign, notes, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"), choices],
+    body: [sign, notes, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"), choices,
+      h("small.centred", {}, `Sale ${number}`, server && [", rung up on ", theirs(server)])],
     async refresh() {
       const now = await get(`/v1/sales/${id}`);
       show(sign, now, draw);

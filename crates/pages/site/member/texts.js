@@ -1,6 +1,7 @@
 // Conversations. A stall's request for payment is a text too, which gets a button.
 
 import { follower, freshId, get, post } from "../shared/api.js";
+import { withCounter } from "../shared/counter.js";
 import { action, form, h, icon, showEach, theirs } from "../shared/dom.js";
 import { dropDraft, withDraft } from "../shared/drafts.js";
 import { money, plural, readMoney } from "../shared/format.js";
@@ -11,17 +12,19 @@ import { unreadTexts } from "./unread.js";
 
 const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,5})\)$/s;
 const TEXTS_SHOWN = 200;
+const TEXT_BYTES_MAX = 1000;
 const SEND = "M4 12l16-8-6 16-3-7z";
 
 const [currentInbox, currentOutbox] = [follower("/v1/inbox"), follower("/v1/texts")];
-export const fetchInbox = async () => (me.inbox = await currentInbox());
-export const nextNumber = () => (me.inbox.at(-1)?.number ?? -1) + 1;
+export const fetchInbox = async () => ([me.inbox, me.muted] = await Promise.all([currentInbox(), get("/v1/muted")]));
+const isHeeded = ({ sender }) => !me.muted.includes(sender);
+export const nextNumber = () => (me.inbox.findLast(isHeeded)?.number ?? -1) + 1;
 
 let unreadNumbers = new Set();
 
 /** `opened` names a conversation that is being read. */
 export function showUnread(opened) {
-  unreadNumbers = unreadTexts(me.name, me.inbox, opened);
+  unreadNumbers = unreadTexts(me.name, me.inbox.filter(isHeeded), opened);
   document.querySelector("nav [data-view=texts]").dataset.count = unreadNumbers.size || "";
 }
 
@@ -53,7 +56,8 @@ export function texts({ archived }) {
     back: archived && link("texts"),
     body: archived ? rows : [
       h("a.button", { href: link("write") }, "Write a text"), rows,
-      h("a.button.plain", { href: link("texts", { archived: true }) }, "Archived texts")],
+      h("a.button.plain", { href: link("texts", { archived: true }) }, "Archived texts"),
+      me.muted.length > 0 && h("details", {}, h("summary", {}, "Muted"), h("ul.rows", {}, me.muted.map((name) => personRow(link("chat", { name }), name))))],
     async refresh() {
       const last = new Map();
       for (const text of await allTexts(archived)) {
@@ -61,6 +65,7 @@ export function texts({ archived }) {
         last.delete(text.name);
         last.set(text.name, { ...text, unread });
       }
+      if (!archived) me.muted.forEach((name) => last.delete(name));
       showEach(rows, [...last.values()].reverse().slice(0, TEXTS_SHOWN), row);
     },
   };
@@ -118,9 +123,9 @@ function composer(name) {
     event.preventDefault();
     event.target.form.requestSubmit();
   };
-  return withDraft(key, form(send, h("div.composer", {},
+  return withDraft(key, withCounter(TEXT_BYTES_MAX, form(send, h("div.composer", {},
     h("textarea", { name: "body", rows: 1, "aria-label": "Message", placeholder: "Message", autofocus: true, dir: "auto", onkeydown }),
-    h("button", { "aria-label": "Send" }, icon(SEND)))));
+    h("button", { "aria-label": "Send" }, icon(SEND))))));
 }
 
 export function chat({ name = "", archived }) {
@@ -136,7 +141,7 @@ export function chat({ name = "", archived }) {
     back: link("texts", { archived }),
     tab: "texts",
     body: [
-      h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? "Bring back or delete" : "Archive or delete"),
+      h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? "Bring back or delete" : "Archive or delete, or mute"),
       h("div.scroller", {}, log, older), !archived && composer(name)],
     async refresh() {
       if (!archived) showUnread(name);
@@ -154,8 +159,10 @@ export async function tidy({ name = "", archived }) {
   const received = all.filter((text) => !text.progress).map((text) => text.number);
   const sent = all.filter((text) => text.isOver).map((text) => text.id);
   const count = received.length + sent.length;
-  const move = (to) => async () => {
-    await post("/v1/texts/move", { to, received, sent });
+  const isMuted = me.muted.includes(name);
+  const move = (to) => change("/v1/texts/move", { to, received, sent });
+  const change = (path, body) => async () => {
+    await post(path, body);
     await fetchInbox();
     go("texts", {}, { replace: true });
   };
@@ -168,6 +175,8 @@ export async function tidy({ name = "", archived }) {
       count < all.length && h("p.note.waiting", {}, `${plural(all.length - count, "text")} of yours will stay until delivered.`),
       archived ? action(`Bring back ${plural(count, "text")}`, move("current")) : action(`Archive ${plural(count, "text")}`, move("archived")),
       action(`Delete ${plural(count, "text")} for good`, move("deleted"), ".danger"),
+      h("p", {}, "A muted member’s texts are kept under “Muted”, with no sound and no count. They are not told, and can still pay you."),
+      action(isMuted ? "Unmute" : "Mute", change("/v1/muted", { sender: name, muted: !isMuted }), ".plain"),
     ],
   };
 }

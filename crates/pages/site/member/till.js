@@ -4,40 +4,58 @@ import { freshId, get, post } from "../shared/api.js";
 import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
-import { exportStatement, personRow, time } from "./me.js";
-import { sumOf } from "./sale.js";
+import { ZONE, exportStatement, me, personRow, time } from "./me.js";
+import { receiptLink, sumOf } from "./sale.js";
 
 /** The page stays this size however long the day has been. The search finds the rest. */
 const PAID_SHOWN = 20;
 const KEYS = ["1", "2", "3", "4", "5", "6", "7", "8", "9", ".", "0", "⌫"];
-const KEY_NAMES = { ".": "Point", "⌫": "Delete" };
+const KEY_NAMES = { ".": "Point", "⌫": "Delete", "+": "Add an item" };
+
+const addUp = (typed) => typed.replace(/\+\s*$/, "").split("+").reduce((sum, item) => sum + readMoney(item), 0);
+
+function sumSoFar(typed) {
+  try {
+    return typed.includes("+") ? `Together ${money(addUp(typed))}` : "";
+  } catch {
+    return "";
+  }
+}
 
 function keypad() {
   const price = h("input.figure", { name: "amount", "aria-label": "Price", inputmode: "none", placeholder: "0.00", autocomplete: "off", autofocus: true });
+  const sum = h("small", { role: "status" });
+  price.oninput = () => (sum.textContent = sumSoFar(price.value));
   const key = (sign) => {
-    const onclick = () => (price.value = sign === "⌫" ? price.value.slice(0, -1) : price.value + sign);
+    const onclick = () => {
+      price.value = sign === "⌫" ? price.value.slice(0, -1) : price.value + sign;
+      price.scrollLeft = price.scrollWidth;
+      price.oninput();
+    };
     return h("button.plain", { type: "button", tabindex: -1, "aria-label": KEY_NAMES[sign], onclick }, sign);
   };
   let sale = {};
   const charge = async ({ amount: typed, how }) => {
-    const amount = readMoney(typed);
+    const amount = addUp(typed);
     if (!amount) throw new Error("amount: key in the price first");
     if (sale.amount !== amount) sale = { id: freshId(), amount };
     if (how === "radio") return go("ask", sale);
     await post("/v1/sales", sale);
     go("sale", { id: sale.id });
   };
-  return form(charge, price, h("div.keypad", {},
+  return form(charge, price, sum, h("div.keypad", {},
     h("div.keys", {}, KEYS.map(key)),
+    key("+"),
     h("button", { name: "how", value: "code" }, "Show code"),
     h("button", { name: "how", value: "radio" }, "Ask by radio")));
 }
 
 const MAY_BE_INCOMPLETE = "This total may be short: the handset may have no record of some of today’s payments or refunds. Your balance has them all once it is checked.";
 
-function waitingSale({ id, amount, customer, order_from, may_be_paid, payments, at_s }) {
+function waitingSale({ id, number, server, amount, customer, order_from, may_be_paid, payments, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
+    h("small", {}, `No. ${number}`, server && [" · ", theirs(server)]),
     (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand"),
     payments.length > 0 && h("small.ordered", {}, `Only ${money(sumOf(payments))} paid`)));
 }
@@ -59,16 +77,21 @@ function purpose({ id, amount, price, for_sale, payments }) {
 }
 
 function paidSale(paid) {
-  const { amount, customer, note, at_s, made_s, seq } = paid;
-  return personRow(link("receipt", { payer: customer, seq }), customer, [time(made_s ?? at_s), purpose(paid), note && [" · ", theirs(note)]],
+  const { amount, customer, note, at_s, made_s, seq, server } = paid;
+  return personRow(receiptLink(customer, seq), customer, [time(made_s ?? at_s), purpose(paid), server && [" · ", theirs(server)], note && [" · ", theirs(note)]],
     h("span.sum", {}, money(amount)), badge(...standing(paid)));
 }
 
-export function till() {
+const drawServers = (totals) => totals.some(({ server }) => server) && totals.map(({ server, count, total }) =>
+  h("p.spread", {}, h("small", {}, theirs(server ?? "Other"), ` · ${plural(count, "payment")}`), h("small", {}, money(total))));
+
+/** With a `date` it shows that day's trade, and sells nothing. */
+export function till({ date }) {
+  const [dayName, period, servers] = [date ?? "Today", date ? { date, zone: ZONE } : {}, h("div")];
   const [total, waitingHeading] = [h("p.spread"), h("h2")];
   const waiting = h("ul.tickets", { "aria-label": "Not paid yet" });
   const unpaid = h("section.stack", {}, waitingHeading, waiting);
-  const paid = h("ul.rows.paid", { "aria-label": "Paid", "data-empty": "No payments today." });
+  const paid = h("ul.rows.paid", { "aria-label": "Paid", "data-empty": date ? "No payments that day." : "No payments today." });
   let search = "";
   let last = null;
   const oninput = (event) => {
@@ -77,11 +100,11 @@ export function till() {
   };
   const finder = field("Find an earlier customer", { type: "search", oninput });
   const drawTotal = ([count, sum, refunded]) => [
-    h("span", {}, h("strong", {}, "Today"), h("small", {}, ` · ${plural(count, "payment")}`, refunded > 0 && `, less ${money(refunded)} refunded`)),
+    h("span", {}, h("strong", {}, dayName), h("small", {}, ` · ${plural(count, "payment")}`, refunded > 0 && `, less ${money(refunded)} refunded`)),
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    action("Export", () => exportStatement("takings.csv", { today: true }), ".plain"),
+    !me.sellsOnly && action("Export", () => exportStatement("takings.csv", date ? period : { today: true }), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
   const [doubt, since] = [h("p.note.waiting"), h("p")];
   const endDay = async () => {
@@ -90,17 +113,22 @@ export function till() {
     wake();
   };
   const ending = h("details", {}, h("summary", {}, "End the day"), since, action("Begin a new day", endDay, ".danger"));
+  const earlier = h("details", {}, h("summary", {}, "Another day"),
+    form((typed) => go("till", typed), field("Date", { name: "date", type: "date", value: date }), h("button.plain", {}, "Show that day")));
+  const trade = h("section.stack", { "aria-label": dayName }, total, servers, doubt, finder, paid, chores, !me.sellsOnly && [!date && ending, earlier]);
   return {
     title: "Till",
-    body: h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), h("section.stack", { "aria-label": "Today" }, total, doubt, finder, paid, chores, ending)),
+    back: date && link("till"),
+    body: date ? trade : h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), trade),
     async refresh() {
-      const day = await get("/v1/till", { limit: PAID_SHOWN, search });
+      const day = await get("/v1/till", { limit: PAID_SHOWN, search, ...period });
       const newest = day.paid.find(({ recovered }) => !recovered);
       if (last && newest && day.count > last.count && !search) announce(`${newest.customer} has paid ${money(newest.amount)}.`);
       last = day;
       show(total, [day.count, day.total, day.refunded], drawTotal);
+      show(servers, day.by_server, drawServers);
       show(doubt, day.may_be_incomplete, (isInDoubt) => isInDoubt && MAY_BE_INCOMPLETE);
-      show(since, time(day.since_s), (began) => `This day began at ${began}. Export it first: a new day starts from nothing, and the old one’s payments are then only in the statement.`);
+      show(since, time(day.since_s), (began) => `This day began at ${began}. A new day starts from nothing. This one’s payments stay under “Another day”.`);
       show(waitingHeading, day.waiting.length, (count) => `${count} not paid yet`);
       unpaid.hidden = !day.waiting.length;
       finder.hidden = day.count <= PAID_SHOWN;

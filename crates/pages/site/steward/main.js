@@ -2,6 +2,7 @@
 
 import { lockWhenIdle } from "../member/door.js";
 import { LOCKED, post } from "../shared/api.js";
+import { withCounter } from "../shared/counter.js";
 import { announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 import { link, run } from "../shared/shell.js";
@@ -35,7 +36,7 @@ function notices() {
   const refresh = () => showEach(list, desk.notices.toReversed(), row);
   const writing = form(send,
     choice("To", "village", [["", "Everyone"], ...desk.villages.map((village) => [village, village])]),
-    field("Notice", { name: "body", rows: 3 }, "Up to 110 letters. A handset that is off gets it if it is back within a week."),
+    withCounter(110, field("Notice", { name: "body", rows: 3 }, "Up to 110 plain letters. A handset that is off gets it if it is back within a week.")),
     h("button", {}, "Broadcast"));
   return { title: "Notices", body: [writing, list], refresh };
 }

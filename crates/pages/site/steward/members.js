@@ -8,6 +8,8 @@ import { link } from "../shared/shell.js";
 import { SLIP, amend, desk, radioWarning } from "./desk.js";
 
 const LISTED_MAX = 50;
+/** A limit of more than so many times the highest is queried once. */
+const UNUSUAL_TIMES = 10;
 
 async function previewSheet(file) {
   const send = (accept) => post(withQuery("/v1/steward/import", { accept }), file);
@@ -43,10 +45,19 @@ function aboutFreezing(freeze) {
 }
 
 export async function member({ name }) {
-  const found = (await get("/v1/steward/members")).find(({ member }) => member === name);
+  const all = await get("/v1/steward/members");
+  const found = all.find(({ member }) => member === name);
   if (!found) throw new Error("no member has that name: go back and pick one");
   const { limit, frozen } = found;
-  const limiting = form((typed) => amend("limit", { member: name, limit: readMoney(typed.limit, "limit") }),
+  const highest = all.reduce((most, other) => Math.max(most, other.limit), 0);
+  let queried;
+  function setLimit(typed) {
+    const wanted = readMoney(typed.limit, "limit");
+    if (wanted === queried || wanted <= UNUSUAL_TIMES * highest) return amend("limit", { member: name, limit: wanted });
+    queried = wanted;
+    throw new Error(`limit: ${money(wanted)} is far above any limit so far: if you mean it, press “Set limit” again`);
+  }
+  const limiting = form(setLimit,
     field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) }, "A lower limit stops new spending beyond it. It takes nothing back."),
     h("button", {}, "Set limit"));
   const standing = h("div");

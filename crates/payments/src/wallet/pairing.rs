@@ -38,6 +38,8 @@ pub struct Sale {
     pub cancelled_at: Option<Time>,
     /// The date by radio at which it was opened, if a relay had given that.
     pub opened_on: Option<Time>,
+    /// The name of the phone that rang it up.
+    pub server: Option<String>,
 }
 
 /// The time since a till's start, in which its clock has only run forward.
@@ -132,6 +134,7 @@ impl Paid {
     }
 }
 
+#[derive(Clone)]
 pub struct Unpaid {
     pub sale: Sale,
     /// Who has signed an order for it, which has no certificate yet and may never have one.
@@ -147,6 +150,12 @@ pub struct Till {
 }
 
 impl Till {
+    pub fn servers(&self) -> impl Iterator<Item = (SaleNumber, &String)> {
+        let paid = self.paid.iter().filter_map(|paid| paid.sale.as_ref());
+        let sales = paid.chain(self.unpaid.iter().map(|unpaid| &unpaid.sale));
+        sales.filter_map(|sale| Some((sale.number, sale.server.as_ref()?)))
+    }
+
     /// `sales` are those on the wallet's disk.
     pub fn of(wallet: &Wallet, seller: MemberId, mut sales: Vec<Sale>, charter: &Charter) -> Self {
         sales.retain(|sale| sale.seller == seller);

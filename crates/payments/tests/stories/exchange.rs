@@ -492,6 +492,7 @@ impl Exchange {
             opening,
             opened_at: self.now,
             opened_on: None,
+            server: None,
             cancelled_at: None,
         };
         let charter = self.charter.clone();

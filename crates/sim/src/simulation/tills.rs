@@ -60,6 +60,7 @@ impl<W: Watcher> Simulation<'_, W> {
             opened_at,
             cancelled_at,
             opened_on: None,
+            server: None,
         };
         let mut writes = Writes::default();
         SALES.put(&mut writes, &id, &sale);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use harrow_charter::Charter;
-use harrow_node::pairing::{Paid, Unpaid};
+use harrow_node::pairing::{self, Paid, Unpaid};
 use harrow_node::{Handset, Refunds, SaleNumber};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,8 @@ pub struct Sale {
     pub payments: Vec<SalePayment>,
     /// It was cancelled or had lapsed, whether or not it has been paid since.
     pub was_cancelled: bool,
+    /// The name of the phone that rang the sale up.
+    pub server: Option<String>,
     /// Who paid, or else who was asked.
     pub customer: Option<String>,
     pub note: String,
@@ -135,16 +137,22 @@ fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
 pub struct SaleForms<'a> {
     charter: &'a Charter,
     by_sale: BTreeMap<SaleNumber, Vec<&'a Paid>>,
+    servers: BTreeMap<SaleNumber, &'a String>,
     refunds: Refunds,
 }
 
 impl<'a> SaleForms<'a> {
-    pub fn new(charter: &'a Charter, paid: &'a [Paid], handset: &Handset) -> Self {
+    pub fn new(charter: &'a Charter, till: &'a pairing::Till, handset: &Handset) -> Self {
         let mut by_sale = BTreeMap::<_, Vec<_>>::new();
-        for (number, paid) in paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))) {
+        for (number, paid) in till.paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))) {
             by_sale.entry(number).or_default().push(paid);
         }
-        Self { charter, by_sale, refunds: Refunds::among(handset.payments()) }
+        let servers = till.servers().collect();
+        Self { charter, by_sale, servers, refunds: Refunds::among(handset.payments()) }
+    }
+
+    pub fn server_of(&self, paid: &Paid) -> Option<&'a String> {
+        self.servers.get(&paid.for_sale?).copied()
     }
 
     fn payments_for(&self, sale: SaleNumber) -> Vec<SalePayment> {
@@ -166,6 +174,7 @@ impl<'a> SaleForms<'a> {
             for_sale: None,
             payments: self.payments_for(sale.number),
             was_cancelled: !sale.is_open(),
+            server: sale.server.clone(),
             customer: sale.customer.map(|customer| name(self.charter, customer)),
             note: sale.note.clone(),
             at_s: sale.opened_at.as_secs_f64(),
@@ -189,6 +198,7 @@ impl<'a> SaleForms<'a> {
             for_sale: paid.for_sale.map(|number| number.0),
             payments: paid.for_sale.map(|number| self.payments_for(number)).unwrap_or_default(),
             was_cancelled: sale.is_some_and(|sale| !sale.is_open()),
+            server: self.server_of(paid).cloned(),
             customer: Some(name(self.charter, taking.payer)),
             note: paid.note(),
             at_s: taking.received_at.as_secs_f64(),
@@ -203,6 +213,14 @@ impl<'a> SaleForms<'a> {
     }
 }
 
+/// What has come for the sales that one phone rang up. `None` has all the rest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerTotal {
+    pub server: Option<String>,
+    pub count: usize,
+    pub total: i128,
+}
+
 /// The day's trade. Both lists are newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Till {
@@ -213,6 +231,7 @@ pub struct Till {
     pub count: usize,
     pub total: i128,
     pub refunded: i128,
+    pub by_server: Vec<ServerTotal>,
     /// The handset may have no record of some of the day's takings or refunds.
     pub may_be_incomplete: bool,
     /// How many payments have come that are neither counted nor listed: refunds to the member, and their own.
@@ -243,6 +262,9 @@ pub struct Receipt {
     pub made_s: Option<f64>,
     /// It is itself a refund, of the member's own payment at this number.
     pub refund_of: Option<u32>,
+    /// The certificate does not cover it.
+    #[serde(default)]
+    pub note: String,
     #[serde(flatten)]
     pub refunding: Refunding,
 }
@@ -257,6 +279,7 @@ impl Receipt {
             may_be_refunded: refunding.refundable > 0 && handset.may_have_refunded(&paid.taking),
             made_s: made_s(handset, &paid),
             refund_of: paid.refund_of,
+            note: paid.note(),
             refunding,
             taking: Taking::new(charter, paid.taking),
         }
