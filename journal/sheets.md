@@ -24,8 +24,27 @@ in one village can share a name.
 
 `A,Foot,1,500` under exactly the four headings `name,village,limit,household` is a well-formed row, and is read as a limit of 1 in household `500`.
 One village's sheet with only positive balances, under a heading that lacks the word, is taken: the page names the column as unused.
-Of 64 other ways to save one sheet, 29 gave the same members and 35 were refused with a message. None was misread.
-Currency signs, thousands separators, total rows, `.xlsx` and Windows-1252 are refused, and not yet read.
+
+## Opening balances
+
+By hand, 150 opening payments took 35 to 71 minutes to sign, and those to members with no handset stayed pending.
+
+| option | verdict |
+|---|---|
+| Payments from a founding account | A debt cannot be paid in by anyone but its debtor, and a vacancy has no key |
+| A first closing, signed at the founding | It needs the relays' keys, which the steward may never see |
+| **A table in the charter** | Chosen. It costs no airtime, and enters the ledger in four sums: a witness's room, a payer's credit, an audit and a leaver's position |
+
+A late joiner's balance sits in a vacancy that is kept under their name. The name is in the charter and not on the desk, so that it outlives a lost desk or a handover.
+The price is that every member can read the opening balances. They can already read all limits, and overhear all payments.
+
+`1,500` is read as a thousand and a half except in a file parted by semicolons, where commas are decimal. `1.500` is refused: sums have two decimals, but a sheet may show three.
+The encoding is the guess of `chardetng`. A guess can be wrong on a short file, so the preview names it.
+
+## Admitting hundreds
+
+An admission is about 330 bytes, and a desk on a faint link passes one on in about nine minutes. No batching helps much, since nearly all of that is keys and their proof.
+So a sheet is signed at once, and the charter is carried to the relays as a file.
 
 ## The pages' lists of texts
 
