@@ -12,7 +12,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("Texts", "text inbox sent archive delete-texts directory refresh notices"),
     ("Keeping a stall", "sell code cancel-sale till refund receipt verify"),
     ("Your handset", "open pair phones unpair pin backup recover"),
-    ("Running a node", "keys relay handset link-test"),
+    ("Running a node", "keys relay handset status link-test"),
     ("For the steward", "found plan wards steward audit public-keys sign-release"),
     ("Trying it out", "demo"),
     ("Simulating and testing", "draw scale join sim bench swarm cluster air"),

@@ -6,6 +6,7 @@ mod member;
 mod node;
 mod output;
 mod saving;
+mod status;
 mod steward;
 #[cfg(all(test, feature = "trials"))]
 mod suggestions;
@@ -40,6 +41,7 @@ enum Command {
     #[command(hide = true)]
     AccessPoint(node::Args),
     LinkTest(link_test::Args),
+    Status(status::Args),
     Audit(audit::Args),
     Plan(plan::Args),
     Wards(wards::Args),
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
         Command::Handset(args) => node::handset(args),
         Command::AccessPoint(args) => node::access_point(args),
         Command::LinkTest(args) => link_test::run(args),
+        Command::Status(args) => status::run(args),
         Command::Audit(args) => audit::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Wards(args) => wards::run(args),

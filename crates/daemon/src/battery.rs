@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use harrow_node::Relay;
+use harrow_node::{Gauge, Relay};
 
 use crate::driver::Handle;
 
@@ -12,12 +12,21 @@ const SUPPLIES: &str = "/sys/class/power_supply";
 /// A charge controller that Linux does not know can keep this file in the relay's folder up to date.
 const OWN_GAUGE: &str = "battery-percent";
 const READ_GAP: Duration = Duration::from_secs(60);
+/// If that file is older, whatever wrote it has stopped.
+const READING_AGE_MAX: Duration = Duration::from_secs(3600);
 
-/// `None` if there is no gauge, or if it gives no percentage.
-fn percent(folder: &Path) -> Option<u8> {
-    let supplies = fs::read_dir(SUPPLIES).into_iter().flatten().flatten();
-    let gauges = [folder.join(OWN_GAUGE)].into_iter().chain(supplies.map(|it| it.path().join("capacity")));
-    gauges.filter_map(|gauge| fs::read_to_string(gauge).ok()?.trim().parse().ok()).find(|&read| read <= 100)
+fn read(folder: &Path) -> Gauge {
+    let percent =
+        |path: &Path| fs::read_to_string(path).ok()?.trim().parse().ok().filter(|&read| read <= 100);
+    let own = folder.join(OWN_GAUGE);
+    let age = fs::metadata(&own)
+        .and_then(|it| it.modified())
+        .map(|at| at.elapsed().unwrap_or_else(|it| it.duration()));
+    let own = age.as_ref().is_ok_and(|&age| age <= READING_AGE_MAX).then_some(own);
+    let supplies =
+        fs::read_dir(SUPPLIES).into_iter().flatten().flatten().map(|it| it.path().join("capacity"));
+    let found = own.into_iter().chain(supplies).find_map(|gauge| percent(&gauge));
+    found.map_or(if age.is_ok() { Gauge::Stale } else { Gauge::Missing }, Gauge::Percent)
 }
 
 /// Tells the relay its charge every minute, for its reports to the steward.
@@ -25,7 +34,7 @@ pub(crate) fn watch(folder: PathBuf, relay: Handle<Relay>) -> std::io::Result<()
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     std::thread::spawn(move || {
         loop {
-            let charge = percent(&folder);
+            let charge = read(&folder);
             // A relay whose disk has failed refuses, and is told next time.
             let _ = runtime.block_on(relay.ask(move |turn| turn.node.set_battery(charge)));
             std::thread::sleep(READ_GAP);

@@ -12,6 +12,7 @@ use crate::Folder;
 use crate::api::SESSION_HEADER;
 use crate::api::account::Account;
 use crate::api::forms::{Balance, Feed, Incoming, NewPayment, NewText, Outgoing, Payment, Refusal, Status};
+use crate::api::relay::Health;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -35,6 +36,12 @@ impl Client {
 
     pub async fn status(&self) -> Result<Status, ClientError> {
         self.get("/v1/status").await
+    }
+
+    pub async fn relay_health(&self) -> Result<Health, ClientError> {
+        let visit = self.visit();
+        let answer = visit.exchange(Method::GET, "/v1/health", Vec::new()).await;
+        visit.read(&visit.judge(answer, || visit.not_running("relay"))?)
     }
 
     pub async fn balances(&self) -> Result<Vec<Balance>, ClientError> {
@@ -128,19 +135,30 @@ impl Visit {
             Ok(settings) if settings.handset.is_none() => {
                 format!("{place} is not a handset's folder: name one that is")
             }
-            Ok(_) => {
-                format!(
-                    "the handset is not running: start the service harrow-handset, or run `harrow handset {place}`"
-                )
-            }
+            Ok(_) => return self.not_running("handset"),
         })
     }
 
+    fn not_running(&self, kind: &str) -> ClientError {
+        let place = self.folder.quoted();
+        ClientError::Unreachable(format!(
+            "the {kind} is not running: start the service harrow-{kind}, or run `harrow {kind} {place}`"
+        ))
+    }
+
     async fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes, ClientError> {
-        match self.exchange(method, path, body).await {
+        self.judge(self.exchange(method, path, body).await, || self.unreachable())
+    }
+
+    fn judge(
+        &self,
+        answer: Option<(u16, Bytes)>,
+        if_silent: impl Fn() -> ClientError,
+    ) -> Result<Bytes, ClientError> {
+        match answer {
             Some((200, bytes)) => Ok(bytes),
             // With 401, it is some other node that has the port now.
-            None | Some((401, _)) => Err(self.unreachable()),
+            None | Some((401, _)) => Err(if_silent()),
             Some((status, bytes)) => {
                 Err(ClientError::Refused { status, sentence: self.read::<Refusal>(&bytes)?.error })
             }

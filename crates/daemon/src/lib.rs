@@ -31,6 +31,7 @@ pub mod settings;
 pub mod statement;
 mod store;
 pub mod timekeeper;
+pub mod traffic;
 pub mod trouble_log;
 pub mod welcome;
 pub mod wifi;

@@ -7,14 +7,15 @@ use alloc::vec::Vec;
 use core::fmt;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::Charter;
+use harrow_charter::{Charter, RelayId, SiteId};
 
 use crate::Mesh;
 use crate::airtime::Scarcity;
+use crate::hop::Core;
 use crate::wire::{Speaker, VERSION};
 
 /// Three beacons have been missed.
-const NO_TIME_AFTER: Duration = Duration::from_secs(1500);
+const SILENCE_MAX: Duration = Duration::from_secs(1500);
 /// A clock that is out by less than this is not worth a visit.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(120);
 /// A node of another version is reported for this long after it was last heard.
@@ -31,6 +32,19 @@ pub enum Trouble {
         name: String,
     },
     OutOfAirtime,
+    /// A relay hears no other relay.
+    Deaf,
+    /// A relay hears a neighbour that does not hear it.
+    Unheard,
+    /// The radio turns down every frame.
+    Mute {
+        reason: String,
+    },
+    BatteryLow {
+        percent: u8,
+    },
+    /// The battery's gauge has stopped giving readings.
+    GaugeStale,
     /// A relay or a handset in earshot speaks another version of the protocol. Any member could claim that.
     OtherVersion {
         is_newer: bool,
@@ -55,6 +69,21 @@ pub enum Trouble {
 }
 
 impl Trouble {
+    /// Adds this fault of the node's own radio to a list, in place of what it would blame on its neighbours.
+    pub fn explain(self, troubles: &mut Vec<Self>) {
+        troubles.retain(|it| !matches!(it, Self::NeighbourDown { .. } | Self::Unheard));
+        troubles.insert(0, self);
+    }
+
+    /// Whether the cure is at this node, and not at another.
+    pub fn is_own(&self) -> bool {
+        match *self {
+            Self::NeighbourDown { .. } => false,
+            Self::OtherVersion { is_newer, is_relay, .. } => is_newer && is_relay,
+            _ => true,
+        }
+    }
+
     /// What stays the same while a trouble lasts.
     pub fn subject(&self) -> String {
         match self {
@@ -62,6 +91,11 @@ impl Trouble {
             Self::ClockWrong { .. } => "clock".into(),
             Self::NeighbourDown { name } => ["relay ", name].concat(),
             Self::OutOfAirtime => "airtime".into(),
+            Self::Deaf => "receiver".into(),
+            Self::Unheard => "transmitter".into(),
+            Self::Mute { .. } => "radio".into(),
+            Self::BatteryLow { .. } => "battery".into(),
+            Self::GaugeStale => "gauge".into(),
             Self::OtherVersion { is_newer, is_relay, .. } => {
                 format!(
                     "{} {}",
@@ -124,6 +158,28 @@ impl fmt::Display for Trouble {
                     "{who} {name} runs {age} version of Harrow, so the two cannot talk. Upgrade {which} one."
                 )
             }
+            Self::Deaf => write!(
+                out,
+                "This relay has heard no other for 25 minutes or more. Unless they are all off, it is deaf: \
+                 check its aerial and cable, and the forwarder's channels and `lorawan_public`."
+            ),
+            Self::Unheard => write!(
+                out,
+                "This relay seems to be mute: a neighbour keeps calling it, and hears none of its answers. \
+                 Check its transmitter and its power setting."
+            ),
+            Self::Mute { reason } => write!(
+                out,
+                "This device is mute: its radio refuses every frame ({reason}). Restart the radio, and check its settings."
+            ),
+            Self::BatteryLow { percent } => {
+                write!(out, "This relay's battery is at {percent}%. Check its panel.")
+            }
+            Self::GaugeStale => write!(
+                out,
+                "This relay's battery gauge is stale: the file `battery-percent` is over an hour old, or holds no \
+                 percentage. Check the script that writes it, or remove the file."
+            ),
             Self::OutOfAirtime => {
                 write!(out, "This relay's airtime is spent, and payments are waiting for it.")
             }
@@ -140,28 +196,65 @@ impl OtherVersions {
         self.0.insert((version > VERSION, matches!(speaker, Speaker::Relay { .. })), (speaker, now));
     }
 
-    fn troubles(&self, now: Time, charter: &Charter) -> impl Iterator<Item = Trouble> {
+    fn recent(&self, now: Time) -> impl Iterator<Item = (SiteId, bool, bool)> {
         let recent = self.0.iter().filter(move |(_, (_, at))| now.since(*at) < OTHER_VERSION_MEMORY);
-        recent.map(|(&(is_newer, is_relay), (speaker, _))| Trouble::OtherVersion {
+        recent.map(|(&(is_newer, is_relay), (speaker, _))| (speaker.site(), is_relay, is_newer))
+    }
+
+    fn troubles(&self, now: Time, charter: &Charter) -> impl Iterator<Item = Trouble> {
+        self.recent(now).map(|(site, is_relay, is_newer)| Trouble::OtherVersion {
             is_newer,
             is_relay,
-            name: charter.survey.site(speaker.site()).name.clone(),
+            name: charter.survey.site(site).name.clone(),
         })
     }
 }
 
+/// What a relay has heard of another since its start.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Contact {
+    pub heard_at: Time,
+    pub frames: u64,
+    /// The mean of about the last eight frames.
+    pub snr_db: f32,
+}
+
+pub type Contacts = BTreeMap<RelayId, Contact>;
+
+impl Core {
+    pub(crate) fn note_contact(&mut self, now: Time, relay: RelayId, snr_db: f32) {
+        let contact = self.contacts.entry(relay).or_insert(Contact { heard_at: now, frames: 0, snr_db });
+        (contact.heard_at, contact.frames) = (now, contact.frames + 1);
+        contact.snr_db += (snr_db - contact.snr_db) / contact.frames.min(8) as f32;
+    }
+}
+
 impl Mesh {
+    /// Relays only.
+    pub fn contacts(&self) -> &Contacts {
+        &self.core().contacts
+    }
+
+    /// Where nodes of other versions were lately heard, each with whether it is a relay and whether it is newer.
+    pub fn other_versions(&self, now: Time) -> impl Iterator<Item = (SiteId, bool, bool)> {
+        self.core().other_versions.recent(now)
+    }
+
     pub fn troubles(&self, now: Time) -> Vec<Trouble> {
         let (core, is_relay) = (self.core(), matches!(self.0, crate::Kind::Relay(_)));
         let ahead_s = now.as_secs() as i64 - self.date(now).as_secs() as i64;
         let is_spent =
             is_relay && core.shares.scarcity(now, Duration::ZERO).level() > Scarcity::BACKLOG_LONG + 2;
+        let heard_at = core.contacts.values().map(|it| it.heard_at).max().unwrap_or(core.clock.started_at);
+        let is_deaf =
+            is_relay && now.since(heard_at) > SILENCE_MAX && self.other_versions(now).next().is_none();
         let checks = [
-            (now.since(core.clock.started_at) > NO_TIME_AFTER && !self.has_time(), Trouble::NoTime),
+            (now.since(core.clock.started_at) > SILENCE_MAX && !self.has_time(), Trouble::NoTime),
+            (is_deaf, Trouble::Deaf),
             (ahead_s.unsigned_abs() >= CLOCK_ERROR_MAX.as_secs(), Trouble::ClockWrong { ahead_s }),
             (is_spent && core.shares.spent(now) > 0.5, Trouble::OutOfAirtime),
         ];
-        let gone = core.neighbours.outages.gone(now).filter(|_| is_relay);
+        let gone = core.neighbours.outages.gone(now).filter(|_| is_relay && !is_deaf);
         let down = gone.map(|relay| Trouble::NeighbourDown {
             name: core.atlas.charter().survey.site(relay.into()).name.clone(),
         });

@@ -28,7 +28,7 @@ use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
-pub use health::Trouble;
+pub use health::{Contact, Trouble};
 pub use wire::Preopened;
 
 use crate::handset::Handset;

@@ -6,6 +6,8 @@ mod bypass;
 mod curbs;
 #[path = "steward/fetching.rs"]
 mod fetching;
+#[path = "steward/health.rs"]
+mod health;
 #[path = "steward/reach.rs"]
 mod reach;
 #[path = "steward/repair.rs"]

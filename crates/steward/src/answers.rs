@@ -17,7 +17,7 @@ use crate::message::{
     Answer, LogHead, Message, Page, Promise, Question, Report, SERIAL_COUNT_BITS, Summary, short,
 };
 use crate::pace::if_idle;
-use crate::vitals::Vitals;
+use crate::vitals::{Symptoms, Vitals};
 
 const RESERVED: Table<(), LogHead> = Table::new(0x76);
 const PROMISED: Table<(), Ballot> = Table::new(0x78);
@@ -92,7 +92,7 @@ impl Answerer {
         serial: u64,
         question: &Question,
         witnesses: &[Witness],
-        load: Load,
+        condition: (Load, impl FnOnce() -> Symptoms),
     ) -> Option<Charter> {
         let (known, session) = (self.head(turn.charter), serial >> SERIAL_COUNT_BITS);
         let promise = match *question {
@@ -116,7 +116,7 @@ impl Answerer {
             _ => None,
         };
         let (Some(steward), Some(answer)) =
-            (turn.charter.steward(), self.look_up(turn, question, promise, witnesses, load))
+            (turn.charter.steward(), self.look_up(turn, question, promise, witnesses, condition))
         else {
             return curbed;
         };
@@ -152,7 +152,7 @@ impl Answerer {
         question: &Question,
         promise: Option<Promise>,
         witnesses: &[Witness],
-        load: Load,
+        (load, symptoms): (Load, impl FnOnce() -> Symptoms),
     ) -> Option<Answer> {
         let charter = turn.charter;
         let witness_of = |ward| witnesses.iter().map(Witness::core).find(|witness| witness.ward() == ward);
@@ -166,6 +166,7 @@ impl Answerer {
                     promise,
                     vitals,
                     coverage,
+                    symptoms(),
                 )
             }
             Question::Books { ward, from, until, ref held } => {

@@ -20,6 +20,8 @@ use crate::message::{Message, Pull};
 use crate::pace::{Bucket, is_idle};
 use crate::repair::RelayRepair;
 use crate::tree::{Tree, stand_ins};
+use crate::vitals::Symptoms;
+use crate::watchdog::Watchdog;
 use crate::{Head, Notice};
 
 /// A neighbour that has been called this often is taken to be down, and those beyond it are called too.
@@ -64,6 +66,7 @@ pub enum Audience {
 pub struct Crier {
     id: RelayId,
     answerer: Answerer,
+    watchdog: Watchdog,
     tree: Tree,
     gossip: Gossip,
     board: Board,
@@ -99,6 +102,7 @@ impl Crier {
         let mut crier = Self {
             id,
             answerer: Answerer::new(secret.clone(), disk)?,
+            watchdog: Watchdog::new(turn, id, secret.clone(), disk)?,
             tree: Tree::new(turn.charter),
             gossip: Gossip::load(turn, disk)?.on_relay(id, secret),
             board: Board::load(turn, disk)?,
@@ -184,12 +188,17 @@ impl Crier {
             Message::StandIn { notice, keeper } => self.stand_in(turn, from, notice, keeper),
             Message::Question { serial, question, tag } => {
                 if self.answerer.admits(turn.charter, serial, &question, tag) {
-                    return self.answerer.answer(turn, serial, &question, witnesses, load);
+                    let condition = (load, || self.watchdog.report());
+                    return self.answerer.answer(turn, serial, &question, witnesses, condition);
                 }
             }
             Message::Pull(pull) => self.hear_pull(turn, from, &pull),
             Message::Cried(notice) if notice.village.is_none() => _ = self.keep(turn, &notice),
+            Message::Ping { is_repeat } => self.watchdog.hear_ping(turn, relay_at(from)?, is_repeat),
+            Message::Pong => self.watchdog.hear_pong(turn.now, relay_at(from)?),
+            Message::AlarmHeard { tag } => self.watchdog.hear_acknowledgement(turn, tag),
             Message::Cried(_)
+            | Message::Alarm { .. }
             | Message::UnsureEdition { .. }
             | Message::VillageNotices(_)
             | Message::Level { .. }
@@ -198,6 +207,26 @@ impl Crier {
             | Message::Answer { .. } => {}
         }
         None
+    }
+
+    /// When [`Self::check_health`] is next to be called.
+    pub fn health_due(&self) -> Time {
+        self.watchdog.due()
+    }
+
+    /// `own` is what the relay has found by itself, and `overheard` says when it last heard a relay.
+    pub fn check_health(
+        &mut self,
+        turn: &mut Turn,
+        own: Symptoms,
+        overheard: impl Fn(RelayId) -> Option<Time>,
+    ) {
+        self.watchdog.check(turn, &self.tree, own, overheard);
+    }
+
+    /// Whether a neighbour hears none of this relay's answers.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.watchdog.is_unheard(now)
     }
 
     /// What this relay is to advertise.
@@ -392,6 +421,11 @@ impl Crier {
             .chain(self.gossip.due())
             .chain(self.repair.due())
             .chain(self.woken_by)
+            .chain([self.health_due()])
             .min()
     }
+}
+
+fn relay_at(address: Address) -> Option<RelayId> {
+    if let Address::Relay(relay) = address { Some(relay) } else { None }
 }

@@ -5,6 +5,7 @@
 //! - A [`Crier`] on each relay passes them on, says them once to its handsets, and answers the desk.
 //! - A [`Reader`] on each handset keeps notices, and fetches amendments when it has reason to.
 //! - Relays advertise the [`Head`] of the log, and whoever is behind pulls the rest (`repair/`).
+//! - Relays watch their neighbours, and tell the desk of any that falls silent (`watchdog.rs`).
 //!
 //! Where the charter names no steward, none of them ever says anything.
 #![no_std]
@@ -22,10 +23,12 @@ mod head;
 pub mod message;
 mod notice;
 mod pace;
+mod parameters;
 mod reader;
 mod repair;
 mod tree;
 pub mod vitals;
+mod watchdog;
 
 pub use answers::Load;
 pub use board::keep_genuine_notices;

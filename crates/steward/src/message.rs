@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Notice;
 pub use crate::curbs::{Coverage, CurbPage};
 use crate::notice::ShortId;
-use crate::vitals::Vitals;
+use crate::vitals::{Symptoms, Vitals};
 
 /// The low bits of a serial count the desk's questions. The rest are drawn at its start, and name its session.
 pub(crate) const SERIAL_COUNT_BITS: u32 = 24;
@@ -85,6 +85,35 @@ pub enum Message {
     Level {
         edition: u32,
     },
+    /// A relay to a neighbour that it has not overheard for long.
+    Ping {
+        is_repeat: bool,
+    },
+    Pong,
+    /// A relay to the desk, unasked.
+    Alarm {
+        alarm: Alarm,
+        tag: u32,
+    },
+    AlarmHeard {
+        tag: u32,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm {
+    pub date_s: u64,
+    pub symptoms: Symptoms,
+}
+
+impl Alarm {
+    pub(crate) fn tag(&self, secret: &Secret, other: &PublicKey) -> u32 {
+        tag(secret, other, "alarm", self.date_s, &self.symptoms)
+    }
+
+    pub(crate) fn acknowledgement(&self, secret: &Secret, other: &PublicKey) -> u32 {
+        tag(secret, other, "alarm heard", self.date_s, &self.symptoms)
+    }
 }
 
 /// Asks a relay for what its head has shown to be missing.
@@ -145,7 +174,7 @@ impl Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// With the furthest that it knows the log to reach, by its own amendments or by a reservation.
-    Report(Report, LogHead, Option<Promise>, Vitals, Coverage),
+    Report(Report, LogHead, Option<Promise>, Vitals, Coverage, Symptoms),
     Books(Page),
     Totals {
         ward: WardId,

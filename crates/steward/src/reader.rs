@@ -51,7 +51,9 @@ pub struct Reader {
     /// No relay has said since the start that it holds no more. Peers that knew this handset before will not tell it.
     may_be_behind: bool,
     /// When it last heard a head, or started.
-    head_heard_at: Time,
+    pub(crate) head_heard_at: Time,
+    /// Since when it has gone no longer than [`HEAD_MEMORY`] without.
+    in_touch_since: Time,
     check: Check,
     /// Those that were called for the check's sake.
     asked_seats: BTreeSet<RelayId>,
@@ -87,6 +89,7 @@ impl Reader {
             is_leisurely: false,
             may_be_behind: start == Start::Restart,
             head_heard_at: turn.now,
+            in_touch_since: turn.now,
             check: Check::new(start),
             asked_seats: BTreeSet::new(),
             repair: HandsetRepair::new(turn, home_of(member, turn.charter)),
@@ -191,6 +194,10 @@ impl Reader {
             | Message::StandIn { .. }
             | Message::StoodIn { .. }
             | Message::Question { .. }
+            | Message::Ping { .. }
+            | Message::Pong
+            | Message::Alarm { .. }
+            | Message::AlarmHeard { .. }
             | Message::Answer { .. } => None,
         }?;
         self.doubts = Doubts::default();
@@ -207,6 +214,7 @@ impl Reader {
 
     pub fn hear_head(&mut self, turn: &mut Turn, relay: RelayId, head: Head, said_at: Time) {
         let own = self.gossip.edition(turn.charter);
+        self.in_touch_since = self.in_touch_since(turn.now).unwrap_or(turn.now);
         self.head_heard_at = turn.now;
         let is_in_touch = head.is_in_touch && !turn.charter.relay(relay).is_vacant();
         self.check.hear_head(own, relay, head.edition.beside(own), is_in_touch, said_at);
@@ -261,9 +269,14 @@ impl Reader {
         }
     }
 
+    /// Since when it has heard relays without a long break. `None` during one.
+    pub fn in_touch_since(&self, now: Time) -> Option<Time> {
+        (now.since(self.head_heard_at) <= HEAD_MEMORY).then_some(self.in_touch_since)
+    }
+
     /// A handset that has been out of touch may have missed a move, and would go on reading the retired key's texts.
     pub fn hear_text(&mut self, turn: &mut Turn) {
-        if turn.now.since(self.head_heard_at) > HEAD_MEMORY {
+        if self.in_touch_since(turn.now).is_none() {
             self.wonder(turn);
         }
     }

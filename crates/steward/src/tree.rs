@@ -54,6 +54,12 @@ impl Tree {
         self.neighbours(relay).iter().copied().filter(move |&next| !leads_back(next))
     }
 
+    /// Every relay whose way to `root` passes through `relay`.
+    pub fn subtree(&self, relay: RelayId, root: RelayId) -> Vec<RelayId> {
+        let branch = |next| [next].into_iter().chain(self.subtree(next, relay));
+        self.beyond(relay, Some(root)).flat_map(branch).collect()
+    }
+
     fn reaches(&self, from: RelayId, not_by: RelayId, goal: RelayId) -> bool {
         from == goal
             || self.neighbours(from).iter().any(|&next| next != not_by && self.reaches(next, from, goal))

@@ -1,6 +1,10 @@
 //! The state of a relay's machine, which comes with each of its reports. No rule rests on it.
 
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
 use harrow_base::Time;
+use harrow_charter::{RelayId, SiteId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +21,31 @@ impl Vitals {
     pub(crate) fn own(now: Time, battery_percent: Option<u8>) -> Self {
         Self { battery_percent, clock_s: now.as_secs(), version: own_version() }
     }
+}
+
+/// What a relay finds wrong with itself and around it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Symptoms {
+    pub faults: BTreeSet<Fault>,
+    /// The neighbours that it watches, and that neither speak nor answer.
+    pub silent: BTreeSet<RelayId>,
+    pub other_versions: Vec<OtherVersion>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fault {
+    Deaf,
+    NotVoting,
+    BatteryLow,
+    GaugeStale,
+}
+
+/// A node in earshot that speaks another version of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OtherVersion {
+    pub site: SiteId,
+    pub is_relay: bool,
+    pub is_newer: bool,
 }
 
 pub fn own_version() -> [u16; 3] {

@@ -13,11 +13,12 @@ mod wording;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_charter::Charter;
 use harrow_daemon::api::steward::forms::{
     Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
 };
+use harrow_daemon::api::steward::readiness::{Readiness, Verdict};
 use harrow_daemon::{ClientError, FileError, Visit, money};
 use harrow_sheet::Import;
 use serde_json::json;
@@ -120,7 +121,9 @@ enum Command {
     Log(Handset),
     /// List the members, with their limits
     Members(Handset),
-    /// List what each relay last reported
+    /// Say whether the valley is ready for a market, or list the roofs to visit. It fails unless it is ready
+    Ready(Handset),
+    /// List how each relay is, and what it last reported
     Relays {
         /// Ask them all afresh. The answers take a few minutes
         #[arg(long)]
@@ -182,6 +185,7 @@ async fn work(command: Command) -> Result<()> {
         Command::Proceed(desk) => desk.post("/v1/steward/proceed", &(), wording::overview).await,
         Command::Log(desk) => desk.get("/v1/steward", wording::overview).await,
         Command::Members(desk) => desk.list("/v1/steward/members", wording::member).await,
+        Command::Ready(desk) => ready(&desk).await,
         Command::Relays { ask: false, desk } => desk.list("/v1/steward/relays", wording::relay).await,
         Command::Relays { ask: true, desk } => {
             desk.post("/v1/steward/relays", &(), |relays: &Vec<Relay>| lines(relays, wording::relay)).await
@@ -193,6 +197,16 @@ async fn work(command: Command) -> Result<()> {
             save(&file, &todays, "a charter of this exchange", |old| exchange(old) == exchange(&todays))?;
             desk.report(&json!({ "file": file }), |_| format!("saved {}", file.display()))
         }
+    }
+}
+
+async fn ready(desk: &Handset) -> Result<()> {
+    let readiness: Readiness = desk.visit(async |visit| visit.get("/v1/steward/readiness").await).await?;
+    desk.print(&readiness, wording::readiness)?;
+    match readiness.verdict {
+        Verdict::Ready => Ok(()),
+        Verdict::NotReady => bail!("the valley is not ready"),
+        Verdict::Unknown => bail!("run `harrow steward relays --ask`, and this again in a few minutes"),
     }
 }
 

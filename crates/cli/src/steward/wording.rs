@@ -3,6 +3,7 @@
 use harrow_daemon::api::steward::forms::{
     Audit, Entry, Leaving, Member, Overview, Relay, Report, Vitals, Witness,
 };
+use harrow_daemon::api::steward::readiness::{Readiness, Tone, Visit};
 use harrow_daemon::money;
 use harrow_sheet::Import;
 
@@ -58,7 +59,7 @@ pub fn member(Member { member, village, limit, frozen, in_force, left, leaving }
     )
 }
 
-pub fn relay(Relay { relay, village, awaited, report, vitals, .. }: &Relay) -> String {
+pub fn relay(Relay { relay, village, health, awaited, report, vitals, .. }: &Relay) -> String {
     let said = report.as_ref().map_or("no report yet".into(), |report| {
         let Report { heard_s, airtime_left_percent, queued, awake, behind, differs } = *report;
         let troubles = [(!awake, ", catching up"), (behind > 0, ", lacks amendments"), (differs, ", HOLDS OTHER AMENDMENTS")];
@@ -71,7 +72,20 @@ pub fn relay(Relay { relay, village, awaited, report, vitals, .. }: &Relay) -> S
         )
     });
     let said = said + &vitals.as_ref().map_or(String::new(), machine);
-    format!("{relay}, {village}: {said}{}", if *awaited { " (asked, and no answer yet)" } else { "" })
+    let state =
+        if health.tone == Tone::Bad { health.words.to_uppercase() } else { health.words.to_lowercase() };
+    format!(
+        "{relay}, {village}: {state}; {said}{}",
+        if *awaited { " (asked, and no answer yet)" } else { "" }
+    )
+}
+
+pub fn readiness(Readiness { summary, visits, notes, .. }: &Readiness) -> String {
+    let visit = |Visit { relay, village, witness, reasons }: &Visit| {
+        format!("  {relay}, {village}{}. {}", if *witness { ", a witness" } else { "" }, reasons.join(" "))
+    };
+    let all = [summary.clone()].into_iter().chain(visits.iter().map(visit)).chain(notes.iter().cloned());
+    lines(&Vec::from_iter(all), String::clone)
 }
 
 fn machine(Vitals { battery_percent, clock_ahead_s: [least, most], version, .. }: &Vitals) -> String {

@@ -1,21 +1,43 @@
-//! A relay has no members, so there is little to ask it.
+//! A relay has no members, so it can only be asked how it is.
 
-use axum::Router;
+mod health;
+
 use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Json, Router};
 use harrow_node::Relay;
 
+pub use self::health::{Health, Neighbour};
 use super::{Problem, Reply, forms};
 use crate::driver::Handle;
 use crate::settings::RelaySettings;
 
 pub fn routes(handle: Handle<Relay>, settings: &RelaySettings) -> Router {
     let rest = Problem::for_the_rest("this is a relay, which has no members: ask a handset");
-    Router::new().route("/v1/status", get(status)).merge(faults(settings)).merge(rest).with_state(handle)
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/v1/health", get(health))
+        .route("/metrics", get(metrics))
+        .merge(faults(settings))
+        .merge(rest)
+        .with_state(handle)
 }
 
 async fn status(State(handle): State<Handle<Relay>>) -> Reply<forms::Status> {
     super::status(&handle).await
+}
+
+async fn health(State(handle): State<Handle<Relay>>) -> Reply<Health> {
+    Ok(Json(handle.ask(|turn| Health::of(&turn)).await?))
+}
+
+async fn metrics(handle: State<Handle<Relay>>) -> Result<impl IntoResponse, Problem> {
+    Ok((
+        [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")],
+        health(handle).await?.to_prometheus(),
+    ))
 }
 
 #[cfg(feature = "lying")]

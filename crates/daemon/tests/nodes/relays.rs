@@ -1,5 +1,6 @@
 //! What a relay makes of a database that is new, or another relay's.
 
+use std::net::UdpSocket;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -79,4 +80,43 @@ async fn a_copied_folder_is_doubted_until_its_keeper_says_that_it_was_only_moved
         assert!(!copy.path().join("moved-here").exists());
         last = copy;
     }
+}
+
+#[tokio::test]
+async fn a_relay_whose_forwarder_turns_down_every_frame_says_that_it_is_mute() {
+    let valley = unpack("12");
+    let folder = folder(&valley, "relay");
+    let [forwarder, spare] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (mut settings, listen) = (folder.settings().unwrap(), spare.local_addr().unwrap());
+    (settings.relay.as_mut().unwrap().listen, settings.clock.speed) = (listen, 500.0);
+    settings.plan.region = harrow_radio::Region::Simulated;
+    folder.set_settings(&settings).unwrap();
+    drop(spare);
+    let client = start(folder, run_relay).await;
+    thread::spawn(move || {
+        let say = |heading: [u8; 4], json: &str| {
+            forwarder.send_to(&[&heading[..], &[0; 8], json.as_bytes()].concat(), listen)
+        };
+        let mut datagram = [0; 2048];
+        say([2, 0, 0, 2], "").unwrap();
+        while forwarder.recv(&mut datagram).is_ok() {
+            if let [2, one, other, 3, ..] = datagram {
+                say([2, one, other, 5], r#"{"txpk_ack":{"error":"COLLISION_PACKET"}}"#).unwrap();
+            }
+        }
+    });
+    let health = loop {
+        let health = client.relay_health().await.unwrap();
+        if health
+            .troubles
+            .concat()
+            .contains("mute: its radio refuses every frame (the packet forwarder answered COLL")
+        {
+            break health;
+        }
+        assert!(health.frames_refused < 100, "{health:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    };
+    assert!(health.sick && health.frames_sent == 0 && health.frames_refused >= 3, "{health:?}");
+    assert!(!health.troubles.concat().contains("no longer heard"));
 }

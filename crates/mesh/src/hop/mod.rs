@@ -25,7 +25,7 @@ pub use seen::Seen;
 
 use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
-use crate::health::OtherVersions;
+use crate::health::{Contacts, OtherVersions};
 use crate::route::Neighbours;
 use crate::wire::{self, Age, End, Piece};
 use crate::{Atlas, Event, Port};
@@ -42,6 +42,7 @@ pub struct Core {
     pub clock: Clock,
     pub heads: heads::Heads,
     pub other_versions: OtherVersions,
+    pub contacts: Contacts,
     /// What is added to the date in its answers.
     #[cfg(feature = "lying")]
     pub time_lie_s: i32,
@@ -69,6 +70,7 @@ impl Core {
             clock: Clock::new(relay, start, now),
             heads: heads::Heads::default(),
             other_versions: OtherVersions::default(),
+            contacts: Contacts::new(),
             #[cfg(feature = "lying")]
             time_lie_s: 0,
             custody: Custody::default(),

@@ -7,7 +7,8 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
-use harrow_charter::{Address, Charter, MemberId};
+use harrow_charter::{Address, Charter, MemberId, RelayId};
+use harrow_mesh::Trouble;
 use harrow_payments::wallet::{Payment, Purchase, Terms, Waiting};
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
@@ -130,6 +131,22 @@ impl Handset {
 
     pub fn desk(&self) -> Option<&Desk> {
         self.desk.as_ref()
+    }
+
+    /// See [`Desk::has_news_of`].
+    pub fn has_news_of(&self, now: Time, relay: RelayId) -> bool {
+        self.desk
+            .as_ref()
+            .zip(self.reader.as_ref())
+            .is_some_and(|(desk, it)| desk.has_news_of(now, it, relay))
+    }
+
+    /// On the steward's handset, so that they show without the desk being opened.
+    pub(super) fn silent_relays(&self) -> impl Iterator<Item = Trouble> {
+        let (desk, charter) = (self.desk().filter(|desk| desk.is_in_office()), self.charter());
+        let silent =
+            charter.relays_in_service().filter(move |&it| desk.is_some_and(|desk| desk.is_silent(it)));
+        silent.map(|relay| Trouble::NeighbourDown { name: charter.relay_name(relay).into() })
     }
 
     /// The task is safe once the `Save` that follows has been carried out.

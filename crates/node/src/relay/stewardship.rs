@@ -18,11 +18,6 @@ impl Relay {
         self.chassis.atlas.charter()
     }
 
-    /// For its reports. `None` if there is no gauge.
-    pub fn set_battery(&mut self, percent: Option<u8>) {
-        self.battery_percent = percent;
-    }
-
     /// Says whether the event was the steward's business.
     pub(super) fn hear_of_steward(&mut self, now: Time, event: &Event) -> bool {
         let Some(crier) = &mut self.crier else { return false };
@@ -43,7 +38,7 @@ impl Relay {
         let load = Load {
             airtime_left_percent: (100.0 * (1.0 - spent)) as u8,
             queued: queued.try_into().unwrap_or(u16::MAX),
-            battery_percent: self.battery_percent,
+            battery_percent: self.battery.percent(),
         };
         let amended = self
             .chassis
@@ -71,6 +66,7 @@ impl Relay {
 
     pub(super) fn tend_crier(&mut self, now: Time) {
         self.heed_failures(now, None);
+        self.check_health(now);
         if let Some(crier) = self.crier.as_mut().filter(|crier| is_due(crier.poll_timeout(), now)) {
             for (parcel, audience) in
                 self.chassis.with_turn(now, |turn| crier.handle_timeout(turn, &self.witnesses))

@@ -1,4 +1,4 @@
-// The relays, on a map and in a list, as they last reported.
+// Whether the valley is ready for a market, and the relays on a map and in a list.
 
 import { get, post } from "../shared/api.js";
 import { action, badge, field, form, h, show, showEach, svg, theirs } from "../shared/dom.js";
@@ -10,22 +10,19 @@ const MAP_WIDTH = 600;
 const MARGIN = 44;
 /** With more relays than this, names would cover each other. */
 const NAMED_MAX = 20;
-const SHORT_PERCENT = 20;
-const BATTERY_LOW_PERCENT = 25;
 /** Each clock should be right to two seconds. */
 const CLOCKS_APART_S = 4;
+const VERDICT_TONES = { ready: "good", not_ready: "bad", unknown: "waiting" };
 
-const isClockWrong = ([least, most]) => least > CLOCKS_APART_S || most < -CLOCKS_APART_S;
-
-/** A tone and its words. */
-function health({ awaited, report, vitals }) {
-  if (report?.differs) return ["bad", "Other amendments"];
-  if (awaited) return ["waiting", "Report awaited"];
-  if (!report) return ["quiet", "Not asked yet"];
-  if ((vitals?.battery_percent ?? 100) < BATTERY_LOW_PERCENT) return ["bad", "Battery low"];
-  if (vitals && isClockWrong(vitals.clock_ahead_s)) return ["bad", "Clock wrong"];
-  if (!report.awake || report.behind) return ["waiting", "Catching up"];
-  return report.airtime_left_percent < SHORT_PERCENT ? ["bad", "Short of airtime"] : ["good", "Well"];
+function readiness({ verdict, summary, visits, notes }) {
+  const visit = ({ relay, village, witness, reasons }) =>
+    h("li", {}, h("a.row", { href: link("relay", { name: relay }) },
+      h("div.grow", {}, h("strong", {}, theirs(relay)), h("small", {}, theirs(village), witness && " · witness"), h("span.wraps", {}, reasons.join(" ")))));
+  return [
+    h(`p.note.${VERDICT_TONES[verdict]}`, { role: "status" }, h("strong", {}, summary)),
+    visits.length > 0 && h("ul.rows", { "aria-label": "Roofs to visit" }, visits.map(visit)),
+    notes.map((note) => h("p.note.waiting", {}, theirs(note))),
+  ];
 }
 
 function map(relays) {
@@ -35,7 +32,7 @@ function map(relays) {
   const [scale, isNamed] = [MAP_WIDTH / Math.max(across, down, 0.1), relays.length <= NAMED_MAX];
   const r = isNamed ? 17 : 6;
   const dot = (relay, index) =>
-    svg("g", { class: health(relay)[0], onclick: () => go("relay", { name: relay.relay }), transform: `translate(${(xs[index] - left) * scale} ${(ys[index] - top) * scale})` },
+    svg("g", { class: relay.health.tone, onclick: () => go("relay", { name: relay.relay }), transform: `translate(${(xs[index] - left) * scale} ${(ys[index] - top) * scale})` },
       svg("title", {}, relay.relay),
       svg("circle", { r }),
       svg("circle", { r, class: "left", pathLength: 100, "stroke-dasharray": `${relay.report?.airtime_left_percent ?? 0} 100`, transform: "rotate(-90)" }),
@@ -44,11 +41,11 @@ function map(relays) {
   return svg("svg", { class: "rings", viewBox, role: "img", "aria-label": "Map of the relays. The list below says the same." }, relays.map(dot));
 }
 
-function row({ relay, village, witness, report, ago, state }) {
+function row({ relay, village, witness, report, ago, health }) {
   const said = report ? `${report.airtime_left_percent}% airtime left · ${report.queued} queued · heard ${ago}` : "No report yet";
   return h("li", {}, h("a.row", { href: link("relay", { name: relay }) },
     h("div.grow", {},
-      h("span.spread.wraps", {}, h("strong", {}, theirs(relay)), badge(...state)),
+      h("span.spread.wraps", {}, h("strong", {}, theirs(relay)), badge(health.tone, health.words)),
       h("small", {}, theirs(village), witness && " · witness"), h("small.wraps", {}, said))));
 }
 
@@ -58,14 +55,15 @@ function ago(heard_s) {
 }
 
 export function relays() {
-  const [picture, list] = [h("div.card"), h("ul.rows")];
+  const [verdict, picture, list] = [h("div.stack"), h("div.card"), h("ul.rows")];
   async function refresh() {
     const all = await get("/v1/steward/relays");
+    show(verdict, await get("/v1/steward/readiness"), readiness);
     show(picture, all, () => [map(all), h("small", {}, "Each ring shows how much of the hour's airtime is left.")]);
-    showEach(list, all.map((relay) => ({ ...relay, ago: relay.report && ago(relay.report.heard_s), state: health(relay) })), row);
+    showEach(list, all.map((relay) => ({ ...relay, ago: relay.report && ago(relay.report.heard_s) })), row);
   }
   const asking = action("Ask for fresh reports", () => post("/v1/steward/relays"), ".plain");
-  return { title: "Relays", refresh, body: [picture, asking, h("small", {}, "Otherwise each reports about once a day, to save airtime."), list, h("a", { href: link("addRelay") }, "Add a relay")] };
+  return { title: "Relays", refresh, body: [verdict, picture, asking, h("small", {}, "A relay that dies or falls ill shows here within an hour, unasked. Otherwise each reports about once a day."), list, h("a", { href: link("addRelay") }, "Add a relay")] };
 }
 
 function clockWords([least, most]) {
@@ -97,7 +95,7 @@ export function relay({ name }) {
     const found = (await get("/v1/steward/relays")).find(({ relay }) => relay === name);
     if (!found) throw new Error("no relay has that name: go back and pick one");
     const seen = { ...found, ago: found.report && ago(found.report.heard_s) };
-    show(card, seen, () => [h("p", {}, badge(...health(seen))), facts(seen)]);
+    show(card, seen, () => [h("p", {}, badge(seen.health.tone, seen.health.words)), facts(seen)]);
   }
   const asking = action("Ask for fresh reports", () => post("/v1/steward/relays"), ".plain");
   const replacing = h("a", { href: link("replace", { relay: name }) }, "It is dead or stolen: replace it");

@@ -19,6 +19,11 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
+    /// What a node's own clock reads.
+    pub fn clock(&self, id: NodeId) -> harrow_base::Time {
+        self.stations[id.index()].clock(self.now)
+    }
+
     pub fn relay(&self, id: NodeId) -> Option<&Relay> {
         if let Some(Machine::Relay(relay)) = &self.stations[id.index()].machine { Some(relay) } else { None }
     }

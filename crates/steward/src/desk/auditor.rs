@@ -6,7 +6,7 @@
 //! holds. Trade goes on meanwhile, so a payment may be gathered without what it rested on. Whatever looks wrong is
 //! therefore reported only after a second pass, which is held against what the first had gathered.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
@@ -21,7 +21,7 @@ use harrow_payments::{Backoff, Turn};
 use super::reckoning::{Audit, Verdict, reckon};
 use super::{Asker, own_relay};
 use crate::message::{Page, Question, Summary, short};
-use crate::pace::{after_patience, if_idle};
+use crate::pace::{after_patience, if_idle, is_idle};
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 const BYPASSES: Table<(WardId, RecordKey), Bypass> = Table::new(0x7b);
@@ -58,6 +58,10 @@ enum Said {
 /// The comparison with one seat of a ward.
 struct Visit {
     seat: Seat,
+    /// The seats that are still to be visited in this round.
+    rest: VecDeque<Seat>,
+    /// Those that did not answer at once, and were put off until its end.
+    deferred: BTreeSet<Seat>,
     /// How many times the desk has been round the ward before.
     round: u32,
     said: Option<Said>,
@@ -73,10 +77,19 @@ struct Visit {
 }
 
 impl Visit {
-    fn new(seat: Seat, moment: Position, due: Time) -> Self {
-        let (stretches, (round, said, asked, tries, fruitless, copying)) =
-            ([(0, moment)].into(), Default::default());
-        Self { seat, round, said, stretches, asked, due, tries, fruitless, copying }
+    /// To the first of these seats.
+    fn new(mut rest: VecDeque<Seat>, moment: Position, due: Time) -> Option<Self> {
+        let (seat, stretches) = (rest.pop_front()?, [(0, moment)].into());
+        let (deferred, round, said, asked, tries, fruitless, copying) = Default::default();
+        Some(Self { seat, rest, deferred, round, said, stretches, asked, due, tries, fruitless, copying })
+    }
+
+    /// Puts off a seat that has not answered at all, so that a dead one does not hold up the others. Says whether it did.
+    fn defer(&mut self, turn: &Turn) -> bool {
+        let is_overdue = self.said.is_none() && self.tries >= if is_idle(turn) { 1 } else { TRIES_MAX - 1 };
+        let defers = is_overdue && self.deferred.insert(self.seat);
+        self.rest.extend(defers.then_some(self.seat));
+        defers
     }
 
     fn ask(&mut self, turn: &mut Turn, asker: &mut Asker, ward: WardId, question: Question) {
@@ -152,8 +165,12 @@ impl Auditor {
 
     fn begin_pass(&mut self, turn: &Turn) {
         self.summaries.clear();
-        let first = |ward| (ward, Visit::new(itinerary(turn.charter, ward)[0], self.moment(), turn.now));
-        self.visits = (0..turn.charter.wards.len()).map(WardId::at).map(first).collect();
+        (0..turn.charter.wards.len()).for_each(|ward| self.begin_ward(turn, WardId::at(ward)));
+    }
+
+    fn begin_ward(&mut self, turn: &Turn, ward: WardId) {
+        let first = Visit::new(itinerary(turn.charter, ward).into(), self.moment(), turn.now);
+        self.visits.extend(first.map(|visit| (ward, visit)));
     }
 
     fn moment(&self) -> Position {
@@ -171,18 +188,28 @@ impl Auditor {
         Summary::of_orders(self.held(ward, (0, until)).map(|key| &self.pile[&(ward, *key)]))
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, asker: &mut Asker) {
+    /// Returns the relays that it has put off for not answering.
+    pub fn handle_timeout(
+        &mut self,
+        turn: &mut Turn,
+        asker: &mut Asker,
+        is_silent: impl Fn(RelayId) -> bool,
+    ) -> Vec<RelayId> {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
-        let was_at_work = !due.is_empty();
+        let (was_at_work, mut passed_over) = (!due.is_empty(), Vec::new());
         for (ward, mut visit) in due {
-            let is_over = visit.tries >= if visit.said.is_some() { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
+            let (relay, is_deferred) = (turn.charter.ward(ward).seats[visit.seat], visit.defer(turn));
+            passed_over.extend(is_deferred.then_some(relay));
+            let is_over = is_deferred
+                || visit.tries > 0 && is_silent(relay)
+                || visit.tries >= if visit.said.is_some() { TRIES_MAX_ONCE_HEARD } else { TRIES_MAX }
                 || visit.fruitless >= FRUITLESS_MAX;
             match self.next_question(ward, &visit).filter(|_| !is_over) {
                 Some(question) => visit.ask(turn, asker, ward, question),
                 None => {
                     let has_shown_all = visit.stretches.is_empty() && visit.copying.is_none();
                     self.summaries.extend(visit.said.map(|said| ((ward, visit.seat), (said, has_shown_all))));
-                    let Some(next) = self.next_visit(turn, ward, &visit) else { continue };
+                    let Some(next) = self.next_visit(turn, ward, visit) else { continue };
                     visit = next;
                 }
             }
@@ -191,6 +218,7 @@ impl Auditor {
         if was_at_work && self.visits.is_empty() {
             self.end_pass(turn);
         }
+        passed_over
     }
 
     fn end_pass(&mut self, turn: &mut Turn) {
@@ -213,18 +241,18 @@ impl Auditor {
         }
     }
 
-    fn next_visit(&self, turn: &Turn, ward: WardId, last: &Visit) -> Option<Visit> {
+    fn next_visit(&self, turn: &Turn, ward: WardId, mut last: Visit) -> Option<Visit> {
         let (now, seats, proven) =
             (turn.now, itinerary(turn.charter, ward), self.settled(ward, self.moment()));
         let differs = |&seat: &Seat| {
             matches!(self.verdict(ward, seat, proven), Verdict::Behind | Verdict::Disagrees { .. })
         };
-        let mut rest = seats.into_iter().skip_while(|&seat| seat != last.seat).skip(1);
-        if let Some(seat) = rest.find(|seat| last.round == 0 || differs(seat)) {
-            return Some(Visit { round: last.round, ..Visit::new(seat, self.moment(), now) });
+        last.rest.retain(|seat| last.round == 0 || differs(seat));
+        if let Some(next) = Visit::new(last.rest, self.moment(), now) {
+            return Some(Visit { round: last.round, deferred: last.deferred, ..next });
         }
-        let seat = seats.into_iter().find(differs).filter(|_| last.round < RECHECKS)?;
-        Some(Visit { round: last.round + 1, ..Visit::new(seat, self.moment(), now + RECHECK_WAIT) })
+        let again = seats.into_iter().filter(|seat| last.round < RECHECKS && differs(seat)).collect();
+        Some(Visit { round: last.round + 1, ..Visit::new(again, self.moment(), now + RECHECK_WAIT)? })
     }
 
     fn next_question(&self, ward: WardId, visit: &Visit) -> Option<Question> {
@@ -310,7 +338,7 @@ impl Auditor {
         CLOSED.put(turn.writes(), &ward, &closed);
         self.closed.insert(ward, closed);
         self.summaries.retain(|(of, _), _| *of != ward);
-        self.visits.insert(ward, Visit::new(itinerary(turn.charter, ward)[0], self.moment(), turn.now));
+        self.begin_ward(turn, ward);
     }
 
     /// Keeps a certificate or a bypass of the ward's if it is new and proves something, and returns its place in the log.
@@ -343,9 +371,10 @@ impl Auditor {
         let mut is_complete = is_finished;
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
             let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));
-            let place = |seat| itinerary(charter, ward).iter().position(|&it| it == seat);
             let verdicts: [_; SEATS] = core::array::from_fn(|seat| match visit {
-                Some(visit) if visit.round == 0 && place(visit.seat) <= place(seat) => Verdict::Waiting,
+                Some(visit) if visit.round == 0 && (visit.seat == seat || visit.rest.contains(&seat)) => {
+                    Verdict::Waiting
+                }
                 _ => self.verdict(ward, seat, proven),
             });
             is_complete &= verdicts.iter().filter(|&&it| it == Verdict::Agrees).count() >= QUORUM;

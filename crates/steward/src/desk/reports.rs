@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use super::progress::wards_concerned;
 use super::{Asker, own_ward};
 use crate::message::{Coverage, CurbPage, LogHead, Promise, Question, Report};
-use crate::pace::{Bucket, RoutineBudget, affordable, after_patience};
+use crate::pace::{Bucket, RoutineBudget, affordable, after_patience, is_idle};
+use crate::parameters::health::IN_TOUCH_GAP;
 
 const HEARD: Table<RelayId, Heard> = Table::new(0x73);
 const COVERAGE: Table<RelayId, Coverage> = Table::new(0x81);
@@ -66,6 +67,9 @@ struct Round {
     /// The serial and date of each question that is later than the last answer.
     open: VecDeque<(u64, Time)>,
     is_awaited: bool,
+    /// How many of those went unanswered though the valley was idle and the desk heard other relays, each for longer
+    /// than the last.
+    in_vain: u32,
     /// Until when an unanswered question that could not wait for airtime may still be waiting for the radio.
     queued_until: Time,
     /// Why that was asked.
@@ -223,6 +227,20 @@ impl Reports {
         (round.due, round.tries) = (round.due.min(at), 0);
     }
 
+    /// The relay may be one that this charter lacks.
+    pub fn ask_now(&mut self, turn: &Turn, relay: RelayId) {
+        if relay.index() < self.rounds.len() {
+            self.ask_by(relay, turn.now);
+        }
+    }
+
+    /// Gives a relay that a neighbour has pinged in vain one chance to answer now, and then asks at long gaps.
+    pub fn doubt(&mut self, turn: &Turn, relay: RelayId) {
+        if let Some(round) = self.rounds.get_mut(relay.index()) {
+            (round.due, round.tries, round.in_vain) = (turn.now, OVERDUE_TRIES + 1, round.in_vain.max(1));
+        }
+    }
+
     pub fn ask_all(&mut self, turn: &Turn) {
         for place in 0..self.rounds.len() {
             self.ask_by(RelayId::at(place), turn.now + ASKED_PACE * place as u32);
@@ -271,7 +289,7 @@ impl Reports {
         let place = round.open.iter().position(|&(open, _)| open == serial)?;
         let (_, asked_at) = round.open.drain(..=place).next_back()?;
         (round.is_awaited, round.queued_until, round.head) = (false, Time::ZERO, Some(head));
-        round.promise = promise.or(round.promise);
+        (round.promise, round.in_vain) = (promise.or(round.promise), 0);
         let is_holding_up = self.may_lag && !round.vouches(turn.charter);
         if report.is_awake && report.edition == turn.charter.edition() && !is_holding_up {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
@@ -302,6 +320,7 @@ impl Reports {
         asker: &mut Asker,
         budget: &mut RoutineBudget,
         withheld_from: Option<u32>,
+        head_heard_at: Time,
     ) {
         if self.due().is_none_or(|due| turn.now < due) {
             return;
@@ -334,6 +353,9 @@ impl Reports {
         due.sort_by_key(|&(rank, ..)| rank);
 
         let ((count, urgency), has_budget) = (affordable(turn), budget.allows(turn));
+        let is_prompt = is_idle(turn) && !turn.carrier.is_jammed() && count > 0;
+        let answers = charter.relays_in_service().filter_map(|relay| self.answered_at(relay));
+        let is_in_touch = now.since(answers.fold(head_heard_at, Time::max)) < IN_TOUCH_GAP;
         let (mut asked, mut bytes) = (0, 0);
         self.rests_until = now;
         for ((can_wait, need, tries, _), relay, curbs) in due {
@@ -359,12 +381,15 @@ impl Reports {
                 Question::Report
             };
             let urgency = if question == Question::Report {
-                urgency
+                // As a text, a question for a dead relay would be offered to it by its neighbours for hours.
+                if round.in_vain > 0 { Urgency::Payment } else { urgency }
             } else {
                 (round.queued_until, round.queued_for) = (now + QUEUE_LIFE, need);
                 Urgency::Payment
             };
             round.open.push_back((asker.ask(turn, relay, question, urgency), turn.date()));
+            let was_in_vain = round.is_awaited && tries > round.in_vain;
+            round.in_vain += u32::from(is_prompt && is_in_touch && was_in_vain);
             round.open.drain(..round.open.len().saturating_sub(OPEN_MAX));
             (round.is_awaited, round.due, round.tries) = (true, need.ask_again_at(turn, tries), tries + 1);
         }
@@ -450,6 +475,15 @@ impl Reports {
 
     pub fn last(&self, relay: RelayId) -> Option<(Time, Report)> {
         self.heard.get(&relay).map(|heard| (heard.at, heard.report))
+    }
+
+    pub fn asked_in_vain(&self, relay: RelayId) -> u32 {
+        self.rounds.get(relay.index()).map_or(0, |round| round.in_vain)
+    }
+
+    /// When the relay last answered, if it has since the desk started.
+    pub fn answered_at(&self, relay: RelayId) -> Option<Time> {
+        self.rounds.get(relay.index())?.head.and(self.last(relay)).map(|(at, _)| at)
     }
 
     pub fn awaits(&self, relay: RelayId) -> bool {

@@ -10,6 +10,7 @@ use harrow_steward::desk::{self, Departure, Holdings, Passage, Verdict, Wait};
 use harrow_steward::vitals::{Sample, own_version};
 use serde::{Deserialize, Serialize};
 
+use super::readiness::Health;
 use crate::Clock;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -269,6 +270,7 @@ pub struct Relay {
     pub x_km: f64,
     pub y_km: f64,
     pub witness: bool,
+    pub health: Health,
     /// It has been asked for a report, and has not answered.
     pub awaited: bool,
     pub report: Option<Report>,
@@ -311,7 +313,7 @@ pub struct Report {
 }
 
 impl Relay {
-    pub fn new(desk: &Desk, charter: &Charter, id: RelayId) -> Self {
+    pub fn new(desk: &Desk, charter: &Charter, id: RelayId, health: Health) -> Self {
         let site = charter.survey.site(id.into());
         let report = desk.report(id).map(|(at, report)| Report {
             heard_s: at.as_secs_f64(),
@@ -327,6 +329,7 @@ impl Relay {
             x_km: site.x_km,
             y_km: site.y_km,
             witness: charter.wards.iter().any(|ward| ward.seats.contains(&id)),
+            health,
             awaited: desk.awaits(id),
             vitals: report.as_ref().and(desk.vitals(id)).map(Into::into),
             report,
@@ -394,7 +397,7 @@ impl Audit {
 }
 
 /// A relay that was added is in no village of the survey's, so it is shown in the nearest.
-fn village_near(charter: &Charter, site: SiteId) -> String {
+pub(super) fn village_near(charter: &Charter, site: SiteId) -> String {
     let survey = &charter.survey;
     let named = (0..survey.sites.len()).map(SiteId::at).filter(|&it| !survey.site(it).village.is_empty());
     let nearest = || named.min_by(|&a, &b| survey.km(site, a).total_cmp(&survey.km(site, b)));

@@ -2,6 +2,7 @@
 
 pub mod forms;
 pub mod growth;
+pub mod readiness;
 mod sheets;
 mod terms;
 mod welcoming;
@@ -26,6 +27,7 @@ use harrow_steward::desk::{Task, TaskError};
 pub use terms::Unkeyed;
 pub(super) use terms::await_terms;
 
+use self::readiness::{Checkup, Readiness};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::{Handle, Turn};
 use crate::journal::journal;
@@ -58,6 +60,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/proceed", post(proceed))
         .route("/v1/steward/notice", post(announce))
         .route("/v1/steward/relays", get(relays).post(ask_relays))
+        .route("/v1/steward/readiness", get(readiness))
         .route("/v1/steward/audit", get(audit).post(begin_audit))
         .route("/v1/steward/journal", get(export))
         .merge(growth::routes())
@@ -164,6 +167,15 @@ impl Steward {
         task: Option<Task>,
         look: impl FnOnce(&Desk, &Charter, Time) -> T + Send + 'static,
     ) -> Result<T, Problem> {
+        self.ask_handset(task, move |desk, turn| look(desk, turn.node.charter(), turn.now)).await
+    }
+
+    /// The same, with more than the desk in sight.
+    async fn ask_handset<T: Send + 'static>(
+        &self,
+        task: Option<Task>,
+        look: impl FnOnce(&Desk, &Turn<Handset>) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
         let ask = move |turn: Turn<Handset>| {
             // The desk judges a task for itself: one that has handed over may still have to proceed.
             turn.node
@@ -171,7 +183,7 @@ impl Steward {
                 .filter(|desk| task.is_some() || desk.is_in_office())
                 .ok_or(TaskError::NotTheSteward)?;
             task.map(|task| turn.node.handle_task(turn.now, task)).transpose()?;
-            Ok(look(turn.node.desk().ok_or(TaskError::NotTheSteward)?, turn.node.charter(), turn.now))
+            Ok(look(turn.node.desk().ok_or(TaskError::NotTheSteward)?, &turn))
         };
         self.0.handle.ask(ask).await?.map_err(problem)
     }
@@ -188,10 +200,14 @@ impl Steward {
     }
 
     async fn relays(&self, task: Option<Task>) -> Reply<Vec<forms::Relay>> {
-        let list = |desk: &Desk, charter: &Charter, _| {
-            charter.relays_in_service().map(|relay| forms::Relay::new(desk, charter, relay)).collect()
+        let list = |desk: &Desk, turn: &Turn<Handset>| {
+            let (charter, checkup) = (turn.node.charter(), Checkup::new(turn.node, desk, turn.now));
+            charter
+                .relays_in_service()
+                .map(|it| forms::Relay::new(desk, charter, it, checkup.health(it)))
+                .collect()
         };
-        Ok(Json(self.ask(task, list).await?))
+        Ok(Json(self.ask_handset(task, list).await?))
     }
 
     async fn audit(&self, task: Option<Task>) -> Reply<Option<forms::Audit>> {
@@ -330,6 +346,13 @@ async fn announce(steward: Steward, form: Form<forms::NewNotice>) -> Reply<forms
 
 async fn relays(steward: Steward) -> Reply<Vec<forms::Relay>> {
     steward.relays(None).await
+}
+
+async fn readiness(steward: Steward) -> Reply<Readiness> {
+    let look = |desk: &Desk, turn: &Turn<Handset>| {
+        Checkup::new(turn.node, desk, turn.now).readiness(turn.is_radio_answering)
+    };
+    Ok(Json(steward.ask_handset(None, look).await?))
 }
 
 async fn ask_relays(steward: Steward) -> Reply<Vec<forms::Relay>> {

@@ -1,0 +1,39 @@
+//! The parameters of the steward's mechanisms, each with its reason.
+
+/// How relays find that a neighbour has died, and tell the desk. The waits add up to about 40 minutes.
+pub(crate) mod watchdog {
+    use harrow_base::Duration;
+    use harrow_payments::Backoff;
+
+    use crate::pace::Bucket;
+
+    /// How often a relay looks itself and its neighbours over. It is also the gap between pings.
+    pub const CHECK_GAP: Duration = Duration::from_secs(240);
+    /// A neighbour that has not been overheard for this long, which is three of its beacons, is pinged.
+    pub const SILENCE_MAX: Duration = Duration::from_secs(1500);
+    /// So many pings in vain make it silent. One in ten is lost by chance.
+    pub const PINGS: u8 = 3;
+    /// A silent one is still pinged this often, since it may come back out of earshot, or be mute and need telling.
+    pub const SILENT_PING_GAP: Duration = Duration::from_secs(1800);
+    /// An alarm is repeated until the desk, which may be off for the night, has acknowledged it.
+    pub const ALARM_AGAIN: Backoff = Backoff::secs(240, ALARM_GAP_MAX.as_secs());
+    pub const ALARM_GAP_MAX: Duration = Duration::from_secs(2400);
+    /// Bounds what a fault that comes and goes can cost. An alarm and its acknowledgement cross the valley.
+    pub const NEW_ALARMS: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 4 };
+}
+
+/// How the desk judges relays that no neighbour speaks for.
+pub(crate) mod health {
+    use harrow_base::Duration;
+
+    /// After so many questions in vain, with the valley idle, a relay's neighbours are asked too,
+    pub const VAIN_TO_SUSPECT: u32 = 2;
+    /// and after so many, which take about 12 minutes, it is silent.
+    pub const VAIN_TO_CONCLUDE: u32 = 4;
+    /// A question counts only if the desk has heard some relay within this, which is just over one beacon's gap.
+    pub const IN_TOUCH_GAP: Duration = Duration::from_secs(500);
+    /// The desk itself asks a relay this often once all its watchers are silent.
+    pub const UNWATCHED_GAP: Duration = Duration::from_secs(1800);
+    /// An alarm that is dated further from the desk's date than this is a replay.
+    pub const ALARM_AGE_MAX: Duration = Duration::from_secs(1800);
+}
