@@ -243,3 +243,40 @@ fn a_slip_is_found_in_a_link_and_one_that_is_cut_is_told_from_one_of_another_kin
     assert_eq!(Application::from_slip(&link[..link.len() - 20]).err(), Some(BadSlip::Damaged));
     assert_eq!(Card::from_slip(&slip).err(), Some(BadSlip::OtherKind("relay")));
 }
+
+#[test]
+fn a_deputy_can_sign_the_handover_to_themselves_and_nothing_else_until_they_are_dismissed() {
+    let charter = amend(&charter(), admit(VACANCY, "Ben", BENS.apply())).unwrap();
+    let offer = |number| Successor::sign(HandsetId(1), &key(number), &charter);
+    let by_deputy =
+        |charter: &Charter, change| charter.amended(&Amendment::sign(change, &key(101), charter), &Pairings);
+    let named = amend(&charter, Change::Deputy(Some(offer(101)))).unwrap();
+    for change in
+        [Change::HandOver(offer(102)), Change::Deputy(None), Change::Freeze { member: ANN, is_frozen: true }]
+    {
+        assert_eq!(by_deputy(&named, change).err(), Some(NotNext));
+    }
+    let ends = [Change::Deputy(None), Change::Deputy(Some(offer(102))), Change::HandOver(offer(102))];
+    for without in ends.map(|change| amend(&named, change).unwrap()).iter().chain([&charter]) {
+        assert_eq!(by_deputy(without, Change::HandOver(offer(101))).err(), Some(NotNext));
+    }
+    let taken = by_deputy(&named, Change::HandOver(offer(101))).unwrap();
+    assert_eq!((&taken.steward().unwrap().key, taken.deputy()), (&key(101).enrol().key, None));
+    assert!(taken.amendments().iter().all(|it| taken.was_signed(it, &Pairings)));
+}
+
+#[test]
+fn a_corrected_name_goes_on_meaning_its_member() {
+    let rename = |member, former: &str, name: &str| Change::Rename {
+        member,
+        former: former.into(),
+        name: name.into(),
+    };
+    let renamed = amend(&charter(), rename(ANN, "Ann", "Anne")).unwrap();
+    assert_eq!((renamed.member(ANN).name.as_str(), renamed.named("Ann")), ("Anne", Some(ANN)));
+    assert_eq!(amend(&renamed, admit(VACANCY, "Ann", BENS.apply())).err(), Some(NameTaken));
+    let with_ben = amend(&renamed, admit(VACANCY, "Ben", BENS.apply())).unwrap();
+    assert_eq!(amend(&with_ben, rename(VACANCY, "Ben", "Ann")).err(), Some(NameTaken));
+    assert_eq!(amend(&with_ben, rename(VACANCY, "Anne", "Cy")).err(), Some(Unknown));
+    assert_eq!(amend(&with_ben, rename(ANN, "Anne", "Ann")).unwrap().named("Anne"), Some(ANN));
+}

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use harrow_charter::Charter;
+use harrow_charter::{Charter, MemberId};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 use unicode_security::skeleton;
@@ -24,11 +24,15 @@ pub enum NameError {
 pub struct Names(BTreeSet<String>);
 
 impl Names {
-    /// Of all who have ever been members.
+    /// All that members have ever had.
     pub fn of(charter: &Charter) -> Self {
+        Self::of_others(charter, None)
+    }
+
+    pub fn of_others(charter: &Charter, than: Option<MemberId>) -> Self {
         let mut names = Self::default();
         // Two that were admitted before names were compared in this way may clash already.
-        charter.accounts().for_each(|(_, member)| _ = names.add(&member.name));
+        charter.names().filter(|&(id, _)| Some(id) != than).for_each(|(_, name)| _ = names.add(name));
         names
     }
 

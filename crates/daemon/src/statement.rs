@@ -98,8 +98,7 @@ impl Statement {
         let lines = self.lines.iter().rev().map(|line| {
             let date = clock.date(line.at_s);
             let time = humantime::format_rfc3339_seconds(date).to_string();
-            let local =
-                Timestamp::try_from(date).ok().map(|it| zone.to_datetime(it).strftime("%F %T").to_string());
+            let local = local_time(clock, zone, line.at_s);
             let state = format!("{:?}", line.state).to_lowercase();
             let words = [time, inert(&line.with), inert(&line.note), state];
             (
@@ -111,16 +110,27 @@ impl Statement {
                 line.server.as_deref().map(inert),
             )
         });
-        let mut table = csv::WriterBuilder::new()
-            .quote_style(csv::QuoteStyle::NonNumeric)
-            .has_headers(false)
-            .from_writer(Vec::from(BYTE_ORDER_MARK));
-        table.write_record(COLUMNS).expect("memory takes any write");
-        for row in undated.chain(lines) {
-            table.serialize(row).expect("memory takes any write");
-        }
-        String::from_utf8_lossy(&table.into_inner().expect("memory takes any write")).into()
+        sheet(&COLUMNS, undated.chain(lines))
     }
+}
+
+/// A table for a spreadsheet.
+pub(crate) fn sheet(columns: &[&str], rows: impl Iterator<Item: Serialize>) -> String {
+    let mut table = csv::WriterBuilder::new()
+        .quote_style(csv::QuoteStyle::NonNumeric)
+        .has_headers(false)
+        .from_writer(Vec::from(BYTE_ORDER_MARK));
+    table.write_record(columns).expect("memory takes any write");
+    for row in rows {
+        table.serialize(row).expect("memory takes any write");
+    }
+    String::from_utf8_lossy(&table.into_inner().expect("memory takes any write")).into()
+}
+
+pub(crate) fn local_time(clock: &Clock, zone: &TimeZone, reading_s: f64) -> Option<String> {
+    Timestamp::try_from(clock.date(reading_s))
+        .ok()
+        .map(|it| zone.to_datetime(it).strftime("%F %T").to_string())
 }
 
 /// Merges two lists that are oldest first. Each keeps its own order, since the clock that dated it may have gone back.
@@ -131,7 +141,7 @@ pub fn newest_first(ins: impl Iterator<Item = Line>, outs: impl Iterator<Item = 
 }
 
 /// A spreadsheet would run a cell that begins like a formula, and names are other people's doing.
-fn inert(words: &str) -> String {
+pub(crate) fn inert(words: &str) -> String {
     let words = words.replace(char::is_control, " ");
     if words.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{words}") } else { words }
 }

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::Change;
+use harrow_charter::stewardship::{Change, Steward};
 use harrow_charter::{Address, Charter, Urgency};
 use harrow_ledger::papers::Wire;
 use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
@@ -71,24 +71,34 @@ impl Answerer {
         })
     }
 
-    /// Whether the question is the steward's and new.
-    pub fn admits(&mut self, charter: &Charter, serial: u64, question: &Question, tag: u32) -> bool {
+    /// Whose the question is, if it is new, and the steward's or the deputy's. A deputy who is taking over is to a relay
+    /// one more desk of the same steward.
+    pub fn admit(
+        &mut self,
+        charter: &Charter,
+        serial: u64,
+        question: &Question,
+        tag: u32,
+    ) -> Option<Steward> {
         let is_of_session = |other: u64| other >> SERIAL_COUNT_BITS == serial >> SERIAL_COUNT_BITS;
-        let is_stewards =
-            || charter.steward().is_some_and(|it| tag == question.tag(&self.secret, &it.key, serial));
-        let admits = !self.serials.iter().any(|&last| is_of_session(last) && last >= serial) && is_stewards();
-        if admits {
-            self.serials.retain(|&last| !is_of_session(last));
-            self.serials.push_back(serial);
-            self.serials.drain(..self.serials.len().saturating_sub(SESSIONS_MAX));
+        if self.serials.iter().any(|&last| is_of_session(last) && last >= serial) {
+            return None;
         }
-        admits
+        let has_asked = |it: &Steward| tag == question.tag(&self.secret, &it.key, serial);
+        let deputy =
+            || charter.deputy().and_then(|it| Some(Steward { key: it.card.key()?, handset: it.handset }));
+        let asker = charter.steward().cloned().filter(has_asked).or_else(|| deputy().filter(has_asked))?;
+        self.serials.retain(|&last| !is_of_session(last));
+        self.serials.push_back(serial);
+        self.serials.drain(..self.serials.len().saturating_sub(SESSIONS_MAX));
+        Some(asker)
     }
 
     /// Returns the charter if the question brought curbs.
     pub fn answer(
         &mut self,
         turn: &mut Turn,
+        steward: &Steward,
         serial: u64,
         question: &Question,
         witnesses: &[Witness],
@@ -115,9 +125,7 @@ impl Answerer {
             }
             _ => None,
         };
-        let (Some(steward), Some(answer)) =
-            (turn.charter.steward(), self.look_up(turn, question, promise, witnesses, condition))
-        else {
+        let Some(answer) = self.look_up(turn, question, promise, witnesses, condition) else {
             return curbed;
         };
         let urgency = match question {

@@ -187,9 +187,9 @@ impl Crier {
             Message::Notice(notice) => self.hear_notice(turn, from, notice),
             Message::StandIn { notice, keeper } => self.stand_in(turn, from, notice, keeper),
             Message::Question { serial, question, tag } => {
-                if self.answerer.admits(turn.charter, serial, &question, tag) {
+                if let Some(asker) = self.answerer.admit(turn.charter, serial, &question, tag) {
                     let condition = (load, || self.watchdog.report());
-                    return self.answerer.answer(turn, serial, &question, witnesses, condition);
+                    return self.answerer.answer(turn, &asker, serial, &question, witnesses, condition);
                 }
             }
             Message::Pull(pull) => self.hear_pull(turn, from, &pull),

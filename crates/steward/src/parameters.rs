@@ -37,3 +37,17 @@ pub(crate) mod health {
     /// An alarm that is dated further from the desk's date than this is a replay.
     pub const ALARM_AGE_MAX: Duration = Duration::from_secs(1800);
 }
+
+/// Audits that the desk begins by itself.
+pub(crate) mod audits {
+    use harrow_base::Duration;
+
+    /// A ward keeps each payment's certificate for five days, which leaves two for a desk that is off or a busy valley.
+    pub const GAP: Duration = Duration::from_secs(3 * 86_400);
+    /// After one that was incomplete.
+    pub const RETRY_GAP: Duration = Duration::from_secs(86_400);
+    /// How often the desk sees whether one is due. The first look waits for the questions that follow a start.
+    pub const LOOK_GAP: Duration = Duration::from_secs(2 * 3600);
+    /// Four months of them, which in a valley of 4,000 take about 10 MB.
+    pub const KEPT_MAX: usize = 40;
+}

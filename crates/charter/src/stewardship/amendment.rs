@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::cards::{Application, Card, Fingerprint, Words};
+use super::succession::deputy_after;
 use super::{HOUSEHOLD_MAX, Holder, Membership, NewRelay, Successor};
 use crate::keys::{Enrolment, PublicKey, Secret, SigningKey};
 use crate::signature::{Signature, Verifier};
@@ -56,7 +57,16 @@ pub enum Change {
         member: MemberId,
         membership: Membership,
     },
+    /// The only change that another than the steward can sign: the deputy, if it is to themselves.
     HandOver(Successor),
+    /// Names the deputy, or dismisses them.
+    Deputy(Option<Successor>),
+    /// Corrects a name. The `former` one goes on meaning this member, so that no printed code can come to pay another.
+    Rename {
+        member: MemberId,
+        former: String,
+        name: String,
+    },
 }
 
 impl Change {
@@ -194,13 +204,30 @@ impl Charter {
         let handovers = earlier.filter(|it| matches!(it.change, Change::HandOver(_))).count();
         let key = self.turnover.former.get(handovers).or(self.steward().map(|it| &it.key));
         key.is_some_and(|key| key.signing.has_signed(message(*number, change, self), signature, verifier))
+            || self.is_takeover(amendment, verifier)
+    }
+
+    /// Whether it is a handover to the deputy of the time, who has signed it.
+    fn is_takeover(
+        &self,
+        Amendment { number, change, signature }: &Amendment,
+        verifier: &dyn Verifier,
+    ) -> bool {
+        let Change::HandOver(to) = change else { return false };
+        let log = self.amendments();
+        deputy_after(&log[..log.partition_point(|it| it.number < *number)]) == Some(to)
+            && to
+                .card
+                .key()
+                .is_some_and(|it| it.signing.has_signed(message(*number, change, self), signature, verifier))
     }
 
     /// The charter with one more amendment.
     pub fn amended(&self, amendment: &Amendment, verifier: &dyn Verifier) -> Result<Self, AmendmentError> {
         let Amendment { number, change, signature } = amendment;
         let is_next = *number == self.edition() + 1
-            && self.is_stewards(message(*number, change, self), signature, verifier);
+            && (self.is_stewards(message(*number, change, self), signature, verifier)
+                || self.is_takeover(amendment, verifier));
         demand(is_next, AmendmentError::NotNext)?;
         let mut charter = self.clone();
         charter.change(*number, change, verifier)?;
@@ -233,6 +260,17 @@ impl Charter {
             Change::AddRelay(ref relay) => self.add_relay(relay)?,
             Change::Membership { member, membership } => self.set_membership(number, member, membership)?,
             Change::HandOver(ref successor) => self.hand_over(successor, verifier)?,
+            Change::Deputy(ref deputy) => {
+                demand(deputy.as_ref() != deputy_after(self.amendments()), NoChange)?;
+                deputy.as_ref().map(|deputy| self.vet(deputy, verifier)).transpose()?;
+            }
+            Change::Rename { member, ref former, ref name } => {
+                demand(self.is_member(member) && self.member(member).name == *former, Unknown)?;
+                demand(is_fit_name(name), BadName)?;
+                demand(name != former, NoChange)?;
+                demand(self.named(name).is_none_or(|holder| holder == member), NameTaken)?;
+                self.members[member.index()].name = name.clone();
+            }
             Change::Limit { member, limit } => {
                 demand(self.is_member(member), Unknown)?;
                 let before = core::mem::replace(&mut self.members[member.index()].credit_limit, limit);

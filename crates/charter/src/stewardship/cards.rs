@@ -24,10 +24,17 @@ impl Card {
 
     /// `None` unless it proves that someone holds the key's secret.
     pub fn enrolment(&self) -> Option<Enrolment> {
+        Enrolment::proven(self.key()?, &Signature(self.0.get(96 + 32..)?.try_into().ok()?))
+    }
+
+    /// For a card whose proof has been checked already.
+    pub fn key(&self) -> Option<PublicKey> {
         let (signing, rest) = self.0.split_first_chunk::<96>()?;
-        let (&agreeing, proof) = rest.split_first_chunk::<32>()?;
-        let key = PublicKey { signing: SigningKey::uncompress(signing)?, agreeing };
-        Enrolment::proven(key, &Signature(proof.try_into().ok()?))
+        Some(PublicKey { signing: SigningKey::uncompress(signing)?, agreeing: *rest.first_chunk()? })
+    }
+
+    pub fn is_of(&self, key: &PublicKey) -> bool {
+        self.0.starts_with(&key.signing.compressed())
     }
 }
 

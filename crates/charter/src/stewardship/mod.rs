@@ -125,7 +125,16 @@ impl Charter {
     }
 
     pub fn named(&self, name: &str) -> Option<MemberId> {
-        self.accounts().find(|(_, member)| member.name == name).map(|(id, _)| id)
+        self.names().find(|&(_, known)| known == name).map(|(id, _)| id)
+    }
+
+    /// Every account's name, and then every name that has been corrected since.
+    pub fn names(&self) -> impl Iterator<Item = (MemberId, &str)> {
+        let former = self.amendments().iter().filter_map(|it| match &it.change {
+            Change::Rename { member, former, .. } => Some((*member, former.as_str())),
+            _ => None,
+        });
+        self.accounts().map(|(id, member)| (id, member.name.as_str())).chain(former)
     }
 
     /// Those that are not [kept](Self::kept_vacancies) for anyone, with the spot that each is for.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Steward;
 use super::amendment::AmendmentError::{self, *};
-use super::amendment::demand;
+use super::amendment::{Amendment, Change, demand};
 use super::cards::{Card, Words};
 use crate::keys::{PublicKey, Secret};
 use crate::signature::{Signature, Verifier};
@@ -59,7 +59,21 @@ fn message(handset: HandsetId, card: &Card, charter: &Charter) -> Vec<u8> {
     [&b"harrow successor\0"[..], &charter.id, &handset.0.to_be_bytes(), &card.0].concat()
 }
 
+/// The deputy after this log. A handover ends the appointment.
+pub(super) fn deputy_after(log: &[Amendment]) -> Option<&Successor> {
+    log.iter().rev().find_map(|it| match &it.change {
+        Change::Deputy(deputy) => Some(deputy.as_ref()),
+        Change::HandOver(_) => Some(None),
+        _ => None,
+    })?
+}
+
 impl Charter {
+    /// The successor who may sign the handover to themselves, without the steward's key.
+    pub fn deputy(&self) -> Option<&Successor> {
+        deputy_after(self.amendments()).filter(|deputy| self.is_staffed(deputy.handset))
+    }
+
     /// Whether this is the steward's key, or ever was.
     pub fn has_had_steward(&self, key: &PublicKey) -> bool {
         self.turnover.former.iter().chain(self.steward().map(|it| &it.key)).any(|it| it == key)
@@ -72,11 +86,14 @@ impl Charter {
         self.steward_seed(words, term, self.generation(member))
     }
 
-    /// The seed of today's steward's key, if it was made from this member's words.
+    /// The seed of today's steward's key, or of the deputy's, if it was made from this member's words.
     pub fn steward_seed_from(&self, member: MemberId, words: &Words) -> Option<[u8; 32]> {
         let (key, term) = (&self.steward()?.key, self.turnover.former.len());
-        let mut seeds = (0..=self.generation(member)).map(|it| self.steward_seed(words, term, it));
-        seeds.find(|seed| Secret::from_seed(seed).enrol().key == *key)
+        let find = |term, key: &PublicKey| {
+            let mut seeds = (0..=self.generation(member)).map(|it| self.steward_seed(words, term, it));
+            seeds.find(|seed| Secret::from_seed(seed).enrol().key == *key)
+        };
+        find(term, key).or_else(|| find(term + 1, &self.deputy()?.card.key()?))
     }
 
     fn steward_seed(&self, words: &Words, term: usize, generation: u32) -> [u8; 32] {
@@ -89,18 +106,22 @@ impl Charter {
         self.turnover.former.last()
     }
 
-    pub(super) fn hand_over(
-        &mut self,
-        to: &Successor,
-        verifier: &dyn Verifier,
-    ) -> Result<(), AmendmentError> {
+    pub(super) fn vet(&self, to: &Successor, verifier: &dyn Verifier) -> Result<Steward, AmendmentError> {
         let key = self.unused(to.card.enrolment())?;
         demand(
             key.signing.has_signed(message(to.handset, &to.card, self), &to.signature, verifier),
             UnprovenKey,
         )?;
         demand(to.handset.index() < self.handsets.len() && self.is_staffed(to.handset), Unknown)?;
-        let former = self.stewardship.steward.replace(Steward { key, handset: to.handset });
+        Ok(Steward { key, handset: to.handset })
+    }
+
+    pub(super) fn hand_over(
+        &mut self,
+        to: &Successor,
+        verifier: &dyn Verifier,
+    ) -> Result<(), AmendmentError> {
+        let former = self.stewardship.steward.replace(self.vet(to, verifier)?);
         self.turnover.former.extend(former.map(|it| it.key));
         Ok(())
     }

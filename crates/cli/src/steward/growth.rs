@@ -1,7 +1,8 @@
 //! The steward's commands that change the exchange's size, or who keeps it.
 
 use anyhow::{Result, ensure};
-use harrow_daemon::api::steward::growth::{Heir, Leave, Lodger, Offer, Roof, Room};
+use harrow_daemon::api::steward::growth::{Leave, Lodger, Roof, Room};
+use harrow_daemon::api::steward::succession::{Appointment, Heir, Offer, Standing};
 use harrow_daemon::money;
 
 use super::wording;
@@ -60,6 +61,19 @@ pub enum Command {
         #[command(flatten)]
         desk: Handset,
     },
+    /// Name a deputy, who can take the stewardship over at any time without your key
+    Deputy {
+        /// The first member of the deputy's handset, as a check
+        name: String,
+        /// What `harrow keys steward` printed for them
+        slip: String,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Dismiss the deputy
+    DismissDeputy(Handset),
+    /// On the deputy's handset: become the steward. The present steward's key then signs nothing more
+    TakeOver(Handset),
 }
 
 pub async fn work(command: Command) -> Result<()> {
@@ -77,14 +91,29 @@ pub async fn work(command: Command) -> Result<()> {
         Command::AddRelay { name, card, x_km, y_km, desk } => {
             desk.post("/v1/steward/add-relay", &Roof { name, x_km, y_km, card }, wording::entry).await
         }
-        Command::HandOver { name, slip, desk } => {
-            let offer = Offer { slip };
-            let hand_over = async |visit: &harrow_daemon::Visit| {
-                let Heir { member } = visit.post("/v1/steward/successor", &offer).await?;
-                ensure!(member == name, "that slip is from the handset of {member:?}: get one from {name:?}");
-                Ok(visit.post("/v1/steward/hand-over", &offer).await?)
+        Command::HandOver { name, slip, desk } => appoint("/v1/steward/hand-over", &name, slip, &desk).await,
+        Command::Deputy { name, slip, desk } => appoint("/v1/steward/deputy", &name, slip, &desk).await,
+        Command::DismissDeputy(desk) => {
+            desk.post("/v1/steward/deputy", &Appointment { slip: None }, wording::entry).await
+        }
+        Command::TakeOver(desk) => {
+            let words = |standing: &Standing| {
+                match standing.steward {
+                true => "you are the steward".into(),
+                false => "the wards are being asked, which can take half an hour: keep the handset on until `harrow steward log` works".into(),
+            }
             };
-            desk.print(&desk.visit(hand_over).await?, wording::entry)
+            desk.post("/v1/succession/take-over", &(), words).await
         }
     }
+}
+
+async fn appoint(path: &str, name: &str, slip: String, desk: &Handset) -> Result<()> {
+    let offer = Offer { slip };
+    let appoint = async |visit: &harrow_daemon::Visit| {
+        let Heir { member } = visit.post("/v1/steward/successor", &offer).await?;
+        ensure!(member == name, "that slip is from the handset of {member:?}: get one from {name:?}");
+        Ok(visit.post(path, &offer).await?)
+    };
+    desk.report(&desk.visit(appoint).await?, wording::entry)
 }

@@ -9,7 +9,7 @@ use harrow_charter::stewardship::{Move, Slip};
 use harrow_daemon::api::blank::Claim;
 use harrow_daemon::api::locks::Door;
 use harrow_daemon::api::lodger::Lodged;
-use harrow_daemon::api::steward::growth::{KeySource, Offered};
+use harrow_daemon::api::steward::succession::{KeySource, Offered};
 use harrow_daemon::{Folder, entropy, read_charter, words};
 use serde_json::json;
 

@@ -16,17 +16,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_charter::Charter;
 use harrow_daemon::api::steward::forms::{
-    Admission, Audit, Freeze, NewKey, NewLimit, NewNotice, Relay, Replacement,
+    Admission, Audit, Freeze, NewKey, NewLimit, NewName, NewNotice, Relay, Replacement,
 };
 use harrow_daemon::api::steward::readiness::{Readiness, Verdict};
 use harrow_daemon::{ClientError, FileError, Visit, money};
 use harrow_sheet::Import;
 use serde_json::json;
 
-use crate::member::handset::{Handset, lines};
+use crate::member::handset::{Handset, lines, with_query};
 use crate::output;
 use crate::saving::save;
 
+const JOURNAL: &str = "/v1/steward/journal";
+const A_JOURNAL: &str = "a journal of this exchange";
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The status of a refusal to give out an amendment whose number is not reserved yet, and how long to bear with it.
 const WITHHELD: u16 = 409;
@@ -120,7 +122,20 @@ enum Command {
     /// List the amendments, how far each has got, and the vacancies
     Log(Handset),
     /// List the members, with their limits
-    Members(Handset),
+    Members {
+        /// Save them as a sheet, with each one's balance and last trade as the audits have shown them
+        #[arg(long, value_name = "FILE")]
+        csv: Option<PathBuf>,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// Correct a member's name. The old one still reaches them
+    Rename {
+        name: String,
+        new_name: String,
+        #[command(flatten)]
+        desk: Handset,
+    },
     /// Say whether the valley is ready for a market, or list the roofs to visit. It fails unless it is ready
     Ready(Handset),
     /// List how each relay is, and what it last reported
@@ -136,6 +151,17 @@ enum Command {
         /// Also write a journal for hledger
         #[arg(long, value_name = "FILE")]
         journal: Option<PathBuf>,
+        #[command(flatten)]
+        desk: Handset,
+    },
+    /// List the audits that the desk has kept, or save one
+    Audits {
+        /// Write a journal for hledger
+        #[arg(long, value_name = "FILE")]
+        journal: Option<PathBuf>,
+        /// Of this audit, and not of the last
+        #[arg(long, requires = "journal")]
+        number: Option<u32>,
         #[command(flatten)]
         desk: Handset,
     },
@@ -184,7 +210,23 @@ async fn work(command: Command) -> Result<()> {
         }
         Command::Proceed(desk) => desk.post("/v1/steward/proceed", &(), wording::overview).await,
         Command::Log(desk) => desk.get("/v1/steward", wording::overview).await,
-        Command::Members(desk) => desk.list("/v1/steward/members", wording::member).await,
+        Command::Rename { name, new_name, desk } => {
+            desk.post("/v1/steward/rename", &NewName { member: name, name: new_name }, wording::entry).await
+        }
+        Command::Audits { journal: None, desk, .. } => desk.list("/v1/steward/audits", wording::kept).await,
+        Command::Audits { journal: Some(file), number, desk } => {
+            let path = with_query(JOURNAL, [("number", number.map(|it| it.to_string()))]);
+            desk.visit(async |visit| export(visit, &path, &file, A_JOURNAL).await).await?;
+            report_saved(&desk, &file)
+        }
+        Command::Members { csv: Some(file), desk } => {
+            desk.visit(async |visit| {
+                export(visit, "/v1/steward/members.csv", &file, "an export of members").await
+            })
+            .await?;
+            report_saved(&desk, &file)
+        }
+        Command::Members { csv: None, desk } => desk.list("/v1/steward/members", wording::member).await,
         Command::Ready(desk) => ready(&desk).await,
         Command::Relays { ask: false, desk } => desk.list("/v1/steward/relays", wording::relay).await,
         Command::Relays { ask: true, desk } => {
@@ -195,9 +237,20 @@ async fn work(command: Command) -> Result<()> {
             let (todays, exchange) =
                 (desk.visit(charter).await?, |file: &[u8]| Charter::from_file(file).ok().map(|it| it.id));
             save(&file, &todays, "a charter of this exchange", |old| exchange(old) == exchange(&todays))?;
-            desk.report(&json!({ "file": file }), |_| format!("saved {}", file.display()))
+            report_saved(&desk, &file)
         }
     }
+}
+
+/// It replaces only a file that has the same first line.
+async fn export(visit: &Visit, path: &str, file: &Path, kind: &str) -> Result<()> {
+    let bytes = visit.download(path).await?;
+    let heading = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    save(file, &bytes, kind, |old| old.starts_with(heading))
+}
+
+fn report_saved(desk: &Handset, file: &Path) -> Result<()> {
+    desk.report(&json!({ "file": file }), |_| format!("saved {}", file.display()))
 }
 
 async fn ready(desk: &Handset) -> Result<()> {
@@ -230,9 +283,7 @@ async fn audit(desk: &Handset, journal: Option<&Path>) -> Result<()> {
             audit = visit.get("/v1/steward/audit").await?;
         }
         if let Some(file) = journal {
-            let books = visit.download("/v1/steward/journal").await?;
-            let heading = books.split(|&byte| byte == b'\n').next().unwrap_or_default();
-            save(file, &books, "a journal of this exchange", |old| old.starts_with(heading))?;
+            export(visit, JOURNAL, file, A_JOURNAL).await?;
         }
         audit.context("the handset restarted: begin again, and it will fetch only what it lacks")
     };

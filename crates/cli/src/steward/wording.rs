@@ -1,5 +1,6 @@
 //! The desk's answers in plain words.
 
+use harrow_daemon::api::steward::books::Kept;
 use harrow_daemon::api::steward::forms::{
     Audit, Entry, Leaving, Member, Overview, Relay, Report, Vitals, Witness,
 };
@@ -105,6 +106,18 @@ pub fn audit(Audit { complete, payments, sum, balances, findings, witnesses, .. 
         "INCOMPLETE: five witnesses of each ward must agree, so these balances may be wrong".into()
     }));
     lines(&all, String::clone)
+}
+
+pub fn kept(Kept { number, as_of, payments, complete, in_order, .. }: &Kept) -> String {
+    let state = match (complete, in_order) {
+        (_, true) => "in order",
+        (true, false) => "NEEDS A LOOK",
+        (false, false) => "incomplete",
+    };
+    format!(
+        "audit {number}, as of {}: {state}; payments: {payments}",
+        as_of.as_deref().unwrap_or("an unknown date")
+    )
 }
 
 fn dissent(Witness { relay, ward, verdict, claims, proven, .. }: &Witness) -> String {

@@ -172,7 +172,8 @@ impl Handset {
             self.chassis.with_turn(now, |turn| reader.give_way(turn));
             self.must_restart = true;
         } else if let Some(task) = self.desk.as_ref().and_then(|desk| desk.poll_task(self.charter())) {
-            self.handle_task(now, task).expect("a desk sets itself only tasks that it can do");
+            // Only a takeover can be refused, by a charter that has since given its key to another. It is then given up.
+            let _ = self.handle_task(now, task);
         }
     }
 

@@ -2,7 +2,7 @@
 
 import { get, post } from "../shared/api.js";
 import { largeCode } from "../shared/code.js";
-import { action, field, form, h } from "../shared/dom.js";
+import { action, field, form, h, show } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
 import { teachWords, wordsField } from "../shared/words.js";
 import { lock, newPinFields, withOnePin } from "./door.js";
@@ -57,6 +57,17 @@ function offer() {
   return { title: "A new steward’s key", ...MORE, body: step };
 }
 
+function takeOver() {
+  const step = h("div.stack");
+  function stage({ steward, taking_over }) {
+    if (steward) return [h("p.note.good", {}, "You are the steward."), h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")];
+    if (taking_over) return h("p.note.waiting", {}, "Asking every ward whether this handset has missed a change. That can take half an hour. Keep the handset on.");
+    return [h("p", {}, "The present steward’s key will sign nothing more, and only you can hand the stewardship back."), action("Take over", () => post("/v1/succession/take-over").then(refresh), ".danger")];
+  }
+  const refresh = async () => show(step, await get("/v1/succession"), stage);
+  return { title: "Take over as steward", ...MORE, body: step, refresh };
+}
+
 const handed = () => ({
   title: "Handed over",
   ...MORE,
@@ -71,4 +82,4 @@ const forSteward = (view) => async (shown) => {
   return { title: "A code for the steward", back: link("home"), tab: "home", body: h("p.note", {}, words) };
 };
 
-export const householdViews = { words, restore, share, offer, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };
+export const householdViews = { words, restore, share, offer, takeOver, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };

@@ -24,8 +24,9 @@ function soundSwitch() {
 const isSteward = () => get("/v1/steward").then(() => true, () => false);
 
 export async function more() {
-  const atDesk = await isSteward();
+  const [atDesk, { deputy }] = await Promise.all([isSteward(), get("/v1/succession").catch(() => ({}))]);
   const body = [
+    deputy && card("Deputy", "You can take the steward’s place if they cannot go on.", way("takeOver", "Take over as steward")),
     atDesk && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")),
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))

@@ -1,7 +1,7 @@
 // The audit: gathered over the radio, and added up from certificates alone.
 
 import { download, get, post } from "../shared/api.js";
-import { action, badge, h, show, theirs } from "../shared/dom.js";
+import { action, badge, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, when } from "../shared/format.js";
 import { desk } from "./desk.js";
 
@@ -37,7 +37,7 @@ const balances = (all) =>
 
 function result(audit) {
   const begin = action(audit ? "Audit again" : "Begin an audit", () => post("/v1/steward/audit"), audit ? ".plain" : "");
-  if (!audit) return [h("p", {}, "An audit fetches every certificate from the witnesses, checks it, and compares their books."), begin];
+  if (!audit) return [h("p", {}, "An audit fetches every certificate from the witnesses, checks it, and compares their books. The desk also begins one by itself, every three days."), begin];
   return [
     headline(audit),
     audit.findings.map((finding) => h("p.note.bad", {}, theirs(finding))),
@@ -48,7 +48,23 @@ function result(audit) {
   ];
 }
 
+const keptRow = ({ number, as_of_s, payments, complete, in_order }) =>
+  h("li", {}, h("div.row", {},
+    h("div.grow", {}, h("strong", {}, when(as_of_s, desk.clock)),
+      h("small.wraps", {}, `${plural(payments, "payment")} · ${in_order ? "in order" : complete ? "needs a look" : "incomplete"}`)),
+    h("div.end", {}, action("Save", () => download(`harrow-${number}.journal`, "/v1/steward/journal", { number }), ".plain"))));
+
 export function audit() {
-  const body = h("div.stack");
-  return { title: "Audit", body, refresh: async () => show(body, await get("/v1/steward/audit"), result) };
+  const [latest, kept] = [h("div.stack"), h("ul.rows", { "aria-label": "Kept audits", "data-empty": "None has finished yet." })];
+  let listedFor;
+  async function refresh() {
+    const last = await get("/v1/steward/audit");
+    show(latest, last, result);
+    // The list is read from the disk, so it is fetched only when it can have changed.
+    const stage = `${last?.as_of_s} ${last?.finished}`;
+    if (stage !== listedFor) showEach(kept, (await get("/v1/steward/audits")).toReversed(), keptRow);
+    listedFor = stage;
+  }
+  const sheet = action("Save the members as a sheet", () => download("members.csv", "/v1/steward/members.csv"), ".plain");
+  return { title: "Audit", body: [sheet, latest, h("h2", {}, "Kept audits"), kept], refresh };
 }

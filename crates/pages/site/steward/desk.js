@@ -54,6 +54,9 @@ const DEEDS = {
   leaving: () => "Leaving",
   left: () => "Has left",
   stay: () => "Stays",
+  rename: () => "Name corrected",
+  deputy: () => "Is the deputy",
+  dismiss: () => "Dismissed",
   "hand-over": () => "Is the steward",
 };
 

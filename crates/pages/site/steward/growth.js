@@ -101,7 +101,7 @@ function askSuccessor() {
     go("succeed", { slip });
   }
   return [
-    h("p", {}, "The next steward makes a key on their own handset, under More, and shows you a code. Scan it with this phone’s camera. To change only the key, do the same on this handset."),
+    h("p", {}, "The next steward, or your deputy, makes a key on their own handset, under More, and shows you a code. Scan it with this phone’s camera. To change only the key, do the same on this handset."),
     form(submit, field("Their code, as text", { name: "slip", ...SLIP }, "If you have no camera."), h("button", {}, "Continue")),
   ];
 }
@@ -113,6 +113,8 @@ async function confirmSuccessor(slip) {
   return [
     h("p", {}, "The steward will be ", h("strong", {}, theirs(member)), ", on their handset. Your key will sign nothing more, and only they can hand the stewardship back."),
     action("Hand over", submit, ".danger"),
+    h("p", {}, "Or stay the steward, and make them your deputy. They can then take over at any time, without your key."),
+    action("Name as deputy", () => amend("deputy", { slip }), ".plain"),
   ];
 }
 

@@ -3,12 +3,12 @@
 import { lockWhenIdle } from "../member/door.js";
 import { LOCKED, post } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
-import { announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 import { link, run } from "../shared/shell.js";
 import { admit, welcome } from "./admit.js";
 import { audit } from "./audit.js";
-import { amendmentRow, desk, radioWarning, refreshDesk, savingCharter } from "./desk.js";
+import { amend, amendmentRow, desk, radioWarning, refreshDesk, savingCharter } from "./desk.js";
 import { growthViews } from "./growth.js";
 import { member, members, move } from "./members.js";
 import { relay, relays, replace } from "./relays.js";
@@ -41,14 +41,19 @@ function notices() {
   return { title: "Notices", body: [writing, list], refresh };
 }
 
+const deputyState = (name) => (name
+  ? [h("p", {}, "Your deputy is ", theirs(name), "."), action("Dismiss the deputy", () => amend("deputy", { slip: null }), ".plain")]
+  : [h("p", {}, "You have no deputy, so nobody could take over if you were gone."), h("a", { href: link("succeed") }, "Name a deputy")]);
+
 function log() {
-  const [state, list] = [h("div"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
+  const [state, deputy, list] = [h("div"), h("div.card"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
   function refresh() {
     show(state, [desk.ready, desk.radio_answering], ([ready]) => radioWarning() || !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take half an hour, and it needs four relays of every ward."));
+    show(deputy, desk.deputy, deputyState);
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");
-  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze, a lower limit or a new key once all seven have. Until then it shows how many have."), list, savingCharter(), why, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze, a lower limit or a new key once all seven have. Until then it shows how many have."), list, savingCharter(), why, deputy, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
 }
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");

@@ -68,6 +68,9 @@ export async function member({ name }) {
     action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
     h("a", { href: link("move") }, "Move an account to a new key"));
   const others = h("div.card", {},
+    form((typed) => amend("rename", { member: name, name: typed.name.trim() }),
+      field("Name", { name: "name", value: name }, "The old name still reaches them, and is never given to another."),
+      h("button.plain", {}, "Correct the name")),
     h("a", { href: link("lodge", { household: name }) }, "Admit someone to this household"),
     h("a", { href: link("leave", { name }) }, "Leaving the exchange"));
   return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing, others], refresh };

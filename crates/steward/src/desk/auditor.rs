@@ -18,15 +18,16 @@ use harrow_ledger::papers::{
 use harrow_ledger::witness::{Position, position};
 use harrow_payments::{Backoff, Turn};
 
+use super::archive::Archive;
 use super::reckoning::{Audit, Verdict, reckon};
 use super::{Asker, own_relay};
 use crate::message::{Page, Question, Summary, short};
 use crate::pace::{after_patience, if_idle, is_idle};
+use crate::parameters::audits;
 
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 const BYPASSES: Table<(WardId, RecordKey), Bypass> = Table::new(0x7b);
 const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
-const FINISHED: Table<(), Audit> = Table::new(0x82);
 
 /// The books are compared as of this long ago, by when every witness should have heard of a certificate.
 const SETTLING: Duration = Duration::from_secs(30);
@@ -113,16 +114,18 @@ pub struct Auditor {
     summaries: BTreeMap<(WardId, Seat), (Said, bool)>,
     /// What the second pass has added to the pile, once that has begun.
     second_pass: Option<BTreeSet<(WardId, RecordKey)>>,
-    /// The last audit that was finished before the start.
-    saved: Option<Audit>,
+    /// The steward asked for the audit under way.
+    is_requested: bool,
+    /// When to see whether an audit is due.
+    look_at: Time,
+    pub archive: Archive,
 }
 
 impl Auditor {
     /// A payer whom the charter lacks shows that amendments are missing. A payee may be a vacancy for good.
-    pub fn load(disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+    pub fn load(disk: &Disk, charter: &Charter, now: Time) -> Result<Self, Damaged> {
         let (certificates, bypasses) = (PILE.load::<Vec<_>>(disk)?, BYPASSES.load::<Vec<_>>(disk)?);
         let closed: BTreeMap<_, ClosedBooks> = CLOSED.load(disk)?;
-        let saved = FINISHED.load::<Vec<_>>(disk)?.pop().map(|((), audit)| audit);
         let is_known = |order: &Order| charter.is_member(order.payer) && order.is_listed(charter);
         let are_known = |ClosedBooks { totals, .. }: &ClosedBooks| {
             totals.accounts.keys().all(|&payer| charter.is_member(payer))
@@ -134,9 +137,6 @@ impl Auditor {
             return Err(BYPASSES.damaged());
         } else if !closed.values().all(are_known) {
             return Err(CLOSED.damaged());
-        } else if saved.iter().flat_map(|it| it.balances.keys()).any(|it| it.index() >= charter.members.len())
-        {
-            return Err(FINISHED.damaged());
         }
         let certificates = certificates.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
         let bypasses = bypasses.into_iter().map(|(key, it)| (key, Record::Bypass(it)));
@@ -148,19 +148,41 @@ impl Auditor {
             visits: BTreeMap::new(),
             summaries: BTreeMap::new(),
             second_pass: None,
-            saved,
+            is_requested: false,
+            look_at: now + audits::LOOK_GAP,
+            archive: Archive::load(disk, charter)?,
         })
     }
 
-    /// Does nothing while an audit is under way.
-    pub fn begin(&mut self, turn: &Turn) {
-        if self.visits.is_empty() {
-            self.moment = Some(Stamp::at(turn.date() - SETTLING).max(Stamp(1)));
-            self.had_left =
-                turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
-            self.second_pass = None;
-            self.begin_pass(turn);
+    /// For the steward. Does nothing while an audit that they asked for is under way.
+    pub fn request(&mut self, turn: &Turn) {
+        if self.visits.is_empty() || !self.is_requested {
+            self.begin(turn, true);
         }
+    }
+
+    /// Begins an audit if the last is old, and the valley has airtime to spare.
+    pub fn begin_if_due(&mut self, turn: &Turn, is_in_office: bool) {
+        if turn.now >= self.look_at {
+            self.look_at = turn.now + audits::LOOK_GAP;
+            let last = self.archive.last.as_ref();
+            let last_s = last.map_or(0, |audit| audit.as_of.as_secs());
+            let gap =
+                if last.is_none_or(|audit| audit.is_complete) { audits::GAP } else { audits::RETRY_GAP };
+            let is_due = last_s.abs_diff(turn.date().as_secs()) >= gap.as_secs();
+            let is_quiet = is_idle(turn) && !turn.carrier.is_in_crowd() && !turn.carrier.are_texts_jammed();
+            if is_due && is_quiet && is_in_office && self.visits.is_empty() && turn.carrier.knows_date() {
+                self.begin(turn, false);
+            }
+        }
+    }
+
+    fn begin(&mut self, turn: &Turn, is_requested: bool) {
+        self.moment = Some(Stamp::at(turn.date() - SETTLING).max(Stamp(1)));
+        self.had_left =
+            turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
+        (self.second_pass, self.is_requested) = (None, is_requested);
+        self.begin_pass(turn);
     }
 
     fn begin_pass(&mut self, turn: &Turn) {
@@ -227,7 +249,7 @@ impl Auditor {
             self.second_pass = Some(BTreeSet::new());
             self.begin_pass(turn);
         } else {
-            FINISHED.put(turn.writes(), &(), &audit);
+            self.archive.keep(audit, turn.writes());
         }
     }
 
@@ -362,11 +384,11 @@ impl Auditor {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.visits.values().map(|visit| visit.due).min()
+        self.visits.values().map(|visit| visit.due).chain([self.look_at]).min()
     }
 
     pub fn reckon(&self, charter: &Charter) -> Option<Audit> {
-        let Some(moment) = self.moment else { return self.saved.clone() };
+        let Some(moment) = self.moment else { return self.archive.last.clone() };
         let (as_of, is_finished, mut witnesses) = (moment.time(), self.visits.is_empty(), Vec::new());
         let mut is_complete = is_finished;
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {

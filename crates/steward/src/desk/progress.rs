@@ -108,9 +108,12 @@ pub(super) fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId>
         | Change::Limit { member, .. }
         | Change::Freeze { member, .. }
         | Change::Join { member, .. }
+        | Change::Rename { member, .. }
         | Change::Membership { member, .. } => [charter.member(member).ward].into(),
         Change::MakeRoom { ward, .. } => [ward].into(),
-        Change::AddRelay(_) | Change::HandOver(_) => own_ward(charter).into_iter().collect(),
+        Change::AddRelay(_) | Change::HandOver(_) | Change::Deputy(_) => {
+            own_ward(charter).into_iter().collect()
+        }
         Change::Move(ref it) => [charter.member(it.member).ward].into(),
         Change::Replace { relay, .. } => (0..charter.wards.len())
             .map(WardId::at)

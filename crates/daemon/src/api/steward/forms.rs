@@ -32,6 +32,13 @@ pub struct NewLimit {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct NewName {
+    pub member: String,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Freeze {
     pub member: String,
     pub frozen: bool,
@@ -88,6 +95,7 @@ pub struct Overview {
     pub ready: bool,
     /// If false, nothing can leave the desk.
     pub radio_answering: bool,
+    pub deputy: Option<String>,
     pub villages: Vec<String>,
     /// How many more members each spot has room for.
     pub vacancies: BTreeMap<String, usize>,
@@ -120,6 +128,7 @@ impl Overview {
             now_s: now.as_secs_f64(),
             ready: desk.is_ready(charter),
             radio_answering,
+            deputy: charter.deputy().map(|it| charter.member(charter.first_member(it.handset)).name.clone()),
             villages,
             vacancies,
             spots: super::growth::homes(charter).map(|(_, name)| name.into()).collect(),
@@ -140,7 +149,7 @@ impl Overview {
 pub struct Entry {
     pub number: u32,
     /// `admit`, `limit`, `freeze`, `thaw`, `move`, `replace`, `join`, `room`, `add-relay`, `leaving`, `left`,
-    /// `stay` or `hand-over`.
+    /// `stay`, `hand-over`, `deputy`, `dismiss` or `rename`.
     pub kind: String,
     /// The member, the relay or the spot.
     pub name: String,
@@ -173,6 +182,9 @@ impl Entry {
                 Membership::Leaving => ("leaving", name(member), None),
                 Membership::Left => ("left", name(member), None),
             },
+            Change::Deputy(Some(ref to)) => ("deputy", name(charter.first_member(to.handset)), None),
+            Change::Deputy(None) => ("dismiss", "the deputy", None),
+            Change::Rename { ref name, .. } => ("rename", name.as_str(), None),
             Change::HandOver(ref to) => ("hand-over", name(charter.first_member(to.handset)), None),
         };
         let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };

@@ -1,9 +1,11 @@
 //! What a steward can ask of their handset, and what any member can of the steward's doing.
 
+pub mod books;
 pub mod forms;
 pub mod growth;
 pub mod readiness;
 mod sheets;
+pub mod succession;
 mod terms;
 mod welcoming;
 
@@ -30,7 +32,6 @@ pub(super) use terms::await_terms;
 use self::readiness::{Checkup, Readiness};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::{Handle, Turn};
-use crate::journal::journal;
 use crate::names::{Names, folded};
 
 type Form<T> = Result<Json<T>, JsonRejection>;
@@ -62,7 +63,9 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/relays", get(relays).post(ask_relays))
         .route("/v1/steward/readiness", get(readiness))
         .route("/v1/steward/audit", get(audit).post(begin_audit))
-        .route("/v1/steward/journal", get(export))
+        .route("/v1/steward/rename", post(rename))
+        .merge(books::routes())
+        .merge(succession::routes())
         .merge(growth::routes())
 }
 
@@ -228,7 +231,7 @@ impl Steward {
 
 fn problem(error: TaskError) -> Problem {
     let (status, field) = match error {
-        TaskError::NotTheSteward => (StatusCode::FORBIDDEN, ""),
+        TaskError::NotTheSteward | TaskError::NotTheDeputy => (StatusCode::FORBIDDEN, ""),
         TaskError::CatchingUp
         | TaskError::SeatChanging(_)
         | TaskError::NoticeWaiting
@@ -314,6 +317,15 @@ async fn limit(steward: Steward, form: Form<forms::NewLimit>) -> Reply<forms::En
     steward.amend(Change::Limit { member: steward.0.anyone("member", &member)?, limit: amount(limit)? }).await
 }
 
+async fn rename(steward: Steward, form: Form<forms::NewName>) -> Reply<forms::Entry> {
+    let (Json(forms::NewName { member, name }), charter) = (form?, steward.0.charter());
+    let member = steward.0.anyone("member", &member)?;
+    let mut taken = Names::of_others(&charter, Some(member));
+    charter.kept_vacancies().for_each(|(_, awaited)| _ = taken.add(awaited));
+    let (former, name) = (charter.member(member).name.clone(), distinct_name(name, &mut taken)?);
+    steward.amend(Change::Rename { member, former, name }).await
+}
+
 async fn freeze(steward: Steward, form: Form<forms::Freeze>) -> Reply<forms::Entry> {
     let Json(forms::Freeze { member, frozen }) = form?;
     steward.amend(Change::Freeze { member: steward.0.anyone("member", &member)?, is_frozen: frozen }).await
@@ -365,12 +377,4 @@ async fn audit(steward: Steward) -> Reply<Option<forms::Audit>> {
 
 async fn begin_audit(steward: Steward) -> Reply<Option<forms::Audit>> {
     steward.audit(Some(Task::Audit)).await
-}
-
-async fn export(steward: Steward) -> Result<String, Problem> {
-    let audit =
-        steward.ask(None, |desk, charter, _| desk.audit(charter)).await?.filter(|audit| audit.is_finished);
-    let audit = audit
-        .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into()))?;
-    Ok(journal(&audit, &steward.0.charter(), &steward.0.clock))
 }

@@ -191,11 +191,11 @@ impl<'a> Checkup<'a> {
             !self.findings[seat.index()].iter().any(|it| it.stops_voting())
                 && self.desk.report(seat).is_none_or(|(_, report)| report.is_awake)
         };
-        let village = |&member| {
+        let village = |member| {
             charter.survey.site(charter.handset(charter.member(member).handset).home).village.clone()
         };
         let ward = |ward: &harrow_charter::Ward| Ward {
-            villages: ward.members.iter().map(village).collect(),
+            villages: ward.members.iter().copied().map(village).collect(),
             witnesses: ward.seats.iter().filter(votes).count(),
         };
         charter.wards.iter().map(ward).collect()

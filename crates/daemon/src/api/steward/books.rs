@@ -1,0 +1,110 @@
+//! For the treasurer: the audits that the desk has kept, and the members as a sheet.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use harrow_charter::Charter;
+use harrow_charter::stewardship::Membership;
+use harrow_node::Handset;
+use harrow_steward::Desk;
+use harrow_steward::desk::{AUDITS, Audit};
+use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
+
+use super::Steward;
+use crate::api::{Household, Problem, Reply};
+use crate::driver::Turn;
+use crate::journal::journal;
+use crate::statement::{inert, local_time, sheet};
+use crate::{StoreError, money};
+
+const MEMBER_COLUMNS: [&str; 7] =
+    ["name", "village", "limit", "balance", "balance as of", "last trade", "state"];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub number: u32,
+    pub as_of_s: f64,
+    /// The same, in the handset's time zone.
+    pub as_of: Option<String>,
+    pub payments: usize,
+    pub complete: bool,
+    pub in_order: bool,
+}
+
+#[derive(Deserialize)]
+struct Choice {
+    number: Option<u32>,
+}
+
+pub(super) fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/steward/audits", get(list))
+        .route("/v1/steward/journal", get(export))
+        .route("/v1/steward/members.csv", get(members))
+}
+
+async fn kept(steward: &Steward) -> Result<BTreeMap<u32, Audit>, Problem> {
+    let rows = steward.ask_handset(None, |_, turn: &Turn<Handset>| turn.store.table(AUDITS.prefix)).await??;
+    Ok(AUDITS.load(&rows).map_err(StoreError::Unusable)?)
+}
+
+async fn list(steward: Steward) -> Reply<Vec<Kept>> {
+    let summary = |(number, audit): (u32, Audit)| Kept {
+        number,
+        as_of_s: audit.as_of.as_secs_f64(),
+        as_of: local_time(&steward.0.clock, &TimeZone::system(), audit.as_of.as_secs_f64()),
+        payments: audit.payments.len(),
+        complete: audit.is_complete,
+        in_order: audit.is_in_order(),
+    };
+    Ok(Json(kept(&steward).await?.into_iter().map(summary).collect()))
+}
+
+async fn export(steward: Steward, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
+    let mut audits = kept(&steward).await?;
+    let audit = match choice?.number {
+        Some(number) => audits.remove(&number).ok_or(Problem(
+            StatusCode::NOT_FOUND,
+            format!("number: no audit {number} is kept: pick one from `harrow steward audits`"),
+        )),
+        None => audits
+            .pop_last()
+            .map(|(_, audit)| audit)
+            .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into())),
+    };
+    Ok(journal(&audit?, &steward.0.charter(), &steward.0.clock))
+}
+
+/// Balances are those of the last complete audit. A cell is empty where no audit has shown its value.
+async fn members(steward: Steward) -> Result<String, Problem> {
+    let (audit, clock) = (kept(&steward).await?.into_values().rfind(|it| it.is_complete), steward.0.clock);
+    let write = move |desk: &Desk, charter: &Charter, _| {
+        let zone = TimeZone::system();
+        let rows = charter.accounts().map(|(id, member)| {
+            let audited = audit.as_ref().and_then(|audit| Some((*audit.balances.get(&id)?, audit.as_of)));
+            let dates = [audited.map(|(_, as_of)| as_of), desk.last_trade(id)];
+            let state = match charter.membership(id) {
+                Membership::Left => "left",
+                Membership::Leaving => "leaving",
+                Membership::Staying if charter.is_frozen(id) => "frozen",
+                Membership::Staying => "member",
+            };
+            (
+                [&member.name, &charter.survey.site(charter.handset(member.handset).home).village]
+                    .map(|it| inert(it)),
+                money::show(member.credit_limit),
+                audited.map(|(balance, _)| money::show(balance)),
+                dates.map(|date| local_time(&clock, &zone, date?.as_secs_f64())),
+                state,
+            )
+        });
+        sheet(&MEMBER_COLUMNS, rows)
+    };
+    steward.ask(None, write).await
+}

@@ -1,0 +1,61 @@
+//! The finished audits. Only the last is held in memory, since one of a market day lists 25,000 payments.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::{Charter, MemberId};
+
+use super::Audit;
+use crate::parameters::audits::KEPT_MAX;
+
+/// By number, from 1.
+pub const AUDITS: Table<u32, Audit> = Table::new(0x85);
+const LAST_TRADES: Table<MemberId, Time> = Table::new(0x86);
+
+pub struct Archive {
+    numbers: BTreeSet<u32>,
+    pub(super) last: Option<Audit>,
+    /// The date of each member's latest payment, made or received, that any audit has seen.
+    pub(super) last_trades: BTreeMap<MemberId, Time>,
+}
+
+impl Archive {
+    pub fn load(disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+        let mut audits = AUDITS.load::<BTreeMap<_, _>>(disk)?;
+        if audits.values().flat_map(|it| it.balances.keys()).any(|it| it.index() >= charter.members.len()) {
+            return Err(AUDITS.damaged());
+        }
+        let (numbers, last) = (audits.keys().copied().collect(), audits.pop_last().map(|(_, audit)| audit));
+        Ok(Self { numbers, last, last_trades: LAST_TRADES.load(disk)? })
+    }
+
+    pub fn keep(&mut self, audit: Audit, writes: &mut Writes) {
+        for payment in &audit.payments {
+            // An aggregator's stamp may say anything.
+            let at = payment.at.min(audit.as_of);
+            for member in [payment.payer, payment.payee] {
+                if self.last_trades.get(&member) < Some(&at) {
+                    LAST_TRADES.put(writes, &member, &at);
+                    self.last_trades.insert(member, at);
+                }
+            }
+        }
+        let replaces_last = self.last.as_ref().is_some_and(|last| is_repeat(&audit, last));
+        let number = self.numbers.last().map_or(1, |last| last + u32::from(!replaces_last));
+        AUDITS.put(writes, &number, &audit);
+        self.numbers.insert(number);
+        if self.numbers.len() > KEPT_MAX {
+            self.numbers.pop_first().inspect(|oldest| AUDITS.remove(writes, oldest));
+        }
+        self.last = Some(audit);
+    }
+}
+
+/// Whether the earlier audit shows nothing that the later one does not.
+fn is_repeat(later: &Audit, earlier: &Audit) -> bool {
+    later.is_complete
+        && earlier.findings.is_empty()
+        && (earlier.is_in_order() || !earlier.is_complete)
+        && earlier.brought_forward == later.brought_forward
+}

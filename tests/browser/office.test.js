@@ -1,0 +1,55 @@
+import { readFileSync } from "node:fs";
+import { MALLORY, expect, follow, heading, inspect, pays, press, problem, saved, scanCode, tab, test } from "./valley.js";
+
+const openDesk = (valley, view) => valley.open("Sam", view, "/site/steward/");
+
+test("a deputy takes over from a steward whose handset and words are lost", async ({ valley }) => {
+  const ada = await valley.open("Ada", "more");
+  await follow(ada, "Become the steward");
+  await press(ada, "Make the key");
+  const sam = await scanCode(ada, "Your code", await openDesk(valley, "log"));
+  await press(sam, "Name as deputy");
+  await expect(sam.getByText("Your deputy is Ada")).toBeVisible();
+  await inspect(sam, "steward-deputy");
+  await expect.poll(async () => (await valley.api("Ada", "/v1/succession")).body.deputy).toBe(true);
+  expect((await valley.api("Ada", "/v1/steward/limit", { member: "Bruno", limit: 1 })).status).toBe(403);
+  await expect(valley.cli("Bruno", ["steward", "take-over"])).rejects.toThrow("not the deputy's");
+  await valley.mischief({ do: "kill", node: (await valley.handset("Sam")).name });
+
+  await tab(ada, "More");
+  await follow(ada, "Take over as steward");
+  await inspect(ada, "take-over");
+  await press(ada, "Take over");
+  await expect(ada.getByRole("link", { name: "Open the steward’s pages" })).toBeVisible();
+  await valley.cli("Ada", ["steward", "freeze", "Sam"]);
+  await expect.poll(() => valley.cli("Ada", ["steward", "log"])).toMatch(/deputy Ada: in force[^]*hand-over Ada: in force[^]*freeze Sam: in force/);
+});
+
+test("a treasurer corrects a name, and exports the members and a kept audit", async ({ valley }) => {
+  const desk = await openDesk(valley, "members");
+  await follow(desk, "Bruno");
+  const rename = (name) => desk.getByLabel("Name", { exact: true }).fill(name).then(() => press(desk, "Correct the name"));
+  await rename("ada");
+  await expect(problem(desk)).toContainText("looks like it");
+  await rename("Brunó Weiss");
+  await expect(heading(desk, "Log")).toBeVisible();
+  await expect.poll(() => valley.cli("Ada", ["refresh"]).then(() => valley.cli("Ada", ["directory"]))).toContain("Brunó Weiss");
+  expect(await pays(valley, "Ada", "Bruno", "2")).toContain("to Brunó Weiss: completed");
+  await expect(valley.cli("Sam", ["steward", "rename", "Ada", "bruno"])).rejects.toThrow("looks like it");
+  for (const order of ["kill", "start"]) await valley.mischief({ do: order, node: (await valley.handset("Bruno")).name });
+  await expect.poll(() => valley.cli("Bruno", ["balance"]).catch(String)).toMatch(/Brunó Weiss.* 2\.00/);
+
+  await tab(desk, "Audit");
+  await press(desk, "Begin an audit");
+  await expect(desk.getByRole("list", { name: "Kept audits" }).getByRole("listitem")).toHaveCount(1);
+  await inspect(desk, "steward-audits");
+  expect((await saved(desk, "Save")).text).toContain("members:Brunó Weiss");
+  const { text } = await saved(desk, "Save the members as a sheet");
+  expect(text).toMatch(/^"Brunó Weiss","[^"]+",[\d.]+,2\.00,"\d{4}-[^"]+","\d{4}-[^"]+","member"$/m);
+  expect(text).toMatch(/^"Edith","[^"]+",[\d.]+,0\.00,"\d{4}-[^"]+","","member"$/m);
+  expect(text).toContain(`"'${MALLORY.slice(0, 5)}`);
+  const file = test.info().outputPath("members.csv");
+  await valley.cli("Sam", ["steward", "members", "--csv", file]);
+  expect(readFileSync(file, "utf8")).toBe(text);
+  expect(await valley.cli("Sam", ["steward", "audits"])).toMatch(/^audit 1, as of .*: in order; payments: 1\n$/);
+});
