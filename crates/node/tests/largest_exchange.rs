@@ -23,7 +23,7 @@ use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 use harrow_payments::message::{
-    Asker, Checksum, Draft, Message, Nonce, Paid, Queue, Request, RollCall, Route, Sought, Spare, Step,
+    Asker, Checksum, Draft, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Sought, Spare, Step,
     Summary, Ticket, Trip, Try, Unmarked, Want,
 };
 
@@ -147,6 +147,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         is_last: true,
         taken: vec![member],
         successor: Some(member),
+        queue: Queue::of(3.0),
     };
     let step = Step {
         batch,
@@ -175,13 +176,13 @@ fn messages(charter: &Charter) -> Vec<Message> {
             challenge: tag,
         },
         Message::Traced { payer, is_unpaid: true, sure_min: u32::MAX, tag },
-        Message::Delayed { queue: Queue::of(3.0) },
+        Message::Delayed { ward, queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },
         Message::WantPaper { payer, seq, round: u16::MAX },
         Message::Paper { submission: submission.clone() },
         Message::Call { submission, clerk: Address::HandsetAt { handset: HANDSET, near: SPOT } },
         Message::Tour { ward, step },
-        Message::Cry { certificate: certificate.clone(), spare: Some(Spare::PLENTY) },
+        Message::Cry { certificate: certificate.clone(), load: Some(Load::new(Spare::PLENTY, 3.0)) },
         Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
         Message::Ask { ward, request: Request::Reissue(vec![(payer, seq)]), attempt },

@@ -19,7 +19,7 @@ use harrow_ledger::witness::{Lacks, Question};
 use self::address::AddressWire;
 pub use self::address::is_device;
 pub use self::drafts::{Asker, Draft, Request, Route, Try};
-pub use self::market::{Paid, Queue, RollCall, Spare, Ticket};
+pub use self::market::{Load, Paid, Queue, RollCall, Spare, Ticket};
 pub use self::reminder::reminder_tag;
 pub(crate) use self::reminder::{news_of_return, return_in};
 pub use self::summary::{Checksum, Summary};
@@ -86,7 +86,7 @@ messages! {
     /// A clerk to those nearby: a batch has left.
     6 Departed Orders { ticket: Ticket, queue: Queue }
     /// A clerk to those nearby: its batch is not back yet, and is still in hand.
-    11 Delayed Orders { queue: Queue }
+    11 Delayed Orders { ward: WardId, queue: Queue }
     /// A clerk to a ward.
     0 Submit Orders { submission: Submission }
     /// A witness to those of its peers that may not have heard the batch.
@@ -95,8 +95,8 @@ messages! {
     2 Tour Votes { ward: WardId, step: Step }
     /// The last witness to the clerk. The others overhear it.
     3 Seal Certificates { ward: WardId, batch: Reference, tally: Tally, spare: Spare }
-    /// A clerk to those nearby, with what the seal said while that is news. Or a payee to a payer that missed it.
-    22 Cry Certificates { certificate: Certificate, spare: Option<Spare> }
+    /// A clerk to those nearby, with the load that its batch met while that is news. Or a payee to a payer that missed it.
+    22 Cry Certificates { certificate: Certificate, load: Option<Load> }
     /// A witness to the clerk: some signature in the batch is false.
     12 Spoiled Retries { batch: Reference }
     /// A record, from anyone to anyone who may lack it.
@@ -193,7 +193,7 @@ impl Message {
     /// If this shows that a clerk has its seal, the bytes that the seal begins with. Any other seal of the batch has
     /// the same first 30 bits.
     pub fn ends_seal(self, charter: &Charter, verifier: &dyn Verifier) -> Option<[u8; 4]> {
-        let Self::Cry { certificate, spare: Some(spare) } = self else { return None };
+        let Self::Cry { certificate, load: Some(Load { spare, .. }) } = self else { return None };
         // Else anyone who had overheard a batch could have its seal dropped.
         let is_true = certificate.is_telling() && certificate.is_genuine(charter, verifier);
         let Certificate { batch, tally } = is_true.then_some(certificate)?;

@@ -49,8 +49,8 @@ const TEXT_DOUBLINGS_MAX: u8 = 5;
 const ACK_GAP: Duration = Duration::from_millis(35);
 /// The same for a reminder.
 const REMINDER_CLEARS: u8 = 2;
-/// Slots for payments, for a channel full of long frames. 15 to 50 did as well as each other.
-const SLOTS_PER_LOAD: f32 = 20.0;
+/// Slots for payments, for a channel full of long frames. With 20, nearly half of a rush's certificates collided.
+const SLOTS_PER_LOAD: f32 = 45.0;
 
 impl Rank {
     fn clears(self) -> u8 {
@@ -102,7 +102,10 @@ impl Access {
     const FRAME_WAIT: Duration = Duration::from_millis(700);
     const FIRST_BACKOFF: Duration = Duration::from_millis(60);
     const BACKOFF: Duration = Duration::from_millis(120);
-    const OFFER_BACKOFF: Duration = Duration::from_millis(250);
+    /// Longer than a certificate, so that those who could not decode the last one do not all find its end together.
+    const CALL_BACKOFF: Duration = Duration::from_millis(400);
+    /// A room carries most while it is sensed some 20 times a second. At 250 ms a rush halved its throughput.
+    const OFFER_BACKOFF: Duration = Duration::from_millis(800);
     const OFFER_DOUBLINGS_MAX: u8 = 6;
     const QUESTION_TRIES: u8 = 3;
     const DOUBLINGS_MAX: u8 = 6;
@@ -223,7 +226,8 @@ impl Access {
                         Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX))
                     }
                     Rank::Corner => Self::BACKOFF * 3,
-                    Rank::Answer | Rank::Call | Rank::First => {
+                    Rank::Call => Self::CALL_BACKOFF,
+                    Rank::Answer | Rank::First => {
                         Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
                     }
                     Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => {

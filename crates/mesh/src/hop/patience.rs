@@ -33,7 +33,7 @@ pub const LATE_ACK: Duration = Duration::from_secs(100);
 /// Longer than a frame's stamp stays good.
 pub const REPLAY_MEMORY: Duration = Duration::from_secs(140);
 /// A parcel for a ward that is longer than this speaks for many payers.
-pub const BATCH_BYTES: usize = 120;
+pub const BATCH_BYTES: usize = 100;
 /// A handset's frame with one ack in it.
 const POCKET_ACK_BYTES: usize = 13;
 

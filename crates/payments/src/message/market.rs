@@ -22,6 +22,8 @@ pub struct RollCall {
     pub taken: Vec<MemberId>,
     /// A payer who is to be the clerk from now on.
     pub successor: Option<MemberId>,
+    /// The ward's queue. In the last call it counts this batch.
+    pub queue: Queue,
 }
 
 impl Wire for RollCall {
@@ -31,13 +33,15 @@ impl Wire for RollCall {
         to.flag(self.is_last);
         self.taken.emit(to, charter);
         self.successor.emit(to, charter);
+        self.queue.emit(to, charter);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (ward, [clerk, orders, leaves_in_s], is_last) =
             (Wire::parse(from, charter)?, from.array()?, from.flag()?);
         let (taken, successor) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { ward, clerk, orders, leaves_in_s, is_last, taken, successor })
+        let queue = Wire::parse(from, charter)?;
+        Ok(Self { ward, clerk, orders, leaves_in_s, is_last, taken, successor, queue })
     }
 }
 
@@ -68,7 +72,7 @@ impl Wire for Ticket {
     }
 }
 
-/// How long a market's line of batches is.
+/// How long a ward's queue of batches is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Queue(u8);
 
@@ -126,6 +130,11 @@ impl Spare {
         Self((reserve.div_duration_f32(Self::UNIT) as u8).min(Self::PLENTY.0))
     }
 
+    /// From 0 with 4.5 s or more in hand, to 3 with next to nothing.
+    pub fn congestion(self) -> f32 {
+        3u8.saturating_sub(self.0).into()
+    }
+
     pub fn at_least(self) -> Duration {
         Self::UNIT * self.0.into()
     }
@@ -138,5 +147,37 @@ impl Wire for Spare {
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
         Ok(Self(from.fixed(3)? as u8))
+    }
+}
+
+/// The congestion that a batch met. Only its aggregator has listened to the relays, so it tells the whole market.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Load {
+    pub spare: Spare,
+    strain: u8,
+}
+
+impl Load {
+    const STEPS_PER_LEVEL: f32 = 5.0;
+    const STEPS: u8 = 16;
+
+    /// `strain` is [that of the relays round the market](crate::Carrier::strain).
+    pub fn new(spare: Spare, strain: f32) -> Self {
+        Self { spare, strain: ((strain * Self::STEPS_PER_LEVEL + 0.5) as u8).min(Self::STEPS - 1) }
+    }
+
+    pub fn strain(self) -> f32 {
+        f32::from(self.strain) / Self::STEPS_PER_LEVEL
+    }
+}
+
+impl Wire for Load {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.spare.emit(to, charter);
+        to.index(self.strain.into(), Self::STEPS.into());
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Ok(Self { spare: Wire::parse(from, charter)?, strain: from.index(Self::STEPS.into())? as u8 })
     }
 }

@@ -5,13 +5,12 @@
 //! a batch of its own and so ranks below fresh trade. Under congestion it waits for a time slot that all who live at one spot
 //! share. The worse the congestion, the further apart the slots, and the fuller their batches.
 
-use harrow_base::{Duration, Time};
+use harrow_base::Time;
 use harrow_ledger::wallet::Keyed;
 use rand::Rng;
 
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
-use super::pace::market_gap;
 use super::purse::Purse;
 use super::purse::shared_fence::{beginning_after, has_large_market};
 use crate::parameters::admission::{
@@ -20,12 +19,6 @@ use crate::parameters::admission::{
 };
 use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::turn::Turn;
-
-impl Bustle {
-    fn line_length(&self, turn: &Turn) -> Duration {
-        self.line.wait(turn.now, market_gap(turn))
-    }
-}
 
 /// Why the next payment in line does not go ahead, and when to look again.
 #[derive(Clone, Copy)]
@@ -103,7 +96,7 @@ impl Purse {
         };
         turn.carrier.is_in_crowd()
             && self.payer.account().signed.is_none()
-            && bustle.line_length(turn) > longest
+            && bustle.queue_wait(turn, self.ward) > longest
     }
 
     /// A device that is catching up with its account asks only for certificates, and may have many to ask for.

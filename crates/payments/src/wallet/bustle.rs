@@ -1,4 +1,4 @@
-//! How brisk trade is within earshot, judged from what is overheard. `headway.rs` and `pace.rs` decide by it.
+//! How brisk trade is within earshot, judged from what is overheard. `pace.rs` decides by it.
 
 use alloc::vec::Vec;
 
@@ -6,10 +6,9 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, WardId};
 
 use super::lane::Lane;
-use super::line::Line;
 use super::narrow;
 use super::visit::Visit;
-use crate::message::{Spare, Ticket};
+use crate::message::{Load, Ticket};
 use crate::papers::Certificate;
 use crate::turn::Turn;
 
@@ -39,28 +38,21 @@ pub struct Bustle {
     payments: f32,
     counted_at: Time,
     market_batch_at: Option<Time>,
-    pub line: Line,
-    /// When word of the line last came.
-    pub line_heard_at: Time,
     pub(super) visit: Visit,
 }
 
 impl Bustle {
     pub fn new(charter: &Charter) -> Self {
         let lanes = charter.wards.iter().map(|_| Lane::default()).collect();
-        Self {
-            lanes,
-            payments: 0.0,
-            counted_at: Time::ZERO,
-            market_batch_at: None,
-            line: Line::default(),
-            line_heard_at: Time::ZERO,
-            visit: Visit::default(),
-        }
+        Self { lanes, payments: 0.0, counted_at: Time::ZERO, market_batch_at: None, visit: Visit::default() }
     }
 
     pub fn lane(&self, ward: WardId) -> &Lane {
         &self.lanes[ward.index()]
+    }
+
+    pub fn lane_mut(&mut self, ward: WardId) -> &mut Lane {
+        &mut self.lanes[ward.index()]
     }
 
     pub fn lanes(&self) -> &[Lane] {
@@ -75,17 +67,18 @@ impl Bustle {
 
     /// Says whether the batch is one that was not heard to leave or come back.
     pub fn hear_return(&mut self, turn: &Turn, ticket: Ticket) -> bool {
-        let (now, stamped_at) = (turn.now, turn.reading_at(ticket.stamp.time()));
+        let now = turn.now;
         let is_news = turn.date().since(ticket.stamp.time()) < NEWS_AGE_MAX
-            && self.lanes[ticket.ward.index()].hear_return(now, ticket, stamped_at);
+            && self.lanes[ticket.ward.index()].hear_return(now, ticket);
         if is_news {
             self.count(now, ticket);
         }
         is_news
     }
 
-    pub fn hear_spare(&mut self, now: Time, ward: WardId, spare: Spare) {
-        self.lanes[ward.index()].hear_spare(now, spare);
+    /// Before [`Self::hear_return`].
+    pub fn hear_load(&mut self, turn: &Turn, ticket: Ticket, load: Load) {
+        self.lanes[ticket.ward.index()].hear_load(turn.now, ticket, load);
     }
 
     /// The handset goes into a room, where it hears none of this.

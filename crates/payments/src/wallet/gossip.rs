@@ -87,7 +87,7 @@ impl Gossip {
             }
             carried.answers += 1;
             let certificate = carried.certificate.clone();
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare: None });
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, load: None });
             if !carried.receipts.is_empty() {
                 turn.send(
                     Address::Nearby,

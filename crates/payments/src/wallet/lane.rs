@@ -4,8 +4,8 @@ use alloc::collections::VecDeque;
 
 use harrow_base::{Duration, Time};
 
-use crate::message::{Spare, Ticket};
-use crate::papers::Stamp;
+use super::line::Line;
+use crate::message::{Load, Ticket};
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
 const ROUND_TRIP: Duration = Duration::from_secs(12);
@@ -25,13 +25,11 @@ pub struct Lane {
     batches: VecDeque<Away>,
     round_trip: Option<Duration>,
     was_late: bool,
-    spare: Option<(Time, Spare)>,
-    /// When a batch was last heard to leave, and its stamp.
-    pub last_left: Option<(Time, Stamp)>,
-
+    load: Option<(Time, Load)>,
+    /// Kept only for the household's own wards.
+    pub line: Line,
+    left_at: Option<Time>,
     answered_at: Option<Time>,
-    /// When the latest batch that has come back was stamped.
-    latest_back: Time,
     /// When the first batch left that has had no answer after it, and how many have since.
     unanswered: Option<(Time, u32)>,
 }
@@ -53,15 +51,13 @@ impl Lane {
             Some(away) => away.sent_at = now,
             None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
         }
-        self.last_left = Some((now, ticket.stamp));
-
+        self.left_at = Some(now);
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         is_news
     }
 
     /// Says whether the batch is news.
-    pub fn hear_return(&mut self, now: Time, ticket: Ticket, stamped_at: Time) -> bool {
-        self.latest_back = self.latest_back.max(stamped_at.min(now));
+    pub fn hear_return(&mut self, now: Time, ticket: Ticket) -> bool {
         let Some(away) = self.batches.iter_mut().find(|away| away.ticket == ticket) else {
             self.remember(Away { ticket, since: None, sent_at: now });
             (self.answered_at, self.unanswered) = (Some(now), None);
@@ -71,8 +67,8 @@ impl Lane {
             // A batch that was sent again may have been lost or slow. Two in a row were slow.
             let is_late = away.sent_at > since;
             if !is_late || self.was_late {
-                let usual = self.round_trip(now);
-                self.round_trip = Some((usual * 2 + now.since(since).min(usual * 4)) / 3);
+                let sample = now.since(since).min(self.round_trip(now) * 4);
+                self.round_trip = Some(self.timed(now).map_or(sample, |usual| (usual * 3 + sample) / 4));
             }
             (self.was_late, self.answered_at, self.unanswered) = (is_late, Some(now), None);
         }
@@ -86,45 +82,56 @@ impl Lane {
         self.batches.push_back(away);
     }
 
-    /// Whether a batch has come back that left well after this time.
-    pub fn has_overtaken(&self, sent_at: Time) -> bool {
-        self.latest_back > sent_at + SAID_AGAIN
+    pub fn has_answered_since(&self, time: Time) -> bool {
+        self.answered_at > Some(time)
     }
 
     pub fn left_at(&self) -> Option<Time> {
-        self.last_left.map(|(at, _)| at)
+        self.left_at
+    }
+
+    pub fn is_in_use(&self, now: Time) -> bool {
+        self.left_at.is_some_and(|at| now.since(at) < MEMORY)
+    }
+
+    fn timed(&self, now: Time) -> Option<Duration> {
+        self.round_trip.filter(|_| self.answered_at.is_some_and(|at| now.since(at) < MEMORY))
     }
 
     pub fn round_trip(&self, now: Time) -> Duration {
-        let is_recent = self.answered_at.is_some_and(|at| now.since(at) < MEMORY);
-        self.round_trip.filter(|_| is_recent).unwrap_or(ROUND_TRIP)
+        self.timed(now).unwrap_or(ROUND_TRIP)
     }
 
     /// How long a batch is away before it is taken to be lost.
-    pub fn patience(&self, now: Time) -> Duration {
+    pub fn timeout(&self, now: Time) -> Duration {
         self.round_trip(now) * 4 / 3 + LOST_MARGIN
     }
 
     /// For how long the ward has been silent, if it is.
     pub fn silence(&self, now: Time) -> Option<Duration> {
-        let (since, sendings) =
-            self.unanswered.filter(|_| self.left_at().is_some_and(|at| now.since(at) < MEMORY))?;
-        Some(now.since(since)).filter(|&silence| sendings >= SILENT_SENDINGS && silence > self.patience(now))
+        let (since, sendings) = self.unanswered.filter(|_| self.is_in_use(now))?;
+        Some(now.since(since)).filter(|&silence| sendings >= SILENT_SENDINGS && silence > self.timeout(now))
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
         self.silence(now).is_some()
     }
 
-    pub fn hear_spare(&mut self, now: Time, spare: Spare) {
-        self.spare = Some((now, spare));
+    /// A certificate's later calls repeat what its first said, which is stale by then.
+    pub fn hear_load(&mut self, now: Time, ticket: Ticket, load: Load) {
+        if !self.batches.iter().any(|away| away.ticket == ticket && away.since.is_none()) {
+            self.load = Some((now, load));
+        }
     }
 
-    pub fn spare(&self, now: Time) -> Duration {
-        self.spare
-            .filter(|&(at, _)| now.since(at) < MEMORY)
-            .map_or(Spare::PLENTY, |(_, spare)| spare)
-            .at_least()
+    /// What the latest batch met, and when that was heard.
+    pub fn load(&self, now: Time) -> Option<(Time, Load)> {
+        self.load.filter(|&(at, _)| now.since(at) < MEMORY)
+    }
+
+    /// That of the ward's hardest pressed witness, on the scale of [`Carrier::strain`](crate::Carrier::strain).
+    pub fn congestion(&self, now: Time) -> f32 {
+        self.load(now).map_or(0.0, |(_, load)| load.spare.congestion())
     }
 
     /// The handset is about to stop listening, and will miss the answers that are on their way.

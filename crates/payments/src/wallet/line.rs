@@ -1,11 +1,12 @@
-//! The line in which a market's batches wait to leave, one a *gap*.
+//! The pacing queue in which a ward's batches wait to leave a market, one a *gap*.
 //!
-//! Nobody keeps it. A clerk says how long the line is once it has joined, and every hearer lets that figure run down
-//! by one a gap. So clerks leave in the order that they came, never contend for a turn, and lose nothing by a missed frame.
+//! Nobody keeps it. An aggregator says how long it is once it has joined, and every hearer lets that figure run down by
+//! one a gap. So batches leave in the order that they came, never contend for a turn, and lose nothing by a missed frame.
 
 use harrow_base::{Duration, Time};
 
 use crate::message::Queue;
+use crate::parameters::pacing::HEARD_QUEUE_MAX;
 
 /// A number of gaps that runs down. The gap changes with the relays' scarcity, so this is not a time.
 #[derive(Clone, Copy, Default)]
@@ -41,7 +42,8 @@ impl Line {
     }
 
     pub fn hear(&mut self, now: Time, gap: Duration, queue: Queue) {
-        *self = Self { gaps: self.gaps(now, gap).max(queue.gaps()), as_of: now };
+        let heard = queue.gaps().min(HEARD_QUEUE_MAX.div_duration_f32(gap));
+        *self = Self { gaps: self.gaps(now, gap).max(heard), as_of: now };
     }
 
     pub fn tell(self, now: Time, gap: Duration) -> Queue {

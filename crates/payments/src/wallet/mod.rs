@@ -13,7 +13,6 @@ mod drawer;
 mod evidence;
 mod freshness;
 mod gossip;
-mod headway;
 mod lane;
 mod lease;
 mod line;
@@ -58,7 +57,7 @@ pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
-use crate::message::{Message, Ticket, return_in};
+use crate::message::{Load, Message, Ticket, return_in};
 pub use crate::papers::PaidFor;
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record, Verified};
 use crate::turn::Turn;
@@ -178,7 +177,7 @@ impl Wallet {
         }
         let mut mattered = false;
         for clerk in &mut self.clerks {
-            mattered |= clerk.handle_message(turn, from, message, &self.bustle);
+            mattered |= clerk.handle_message(turn, from, message, &mut self.bustle);
         }
         for purse in &mut self.purses {
             mattered |= purse.handle_message(turn, from, message);
@@ -193,14 +192,15 @@ impl Wallet {
             Message::Show { record: Record::Certificate(certificate) } => {
                 mattered |= self.hear_certificate(turn, from, certificate)
             }
-            Message::Cry { certificate, spare } => {
-                spare.inspect(|&spare| self.bustle.hear_spare(turn.now, certificate.batch.ward, spare));
+            Message::Cry { certificate, load } => {
+                load.inspect(|&load| self.bustle.hear_load(turn, Ticket::of(&certificate.batch), load));
                 mattered |= self.hear_certificate(turn, Address::Nearby, certificate);
             }
             Message::Seal { batch, tally, spare, .. } => {
                 let seal = |clerk: &mut Clerk| clerk.hear_seal(turn, *batch, tally, *spare, &self.bustle);
                 if let Some(certificate) = self.clerks.iter_mut().find_map(seal) {
-                    self.bustle.hear_spare(turn.now, certificate.batch.ward, *spare);
+                    let load = Load::new(*spare, turn.carrier.strain());
+                    self.bustle.hear_load(turn, Ticket::of(&certificate.batch), load);
                     self.hear_certificate(turn, from, &certificate);
                     if self.bustle.visit.is_over(turn) {
                         let sends =
@@ -228,11 +228,7 @@ impl Wallet {
                     || payments.iter().any(|&it| return_in(it) > Some(turn.charter.edition()));
                 self.strangers.is_news |= is_behind && self.purses.iter().any(|purse| purse.member == *payee);
             }
-            Message::Departed { ticket, queue } => {
-                self.bustle.hear_departure(turn.now, *ticket);
-                self.bustle.hear_queue(turn, *queue);
-            }
-            Message::Delayed { queue } => self.bustle.hear_queue(turn, *queue),
+            Message::Departed { ticket, .. } => self.bustle.hear_departure(turn.now, *ticket),
             _ => {}
         }
         if mattered {

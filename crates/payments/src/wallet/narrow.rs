@@ -27,6 +27,9 @@ pub fn is_throng(turn: &Turn) -> bool {
 }
 
 pub fn batch_gap(turn: &Turn) -> Duration {
+    if !turn.is_narrow() {
+        return Duration::ZERO;
+    }
     let (least, per_strain) =
         if turn.charter.band.channels > 1 { GAPS } else { (SINGLE_GAP, SINGLE_GAP_PER_STRAIN) };
     least + per_strain.mul_f32(turn.carrier.strain())

@@ -1,126 +1,127 @@
-//! When a batch that is ready may leave, and when it is taken to be lost. `journal/line.md` has the trials.
+//! How long a ward's batches are gathered for, how far apart they leave, and when one is taken to be lost.
 //!
-//! When even full batches are too many, they queue on their clerks' handsets, a *gap* apart: a relay that has run dry
-//! makes everything dearer.
+//! Most of a batch's cost is the same however few orders it has. So a batch is gathered for as long as its first payment
+//! can afford, and leaves sooner only when it is full. Full batches queue on their aggregators' handsets, one *gap* apart.
+//! The gap grows smoothly with congestion and with the ward's round trip, and the batch interval grows with the gap.
 
 use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
-use super::bustle::{Bustle, FULL_ORDERS};
+use super::bustle::Bustle;
 use super::narrow;
-use crate::message::{Queue, Ticket};
-use crate::papers::Stamp;
-use crate::turn::{Backoff, Turn};
-
-/// Below so many seconds of spare airtime, a ward's batches are so many seconds apart.
-const WARD_GAPS: [(f32, f32); 3] = [(1.5, 54.0), (3.0, 36.0), (4.5, 21.0)];
-/// From this scarcity of the relays round the market, any two batches are so many seconds apart.
-const MARKET_GAPS: [(f32, f32); 3] = [(1.45, 21.0), (1.35, 15.0), (1.25, 10.0)];
-/// And whatever the scarcity, this far. Sent as fast as a rush fills them, they collide and cost double.
-pub const RUSH_GAP: Duration = Duration::from_secs(4);
-/// How far apart batches try the way to a ward that is silent, growing with the silence,
-const PROBE_GAP: Backoff = Backoff::secs(40, 240);
-/// and the least between any two for one ward, so that their tours do not collide.
-const WARD_GAP_MIN: Duration = Duration::from_secs(6);
-/// Of the batches that wait for one ward the oldest goes first: each waits this share of the time by which it is
-/// younger than the last that left.
-const YOUTH_SHARE: f32 = 0.15;
-/// Scatters stamps that are close together over a byte.
-const LOT_MIX: u32 = 157;
-/// A clerk that is fresh from its room listens for a gap and this long, unless it hears of the line sooner.
-const LISTEN_MARGIN: Duration = Duration::from_secs(1);
-/// With so many payments in memory, frames collide enough to double a round trip.
-const SLOW_PAYMENTS: f32 = 600.0;
-const RUSH_DELAY: f32 = 0.6;
-/// Where relays are so short that batches are kept apart, one may lie in a queue for so many gaps.
-const PATIENCE_GAPS: u32 = 5;
-
-/// How often a clerk tells its payers that their batch is still in hand. It is twice this in a rush, and grows with the
-/// wait: otherwise a long queue of clerks would fill the channel.
-const ASSURANCE_GAP: Duration = Duration::from_secs(20);
-const ASSURANCE_GAP_MAX: Duration = Duration::from_secs(180);
-const ASSURANCES_PER_WAIT: u32 = 5;
+use crate::message::Queue;
+use crate::parameters::pacing::*;
+use crate::turn::Turn;
 
 impl Bustle {
-    /// The least time between two of the ward's batches, however full.
-    fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
+    /// When a batch that is begun now is to leave. `None` if an order can leave at once.
+    pub fn next_departure(&self, turn: &Turn, ward: WardId) -> Option<Time> {
+        let interval = self.interval(turn, ward).max(self.least_interval(turn, ward));
+        // At a market, a channel with no aggregator is one whose batch has only just left.
+        if self.is_thronged(turn) {
+            return Some(turn.now + interval);
+        }
+        let by_trade = self.payments(turn.now) / BUSY_PAYMENTS;
+        let by_relays = libm::powf(turn.carrier.scarcity() / BUSY_SCARCITY, 3.0).min(1.0);
+        let by_witnesses = self.lane(ward).congestion(turn.now);
+        let load = by_trade.clamp(QUIET_SHARE, 1.0).max(by_relays).max(by_witnesses);
+        let leaves_at = self.lane(ward).left_at()? + interval.mul_f32(load);
+        (leaves_at > turn.now && (self.is_brisk(turn.now) || turn.is_queueing())).then_some(leaves_at)
+    }
+
+    /// What the ward's round trip leaves of a payment's deadline.
+    fn interval(&self, turn: &Turn, ward: WardId) -> Duration {
+        let slow_round_trip = self.lane(ward).round_trip(turn.now).mul_f32(SLOW_ROUND_TRIP);
+        DEADLINE
+            .saturating_sub(slow_round_trip)
+            .max(INTERVAL_MIN)
+            .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
+    }
+
+    /// What congestion allows. A batch had better fill than wait in the queue.
+    fn least_interval(&self, turn: &Turn, ward: WardId) -> Duration {
+        let for_relays = (self.market_gap(turn, ward) * self.wards_in_trade(turn.now)).mul_f32(QUEUE_MARGIN);
+        for_relays
+            .max(self.ward_gap(turn.now, ward).mul_f32(WARD_MARGIN))
+            .max(self.queue_wait(turn, ward))
+            .min(INTERVAL_MAX)
+    }
+
+    /// Whether the relays can afford a batch that leaves early for a payer who has waited long.
+    pub fn may_hurry(&self, turn: &Turn, ward: WardId) -> bool {
+        self.is_thronged(turn) && self.least_interval(turn, ward) < self.interval(turn, ward)
+    }
+
+    fn wards_in_trade(&self, now: Time) -> u32 {
+        self.lanes().iter().filter(|lane| lane.is_in_use(now)).count().max(1) as u32
+    }
+
+    /// The time between any two of the market's batches that the relays can sustain. Its wards' witnesses also carry each
+    /// other's batches, so their mean stands for the relays that the market cannot hear.
+    fn market_gap(&self, turn: &Turn, ward: WardId) -> Duration {
+        let (of, fellows) = (|ward| self.lane(ward).congestion(turn.now), turn.charter.fellow_wards(ward));
+        let mean = fellows.clone().map(of).sum::<f32>() / fellows.clone().count() as f32;
+        let latest = fellows.filter_map(|ward| self.lane(ward).load(turn.now)).max_by_key(|&(at, _)| at);
+        let strain = latest.map_or(turn.carrier.strain(), |(_, load)| load.strain());
+        let congestion = strain.max(mean);
+        (GAP_MIN + GAP_PER_LEVEL.mul_f32(congestion * congestion)).max(narrow::batch_gap(turn))
+    }
+
+    /// The time between two batches that the ward's witnesses can sustain, and that keeps at most a window of them in flight.
+    fn ward_gap(&self, now: Time, ward: WardId) -> Duration {
         let lane = self.lane(ward);
-        let probe =
-            lane.silence(turn.now).map(|silence| (silence / 3).clamp(PROBE_GAP.first, PROBE_GAP.longest));
-        Duration::from_secs_f32(below(&WARD_GAPS, lane.spare(turn.now)).unwrap_or(0.0))
-            .max(probe.unwrap_or(WARD_GAP_MIN))
+        let (congestion, in_flight_for) =
+            (lane.congestion(now), lane.silence(now).unwrap_or(lane.round_trip(now)));
+        WARD_GAP_PER_LEVEL
+            .mul_f32(congestion * congestion)
+            .max(in_flight_for.div_f32(WINDOW))
+            .min(INTERVAL_MAX)
+    }
+
+    /// The least time between two of the ward's batches. A large ward has a larger share of the market's.
+    pub fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
+        let (size, fellows) = (|ward| turn.charter.ward(ward).members.len(), turn.charter.fellow_wards(ward));
+        let one_in = fellows.clone().map(size).sum::<usize>() as f32 / size(ward).max(1) as f32;
+        let share = self.market_gap(turn, ward).mul_f32(one_in.clamp(1.0, fellows.count() as f32));
+        share.max(self.ward_gap(turn.now, ward))
+    }
+
+    /// How long a batch that joined the ward's queue now would wait in it.
+    pub fn queue_wait(&self, turn: &Turn, ward: WardId) -> Duration {
+        self.lane(ward).line.wait(turn.now, self.gap(turn, ward))
     }
 
     /// Whether batches for this ward may have to wait long for their turn.
     pub fn may_have_queue(&self, turn: &Turn, ward: WardId) -> bool {
-        self.is_rush(turn.now) || market_gap(turn) > RUSH_GAP || self.gap(turn, ward) > WARD_GAP_MIN
+        self.market_gap(turn, ward) > GAP_MIN + GAP_PER_LEVEL
+            || self.lane(ward).is_silent(turn.now)
+            || !self.queue_wait(turn, ward).is_zero()
     }
 
-    /// From when a clerk can be sure enough how long the line is.
-    pub fn knows_line_at(&self, turn: &Turn, ticket: Ticket) -> Time {
-        let listened = turn.carrier.listened_for();
-        let may_be_line = usize::from(ticket.orders) >= FULL_ORDERS || self.may_have_queue(turn, ticket.ward);
-        if may_be_line && turn.now.since(self.line_heard_at) >= listened {
-            turn.now + (market_gap(turn) + LISTEN_MARGIN).saturating_sub(listened)
-        } else {
-            turn.now
-        }
+    pub fn queue(&self, turn: &Turn, ward: WardId) -> Queue {
+        self.lane(ward).line.tell(turn.now, self.gap(turn, ward))
     }
 
-    /// When the ward can take this batch, unless it is sent another first.
-    pub fn ward_opens_at(&self, turn: &Turn, ticket: Ticket) -> Time {
-        let gap = self.gap(turn, ticket.ward);
-        self.lane(ticket.ward).last_left.map_or(Time::ZERO, |(at, last)| {
-            // Several that were held up and are all older than the last must not leave together.
-            let lot = (ticket.stamp.0 ^ last.0).wrapping_mul(LOT_MIX) as u8;
-            let spread = (gap - WARD_GAP_MIN) * u32::from(lot) / (4 * 256);
-            at + gap + spread + ticket.stamp.time().since(last.time()).mul_f32(YOUTH_SHARE).min(gap / 3)
-        })
+    pub fn hear_queue(&mut self, turn: &Turn, ward: WardId, queue: Queue) {
+        let gap = self.gap(turn, ward);
+        self.lane_mut(ward).line.hear(turn.now, gap, queue);
     }
 
-    pub fn hear_queue(&mut self, turn: &Turn, queue: Queue) {
-        self.line.hear(turn.now, market_gap(turn), queue);
-        self.line_heard_at = turn.now;
-    }
-
-    pub fn queue(&self, turn: &Turn) -> Queue {
-        self.line.tell(turn.now, market_gap(turn))
-    }
-
-    /// For a batch that has been waited for `since` then.
+    /// How often an aggregator says that it still has a batch that has been waited for `since` then.
     pub fn assurance_gap(&self, turn: &Turn, since: Time) -> Duration {
         let usual = ASSURANCE_GAP * (1 + u32::from(self.is_rush(turn.now)));
         let least = if narrow::is_throng(turn) { narrow::ASSURANCE_GAP } else { usual };
         (turn.now.since(since) / ASSURANCES_PER_WAIT).clamp(least, ASSURANCE_GAP_MAX)
     }
 
-    /// Whether a batch that is no younger than this has just been heard to leave.
-    pub fn is_queue_ahead(&self, now: Time, stamp: Stamp) -> bool {
-        let is_ahead = |(at, left): (Time, Stamp)| left <= stamp && now.since(at) < ASSURANCE_GAP * 2;
-        self.lanes().iter().filter_map(|lane| lane.last_left).any(is_ahead)
-    }
-
-    /// How long a batch is away before it is taken to be lost.
-    pub fn patience(&self, turn: &Turn, ward: WardId) -> Duration {
-        let patience = self.lane(ward).patience(turn.now);
-        if self.is_thronged(turn) {
-            let rush = (self.payments(turn.now) / SLOW_PAYMENTS).min(1.0);
-            patience.mul_f32(1.0 + RUSH_DELAY * rush * rush).max(market_gap(turn) * PATIENCE_GAPS)
-        } else {
-            turn.allow_for_queues(patience)
+    /// The retransmission timeout for a batch of so many bytes.
+    pub fn timeout(&self, turn: &Turn, ward: WardId, bytes: usize) -> Duration {
+        let usual = self.lane(ward).timeout(turn.now);
+        if !self.is_thronged(turn) {
+            return turn.allow_for_queues(usual);
         }
+        let fullness = (bytes as f32 / turn.carrier.piece_bytes() as f32).min(1.0);
+        let for_length = usual.mul_f32(1.0 + FULL_FRAME_DELAY * libm::powf(fullness, 4.0));
+        for_length.max(self.market_gap(turn, ward) * TIMEOUT_GAPS)
     }
-}
-
-pub fn market_gap(turn: &Turn) -> Duration {
-    if turn.is_narrow() {
-        return narrow::batch_gap(turn);
-    }
-    let gap = MARKET_GAPS.iter().find(|(scarcity, _)| turn.carrier.scarcity() >= *scarcity);
-    gap.map_or(RUSH_GAP, |(_, gap)| Duration::from_secs_f32(*gap))
-}
-
-/// The value of the first row whose seconds are more than `spare`.
-pub fn below(table: &[(f32, f32)], spare: Duration) -> Option<f32> {
-    table.iter().find(|(seconds, _)| spare.as_secs_f32() < *seconds).map(|(_, value)| *value)
 }

@@ -14,41 +14,11 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
 use super::narrow;
-use crate::message::{Message, RollCall};
+use crate::message::{Message, Queue, RollCall};
 use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
+use crate::parameters::pacing::INTERVAL_MAX;
+use crate::parameters::rooms::*;
 use crate::turn::Turn;
-
-/// The least time between two roll calls, each of which answers all the offers since the last.
-const CALL_GAP: Duration = Duration::from_millis(500);
-/// Two clerks who answered the same offers at the same moment would never hear each other, or be heard.
-const CALL_SPREAD: Duration = Duration::from_millis(200);
-const NAMINGS: u8 = 3;
-/// From an offer's leaving to giving up on an answer.
-const ANSWER_WAIT: Duration = Duration::from_millis(1000);
-/// The next offer is put off by up to this much for each that others were heard to make, so that a crowded
-/// room slows down rather than fills with repeats.
-const WAIT_PER_RIVAL: Duration = Duration::from_millis(400);
-const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// A room in which so many offers draw no roll call has no clerk. One does that in eight by chance.
-const SILENT_OFFERS: u32 = 2;
-/// A clerk that has not taken an order after so many offers is given up on.
-const OFFERS_MAX: u32 = 10;
-/// In a crush, after up to so many more: an order that goes alone costs the relays as much as thirty.
-const CRUSH_OFFERS_MAX: u32 = 30;
-/// How long a stallholder who found no clerk goes back to its customers for.
-const LOOK_AGAIN: Duration = Duration::from_secs(4);
-/// A new clerk stays at least this long, in case the room has one already.
-const STAY_MIN: Duration = Duration::from_millis(1500);
-/// One who spent the headway in a crush still stays for this share of it, or a rush would end in scraps.
-/// On a narrow band it stays for all of it.
-const STAY_SHARE: f32 = 0.35;
-/// A payer who has waited long already can hurry a batch, down to so many times that.
-const HURRIED_STAYS: f32 = 1.8;
-/// How many signatures a clerk will check for one batch. Each takes a handset two seconds.
-const CHECKS_MAX: u32 = 4;
-/// What a batch must leave spare to travel in one piece as a call or a certificate, and for that and the next order.
-const CALL_BYTES: usize = 3;
-const SPARE_BYTES: usize = CALL_BYTES + 5;
 
 enum Duty {
     Away,
@@ -101,6 +71,10 @@ pub struct Room {
     may_hurry: bool,
     /// In the room a stallholder is deaf to its customers, so it leaves being the clerk to others.
     is_reluctant: bool,
+    /// The ward's queue, for the roll call to pass on.
+    pub queue: Queue,
+    /// How long a batch would wait in it, which is better spent filling.
+    pub queue_wait: Duration,
     /// A tray that is ready to go to the ward.
     pub closed: Option<Vec<SignedOrder>>,
 }
@@ -115,6 +89,8 @@ impl Room {
             stay: Duration::ZERO,
             may_hurry: false,
             is_reluctant: false,
+            queue: Queue::of(0.0),
+            queue_wait: Duration::ZERO,
             closed: None,
         }
     }
@@ -209,9 +185,17 @@ impl Room {
             self.duty = match due > turn.now {
                 true => Duty::Offering(Offers { due, ..offers }),
                 // It goes back to its customers meanwhile.
-                false if self.is_reluctant && turn.now < self.leaves_at => {
+                // While others are offering too, one of them will be the aggregator.
+                false
+                    if self.is_reluctant && turn.now < self.leaves_at + RELUCTANCE * offers.rivals.min(1) =>
+                {
                     let offers = offers.paused(turn);
-                    Duty::Outside(Offers { made: 1, rivals: 0, due: offers.due + LOOK_AGAIN, ..offers })
+                    Duty::Outside(Offers {
+                        made: 1,
+                        rivals: offers.rivals.min(1),
+                        due: offers.due + LOOK_AGAIN,
+                        ..offers
+                    })
                 }
                 false => Duty::Offering(offers.paused(turn)),
             };
@@ -300,7 +284,8 @@ impl Room {
     }
 
     fn take_over(&mut self, turn: &mut Turn) {
-        self.leaves_at = self.leaves_at.max(turn.now + self.stay.max(STAY_MIN));
+        self.leaves_at =
+            self.leaves_at.max(turn.now + self.stay.max(STAY_MIN).max(self.queue_wait.min(INTERVAL_MAX)));
         let (name, called_at) = (turn.dice.random(), turn.now);
         self.duty = Duty::Clerk(Desk {
             name,
@@ -325,6 +310,7 @@ impl Room {
             is_last,
             taken: desk.taken.keys().copied().collect(),
             successor,
+            queue: Queue::of(self.queue.gaps() + f32::from(is_last)),
         };
         // Whoever misses the last goes on to be in two batches, so it is said twice.
         for _ in 0..=usize::from(is_last) {

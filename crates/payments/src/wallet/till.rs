@@ -364,7 +364,7 @@ impl Till {
         }
         let is_payer = from == Address::Handset(turn.charter.member(payer).handset);
         if let Some(certificate) = is_payer.then(|| self.certificate(turn, payer, seq)).flatten() {
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare: None });
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, load: None });
         }
     }
 

@@ -74,9 +74,11 @@ impl Hearsay {
         self.certificate(batch, books).map(|it| &it.tally).or(self.rumours.get(&batch)?.fruitless.as_ref())
     }
 
-    /// Whether any peer was heard to tour this batch since `time`.
+    /// Whether any peer was heard to tour or seal this batch since `time`.
     pub fn is_touring_since(&self, batch: Reference, time: Time) -> bool {
-        self.rumours.get(&batch).is_some_and(|rumour| rumour.involved.count() > 0 && rumour.at >= time)
+        self.rumours.get(&batch).is_some_and(|rumour| {
+            (rumour.involved.count() > 0 || rumour.sealed.is_some()) && rumour.at >= time
+        })
     }
 
     pub fn note_call(&mut self, now: Time, batch: Reference) {
@@ -99,7 +101,7 @@ impl Hearsay {
 
     pub fn note_sealed(&mut self, now: Time, batch: Reference, key: RecordKey) {
         let rumour = self.rumour(now, batch);
-        (rumour.sealed, rumour.ask_at) = (Some(key), None);
+        (rumour.sealed, rumour.ask_at, rumour.at) = (Some(key), None, now);
     }
 
     /// A tour is under way, so there will be a seal to learn of.

@@ -139,11 +139,10 @@ impl Witness {
         }
         let batches = self.lobby.waiting.keys().filter_map(|&batch| self.hearsay.submission(batch));
         let orders = batches.map(|(it, _)| it.batch.orders.len()).sum();
-        if self.lobby.is_careful(turn.now)
-            && (!self.lobby.has_rested(turn.now, is_dry, orders) || turn.is_dry())
-        {
+        if turn.is_dry() {
             return;
         }
+        let is_resting = self.lobby.is_careful(turn.now) && !self.lobby.has_rested(turn.now, is_dry, orders);
         let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
         let is_lying = self.core.is_lying();
         let rank = |(batch, came): (&Reference, &Time)| {
@@ -163,8 +162,9 @@ impl Witness {
         self.lobby.waiting.retain(|batch, came| rank((batch, came)).is_some());
         let has_lot = turn.dice.random_ratio(1, LOOKS_PER_LOT);
         let is_free = |&(&batch, &came): &(&Reference, &Time)| {
-            let is_its_turn = has_lot || turn.now.since(came) < LOOK * 2 || self.is_paced(turn, batch);
-            is_its_turn && (self.means.may_overdraw(turn.now) || self.can_afford(turn, batch))
+            let is_its_turn = !is_resting && (has_lot || turn.now.since(came) < LOOK * 2);
+            self.is_paced(turn, batch)
+                || is_its_turn && (self.means.may_overdraw(turn.now) || self.can_afford(turn, batch))
         };
         let free = self.lobby.waiting.iter().filter(is_free);
         if let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) {

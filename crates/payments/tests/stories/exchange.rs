@@ -145,7 +145,7 @@ impl Carrier for Network {
     }
 
     fn strain(&self) -> f32 {
-        self.market.map_or(self.strain_at_home, |_| 0.0)
+        self.market.map_or(self.strain_at_home, |scarcity| (10.0 * scarcity - 12.0).max(0.0))
     }
 
     fn is_jammed(&self) -> bool {

@@ -452,7 +452,7 @@ fn a_replacement_that_overhears_that_payment_does_not_count_it_as_a_checked_taki
     let witness = exchange.witnesses(ANN)[0];
     let mut log = certificates(&exchange.disks[&witness]).unwrap().into_iter();
     let certificate = log.find(|it| it.certified().any(|(_, order)| order.amount() == 5000)).unwrap();
-    exchange.say(witness, handset(ANN), Message::Cry { certificate, spare: None });
+    exchange.say(witness, handset(ANN), Message::Cry { certificate, load: None });
     for _ in 0..600 {
         exchange.wait_s(1);
         let shown = exchange.is_balance_checked(handset(ANN), ANN).then(|| exchange.balance(ANN));

@@ -3,9 +3,10 @@
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::papers::Stamp;
-use harrow_payments::message::{Message, Queue, Ticket};
+use harrow_payments::message::{Load, Message, Queue, Spare, Ticket};
 use harrow_payments::wallet::Outcome::Completed;
 
+use crate::cheats::{order, signed_by};
 use crate::exchange::*;
 
 /// Someone in the crowd who takes no other part.
@@ -61,7 +62,7 @@ pub fn are_completed(exchange: &Exchange, requests: &[RequestId]) -> bool {
 #[test]
 fn batches_that_are_ready_together_leave_a_gap_apart_in_the_order_that_they_came() {
     // At this scarcity the gap is 15 s. The line is told in quarters of a gap, rounded down.
-    let mut exchange = market(1.35);
+    let mut exchange = market(1.44);
     exchange.lose(|_, _, message| is_in_room(message));
     let payers = [CAT, ANN, DAN, BEN];
     let requests = pay_in_turn(&mut exchange, &payers, 1);
@@ -164,25 +165,75 @@ fn a_stall_that_is_short_of_airtime_reads_once_and_answers_later_questions_toget
     assert!(matches!(Vec::from_iter(frames)[..], [Address::Room(_), Address::Nearby, Address::Nearby]));
 }
 
-/// In a rush Ann's batch is lost on its way. How long she waits before sending it again.
+/// Ann's batch is lost three times. How long she then waits before sending it again.
 fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
     let mut exchange = market(0.0);
-    (40..64).for_each(|orders| announce(&mut exchange, VENDOR, orders));
     exchange.lose(|from, _, message| {
         is_in_room(message) || from == handset(ANN) && matches!(message, Message::Submit { .. })
     });
-    exchange.wait_s(1);
-    pay_in_turn(&mut exchange, &[ANN], 16);
+    pay_in_turn(&mut exchange, &[ANN], 60);
     pay_in_turn(&mut exchange, later_payers, 0);
-    let mut left = departures(&mut exchange, 200);
+    let mut left = departures(&mut exchange, 400);
     left.retain(|&(_, clerk, _)| clerk == handset(ANN));
-    left[1].0.since(left[0].0)
+    left[3].0.since(left[2].0)
 }
 
 #[test]
-fn a_batch_is_sent_again_as_soon_as_a_later_one_has_come_back() {
+fn an_aggregator_stops_backing_off_once_the_ward_has_answered_another() {
     let (alone, overtaken) = (wait_for_lost_batch(&[]), wait_for_lost_batch(&[BEN]));
     assert!(overtaken + Duration::from_secs(8) < alone, "{alone:?}, {overtaken:?}");
+}
+
+/// How long Ann's batch takes to leave, after `hear` has had its say.
+fn departure_after(hear: impl FnOnce(&mut Exchange)) -> Duration {
+    let mut exchange = market(0.0);
+    hear(&mut exchange);
+    exchange.wait_s(1);
+    let paid_at = exchange.now;
+    exchange.pay(ANN, BEN, 100);
+    departures(&mut exchange, 400)[0].0.since(paid_at)
+}
+
+#[test]
+fn a_queue_holds_up_only_its_own_ward() {
+    let behind_queue_of = |member| {
+        departure_after(|exchange| {
+            let (ward, queue) = (exchange.charter.member(member).ward, Queue::of(40.0));
+            exchange.say(STRANGER, Address::Nearby, Message::Delayed { ward, queue });
+        })
+    };
+    let usual = departure_after(|_| ());
+    assert_eq!(behind_queue_of(VENDOR).as_secs(), usual.as_secs());
+    assert!(behind_queue_of(ANN) > usual + Duration::from_secs(30));
+}
+
+#[test]
+fn the_interval_grows_with_the_congestion_that_the_last_batch_met() {
+    let after_strain = |strain| {
+        departure_after(|exchange| {
+            let certificate = signed_by(exchange, order(DAN, 0, BEN, 100), 5);
+            let load = Some(Load::new(Spare::PLENTY, strain));
+            announce(exchange, ANN, 8);
+            exchange.say(STRANGER, Address::Nearby, Message::Cry { certificate, load });
+            let (ward, queue) = (exchange.charter.member(ANN).ward, Queue::of(8.0));
+            exchange.say(STRANGER, Address::Nearby, Message::Delayed { ward, queue });
+        })
+    };
+    let intervals = [0.0, 2.0, 3.0].map(after_strain);
+    assert!(intervals.is_sorted_by(|a, b| *a + Duration::from_secs(10) < *b), "{intervals:?}");
+}
+
+#[test]
+fn a_silent_ward_is_tried_ever_more_seldom_however_many_batches_wait() {
+    let mut exchange = market(0.0);
+    exchange.lose(|_, _, message| is_in_room(message) || matches!(message, Message::Submit { .. }));
+    let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN], 1);
+    exchange.wait_s(900);
+    let left = departures(&mut exchange, 900);
+    assert!((2..=5).contains(&left.len()), "{left:?}");
+    exchange.heal();
+    exchange.wait_s(600);
+    assert!(are_completed(&exchange, &requests));
 }
 
 /// No witness votes on a batch that is stamped more than a day ahead, so it must make way for another.

@@ -3,7 +3,7 @@
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::papers::{Batch, Certificate, Mark, Order, Wire};
-use harrow_payments::message::{Message, Queue, RollCall, Spare};
+use harrow_payments::message::{Load, Message, Queue, RollCall, Spare};
 use harrow_payments::wallet::Outcome::Completed;
 
 use crate::cheats::{order, signed_by};
@@ -120,7 +120,9 @@ fn every_seal_of_a_batch_begins_with_the_same_30_bits_whoever_voted() {
 fn only_a_true_certificate_makes_relays_drop_its_seal() {
     let exchange = Exchange::new();
     let (charter, spare) = (&exchange.charter, Spare::PLENTY);
-    let ends = |certificate| Message::Cry { certificate, spare: Some(spare) }.ends_seal(charter, &Pairings);
+    let ends = |certificate| {
+        Message::Cry { certificate, load: Some(Load::new(spare, 0.0)) }.ends_seal(charter, &Pairings)
+    };
     let Certificate { batch, tally } = signed_by(&exchange, order(ANN, 0, BEN, 100), 5);
     let seal = Message::Seal { ward: batch.ward, batch: batch.reference(), tally: tally.clone(), spare };
     let mut certificate = Certificate { batch, tally };
@@ -150,10 +152,19 @@ fn a_clerk_that_keeps_an_order_and_says_that_it_is_delayed_is_believed_for_an_ho
     let mut exchange = market(1.35);
     let (request, ward) = (exchange.pay(ANN, BEN, 100), exchange.charter.member(ANN).ward);
     let taken = vec![ANN];
-    let call = RollCall { ward, clerk: 0, orders: 9, leaves_in_s: 0, is_last: false, taken, successor: None };
+    let call = RollCall {
+        ward,
+        clerk: 0,
+        orders: 9,
+        leaves_in_s: 0,
+        is_last: false,
+        taken,
+        successor: None,
+        queue: Queue::of(0.0),
+    };
     exchange.say(STRANGER, Address::Room(ward), Message::Roll { call });
     for round in 0..4200 / 15 {
-        exchange.say(STRANGER, Address::Nearby, Message::Delayed { queue: Queue::of(0.0) });
+        exchange.say(STRANGER, Address::Nearby, Message::Delayed { ward, queue: Queue::of(0.0) });
         exchange.wait_s(15);
         assert!(round > 40 || exchange.outcome(request).is_none());
     }

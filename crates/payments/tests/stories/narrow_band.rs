@@ -18,7 +18,9 @@ fn narrow_market() -> Exchange {
 /// For so many minutes, clerks say that so many batches are waiting.
 pub fn keep_line(exchange: &mut Exchange, batches: f32, minutes: u64) {
     for _ in 0..minutes * 6 {
-        exchange.say(STRANGER, Address::Nearby, Message::Delayed { queue: Queue::of(batches) });
+        for ward in [ANN, VENDOR].map(|member| exchange.charter.member(member).ward) {
+            exchange.say(STRANGER, Address::Nearby, Message::Delayed { ward, queue: Queue::of(batches) });
+        }
         exchange.wait_s(10);
     }
 }

@@ -2,31 +2,15 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, Time};
+use harrow_base::Time;
 use harrow_charter::{Address, MemberId, Urgency};
 
-use crate::message::{Message, Spare};
+use crate::message::{Load, Message};
 use crate::papers::Certificate;
+use crate::parameters::calls::*;
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::bustle::{Bustle, FULL_ORDERS};
-
-/// The pauses between the calls. One call misses about one hearer in ten, and in a rush one in three. So a full batch has
-/// a fourth, and only a rush a fifth and a sixth.
-const GAPS: [Duration; 5] = [
-    Duration::from_millis(1500),
-    Duration::from_secs(4),
-    Duration::from_secs(10),
-    Duration::from_secs(15),
-    Duration::from_secs(25),
-];
-
-/// For so long it is called again if a payer asks, in case its payees missed it too,
-const MEMORY: Duration = Duration::from_secs(600);
-/// but only so often, and with this much time between.
-const CALLS_MAX: usize = 10;
-const AGAIN_GAP: Duration = Duration::from_secs(8);
-const CERTIFICATES_MAX: usize = 8;
+use crate::wallet::bustle::FULL_ORDERS;
 
 #[derive(Default)]
 pub struct Calls(Vec<Call>);
@@ -34,19 +18,19 @@ pub struct Calls(Vec<Call>);
 struct Call {
     certificate: Certificate,
     /// `None` for a certificate that the ward sent whole, whose seal nobody is carrying.
-    spare: Option<Spare>,
+    load: Option<Load>,
     called_at: Time,
     due: Option<Time>,
     times: usize,
 }
 
 impl Calls {
-    pub fn add(&mut self, now: Time, certificate: Certificate, spare: Option<Spare>) {
+    pub fn add(&mut self, now: Time, certificate: Certificate, load: Option<Load>) {
         self.0.retain(|call| now.since(call.called_at) < MEMORY);
         if self.0.len() >= CERTIFICATES_MAX {
             self.0.remove(0);
         }
-        self.0.push(Call { certificate, spare, called_at: now, due: Some(now), times: 0 });
+        self.0.push(Call { certificate, load, called_at: now, due: Some(now), times: 0 });
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -65,19 +49,15 @@ impl Calls {
         true
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &Bustle) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
         let now = turn.now;
         for call in self.0.iter_mut().filter(|call| call.due.is_some_and(|due| due <= now)) {
             let certificate = call.certificate.clone();
-            let spared = if bustle.is_rush(now) {
-                0
-            } else {
-                2 + usize::from(certificate.batch.orders.len() < FULL_ORDERS)
-            };
-            let spare = call.spare.filter(|_| call.times <= GAPS.len());
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, spare });
-            let gaps = &GAPS[..GAPS.len() - spared];
-            call.due = gaps.get(call.times).map(|&gap| turn.after_about(gap));
+            let load = call.load.filter(|_| call.times < FULL_BATCH_CALLS);
+            let unasked = if certificate.batch.orders.len() < FULL_ORDERS { CALLS } else { FULL_BATCH_CALLS };
+            turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, load });
+            let gap = FIRST_GAP.mul_f32(libm::powf(GAP_GROWTH, call.times as f32));
+            call.due = (call.times + 1 < unasked).then(|| turn.after_about(gap));
             (call.called_at, call.times) = (now, call.times + 1);
         }
     }

@@ -7,7 +7,7 @@ use harrow_charter::MemberId;
 
 use super::sent::Sent;
 use super::{Assurance, Clerk};
-use crate::message::{Message, Spare};
+use crate::message::{Load, Message, Spare};
 use crate::papers::{Certificate, Order, Reference, SignedOrder, Stamp, Submission, Tally};
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
@@ -89,7 +89,7 @@ impl Clerk {
         self.strike_off(turn, &certificate);
         // A payer that was alone delivers its own certificate.
         if bustle.is_called_out(turn, &certificate) {
-            self.calls.add(turn.now, certificate.clone(), Some(spare));
+            self.calls.add(turn.now, certificate.clone(), Some(Load::new(spare, turn.carrier.strain())));
         }
         Some(certificate)
     }

@@ -123,13 +123,16 @@ impl Clerk {
         turn: &mut Turn,
         from: Address,
         message: &Message,
-        bustle: &Bustle,
+        bustle: &mut Bustle,
     ) -> bool {
         match message {
             Message::Offer { order, is_reluctant, can_wait_s } => {
+                self.brief_room(turn, bustle);
                 self.room.hear_offer(turn, *order, *is_reluctant, Duration::from_secs((*can_wait_s).into()))
             }
-            Message::Roll { call } => {
+            Message::Roll { call } if call.ward == self.ward => {
+                bustle.hear_queue(turn, self.ward, call.queue);
+                self.brief_room(turn, bustle);
                 for entrusted in self.room.hear_roll_call(turn, from, call) {
                     self.assurances.push(Assurance {
                         payer: entrusted.payer,
@@ -140,10 +143,14 @@ impl Clerk {
                     self.entrusted.push(entrusted);
                 }
             }
-            Message::Departed { ticket, .. } => {
+            Message::Departed { ticket, queue } if ticket.ward == self.ward => {
+                bustle.hear_queue(turn, self.ward, *queue);
                 return self.hear_of_queue(turn.now, from, Some(turn.reading_at(ticket.stamp.time())));
             }
-            Message::Delayed { .. } => return self.hear_of_queue(turn.now, from, None),
+            Message::Delayed { ward, queue } if *ward == self.ward => {
+                bustle.hear_queue(turn, self.ward, *queue);
+                return self.hear_of_queue(turn.now, from, None);
+            }
             Message::Missed { payer, seq } => {
                 return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
             }
@@ -166,6 +173,13 @@ impl Clerk {
         true
     }
 
+    fn brief_room(&mut self, turn: &Turn, bustle: &Bustle) {
+        if self.room.is_inside() {
+            self.room.queue = bustle.queue(turn, self.ward);
+            self.room.queue_wait = bustle.queue_wait(turn, self.ward);
+        }
+    }
+
     /// Batches leave oldest first. So while older ones are leaving, a clerk need not say that its own still waits.
     fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Time>) -> bool {
         for entrusted in &mut self.entrusted {
@@ -183,11 +197,12 @@ impl Clerk {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
+        self.brief_room(turn, bustle);
         self.room.handle_timeout(turn);
         if let Some(orders) = self.room.closed.take() {
             self.dispatch_orders(turn, orders);
         }
         self.send_due(turn, bustle);
-        self.calls.handle_timeout(turn, bustle);
+        self.calls.handle_timeout(turn);
     }
 }

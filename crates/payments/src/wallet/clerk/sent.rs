@@ -8,20 +8,14 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Ticket};
-use crate::papers::{Reference, SignedOrder, Submission};
+use crate::papers::{Reference, SignedOrder, Submission, Wire};
+use crate::parameters::pacing::HEAD_OF_QUEUE_GAP_MAX;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
-use crate::wallet::pace::market_gap;
 
 /// How often a clerk that is held up looks whether it still is.
 const LOOK: Duration = Duration::from_secs(10);
-/// A look that is over sooner, since word of the line may come at any moment.
-const GLANCE: Duration = Duration::from_secs(1);
-/// Batches that wait for the same moment are spread over this long, to hear each other leave.
-const SPREAD: Duration = Duration::from_secs(2);
-/// Anyone can say that batches are leaving, so it is believed for only this long that the ward is taken.
-const HOLD_UP_MAX: Duration = Duration::from_secs(600);
 /// However many payers ask after a batch, they are answered this seldom.
 const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// A market's batch is seen to for this long. Any other is sent twice, or once if it is itself a second try,
@@ -34,8 +28,6 @@ const ANY_SEAT_CHANCE: f64 = 0.33;
 const DOUBLINGS_MAX: u32 = 2;
 /// How long a batch is remembered after that, in case its seal comes late.
 const SEAL_WAIT: Duration = Duration::from_secs(3600);
-/// With batches kept further apart than this, a lost one was most likely dropped by a dry relay, and must not add to its queue.
-const HEAD_OF_LINE_GAP_MAX: Duration = Duration::from_secs(10);
 
 pub struct Sent {
     pub submission: Submission,
@@ -52,8 +44,6 @@ pub struct Sent {
     away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
     pub ahead: Option<Line>,
-    /// Until when at most it then waits for its ward.
-    held_until: Option<Time>,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -76,7 +66,6 @@ impl Sent {
             undated_at: (!turn.carrier.has_time()).then_some(now),
             away: None,
             ahead: None,
-            held_until: None,
             send_at: now,
             assure_at: Some(now),
             assured_at: now,
@@ -145,10 +134,15 @@ impl Sent {
     }
 
     fn tell_of_delay(&self, turn: &mut Turn, bustle: &Bustle) {
-        let goes_without_saying =
-            self.sendings == 0 && bustle.is_queue_ahead(turn.now, self.submission.batch.stamp);
+        let ward = self.submission.batch.ward;
+        // Its payers take the departure of a batch ahead of it for that word.
+        let goes_without_saying = self.sendings == 0 && bustle.lane(ward).left_at() > Some(self.assured_at);
         if self.is_word_owed || self.is_shared() && !goes_without_saying {
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Delayed { queue: bustle.queue(turn) });
+            turn.send(
+                Address::Nearby,
+                Urgency::Payment,
+                &Message::Delayed { ward, queue: bustle.queue(turn, ward) },
+            );
         }
     }
 
@@ -166,41 +160,29 @@ impl Sent {
 
     /// When to look again, if it is not yet this batch's turn.
     fn wait_turn(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> Option<Time> {
-        let (now, gap, ticket) = (turn.now, market_gap(turn), Ticket::of(&self.submission.batch));
-        let is_awaited = |&(sent_at, lost_at): &(Time, Time)| {
-            now < lost_at && !bustle.lane(ticket.ward).has_overtaken(sent_at)
-        };
-        self.away = self.away.filter(is_awaited);
-
+        let (now, ward) = (turn.now, self.submission.batch.ward);
+        let (gap, lane) = (bustle.gap(turn, ward), bustle.lane_mut(ward));
+        // Backing off is for a ward that does not answer.
+        self.away.take_if(|&mut (sent_at, backs_off_until)| {
+            now >= backs_off_until || lane.has_answered_since(sent_at)
+        });
         if self.away.is_some() {
-            return Some(now + GLANCE);
-        } else if self.sendings == 1
-            && gap <= HEAD_OF_LINE_GAP_MAX
-            && !bustle.lane(ticket.ward).is_silent(now)
-        {
-            // A batch that was lost once has had its wait, but those who come after must allow for it.
-            bustle.line.join(now, gap);
-            return None;
-        } else if self.ahead.is_none() && !bustle.lane(ticket.ward).is_silent(now) {
-            let known_at = bustle.knows_line_at(turn, ticket);
-            if known_at > now {
-                return Some(known_at.min(now + GLANCE));
-            }
-            let Some(ahead) = bustle.line.join(now, gap) else {
-                return Some(turn.after_about(LOOK + gap * 4));
+            return Some(now + LOOK);
+        }
+        if self.ahead.is_none() {
+            let Some(ahead) = lane.line.join(now, gap) else {
+                return Some(turn.after_about(LOOK + gap));
             };
+            // A batch that was lost once has had its wait, but those who come after must allow for it.
+            if self.sendings == 1 && gap <= HEAD_OF_QUEUE_GAP_MAX && !lane.is_silent(now) {
+                return None;
+            }
             // Those who come next must hear of it.
             (self.ahead, self.assure_at, self.is_word_owed) = (Some(ahead), Some(now), true);
         }
-        if let Some(ahead) = &mut self.ahead {
-            ahead.run_down(now, gap);
-            if ahead.end(gap) > now {
-                return Some(ahead.end(gap).min(now + LOOK));
-            }
-        }
-        let held_until = *self.held_until.get_or_insert_with(|| turn.after_about(HOLD_UP_MAX));
-        let opens_at = bustle.ward_opens_at(turn, ticket).min(held_until);
-        (opens_at > now).then(|| opens_at.min(now + LOOK) + SPREAD.mul_f32(turn.dice.random()))
+        let ahead = self.ahead.as_mut()?;
+        ahead.run_down(now, gap);
+        (ahead.end(gap) > now).then(|| ahead.end(gap).min(now + LOOK))
     }
 
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
@@ -211,19 +193,18 @@ impl Sent {
             turn.send(
                 Address::Nearby,
                 Urgency::Payment,
-                &Message::Departed { ticket, queue: bustle.queue(turn) },
+                &Message::Departed { ticket, queue: bustle.queue(turn, ticket.ward) },
             );
         }
-        turn.send(to, Urgency::Payment, &Message::Submit { submission: self.submission.clone() });
+        let message = Message::Submit { submission: self.submission.clone() };
+        turn.send(to, Urgency::Payment, &message);
         bustle.hear_departure(turn.now, ticket);
-        let doublings = self.sendings.saturating_sub(bustle.is_thronged(turn).into()).min(DOUBLINGS_MAX);
-        let lost_at = turn.now + bustle.patience(turn, ticket.ward) * (1 << doublings);
-        self.away = Some((turn.now, lost_at));
-        self.send_at = match bustle.is_thronged(turn) {
-            true => lost_at.min(turn.now + bustle.lane(ticket.ward).patience(turn.now)),
-            false => lost_at,
-        };
-        (self.sendings, self.ahead, self.held_until) = (self.sendings + 1, None, None);
+        let is_queued = bustle.is_thronged(turn);
+        let timeout = bustle.timeout(turn, ticket.ward, message.to_bytes(turn.charter).len());
+        let backoff = timeout * (1 << self.sendings.saturating_sub(is_queued.into()).min(DOUBLINGS_MAX));
+        self.away = Some((turn.now, turn.now + backoff));
+        self.send_at = turn.now + if is_queued { timeout } else { backoff };
+        (self.sendings, self.ahead) = (self.sendings + 1, None);
     }
 }
 
