@@ -49,3 +49,26 @@ With a second seed the reference valley as built gives 71 s, so differences in p
 - The seven cannot all hear each other. They span about 4 km, and in the outer wards a seat hears 1 to 6 of the others well at SF7, mostly 3 or 4.
 - A fixed price on every ward, on top of its seats', changed no drawing in sixteen scenarios.
 - With several markets, a home is taken to use the nearest, unless the steward names another. A wrong guess can overload both: see [growth.md](growth.md).
+
+## A bound on a ward's size
+
+**Problem.** The cover priced a ward the same whatever its size. In valleys with uneven villages, 8 of 13 drawings had a ward of over 1,200 members,
+and one had 1,901. A ward has one channel for its orders, and one of 1,374 failed in the rush even with a true survey.
+
+| option | result |
+|---|---|
+| Halve any ward of over 1,100 members afterwards | Tried as a patch. It always adds a ward, and each ward is another stream of batches. Valley 7 had a ward of 196 beside that of 1,374 |
+| A hard limit in the search | Not built. A far ward that is 5% too large would cost a whole further stream along the valley |
+| **A ward's cost rises with the cube of its size above 1,000.** The search may close a ward early, and homes then move to the ward where they add least | Built |
+
+The largest ward and the number of wards, on `real-day`:
+
+| valley | 5 | 6 | 7 | 8 | 9 | forked | dales | spread | mouth | basin |
+|---|---|---|---|---|---|---|---|---|---|---|
+| before | 1,017; 5 | 1,270; 5 | 1,374; 5 | 1,220; 5 | 1,369; 5 | 1,099; 5 | 1,901; 5 | 1,353; 5 | 1,650; 5 | 1,715; 4 |
+| after | 1,017; 5 | 981; 6 | 1,113; 5 | 1,142; 5 | 1,179; 5 | 947; 5 | 1,010; 5 | 1,012; 6 | 918; 6 | 999; 5 |
+
+Only *spread* now has relays that sit in two wards, three of them.
+
+**No gain: distrusting the survey.** Links that look better than the map predicts were shrunk by 40% of the excess, and all by 2 dB more. By the true links, a seat
+was then heard by 3.97 of the other six, against 3.90, as a mean of 13 valleys. The rule for witnesses leaves too little choice.

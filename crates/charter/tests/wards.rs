@@ -97,6 +97,28 @@ fn a_long_valley_gets_the_fewest_wards_and_no_relay_sits_in_two() {
     }
 }
 
+/// A 40 km valley with a market in the middle, and so many more members at some of its 58 homes.
+fn crowded(homes: std::ops::Range<usize>, members: usize) -> Vec<Ward> {
+    let mut valley = Valley::new(&row(81, 0.5), &row(58, 0.7), &[(18.0, 0.1)]);
+    let more: Vec<_> = valley.homes[homes].iter().copied().cycle().take(members).collect();
+    valley.homes.extend(more);
+    valley.wards()
+}
+
+#[test]
+fn a_large_town_is_split_into_wards_with_seats_of_their_own() {
+    let wards = crowded(22..30, 2800);
+    assert!(wards.iter().all(|ward| ward.members.len() <= 1250));
+    assert_eq!(wards.iter().flat_map(|ward| ward.seats).collect::<BTreeSet<_>>().len(), 7 * wards.len());
+}
+
+#[test]
+fn a_crowded_stretch_is_shared_between_neighbours_before_a_ward_is_added() {
+    let wards = crowded(20..32, 1400);
+    assert_eq!(wards.len(), 5);
+    assert!(wards.iter().all(|ward| ward.members.len() <= 1000));
+}
+
 #[test]
 fn a_far_village_is_witnessed_from_the_side_of_the_market() {
     let valley = Valley::new(&row(61, 0.5), &[(20.1, 0.0)], &[(0.0, 0.1)]);

@@ -1,4 +1,4 @@
-//! The cheapest wards that leave no home out. That is a weighted set cover, so the search is bounded
+//! The cheapest wards that leave no home out. That is a capacitated set cover, so the search is bounded
 //! and not exact.
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 
 use super::Home;
 use super::seating::{Seating, Seats};
-use crate::{SEATS, Survey};
+use crate::{MemberId, SEATS, Survey};
 
 /// How many part-made drawings are carried on from each home. See `journal/wards.md`.
 const BEAM: usize = 48;
@@ -22,15 +22,28 @@ struct Candidate {
     homes: Vec<(usize, f32)>,
 }
 
+/// A ward, with its homes by their place in the order of covering.
+#[derive(Clone)]
+struct Draft {
+    seats: Seats,
+    homes: FixedBitSet,
+}
+
 /// Wards for some of the homes.
 #[derive(Clone)]
 struct Drawing {
-    wards: Vec<Seats>,
+    wards: Vec<Draft>,
     /// What has been spent, and the least that the homes left out can cost.
     estimate: f32,
 }
 
-pub fn choose(survey: &Survey, seating: &Seating, homes: &[Home], seated: &[Seats]) -> Vec<Seats> {
+/// Each ward's seats and members.
+pub fn choose(
+    survey: &Survey,
+    seating: &Seating,
+    homes: &[Home],
+    seated: &[Seats],
+) -> Vec<(Seats, Vec<MemberId>)> {
     // Sweeping from one end keeps the part-made drawings alike, and so few.
     let farthest = |from: &Home| {
         let km = |home: &&Home| survey.km(from.site, home.site);
@@ -47,9 +60,12 @@ pub fn choose(survey: &Survey, seating: &Seating, homes: &[Home], seated: &[Seat
             Candidate { seats, cost: seating.cost(&seats) + Seating::sharing(&seats, seated), homes: served }
         })
         .collect();
-    let mut wards = sweep(&candidates, homes.len());
-    polish(seating, &mut wards, &homes, seated);
-    wards
+    let mut wards = sweep(seating, &candidates, &homes);
+    rebalance(seating, &mut wards, &homes);
+    reseat(seating, &mut wards, &homes, seated);
+    rebalance(seating, &mut wards, &homes);
+    let members = |ward: &Draft| BTreeSet::from_iter(ward.homes.ones().flat_map(|home| &homes[home].members));
+    wards.iter().map(|ward| (ward.seats, members(ward).into_iter().copied().collect())).collect()
 }
 
 fn by_distance<'a>(survey: &Survey, homes: impl Iterator<Item = &'a Home>, from: &Home) -> Vec<&'a Home> {
@@ -77,9 +93,9 @@ fn pools(survey: &Survey, homes: &[&Home]) -> BTreeSet<FixedBitSet> {
 }
 
 /// A beam search, which always adds a ward for the first home that has none.
-fn sweep(candidates: &[Candidate], homes: usize) -> Vec<Seats> {
-    let mut serving = vec![Vec::new(); homes];
-    let mut least = vec![f32::MAX; homes];
+fn sweep(seating: &Seating, candidates: &[Candidate], homes: &[&Home]) -> Vec<Draft> {
+    let mut serving = vec![Vec::new(); homes.len()];
+    let mut least = vec![f32::MAX; homes.len()];
     for candidate in candidates {
         for &(home, cost) in &candidate.homes {
             serving[home].push(candidate);
@@ -87,48 +103,65 @@ fn sweep(candidates: &[Candidate], homes: usize) -> Vec<Seats> {
         }
     }
     // Drawings wait by their first home without a ward, and only the best for each set of homes is kept.
-    let mut waiting: Vec<BTreeMap<FixedBitSet, Drawing>> = vec![BTreeMap::new(); homes + 1];
-    waiting[0].insert(
-        FixedBitSet::with_capacity(homes),
-        Drawing { wards: Vec::new(), estimate: least.iter().sum() },
-    );
-    for first in 0..homes {
+    let mut waiting: Vec<BTreeMap<FixedBitSet, Drawing>> = vec![BTreeMap::new(); homes.len() + 1];
+    let none = FixedBitSet::with_capacity(homes.len());
+    waiting[0].insert(none.clone(), Drawing { wards: Vec::new(), estimate: least.iter().sum() });
+    for first in 0..homes.len() {
         let mut drawings: Vec<_> = core::mem::take(&mut waiting[first]).into_iter().collect();
         drawings.sort_by(|a, b| a.1.estimate.total_cmp(&b.1.estimate));
         for (covered, drawing) in drawings.iter().take(BEAM) {
             for candidate in &serving[first] {
-                let mut covered = covered.clone();
-                let mut estimate =
-                    drawing.estimate + candidate.cost + Seating::sharing(&candidate.seats, &drawing.wards);
-                for &(home, cost) in &candidate.homes {
-                    if !covered.put(home) {
-                        estimate += cost - least[home];
+                let (mut ward, mut members) = (Draft { seats: candidate.seats, homes: none.clone() }, 0);
+                let mut spent = drawing.estimate
+                    + Seating::sharing(&ward.seats, drawing.wards.iter().map(|it| &it.seats));
+                let mut open = candidate.homes.iter().filter(|(home, _)| !covered.contains(*home)).peekable();
+                while let Some(&(home, cost)) = open.next() {
+                    ward.homes.insert(home);
+                    (members, spent) = (members + homes[home].members.len(), spent + cost - least[home]);
+                    // A ward takes every home that it has room for. From there on, it may stop at any.
+                    let has_room = |next: usize| seating.overload(members + homes[next].members.len()) == 1.0;
+                    if open.peek().is_some_and(|next| has_room(next.0)) {
+                        continue;
                     }
-                }
-                let next = &mut waiting[covered.zeroes().next().unwrap_or(homes)];
-                if next.get(&covered).is_none_or(|rival| estimate < rival.estimate) {
-                    let wards = [&drawing.wards[..], &[candidate.seats]].concat();
-                    next.insert(covered, Drawing { wards, estimate });
+                    let (covered, estimate) =
+                        (covered | &ward.homes, spent + candidate.cost * seating.overload(members));
+                    let next = &mut waiting[covered.zeroes().next().unwrap_or(homes.len())];
+                    if next.get(&covered).is_none_or(|rival| estimate < rival.estimate) {
+                        let wards = drawing.wards.iter().chain([&ward]).cloned().collect();
+                        next.insert(covered, Drawing { wards, estimate });
+                    }
                 }
             }
         }
     }
-    waiting[homes].pop_first().expect("each home's own pool gives it a candidate").1.wards
+    waiting[homes.len()].pop_first().expect("each home's own pool gives it a candidate").1.wards
+}
+
+/// The sweep gives each home to the first ward that may serve it. Now each moves to the one where it adds least.
+fn rebalance(seating: &Seating, wards: &mut Vec<Draft>, homes: &[&Home]) {
+    let costs: Vec<_> = wards.iter().map(|ward| seating.cost(&ward.seats)).collect();
+    for (place, home) in homes.iter().enumerate().rev() {
+        wards.iter_mut().for_each(|ward| ward.homes.remove(place));
+        let added = |(ward, cost): &(&mut Draft, &f32)| {
+            let members: usize = ward.homes.ones().map(|other| homes[other].members.len()).sum();
+            let overload = seating.overload(members + home.members.len()) - seating.overload(members);
+            seating.home_cost(&ward.seats, home) + *cost * overload
+        };
+        let allowed = wards.iter_mut().zip(&costs).filter(|(ward, _)| home.admits(&ward.seats));
+        let (best, _) = allowed.min_by(|a, b| added(a).total_cmp(&added(b))).expect("every home is covered");
+        best.homes.insert(place);
+    }
+    wards.retain(|ward| !ward.homes.is_clear());
 }
 
 /// Candidates were seated without regard to each other. Now each ward moves its seats out of its
-/// neighbours' way, as far as the homes that depend on it allow.
-fn polish(seating: &Seating, wards: &mut [Seats], homes: &[&Home], seated: &[Seats]) {
+/// neighbours' way, as far as its homes allow.
+fn reseat(seating: &Seating, wards: &mut [Draft], homes: &[&Home], seated: &[Seats]) {
     for ward in 0..wards.len() {
-        let neighbours = [&wards[..ward], &wards[ward + 1..]].concat();
-        let cost = |seats: &Seats, home: &Home| home.admits(seats).then(|| seating.home_cost(seats, home));
-        let mut dependants = homes.iter().filter(|home| {
-            cost(&wards[ward], home).is_some_and(|own| {
-                neighbours.iter().filter_map(|seats| cost(seats, home)).all(|other| own < other)
-            })
-        });
-        let Some(first) = dependants.next() else { continue };
-        let pool = dependants.fold(first.nearby.clone(), |pool, home| &pool & &home.nearby);
-        wards[ward] = seating.improve(wards[ward], &pool, &[&neighbours, seated].concat()).1;
+        let others = wards[..ward].iter().chain(&wards[ward + 1..]).map(|other| other.seats);
+        let others: Vec<_> = others.chain(seated.iter().copied()).collect();
+        let pools = wards[ward].homes.ones().map(|home| homes[home].nearby.clone());
+        let pool = pools.reduce(|pool, other| &pool & &other).expect("a ward has a home");
+        wards[ward].seats = seating.improve(wards[ward].seats, &pool, &others).1;
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A ward costs one batch every half minute of a market, whatever its size. So the best drawing has
 //! few wards, with seats that stand as near the market as the rule allows and hear each other well.
+//! But a ward has one channel for its orders and seven relays for its votes, so none may be too large.
 //! `ways` prices the air, `seating` picks the best seven out of a pool of relays, and `cover` picks
 //! the cheapest sevens that leave no home out.
 
@@ -35,7 +36,7 @@ struct Home {
 /// Puts each member, given by their home, into a ward whose relays all stand near that home. Each
 /// ward's seats are in order of their distance from its market. There must be seven relays or more.
 pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: &[SiteId]) -> Vec<Ward> {
-    let homes = gather(survey, relays, nearby_km, homes);
+    let (members, homes) = (homes.len(), gather(survey, relays, nearby_km, homes));
     let markets = survey.markets();
     let ways = Ways::price(survey, band, relays, &markets, &homes);
 
@@ -47,10 +48,12 @@ pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: 
     let mut seated = Vec::new();
     let mut wards = Vec::new();
     for (market, homes) in catchments {
-        let seating = Seating::new(&ways, market.map(|market| &markets[market][..]));
-        let chosen = cover::choose(survey, &seating, &homes, &seated);
-        wards.extend(fill(&seating, &chosen, &homes, market.map(|market| markets[market][0])));
-        seated.extend(chosen);
+        let spots = market.map(|market| &markets[market][..]);
+        let seating = Seating::new(&ways, spots, members);
+        for (seats, members) in cover::choose(survey, &seating, &homes, &seated) {
+            wards.push(Ward { seats: seating.nearest_first(&seats), members, market: spots.map(|it| it[0]) });
+            seated.push(seats);
+        }
     }
     wards
 }
@@ -83,25 +86,6 @@ fn market_of(survey: &Survey, markets: &[Vec<SiteId>], home: SiteId) -> Option<u
     let is_named =
         |spots: &Vec<SiteId>| survey.site(home).market.as_ref() == Some(&survey.site(spots[0]).village);
     markets.iter().position(is_named).or_else(|| (0..markets.len()).min_by(|a, b| km(a).total_cmp(&km(b))))
-}
-
-/// Gives each home to the ward that serves it most cheaply, among those that may.
-fn fill(seating: &Seating, chosen: &[Seats], homes: &[Home], market: Option<SiteId>) -> Vec<Ward> {
-    let mut wards: Vec<_> = chosen
-        .iter()
-        .map(|seats| Ward { seats: seating.nearest_first(seats), members: Vec::new(), market })
-        .collect();
-    for home in homes {
-        let cost = |ward: &usize| seating.home_cost(&chosen[*ward], home);
-        let fitting = (0..chosen.len()).filter(|&ward| home.admits(&chosen[ward]));
-        let best = fitting.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("every home is covered");
-        wards[best].members.extend(&home.members);
-    }
-    wards.retain(|ward| !ward.members.is_empty());
-    for ward in &mut wards {
-        ward.members.sort();
-    }
-    wards
 }
 
 impl Home {

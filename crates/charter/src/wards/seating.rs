@@ -35,20 +35,34 @@ const HOME_COST_FREE: f32 = 5.0;
 const HOME_WEIGHT: f32 = 2.0;
 /// How many of a pool's relays, the nearest to the market, the search for seats starts from.
 const STARTS: usize = 3;
+/// The members whose rush one ward can carry. Its cost rises with the cube of any more, so a ward that would be
+/// a quarter larger is split if its neighbours cannot take the excess.
+const MEMBERS_CARRIED: usize = 1000;
 
 pub struct Seating<'a> {
     ways: &'a Ways<'a>,
     /// The cost to each relay. With no market, payments come from home and it is empty.
     from_market: Vec<f32>,
     from_homes: Vec<OnceCell<Vec<f32>>>,
+    members_carried: usize,
 }
 
 impl<'a> Seating<'a> {
-    pub fn new(ways: &'a Ways<'a>, market: Option<&[SiteId]>) -> Self {
+    /// `members` is the size of the whole exchange.
+    pub fn new(ways: &'a Ways<'a>, market: Option<&[SiteId]>, members: usize) -> Self {
         let spots: Vec<_> = market.unwrap_or_default().iter().map(|&spot| ways.from(spot)).collect();
         let mean = |relay| spots.iter().map(|costs| costs[relay]).sum::<f32>() / spots.len() as f32;
         let from_market = market.map(|_| (0..ways.relays()).map(mean).collect()).unwrap_or_default();
-        Self { ways, from_market, from_homes: vec![OnceCell::new(); ways.sites()] }
+        // There is no rush without a market, and more wards are no help once every relay has a seat.
+        let members_carried =
+            market.map_or(members, |_| MEMBERS_CARRIED.max(members * SEATS / ways.relays()));
+        Self { ways, from_market, from_homes: vec![OnceCell::new(); ways.sites()], members_carried }
+    }
+
+    /// The factor by which so many members make a ward dearer. It is 1 for as many as it can carry.
+    pub fn overload(&self, members: usize) -> f32 {
+        let load = (members as f32 / self.members_carried as f32).max(1.0);
+        load * load * load
     }
 
     fn market_cost(&self, relay: usize) -> f32 {
