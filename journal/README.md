@@ -43,6 +43,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 |---|---|---|
 | [duty-budget.md](duty-budget.md) | The duty cycle is kept without a disk | Yes |
 | [routing.md](routing.md) | Pieces go downhill by the survey, the cheapest way at the prices heard | Yes |
+| [link-state.md](link-state.md) | Relays measure every link, and flood signed corrections for 8 km | Yes |
 | [porters.md](porters.md) | Handsets that take custody of a piece and forward it | No. They were built and taken out |
 | [echo.md](echo.md) | Handsets repeat a relay's frame, and nobody acks them | Yes |
 | [finding-a-handset.md](finding-a-handset.md) | A handset tells its home when it moves, and nobody searches | Yes, except while a large market trades |

@@ -72,3 +72,5 @@ Only *spread* now has relays that sit in two wards, three of them.
 
 **No gain: distrusting the survey.** Links that look better than the map predicts were shrunk by 40% of the excess, and all by 2 dB more. By the true links, a seat
 was then heard by 3.97 of the other six, against 3.90, as a mean of 13 valleys. The rule for witnesses leaves too little choice.
+
+Alone, the bound took the payments overdue at 09:00 from 750 to 218 in valley 6, and from 456 to 137 in valley 7, in one run each.

@@ -29,7 +29,7 @@ pub use directory::Directory;
 pub use file::{FORMAT, FileError};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use path_loss::estimate_snr_db;
-pub use survey::{Link, Site, Survey, heard_above};
+pub use survey::{ESTIMATED_LOSS, Link, Site, Survey, heard_above};
 
 /// If not, this build is for simulations only, and anyone can forge its signatures.
 pub const HAS_REAL_CURVES: bool = cfg!(not(feature = "stand-in"));

@@ -11,7 +11,7 @@ use crate::{SiteId, estimate_snr_db};
 /// An estimated link that is weaker than this is left out. It is 5 dB below what SF10 can receive.
 const ESTIMATE_MIN_DB: f32 = -20.0;
 /// The loss that an estimated link is taken to have.
-pub(crate) const ESTIMATED_LOSS: f32 = 0.06;
+pub const ESTIMATED_LOSS: f32 = 0.06;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Site {

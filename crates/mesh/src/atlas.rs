@@ -1,6 +1,8 @@
 //! The survey, worked into the form that routing needs.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+mod measured;
+
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -32,9 +34,6 @@ const NEIGHBOUR_CHANCE: f32 = 0.5;
 /// A long link that happens to be good would put its near end below all its neighbours, and leave
 /// pieces there with no other way on. So a hop falls at least this much for each kilometre.
 const FALL_PER_KM: f32 = 75.0;
-
-/// A surveyed hop that has turned out useless costs this. It may be the only way downhill.
-const USELESS_MS: f32 = 3000.0;
 
 /// A hop from one relay to another.
 #[derive(Clone, Copy)]
@@ -117,47 +116,10 @@ impl Atlas {
         atlas.chatter_db = sites().map(|site| atlas.find_chatter_db(site)).collect();
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
-        atlas.hops_into = atlas.relays().map(|relay| atlas.find_hops_into(relay)).collect();
+        atlas.hops_into = atlas.find_ways();
         atlas.parishes = sites().map(|site| atlas.find_parish(site)).collect();
         atlas.seniority = Seniority::new(&atlas);
         atlas
-    }
-
-    /// A copy in which some links of relays are stronger than surveyed, by so many decibels both ways. Which links there are
-    /// stays as it was, and so does all that nodes must agree on: heights, keepers and how spots listen.
-    pub(crate) fn measured(atlas: &Arc<Self>, offsets: impl Iterator<Item = (RelayId, SiteId, f32)>) -> Self {
-        let surveyed = atlas.surveyed.as_ref().unwrap_or(atlas);
-        let mut atlas = Self { surveyed: Some(surveyed.clone()), ..Self::clone(surveyed) };
-        let (mut pairs, mut relays) = (BTreeMap::<_, Vec<f32>>::new(), BTreeSet::new());
-        for (relay, site, offset_db) in offsets.filter(|it| !surveyed.markets.contains(&it.1)) {
-            let end = SiteId::from(relay);
-            pairs.entry((end.min(site), end.max(site))).or_default().push(offset_db);
-            relays.insert(relay);
-        }
-        for ((relay, site), offsets) in pairs {
-            let offset_db = offsets.iter().sum::<f32>() / offsets.len() as f32;
-            for (from, to) in [(relay, site), (site, relay)] {
-                atlas.links[from.index()]
-                    .iter_mut()
-                    .filter(|it| it.to == to)
-                    .for_each(|it| it.snr_db += offset_db);
-            }
-            atlas.crowds.shift(site, RelayId(relay.0), offset_db);
-        }
-        for to in surveyed.relays() {
-            for (place, old) in surveyed.hops_into(to).iter().enumerate() {
-                if relays.contains(&to) || relays.contains(&old.from) {
-                    let new = atlas.find_way(old.from, to);
-                    atlas.hops_into[to.index()][place] =
-                        Way { airtime_ms: new.airtime_ms.min(USELESS_MS), fall: old.fall, ..new };
-                }
-            }
-        }
-        atlas
-    }
-
-    pub(crate) fn surveyed(&self) -> &Self {
-        self.surveyed.as_deref().unwrap_or(self)
     }
 
     pub fn charter(&self) -> &Arc<Charter> {
@@ -312,19 +274,29 @@ impl Atlas {
         self.chatter_db(to) + CAPTURE_DB > wanted_db
     }
 
-    fn find_hops_into(&self, relay: RelayId) -> Vec<Way> {
-        let ways = self.relays().filter(|&from| from != relay).map(|from| self.find_way(from, relay));
-        ways.filter(|way| way.airtime_ms.is_finite()).collect()
-    }
-
-    fn find_way(&self, from: RelayId, to: RelayId) -> Way {
-        let plain_ms = cost::hop_ms(self, from, to).unwrap_or(f32::INFINITY);
-        let odds = Odds::surveyed(self);
-        let by_spot = |link: &Link| odds.crowd(from.into(), link) * odds.copies(Echo::of_acks(link.to), to);
-        let echo_chance = self.spot_links(from.into()).iter().map(by_spot).fold(0.0, f32::max);
-        let km = self.charter.survey.km(from.into(), to.into()) as f32;
-        let airtime_ms = plain_ms.min(cost::echoed_hop_ms(echo_chance));
-        Way { from, airtime_ms, echo_chance, fall: plain_ms.max(FALL_PER_KM * km) }
+    /// For each relay, the hops into it, plain or echoed.
+    fn find_ways(&self) -> Vec<Vec<Way>> {
+        let (odds, mut ways) = (Odds::surveyed(self), alloc::vec![Vec::new(); self.charter.relays.len()]);
+        for from in self.relays() {
+            let neighbours = self.relay_links(from.into()).iter().map(|link| (RelayId(link.to.0), 0.0));
+            let mut echo_chances: BTreeMap<RelayId, f32> = neighbours.collect();
+            for link in self.spot_links(from.into()) {
+                let sent = odds.crowd(from.into(), link);
+                for hearer in self.crowds.hearers(link.to) {
+                    let best = echo_chances.entry(hearer.relay).or_default();
+                    *best = best.max(sent * odds.copies(Echo::of_acks(link.to), hearer.relay));
+                }
+            }
+            for (to, echo_chance) in echo_chances {
+                let plain_ms = cost::hop_ms(self, from, to).unwrap_or(f32::INFINITY);
+                let airtime_ms = plain_ms.min(cost::echoed_hop_ms(echo_chance));
+                let fall = plain_ms.max(FALL_PER_KM * self.charter.survey.km(from.into(), to.into()) as f32);
+                if to != from && airtime_ms.is_finite() {
+                    ways[to.index()].push(Way { from, airtime_ms, echo_chance, fall });
+                }
+            }
+        }
+        ways
     }
 
     fn find_parish(&self, site: SiteId) -> Vec<SiteId> {

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{Charter, HandsetId, Link, RelayId, SiteId};
+use harrow_charter::{Charter, ESTIMATED_LOSS, HandsetId, Link, RelayId, SiteId};
 
 /// A relay that hears a spot more faintly than this gets less than one echo in ten.
 const HEARER_DB_MIN: f32 = -18.5;
@@ -31,6 +31,8 @@ pub struct Crowds {
     residents: Vec<u32>,
     /// For each handset, its place among the residents of its spot.
     ranks: Vec<u32>,
+    /// For each site, how many spots it stands for.
+    spots: Vec<u16>,
     hearers: Vec<Vec<Hearer>>,
 }
 
@@ -54,13 +56,21 @@ impl Crowds {
             };
             (0..charter.relays.len()).map(RelayId::at).filter_map(hearer).collect()
         };
-        Self { residents, ranks, hearers: groups.iter().map(hearers_of).collect() }
+        let spots = groups.iter().map(|spots| spots.len() as u16).collect();
+        Self { residents, ranks, spots, hearers: groups.iter().map(hearers_of).collect() }
     }
 
-    /// Makes a relay hear a spot so much better.
-    pub fn shift(&mut self, spot: SiteId, relay: RelayId, by_db: f32) {
-        let hearers = self.hearers[spot.index()].iter_mut().filter(|hearer| hearer.relay == relay);
-        hearers.flat_map(|hearer| &mut hearer.links).flatten().for_each(|link| link.snr_db += by_db);
+    /// Takes a relay's measurement of a spot, or of a market's best spot. `None` if it hears nothing from there.
+    pub fn set_level(&mut self, spot: SiteId, relay: RelayId, snr_db: Option<f32>) {
+        let (hearers, spots) = (&mut self.hearers[spot.index()], self.spots[spot.index()]);
+        let old = hearers.extract_if(.., |hearer| hearer.relay == relay).next();
+        let Some(snr_db) = snr_db.filter(|&snr_db| snr_db >= HEARER_DB_MIN) else { return };
+        let mut links = old.map_or(alloc::vec![None; spots.into()], |old| old.links);
+        links.iter_mut().flatten().for_each(|link| link.snr_db = link.snr_db.min(snr_db));
+        let level = |link: &Option<Link>| link.map_or(f32::MIN, |link| link.snr_db);
+        let best = links.iter_mut().max_by(|a, b| level(a).total_cmp(&level(b))).expect("it has a spot");
+        best.get_or_insert(Link { to: relay.into(), snr_db, loss: ESTIMATED_LOSS }).snr_db = snr_db;
+        hearers.insert(hearers.partition_point(|hearer| hearer.relay < relay), Hearer { relay, links });
     }
 
     pub fn residents(&self, spot: SiteId) -> u32 {

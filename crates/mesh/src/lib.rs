@@ -15,6 +15,7 @@ mod crowds;
 mod handset;
 mod health;
 mod hop;
+mod parameters;
 mod relay;
 mod route;
 pub mod wire;

@@ -64,6 +64,30 @@ struct Task {
 }
 
 impl Task {
+    /// One that has no rivals, and begins at once.
+    fn new(
+        bytes: Vec<u8>,
+        purpose: Purpose,
+        echo: Echo,
+        channels: core::ops::Range<u8>,
+        lane: usize,
+    ) -> Self {
+        Self {
+            bytes,
+            purpose,
+            sf: echo.sf,
+            copies_left: echo.copies,
+            copies_spared: 0,
+            stage: Stage::Seeking,
+            channels,
+            lane,
+            busy_lanes: 0,
+            rests: 0,
+            is_sensing: false,
+            is_own: false,
+        }
+    }
+
     fn tuning(&self) -> Tuning {
         Tuning { channel: self.channels.start + (self.lane % self.channels.len()) as u8, sf: self.sf }
     }
@@ -106,9 +130,7 @@ impl Echoes {
         // Only a payment's taker has its acks echoed.
         let is_payment = frame.body.echo != Some(echo)
             || frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
-        let kept = if is_payment { Duration::ZERO } else { GIFT_FOR_PAYMENTS };
-        let can_afford = airtime + kept <= self.gift(now)
-            && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom;
+        let can_afford = self.can_afford(core, now, airtime, is_payment);
         // A frame that it is still waiting a slot for has most likely been taken by now.
         let is_free = self.task.as_ref().is_none_or(|task| matches!(task.stage, Stage::Waiting(_)));
         let is_sound =
@@ -124,39 +146,38 @@ impl Echoes {
             .first()
             .filter(|_| frame.body.echo == Some(echo))
             .map_or(Purpose::HopAcks, |(_, piece)| piece.purpose());
-        self.task = Some(Task {
-            bytes: bytes.into(),
-            purpose,
-            sf: echo.sf,
-            copies_left: echo.copies,
-            copies_spared: 0,
-            stage,
-            channels,
-            lane: frame.receipt.0.into(),
-            rests: 0,
-            is_own: false,
-            busy_lanes: 0,
-            is_sensing: false,
-        });
+        self.task =
+            Some(Task { stage, ..Task::new(bytes.into(), purpose, echo, channels, frame.receipt.0.into()) });
         Some(())
     }
 
     /// Follows this handset's own frame with the first of its copies.
     pub fn repeat(&mut self, atlas: &Atlas, frame: &Frame, echo: Echo, own_copies: u8) {
+        let (channels, lane) =
+            (atlas.channels.rooms(), atlas.channels.uplinks().start - atlas.channels.rooms().start);
         self.task = (echo.copies > 0).then(|| Task {
-            bytes: frame.bytes.clone(),
-            purpose: Purpose::Orders,
-            sf: echo.sf,
-            copies_left: echo.copies,
             copies_spared: echo.copies - own_copies,
-            stage: Stage::Seeking,
-            channels: atlas.channels.rooms(),
-            lane: atlas.channels.uplinks().start as usize - atlas.channels.rooms().start as usize,
             rests: OWN_RESTS_MAX,
             is_own: true,
-            busy_lanes: 0,
-            is_sensing: false,
+            ..Task::new(frame.bytes.clone(), Purpose::Orders, echo, channels, lane.into())
         });
+    }
+
+    /// Sends a sounding, if this handset is free and can afford it.
+    pub fn sound(&mut self, core: &mut Core, now: Time, echo: Echo, bytes: Vec<u8>) {
+        if let Some(channels) = core.atlas.channels.echoes()
+            && self.task.is_none()
+            && self.can_afford(core, now, echo.span(bytes.len(), echo.copies), false)
+        {
+            let lane = core.dice.random_range(0..channels.len());
+            self.task = Some(Task::new(bytes, Purpose::Routing, echo, channels, lane));
+        }
+    }
+
+    fn can_afford(&self, core: &Core, now: Time, airtime: Duration, is_payment: bool) -> bool {
+        let kept = if is_payment { Duration::ZERO } else { GIFT_FOR_PAYMENTS };
+        airtime + kept <= self.gift(now)
+            && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom
     }
 
     /// Whether the answer was to a question of this part's.
@@ -204,7 +225,12 @@ impl Echoes {
         }
         core.shares.spend(now, airtime, Duration::ZERO);
         core.await_answer();
-        let copy = Portion { purpose: task.purpose, bytes: 1, is_repeat: true, packet: None };
+        let copy = Portion {
+            purpose: task.purpose,
+            bytes: 1,
+            is_repeat: task.purpose != Purpose::Routing,
+            packet: None,
+        };
         let frame = Frame { tuning, bytes, purposes: [copy].into() };
         // Two who shared a slot must not go on colliding.
         let lane = if task.is_own { task.lane } else { core.dice.random_range(0..task.channels.len()) };

@@ -11,6 +11,7 @@ mod locator;
 mod market_day;
 mod narrow;
 mod roll;
+mod sounding;
 mod speak;
 mod way;
 
@@ -55,6 +56,7 @@ pub struct Handset {
     village_hint: Option<Hint>,
     locator: Locator,
     echoes: Echoes,
+    sounding_at: Option<Time>,
     bag: Bag,
     roll: Roll,
     /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
@@ -116,6 +118,7 @@ impl Handset {
             village_hint,
             locator,
             echoes,
+            sounding_at: None,
             bag: Bag::default(),
             roll: Roll::default(),
             ways: BTreeMap::new(),
@@ -229,6 +232,7 @@ impl Handset {
         }
         self.core.give_up_stale(now);
         self.core.neighbours.age(now);
+        self.tend_sounding(now);
         self.locator.handle_timeout(&mut self.core, now);
         if self.in_crowd(now) {
             self.locator.call_off_search(now);

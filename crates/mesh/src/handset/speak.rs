@@ -48,6 +48,7 @@ impl Handset {
             .iter()
             .map(|owed| owed.due)
             .chain([self.answer_due])
+            .chain(self.sounding_at)
             .chain(corner)
             .chain(self.core.next_time_question(now).map(|question| question.due))
             .chain(self.core.clock.awaited(now).map(|(.., until)| until))

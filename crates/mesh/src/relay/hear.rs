@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_base::radio::{Heard, SpreadingFactor, Tuning};
-use harrow_charter::{Address, RelayId, Urgency};
+use harrow_charter::{Address, Link, RelayId, Urgency};
 
 use super::Relay;
 use super::acks::Owed;
@@ -27,7 +27,7 @@ impl Relay {
         let is_fresh = !is_tracked || self.core.seen.insert(now, frame.name(), patience::REPLAY_MEMORY);
         let last_end = now + patience::rest_of_echo(&frame, heard.bytes.len());
         let is_trade = frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
-        self.measure(heard, &frame);
+        self.links.measurements.hear(&self.core.atlas, heard, &frame);
         self.din.hear(now, heard, &frame, is_trade);
         if let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) {
             self.core.neighbours.heard_copy(now, echo.spot, heard.tuning.sf.time_on_air(heard.bytes.len()));
@@ -78,7 +78,7 @@ impl Relay {
         self.note_acks(now, heard, &frame);
         self.overhear_last_hops(now, &frame);
         for (hop, piece) in &frame.body.pieces {
-            self.overhear(now, frame.speaker, *hop, piece);
+            self.overhear(now, frame.speaker, heard.tuning.sf, *hop, piece);
             if let Speaker::Relay { id, .. } = frame.speaker {
                 self.drop_twin(now, id, *hop, piece);
             }
@@ -109,7 +109,8 @@ impl Relay {
             let is_surveyed = self.core.atlas.was_surveyed(id) && self.core.atlas.was_surveyed(self.id);
             if let Some(link) = link.filter(|_| !is_copy && is_surveyed) {
                 let surveyed_db = self.core.atlas.surveyed().link(id, self.id).unwrap_or(&link).snr_db;
-                self.core.neighbours.measure_weather(surveyed_db, &link, heard.snr_db);
+                let snr_db = self.links.measurements.mean_db(id.into()).unwrap_or(link.snr_db);
+                self.core.neighbours.measure_weather(surveyed_db, &Link { snr_db, ..link }, heard.snr_db);
             }
             if heard.tuning.channel == COMMON {
                 self.beacons.another_spoke(heard.tuning.sf);
@@ -151,10 +152,10 @@ impl Relay {
         }
     }
 
-    fn overhear(&mut self, now: Time, speaker: Speaker, hop: Hop, piece: &Piece) {
+    fn overhear(&mut self, now: Time, speaker: Speaker, sf: SpreadingFactor, hop: Hop, piece: &Piece) {
         let is_relayed = matches!(speaker, Speaker::Relay { .. });
         if let (Speaker::Relay { id, .. }, Port::Post, End::Nearby) = (speaker, piece.port, piece.to) {
-            self.hear_advertisement(now, id, &piece.bytes);
+            self.hear_advertisement(now, id, sf, piece);
             return;
         }
         if is_relayed {

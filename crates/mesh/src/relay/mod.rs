@@ -13,9 +13,10 @@ mod express;
 mod fairness;
 mod find;
 mod hear;
-mod links;
+mod link_state;
 mod market;
 mod market_day;
+mod measurements;
 mod posers;
 mod rivals;
 mod speak;
@@ -40,7 +41,7 @@ use self::claims::Claims;
 use self::ears::Ears;
 use self::express::Express;
 use self::fairness::Fairness;
-use self::links::Links;
+use self::link_state::LinkState;
 use self::posers::Posers;
 use self::spent::Spent;
 use self::time::TimeAnswers;
@@ -94,7 +95,7 @@ pub struct Relay {
     inquiry: Inquiry,
     /// When it will have all the airtime for broadcasts on request saved up again.
     cries_rested: Time,
-    links: Links,
+    links: LinkState,
     crowd: Crowd,
     spent: Spent,
     arrivals: Arrivals,
@@ -114,7 +115,7 @@ impl Relay {
             pieces_heard: Seen::default(),
             travel: Travel::default(),
             fairness: Fairness::new(id, secret.clone()),
-            posers: Posers::new(id, secret),
+            posers: Posers::new(id, secret.clone()),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
             acks: Acks::default(),
             receipts: Receipts::default(),
@@ -125,7 +126,7 @@ impl Relay {
             time_answers: TimeAnswers::default(),
             inquiry: Inquiry::default(),
             cries_rested: Time::ZERO,
-            links: Links::default(),
+            links: LinkState::new(&mut core, id, secret, now),
             crowd: Crowd::default(),
             spent: Spent::default(),
             arrivals: Arrivals::default(),
@@ -289,7 +290,6 @@ impl Relay {
 
         if let (Who::Relay(relay), Some(chance)) = (flight.taker, flight.chance) {
             self.core.neighbours.missed(now, relay, chance);
-            self.links.miss(relay.into(), chance);
         }
         // Two relays whose frames collided must not try again in step.
         let again =

@@ -21,6 +21,8 @@ use crate::{Atlas, Port};
 const FORBIDDEN_ONE_IN: u16 = 32;
 /// Past this it is likelier that a relay has hundreds of hearers than that it is unlucky.
 const STAMPS_MAX: u32 = 256;
+/// Two relays that are further apart seldom hear each other at SF7.
+const EARSHOT_KM: f64 = 4.0;
 const WARY_SPELL: Duration = Duration::from_secs(24 * 3600);
 /// A wary relay says so in every frame.
 const WARY_MEMORY: Duration = Duration::from_secs(3600);
@@ -76,7 +78,7 @@ impl Posers {
         if body.pieces.is_empty() || cfg!(fuzzing) {
             return true;
         }
-        if hearers(atlas, speaker, body).any(|hearer| hearer == self.id) {
+        if is_hearer(atlas, speaker, body, self.id) {
             let code =
                 self.proofs.make(speaker, &atlas.charter().relay(speaker).key, ticks, digest(&body.pieces));
             if is_forbidden(code) {
@@ -116,10 +118,10 @@ impl Posers {
             let ticks = Header::new(draft.speaker, date).ticks(date);
             self.proofs.make(hearer, &atlas.charter().relay(hearer).key, ticks, digest)
         };
-        let is_lawful = |&stamp: &Time| {
-            draft.body.pieces.is_empty()
-                || !hearers(atlas, self.id, &draft.body).any(|it| is_forbidden(code(stamp, it)))
-        };
+        let checks =
+            |&it: &RelayId| !draft.body.pieces.is_empty() && is_hearer(atlas, self.id, &draft.body, it);
+        let hearers: Vec<_> = atlas.relays().filter(checks).collect();
+        let is_lawful = |&stamp: &Time| !hearers.iter().any(|&it| is_forbidden(code(stamp, it)));
         let stamp = (0..STAMPS_MAX).map(|ticks| first + TICK * ticks).find(is_lawful).unwrap_or(first);
         for (place, hearer) in draft.body.wariness.iter_mut().flat_map(|it| &mut it.codes).zip(wary) {
             *place = shown(code(stamp, hearer));
@@ -132,7 +134,7 @@ impl Posers {
         let mut wary: Vec<_> = (self.wary_neighbours.iter())
             .filter(|&(_, &until)| now < until && !body.pieces.is_empty())
             .map(|(&relay, _)| relay)
-            .filter(|&relay| hearers(atlas, self.id, body).any(|hearer| hearer == relay))
+            .filter(|&relay| is_hearer(atlas, self.id, body, relay))
             .collect();
         wary.sort_by_key(|&relay| {
             !body.pieces.iter().any(|(hop, _)| hop.relays().any(|named| named == relay))
@@ -142,9 +144,15 @@ impl Posers {
     }
 }
 
-fn hearers(atlas: &Atlas, speaker: RelayId, body: &Body) -> impl Iterator<Item = RelayId> {
-    let echoed = body.echo.into_iter().flat_map(|echo| atlas.crowds.hearers(echo.spot)).map(|it| it.relay);
-    atlas.relay_links(speaker.into()).iter().map(|link| RelayId(link.to.0)).chain(echoed)
+/// Whether a frame must have a sound code for this relay. Both ends must agree on that, so it goes by the survey, and by the
+/// map for links that the survey has left out.
+fn is_hearer(atlas: &Atlas, speaker: RelayId, body: &Body, relay: RelayId) -> bool {
+    let atlas = atlas.surveyed();
+    let is_close = || atlas.charter().survey.km(speaker.into(), relay.into()) < EARSHOT_KM;
+    atlas.link(speaker, relay).is_some()
+        || body.echo.is_some_and(|echo| atlas.crowds.hearer(echo.spot, relay).is_some())
+        || body.pieces.iter().any(|(hop, _)| hop.relays().any(|named| named == relay))
+        || relay != speaker && atlas.was_surveyed(speaker) && atlas.was_surveyed(relay) && is_close()
 }
 
 fn is_forbidden(code: u16) -> bool {

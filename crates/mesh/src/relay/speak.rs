@@ -43,6 +43,7 @@ impl Relay {
             .chain(self.beacons.next().map(|(due, _)| due))
             .chain(self.express.due())
             .chain(self.claims.dues())
+            .chain(self.links.dues())
             .chain([self.quiet_until, self.beacons.trunk_due]);
         if let Some(next) = timers.filter(|&due| due > now).chain(self.core.custody.next_change(now)).min() {
             self.core.wake_at(next);

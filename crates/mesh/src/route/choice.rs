@@ -226,14 +226,9 @@ impl Sender<'_> {
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());
-        let may_echo = !self.is_added_relays_word_to_neighbour(piece);
-        let is_express = piece.urgency == Urgency::Payment && self.names_takers && may_echo;
+        let is_express = piece.urgency == Urgency::Payment && self.names_takers;
         let by_any = is_express.then(|| self.by_any(piece, size, slope, prices)).flatten();
-        let leaps = if piece.urgency == Urgency::Payment || !may_echo {
-            Vec::new()
-        } else {
-            self.leaps(size, &steps)
-        };
+        let leaps = if piece.urgency == Urgency::Payment { Vec::new() } else { self.leaps(size, &steps) };
         for near in steps.iter().filter(|_| by_any.is_none()) {
             self.weigh(piece, size, near, &steps, &leaps, &mut |route| {
                 if best.is_none_or(|best| route.cost_ms < best.cost_ms) {
@@ -242,12 +237,6 @@ impl Sender<'_> {
             });
         }
         best.into_iter().chain(by_any).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
-    }
-
-    /// An echo's spot is named by the speaker's links, so a neighbour that lacks those cannot read a frame that asks for one.
-    fn is_added_relays_word_to_neighbour(&self, piece: &Piece) -> bool {
-        matches!((piece.from, piece.to), (End::Relay(from), End::Relay(to))
-            if !self.atlas.was_surveyed(from) && self.site == from.into() && cost::hop_ms(self.atlas, from, to).is_some())
     }
 
     /// The last hop of a ward's answer, whatever it costs.
@@ -271,6 +260,7 @@ impl Sender<'_> {
             _ => return None,
         };
         let this = self.atlas.relay_at(self.site)?;
+        self.atlas.surveyed().link(this, place.spot)?;
         cost::last_hop_ms(self.atlas.surveyed(), this, place, 0.0)
             .or_else(|| cost::last_hop_ms(self.atlas, this, place, 0.0))?;
         let weaker_db = self.neighbours.weather_db() + f32::from(pocket_misses.min(3)) * POCKET_MISS_DB;

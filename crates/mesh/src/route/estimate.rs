@@ -1,84 +1,106 @@
-//! What a node has measured of one link. The survey is only the first guess.
+//! The maximum likelihood estimate of one link's mean SNR, with the survey as its prior.
+//!
+//! Frames that fade below the floor are not heard, so the plain mean of a faint link's frames is far too high. The
+//! estimate is instead the mean of the normal distribution which, cut off at each frame's floor, explains them.
 
 use harrow_base::Duration;
-use harrow_base::radio::Heard;
+use harrow_base::radio::{Heard, SpreadingFactor};
 use harrow_charter::heard_above;
 
-/// An estimate rests on about this many of the latest frames, so it follows a link that fades for a season.
-const WEIGHT_MAX: f32 = 48.0;
-/// The survey's word is worth this many frames.
-const SURVEY_WEIGHT: f32 = 0.7;
-/// The survey is overruled only where it is this far out, and by this many deviations of the measurement.
-const ERROR_MIN_DB: f32 = 1.5;
-const DEVIATIONS_MIN: f32 = 2.5;
-/// One frame counts for this much at most, and on a faint link for no more than it would with this weight.
-const RESIDUAL_MAX_DB: f32 = 9.0;
-const WEIGHT_MIN: f32 = 0.3;
-/// A frame that is this much louder than surveyed is from a handset that is wrong about its place, or heard by one.
-/// To believe it would open a wormhole.
-pub const MISPLACED_DB: f32 = 13.0;
-/// A missed ack that was sure to come points to a link this much weaker, with the weight of so many frames.
-const MISS_DB: f32 = 5.0;
-const MISS_WEIGHT: f32 = 0.6;
-/// No link is taken to have faded below this, or it would never be tried again.
-const FAINTEST_DB: f32 = -13.0;
-/// A link that is thought to be poor may never be used, and so never be measured again.
-const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
+use crate::parameters::estimate::*;
 
-/// A weighted mean of how much stronger than surveyed the link is.
+/// All levels in it are relative to the prior, which the caller passes in and never changes.
 #[derive(Clone, Copy, Default)]
 pub struct Estimate {
-    weight: f32,
+    /// How many frames were heard at each spreading factor, and the sum of their SNRs.
+    frames: [f32; 4],
     sum_db: f32,
-    /// The part of the weight that is from frames that were heard.
-    heard: f32,
+    offset_db: f32,
+    /// As how many frames of a strong link those count.
+    information: f32,
+    missed_db: f32,
 }
 
 impl Estimate {
-    pub fn hear(&mut self, surveyed_db: f32, fading_db: f32, heard: Heard) {
-        let mean_db = self.mean_db();
-        let (expected_db, weight) =
-            heard_above(surveyed_db + mean_db, fading_db, heard.tuning.sf.snr_floor_db());
-        let residual_db = (heard.snr_db - expected_db).clamp(-RESIDUAL_MAX_DB, RESIDUAL_MAX_DB);
-        if residual_db.is_finite() {
-            // Fading hardly ever puts a frame this far out, so more likely the link is no longer as it was.
-            if residual_db.abs() == RESIDUAL_MAX_DB {
-                self.keep(0.5);
-            }
-            self.heard += weight;
-            self.add(weight, mean_db + residual_db / weight.max(WEIGHT_MIN));
+    pub fn hear(&mut self, prior_db: f32, fading_db: f32, heard: Heard) {
+        let expected = |offset_db, sf: SpreadingFactor| {
+            let (mean_db, information) = heard_above(prior_db + offset_db, fading_db, sf.snr_floor_db());
+            (mean_db - prior_db, information)
+        };
+        let (heard_db, sf) = (heard.snr_db - prior_db, heard.tuning.sf);
+        if !heard_db.is_finite() {
+            return;
+        } else if (heard_db - expected(self.offset_db, sf).0).abs() > JUMP_DB {
+            self.keep(0.5);
         }
+        self.keep((FRAMES_MAX / self.count()).min(1.0));
+        self.frames[sf as usize - SpreadingFactor::Sf7 as usize] += 1.0;
+        (self.sum_db, self.missed_db) = (self.sum_db + heard_db, self.missed_db / 2.0);
+
+        // One step of Newton's method for each frame keeps up with the solution.
+        let pull_db = self.offset_db.clamp(-PRIOR_PULL_MAX_DB, PRIOR_PULL_MAX_DB);
+        let (mut unexplained_db, mut information) = (self.sum_db - PRIOR_WEIGHT * pull_db, 0.0);
+        for (frames, sf) in self.frames.into_iter().zip(SpreadingFactor::ALL).filter(|it| it.0 > 0.0) {
+            let (mean_db, weight) = expected(self.offset_db, sf);
+            (unexplained_db, information) =
+                (unexplained_db - frames * mean_db, information + frames * weight);
+        }
+        self.offset_db += unexplained_db / (information + PRIOR_WEIGHT);
+        // Any further below the floor, this frame would not have been heard.
+        self.offset_db = self.offset_db.max(sf.snr_floor_db() - JUMP_DB - prior_db);
+        self.information = information;
     }
 
-    /// An ack that had this chance did not come. Nothing else would correct a link over which no frame is ever heard.
-    /// Collisions lose acks too, so it counts for less the more frames have been.
+    /// An ack that had this chance did not come. Collisions lose acks too, so it counts for less the more frames were heard.
     pub fn miss(&mut self, chance: f32) {
-        self.add(MISS_WEIGHT * chance / (1.0 + self.heard * self.heard), self.mean_db() - MISS_DB);
+        self.missed_db += MISS_DB * chance / (1.0 + self.count() * self.count());
     }
 
-    /// So much time has passed, and the survey's word counts for more again.
     pub fn age(&mut self, span: Duration) {
-        self.keep(libm::exp2f(-span.div_duration_f32(HALF_LIFE)));
+        let kept = libm::exp2f(-span.div_duration_f32(HALF_LIFE));
+        self.offset_db *= kept * (self.information + PRIOR_WEIGHT) / (kept * self.information + PRIOR_WEIGHT);
+        self.keep(kept);
     }
 
-    /// Zero while the survey may well be right.
-    pub fn offset_db(&self, surveyed_db: f32, fading_db: f32) -> f32 {
-        let mean_db = self.mean_db();
-        let is_clear = mean_db.abs()
-            >= ERROR_MIN_DB.max(DEVIATIONS_MIN * fading_db / libm::sqrtf(self.weight + SURVEY_WEIGHT));
-        if is_clear { mean_db.max((FAINTEST_DB - surveyed_db).min(0.0)) } else { 0.0 }
+    /// How much stronger than the prior the link is.
+    pub fn offset_db(&self, prior_db: f32) -> f32 {
+        self.offset_db - self.missed_db.min((prior_db + self.offset_db - SILENT_DB).max(0.0))
     }
 
-    fn mean_db(&self) -> f32 {
-        self.sum_db / (self.weight + SURVEY_WEIGHT)
+    /// The square of the estimate's standard error.
+    pub fn variance(&self, fading_db: f32) -> f32 {
+        fading_db * fading_db / (self.information + PRIOR_WEIGHT)
     }
 
-    fn add(&mut self, weight: f32, offset_db: f32) {
-        (self.weight, self.sum_db) = (self.weight + weight, self.sum_db + weight * offset_db);
-        self.keep((WEIGHT_MAX / self.weight).min(1.0));
+    fn count(&self) -> f32 {
+        self.frames.iter().sum()
     }
 
     fn keep(&mut self, share: f32) {
-        *self = Self { weight: share * self.weight, sum_db: share * self.sum_db, heard: share * self.heard };
+        let sums = [&mut self.sum_db, &mut self.information, &mut self.missed_db];
+        self.frames.iter_mut().chain(sums).for_each(|sum| *sum *= share);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harrow_base::Dice;
+    use harrow_base::radio::Tuning;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn a_link_below_the_floor_is_not_taken_for_as_strong_as_the_frames_that_cross_it() {
+        let (mut dice, tuning) = (Dice::seed_from_u64(1), Tuning { channel: 0, sf: SpreadingFactor::Sf10 });
+        for (prior_db, true_db) in [(-4.0, -17.0), (-17.0, -17.0), (-22.0, -9.0)] {
+            let mut estimate = Estimate::default();
+            let faded = |_| true_db + (0..12).map(|_| dice.random_range(-1.5..1.5)).sum::<f32>();
+            for snr_db in (0..800).map(faded).filter(|&snr_db| snr_db >= tuning.sf.snr_floor_db()) {
+                estimate.hear(prior_db, 3.0, Heard { bytes: &[], tuning, snr_db });
+            }
+            let found_db = prior_db + estimate.offset_db(prior_db);
+            assert!((found_db - true_db).abs() < 1.5, "{found_db} dB for a link of {true_db}");
+        }
     }
 }

@@ -20,7 +20,7 @@ mod whereabouts;
 
 pub use choice::{KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};
 pub use din::{Din, DinMeter};
-pub use estimate::{Estimate, MISPLACED_DB};
+pub use estimate::Estimate;
 pub use hush::{Ack, Earshot, Hush};
 pub use journey::Journey;
 pub use neighbours::{GONE_PRICE, Neighbours};

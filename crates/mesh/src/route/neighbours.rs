@@ -8,11 +8,12 @@ use harrow_base::radio::{Heard, SpreadingFactor};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Link, RelayId, SiteId};
 
-use super::estimate::{Estimate, MISPLACED_DB};
+use super::estimate::Estimate;
 use super::outages::Outages;
 use super::unlisted::Unlisted;
 use crate::Atlas;
 use crate::airtime::Scarcity;
+use crate::parameters::estimate::{MISPLACED_DB, SILENT_DB};
 use crate::wire::{Hop, Outage};
 
 /// A relay that has been silent for this long has had time to recover its airtime.
@@ -36,7 +37,6 @@ const RUN_OF_MISSES_DB: f32 = 2.5;
 /// And as this much loss, for a link that is strong but deaf.
 const MISS_KEEP: f32 = 0.93;
 const MISSES_MAX: f32 = 8.0;
-const FAINTEST_DB: f32 = -13.5;
 const MISS_FORGOTTEN: Duration = Duration::from_secs(60);
 /// The weather is judged by links that are strong enough for their weak frames to be heard too.
 const WEATHER_LINK_DB_MIN: f32 = 2.0;
@@ -183,6 +183,14 @@ impl Neighbours {
         }
     }
 
+    /// A relay has not been heard for an hour or more. If no error of the survey could explain that, it is gone.
+    pub fn note_silent(&mut self, atlas: &Atlas, relay: RelayId, this: RelayId) {
+        let is_surveyed = atlas.was_surveyed(relay) && atlas.was_surveyed(this);
+        if is_surveyed && atlas.surveyed_db(relay.into(), this) >= Some(WEATHER_LINK_DB_MIN) {
+            self.outages.miss(relay);
+        }
+    }
+
     pub fn last_heard(&self, relay: RelayId) -> Option<Time> {
         self.known.get(&relay)?.scarcity.map(|(_, at)| at)
     }
@@ -249,9 +257,12 @@ impl Neighbours {
         self.estimates.entry(relay).or_default().miss(chance);
     }
 
-    /// How much stronger than this a handset has found its link with a relay to be.
+    /// How much stronger than this a handset has found its link with a relay to be. Zero while that may be chance.
     fn offset_db(&self, atlas: &Atlas, relay: RelayId, link: &Link) -> f32 {
-        self.estimates.get(&relay).map_or(0.0, |it| it.offset_db(link.snr_db, atlas.charter().band.fading_db))
+        let Some(estimate) = self.estimates.get(&relay) else { return 0.0 };
+        let offset_db = estimate.offset_db(link.snr_db);
+        let is_clear = offset_db * offset_db > 6.0 * estimate.variance(atlas.charter().band.fading_db);
+        if is_clear { -bounded_loss_db(link, -offset_db) } else { 0.0 }
     }
 
     /// How much weaker than this a link with a relay is now, with the weather.
@@ -392,5 +403,5 @@ impl Neighbours {
 
 /// No link is written off at SF10, or it would not be tried again.
 pub(super) fn bounded_loss_db(link: &Link, loss_db: f32) -> f32 {
-    loss_db.min((link.snr_db - FAINTEST_DB).max(0.0))
+    loss_db.min((link.snr_db - SILENT_DB).max(0.0))
 }

@@ -7,7 +7,7 @@ use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{RelayId, SiteId};
 
 use super::echo::{emit_spot, parse_spot};
-use super::end::{emit_sf, parse_sf};
+use super::end::{emit_sf, emit_site, parse_sf, parse_site};
 use super::{Echo, End, Head, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
@@ -73,30 +73,21 @@ impl Hop {
 
     /// A relay is named by its place among those that hear the speaker, and a taker among those that hear the echo.
     fn emit(self, atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, out: &mut Writer) {
-        let emit_relay = |from: SiteId, relay: RelayId, out: &mut Writer| {
-            emit_listed(atlas, relay, linked(atlas, from), out);
-        };
         out.flag(matches!(self, Self::Relay { .. }));
         let (near, far) = match self {
             Self::Relay { near, far } => (near, far),
             Self::Any(takers) => {
                 out.fixed(0b01, 2);
                 out.index(takers.iter().count() - 1, Takers::MAX);
-                let Some(hearers) = echo.map(|echo| atlas.crowds.hearers(echo.spot)) else {
-                    return takers.iter().for_each(|taker| emit_relay(speaker, taker, out));
-                };
-                for taker in takers.iter() {
-                    emit_listed(atlas, taker, hearers.iter().map(|hearer| hearer.relay), out);
-                }
-                return;
+                return takers.iter().for_each(|taker| emit_relay(atlas, speaker, echo, taker, out));
             }
             Self::Pocket => return out.fixed(0b1, 1),
             _ => return out.fixed(0b00, 2),
         };
-        emit_relay(speaker, near, out);
+        emit_relay(atlas, speaker, None, near, out);
         out.flag(far.is_some());
         if let Some(far) = far {
-            emit_relay(speaker, far, out);
+            emit_relay(atlas, speaker, None, far, out);
         }
     }
 
@@ -113,48 +104,35 @@ impl Hop {
                 return Ok(Self::All);
             }
             let count = input.index(Takers::MAX)? + 1;
-            let taker = |_| match echo.map(|echo| atlas.crowds.hearers(echo.spot)) {
-                Some(hearers) => parse_listed(atlas, hearers.iter().map(|hearer| hearer.relay), input),
-                None => parse_listed(atlas, linked(atlas, speaker), input),
-            };
+            let taker = |_| parse_relay(atlas, speaker, echo, input);
             return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
         }
-        let near = parse_listed(atlas, linked(atlas, speaker), input)?;
-        let far =
-            if input.flag()? { Some(parse_listed(atlas, linked(atlas, speaker), input)?) } else { None };
+        let near = parse_relay(atlas, speaker, None, input)?;
+        let far = if input.flag()? { Some(parse_relay(atlas, speaker, None, input)?) } else { None };
         Ok(Self::Relay { near, far })
     }
 }
 
-/// The relays that hear a speaker. An added relay may name any, since a node that lags does not know its links.
-fn linked(atlas: &Atlas, speaker: SiteId) -> impl Iterator<Item = RelayId> + Clone {
-    let is_added = atlas.relay_at(speaker).is_some_and(|it| it.index() >= atlas.charter().founded().relays);
-    let (all, links) = if is_added { (speaker.0, &[][..]) } else { (0, atlas.relay_links(speaker)) };
-    (0..all).chain(links.iter().map(|link| link.to.0)).map(RelayId)
+/// Those that the survey has as hearers of a frame or of its echo. Only founding relays count, so that all editions agree.
+fn usual_takers(atlas: &Atlas, speaker: SiteId, echo: Option<Echo>) -> impl Iterator<Item = SiteId> + Clone {
+    let atlas = atlas.surveyed();
+    let is_founding = |site: &SiteId| atlas.relay_at(*site).is_none_or(|relay| atlas.was_surveyed(relay));
+    let links = if echo.is_none() && is_founding(&speaker) { atlas.relay_links(speaker) } else { &[] };
+    let hearers = echo.map_or(&[][..], |echo| atlas.crowds.hearers(echo.spot));
+    links.iter().map(|link| link.to).chain(hearers.iter().map(|it| it.relay.into())).filter(is_founding)
 }
 
-/// The founding relays of a list, and then every later number, so that all editions count the same choices.
-fn choices(
+fn emit_relay(atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, relay: RelayId, out: &mut Writer) {
+    emit_site(atlas, relay.into(), usual_takers(atlas, speaker, echo), out);
+}
+
+fn parse_relay(
     atlas: &Atlas,
-    list: impl Iterator<Item = RelayId> + Clone,
-) -> impl Iterator<Item = RelayId> + Clone {
-    let (founded, capacity) = (atlas.charter().founded().relays, atlas.charter().capacity().relays);
-    list.take_while(move |relay| relay.index() < founded).chain((founded..capacity).map(RelayId::at))
-}
-
-fn emit_listed(atlas: &Atlas, relay: RelayId, list: impl Iterator<Item = RelayId> + Clone, out: &mut Writer) {
-    let choices = choices(atlas, list);
-    let place = choices.clone().position(|it| it == relay);
-    out.index(place.expect("routes follow the survey's links"), choices.count());
-}
-
-fn parse_listed(
-    atlas: &Atlas,
-    list: impl Iterator<Item = RelayId> + Clone,
+    speaker: SiteId,
+    echo: Option<Echo>,
     input: &mut Reader,
 ) -> Result<RelayId, Malformed> {
-    let mut choices = choices(atlas, list);
-    choices.nth(input.index(choices.clone().count())?).ok_or(Malformed)
+    atlas.relay_at(parse_site(atlas, usual_takers(atlas, speaker, echo), input)?).ok_or(Malformed)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

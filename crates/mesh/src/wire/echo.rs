@@ -5,7 +5,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::{SpreadingFactor, TURNAROUND};
 use harrow_charter::SiteId;
 
-use super::end::{emit_sf, parse_sf};
+use super::end::{emit_sf, emit_site, parse_sf, parse_site};
 use crate::Atlas;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,14 +60,17 @@ impl Echo {
     }
 }
 
-/// A spot is named by its place among those that hear the speaker.
 pub(super) fn emit_spot(atlas: &Atlas, speaker: SiteId, spot: SiteId, out: &mut Writer) {
-    let links = atlas.spot_links(speaker);
-    let place = links.iter().position(|link| link.to == spot);
-    out.index(place.expect("routes follow the survey's links"), links.len());
+    emit_site(atlas, spot, usual_spots(atlas, speaker), out);
 }
 
 pub(super) fn parse_spot(atlas: &Atlas, speaker: SiteId, input: &mut Reader) -> Result<SiteId, Malformed> {
-    let links = atlas.spot_links(speaker);
-    Ok(links[input.index(links.len())?].to)
+    let site = parse_site(atlas, usual_spots(atlas, speaker), input)?;
+    atlas.relay_at(site).map_or(Ok(site), |_| Err(Malformed))
+}
+
+/// The spots that hear a speaker by the survey. An added relay has none, since a node that lags does not know its links.
+fn usual_spots(atlas: &Atlas, speaker: SiteId) -> impl Iterator<Item = SiteId> + Clone {
+    let is_founding = atlas.relay_at(speaker).is_none_or(|relay| atlas.was_surveyed(relay));
+    atlas.surveyed().spot_links(speaker).iter().filter(move |_| is_founding).map(|link| link.to)
 }

@@ -57,6 +57,31 @@ impl Place {
     }
 }
 
+/// A site is named by its place among the usual ones. One place more is an escape, and any site's number follows.
+pub(super) fn emit_site(
+    atlas: &Atlas,
+    site: SiteId,
+    usual: impl Iterator<Item = SiteId> + Clone,
+    out: &mut Writer,
+) {
+    let (place, escape) = (usual.clone().position(|it| it == site), usual.count());
+    out.index(place.unwrap_or(escape), escape + 1);
+    if place.is_none() {
+        out.index(site.index(), atlas.charter().survey.sites.len());
+    }
+}
+
+pub(super) fn parse_site(
+    atlas: &Atlas,
+    usual: impl Iterator<Item = SiteId> + Clone,
+    input: &mut Reader,
+) -> Result<SiteId, Malformed> {
+    match usual.clone().nth(input.index(usual.count() + 1)?) {
+        Some(site) => Ok(site),
+        None => input.index(atlas.charter().survey.sites.len()).map(SiteId::at),
+    }
+}
+
 pub(super) fn emit_sf(sf: SpreadingFactor, out: &mut Writer) {
     out.fixed(sf as u64 - SpreadingFactor::Sf7 as u64, 2);
 }

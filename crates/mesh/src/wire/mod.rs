@@ -15,7 +15,7 @@ mod piece;
 mod seal;
 mod time;
 
-pub use advertisement::Advertisement;
+pub use advertisement::{Advertisement, Levels};
 pub use age::Age;
 pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;

@@ -31,7 +31,16 @@ impl Ridge {
         self.valley_in(survey())
     }
 
-    fn valley_in(&self, mut survey: Survey) -> Valley {
+    fn valley_in(&self, survey: Survey) -> Valley {
+        self.misjudged(survey, |survey| survey, |truth| truth)
+    }
+
+    fn misjudged(
+        &self,
+        mut survey: Survey,
+        belief: fn(Survey) -> Survey,
+        truth: fn(Survey) -> Survey,
+    ) -> Valley {
         let link = |to, snr_db| Link { to: SiteId(to), snr_db, loss: 0.06 };
         let links = vec![
             link(1, -8.0),
@@ -46,7 +55,11 @@ impl Ridge {
         }
         survey.sites.iter_mut().for_each(|site| site.is_market = false);
         survey.sites.push(Site { name: "ridge".into(), links, ..survey.site(WEST).clone() });
-        let mut valley = Valley::of(atlas_of(self.band, survey, &vec![RIDGE; self.residents]), 1);
+        let mut valley = Valley::with_links(
+            atlas_of(self.band, belief(survey.clone()), &vec![RIDGE; self.residents]),
+            &truth(survey),
+            1,
+        );
         for node in self.crowd() {
             valley.switch_off(node);
             let id = HandsetId::at(node - RELAYS);
@@ -78,6 +91,30 @@ fn a_crowd_spares_the_relays_a_quarter_of_their_airtime() {
     assert!(trade(&mut helped) <= 2);
     assert_eq!(trade(&mut alone), 0);
     assert!(helped.airtime(0..RELAYS) < alone.airtime(0..RELAYS).mul_f32(0.75));
+}
+
+#[test]
+fn a_night_of_soundings_keeps_payments_off_uplinks_that_the_survey_made_up() {
+    let without_uplinks = |truth| with_link(with_link(truth, 4, RIDGE.0, None), 5, RIDGE.0, None);
+    let too_hopeful = |survey| with_link(with_link(survey, 4, RIDGE.0, Some(-4.0)), 5, RIDGE.0, Some(-4.0));
+    let [at_once, next_day] = [0, 8].map(|hours| {
+        let mut valley = CROWDED.misjudged(survey(), too_hopeful, without_uplinks);
+        valley.run(3600 * hours);
+        trade(&mut valley)
+    });
+    assert!(at_once > 10 && next_day <= 2, "{at_once} were lost at once, and {next_day} after a night");
+}
+
+#[test]
+fn uplinks_that_the_survey_lacks_are_found_and_used() {
+    let without_uplinks = |survey| with_link(with_link(survey, 4, RIDGE.0, None), 5, RIDGE.0, None);
+    let [unaware, measured] = [without_uplinks, |truth| truth].map(|truth| {
+        let mut valley = CROWDED.misjudged(survey(), without_uplinks, truth);
+        valley.run(8 * 3600);
+        assert!(trade(&mut valley) <= 2);
+        valley.airtime(0..RELAYS)
+    });
+    assert!(measured < unaware.mul_f32(0.9), "{measured:?} against {unaware:?}");
 }
 
 #[test]

@@ -10,17 +10,18 @@ use harrow_mesh::wire::{self, Advertisement, Body, End, Header, Hint, Hop, Piece
 
 use crate::valley::*;
 
-/// That a relay has lost all its links to other relays, with a guess at the code for each of its hearers.
-fn false_advertisement(relay: u16, guess: u16) -> Vec<u8> {
-    let links = (0..8).filter(|&it| it != relay).map(|it| (SiteId(it), -127));
-    let hearers = (0..8).filter(|&it| (1..=2).contains(&relay.abs_diff(it))).count();
-    [Advertisement(links.collect()).emit(), guess.to_le_bytes().repeat(hearers)].concat()
+/// That a relay has lost all its links to other relays, signed by a member, with a guess at the signature's end.
+fn false_advertisement(valley: &Valley, relay: u16, guess: u16) -> Vec<u8> {
+    let levels = (0..8).filter(|&it| it != relay).map(|it| (SiteId(it), None)).collect();
+    let mut forged = Advertisement::new(&valley.atlas, valley.now, levels, &secret(ALF));
+    forged.signature.0[46..].iter_mut().zip(guess.to_le_bytes()).for_each(|(byte, guess)| *byte ^= guess);
+    forged.emit()
 }
 
 /// They are in the names of the two relays that the west is reached by.
 fn forge_advertisements(valley: &mut Valley, guess: u16) {
     for name in [0, 1] {
-        let bytes = false_advertisement(name, guess);
+        let bytes = false_advertisement(valley, name, guess);
         let piece = Piece::new(Port::Post, Errand, End::Relay(RelayId(name)), End::Nearby, bytes);
         let body = Body { pieces: vec![(Hop::All, piece)], ..Body::default() };
         let speaker = Speaker::Relay { id: RelayId(name), scarcity: Default::default() };
@@ -55,7 +56,7 @@ fn a_member_cannot_have_a_true_relay_advertise_for_them() {
     valley.run(600);
     let relay = RelayId(1);
     let speaker = Speaker::Handset { id: HandsetId(1), spot: WEST, hint: Hint::NONE };
-    let (mut body, bytes) = (Body::default(), false_advertisement(relay.0, 0));
+    let (mut body, bytes) = (Body::default(), false_advertisement(valley, relay.0, 0));
     let piece = Piece::new(Port::Post, Text, body.speakers_end(speaker), End::Nearby, bytes);
     // Alf's own proof, as in `hop/proof.rs`.
     let key = secret(ALF).shared_with(&valley.atlas.charter().relay(relay).key, "harrow 2027 uplink");

@@ -42,9 +42,21 @@ fn a_link_that_has_faded_is_advertised_and_texts_go_on_arriving() {
     for seed in 0..5 {
         let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), seed);
         late_of(valley, 100);
-        let is_faded = |&(site, offset_db): &(SiteId, i8)| [1, 2].contains(&site.0) && offset_db <= -10;
-        assert!(advertisements(valley).iter().any(|it| it.0.iter().any(is_faded)), "seed {seed}");
+        let is_faded =
+            |(site, &level_db): (&SiteId, &Option<i8>)| [1, 2].contains(&site.0) && level_db <= Some(-4);
+        assert!(advertisements(valley).iter().any(|it| it.levels.iter().any(is_faded)), "seed {seed}");
         assert_eq!(late_of(valley, 20), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_correction_that_has_been_flooded_is_not_sent_again_for_hours() {
+    for seed in 0..5 {
+        let valley = &mut Valley::with_links(ATLAS.clone(), &with_link(survey(), 1, 2, Some(-9.0)), seed);
+        late_of(valley, 100);
+        let frames = advertisements(valley).len();
+        // Each end of the link may advertise once an hour, and each relay may pass that on.
+        assert!((1..=2 * 5 * RELAYS).contains(&frames), "{frames} frames, seed {seed}");
     }
 }
 
@@ -148,7 +160,12 @@ fn a_true_advertisement_is_believed() {
     let advertisement = loop {
         valley.frames.clear();
         valley.run(10);
-        if let Some((.., frame)) = valley.frames.iter().find(|it| it.1 == 1 && it.2.tuning.sf == Sf10) {
+        let is_its_own = |(at, node, frame): &&(_, usize, harrow_base::radio::Frame)| {
+            let pieces = wire::open(&valley.atlas, *at, &frame.bytes).map_or(Vec::new(), |it| it.body.pieces);
+            *node == 1
+                && pieces.iter().any(|(_, it)| (it.from, it.to) == (End::Relay(RelayId(1)), End::Nearby))
+        };
+        if let Some((.., frame)) = valley.frames.iter().find(is_its_own) {
             break frame.bytes.clone();
         }
     };
