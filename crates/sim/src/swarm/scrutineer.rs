@@ -62,6 +62,7 @@ impl<'a> Scrutineer<'a> {
         let count = |is_so: fn(&Votes) -> bool| self.votes.values().filter(|votes| is_so(votes)).count();
         Coverage {
             numbers: self.votes.len(),
+            claimed: self.claimed.len(),
             closings: self.closings.len(),
             split: count(|votes| BTreeSet::from_iter(votes.keys().map(|(_, order)| order)).len() > 1),
             unlocked: count(|votes| votes.keys().any(|(round, order)| *round != order.round)),
