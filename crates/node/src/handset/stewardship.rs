@@ -198,6 +198,10 @@ impl Handset {
         if self.wallet.awaits_terms() && self.is_charter_behind(now) == Some(false) {
             self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
         }
+        if let Some(desk) = &self.desk {
+            let first = desk.own_ward_lacks(self.chassis.atlas.charter());
+            self.chassis.with_turn(now, |turn| self.wallet.note_ward_lacks(turn, first));
+        }
         if self.wallet.take_question_of_terms() {
             self.begin_check(now);
         }
