@@ -6,7 +6,7 @@ test("a handset is lost in the middle of a payment, and a blank one ends it and 
   await valley.mischief({ do: "cut", villages: ["Harrow"] });
   await preparePayment(old, "Edith", "7");
   await press(old, "Pay 7.00");
-  await expect(old.getByText("Part of the network may be out of reach")).toBeVisible();
+  await expect(old.getByText("Your witnesses are not answering")).toBeVisible();
   await valley.mischief({ do: "lose", node: (await valley.handset("Ada")).name });
   await valley.mischief({ do: "heal" });
 

@@ -92,7 +92,7 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await valley.mischief({ do: "cut", villages: ["Harrow"] });
   await preparePayment(ada, "Bruno", "4.50", "cheddar");
   await press(ada, "Pay 4.50");
-  await expect(ada.getByText("Part of the network may be out of reach")).toBeVisible();
+  await expect(ada.getByText("Your witnesses are not answering")).toBeVisible();
   await expect(heading(ada, "Pending, not paid yet")).toBeVisible();
   await inspect(ada, "pending");
   const first = ada.url();

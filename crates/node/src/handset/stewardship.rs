@@ -149,6 +149,11 @@ impl Handset {
         silent.map(|relay| Trouble::NeighbourDown { name: charter.relay_name(relay).into() })
     }
 
+    /// False once it has missed several of the beacons that every relay sends.
+    pub fn hears_relay(&self, now: Time) -> bool {
+        self.reader.as_ref().is_none_or(|reader| reader.in_touch_since(now).is_some())
+    }
+
     /// The task is safe once the `Save` that follows has been carried out.
     pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
         let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
