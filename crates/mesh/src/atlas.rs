@@ -24,9 +24,6 @@ const SILENT_DB: f32 = -28.0;
 /// A spot listens at the lowest spreading factor at which some relay reaches it this often.
 const LISTENING_CHANCE_MIN: f32 = 0.6;
 
-/// A village is in a relay's parish if this share of its handsets hear a frame, and in a spot's if this.
-const PARISH_SHARES: (f32, f32) = (0.6, 0.45);
-
 /// In the mean village. With a dozen, texts that waited for travellers were still waiting when the day ended.
 const TRAVELLING_HANDSETS: usize = 60;
 
@@ -65,8 +62,6 @@ pub struct Atlas {
     village_names: Vec<SiteId>,
     /// For each village that has members, the market that they are taken to use.
     village_markets: BTreeMap<SiteId, SiteId>,
-    /// For each site, the villages of which most hear it.
-    parishes: Vec<Vec<SiteId>>,
     /// For each spot, the relay that it hears best.
     keepers: Vec<Option<RelayId>>,
     listening: Vec<SpreadingFactor>,
@@ -98,7 +93,7 @@ impl Atlas {
             villages: sites().map(first_of_village).collect(),
             village_names: sites().filter(|&site| first_of_village(site) == site).collect(),
             village_markets: BTreeMap::new(),
-            parishes: Vec::new(),
+
             keepers: Vec::new(),
             listening: Vec::new(),
             chatter_db: Vec::new(),
@@ -117,7 +112,6 @@ impl Atlas {
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
         atlas.hops_into = atlas.find_ways();
-        atlas.parishes = sites().map(|site| atlas.find_parish(site)).collect();
         atlas.seniority = Seniority::new(&atlas);
         atlas
     }
@@ -224,10 +218,6 @@ impl Atlas {
         self.village_names.partition_point(|&name| name < self.village(site)) as u16
     }
 
-    pub(crate) fn parish(&self, site: impl Into<SiteId>) -> &[SiteId] {
-        &self.parishes[site.into().index()]
-    }
-
     pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {
         let (links, to) = (self.links(from.into()), to.into());
         links.binary_search_by_key(&to, |link| link.to).ok().map(|found| &links[found])
@@ -297,16 +287,6 @@ impl Atlas {
             }
         }
         ways
-    }
-
-    fn find_parish(&self, site: SiteId) -> Vec<SiteId> {
-        let share = if self.relay_at(site).is_some() { PARISH_SHARES.0 } else { PARISH_SHARES.1 };
-        let mut villages: BTreeMap<SiteId, f32> = BTreeMap::new();
-        for handset in &self.charter.handsets {
-            let chance = self.chance(site, handset.home, SpreadingFactor::Sf7);
-            *villages.entry(self.village(handset.home)).or_default() += chance - share;
-        }
-        villages.into_iter().filter(|&(_, above)| above > 0.0).map(|(village, _)| village).collect()
     }
 
     fn find_chatter_db(&self, site: SiteId) -> f32 {

@@ -2,7 +2,7 @@
 //!
 //! From the bottom up: `wire` is what goes on the air, `airtime` says when a radio may send, `route`
 //! says to whom, and `hop` keeps a piece until the next radio has it. `relay` and `handset` put these
-//! together. The rules are in `docs/mesh.md`, `docs/echo.md` and `docs/by-hand.md`. Nothing is kept on disk.
+//! together. The rules are in `docs/mesh.md`, `docs/echo.md` and `docs/texts.md`. Nothing is kept on disk.
 #![no_std]
 
 extern crate alloc;
@@ -262,6 +262,11 @@ impl Mesh {
     /// not come is most likely in a queue.
     pub fn is_jammed(&self, now: Time, port: Port) -> bool {
         self.core().jams.is_on(now, port)
+    }
+
+    /// Whether a crowd has been heard in a market, anywhere in the valley, within the last half hour or so.
+    pub fn is_market_day(&self, now: Time) -> bool {
+        self.core().jams.is_market_on(now)
     }
 
     /// How far the relays in earshot have spent their reserves, from 0 to 3. Waiting texts do not count, as they do in `scarcity`.

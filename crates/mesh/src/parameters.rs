@@ -57,3 +57,78 @@ pub mod link_state {
     /// It first waits up to this long, and less the more it would reach, so that the best placed goes first.
     pub const FLOOD_DELAY: Duration = Duration::from_secs(60);
 }
+
+/// Cooperative forwarding: neighbours pass mail on to a reader whom its holder does not reach.
+pub mod forwarding {
+    use harrow_base::Duration;
+
+    /// A link that works this often is tried alone first, and a reader who misses every try over it is not there.
+    pub const SURE_CHANCE: f32 = 0.7;
+    /// A direct try costs no relay anything, so it is worth making at long odds.
+    pub const DIRECT_CHANCE_MIN: f32 = 0.12;
+    /// And at longer odds with neighbours' help, since each of them has its own luck with fading.
+    pub const HELPED_CHANCE_MIN: f32 = 0.005;
+    /// One candidate's turn: a text's frame and its ack.
+    pub const SLOT: Duration = Duration::from_millis(150);
+    /// The turns that pass first, in which the holder says so if the reader has answered it.
+    pub const SLOTS_FIRST: u32 = 5;
+    /// The head start of candidates at the reader's own spot, in turns.
+    pub const SLOTS_AHEAD: u32 = 12;
+    /// How many of a spot's residents are candidates, after a loud frame and after a faint one that few have heard. Each that
+    /// misses the others' frames repeats them for nothing.
+    pub const CANDIDATES: [u32; 2] = [8, 40];
+    /// A frame this near the floor is faint.
+    pub const FAINT_MARGIN_DB: f32 = 2.0;
+    /// How long a holder leaves the candidates before it tries again: nearly all of their turns.
+    pub const WAIT: Duration = Duration::from_secs(6);
+}
+
+/// Store-carry-forward: villagers keep copies of mail, and bring them to the market and home.
+pub mod carrying {
+    use harrow_base::Duration;
+
+    /// What one handset keeps: about an hour of a large village's mail.
+    pub const COPIES_MAX: usize = 128;
+    pub const BYTES_MAX: usize = 4000;
+    /// A shopper's visit and the way home.
+    pub const COPY_LIFE: Duration = Duration::from_secs(4 * 3600);
+    /// How many pieces' fates are remembered, at 16 bytes each: a large village's in two hours.
+    pub const FATES_MAX: usize = 512;
+    /// A piece that was tried in vain is left alone for this long. The next traveller then tries it again.
+    pub const TRIED_MEMORY: Duration = Duration::from_secs(1200);
+    /// How long a copy, or a query, may wait for the channel.
+    pub const TASK_LIFE: Duration = Duration::from_secs(900);
+    /// One who was heard in the square is taken to be there for between one and two of these. A shopper pays every ten minutes.
+    pub const PRESENCE_SPAN: Duration = Duration::from_secs(1200);
+    /// Long enough for a newcomer to be sure of its place.
+    pub const SETTLING: Duration = Duration::from_secs(8);
+    /// How many of a village's handsets may answer each time that a question is asked. A third of them are in earshot.
+    pub const RESPONDERS: [f32; 3] = [8.0, 20.0, 50.0];
+    /// Answers are spread over this, so that the first can suppress the rest.
+    pub const ANSWER_SPREAD: Duration = Duration::from_millis(700);
+    /// An answer may miss one opening of its village's time slot.
+    pub const ANSWER_LIFE: Duration = Duration::from_secs(27);
+    /// How many of the latest deliveries a traveller reports: those since the last few travellers.
+    pub const NEWS_MAX: usize = 32;
+}
+
+/// While a market is on, mail waits at its source for a way that needs no relay.
+pub mod backpressure {
+    use harrow_base::Duration;
+
+    /// A market is on once a relay has heard so many visitors from other villages in its square, within this span.
+    pub const VISITORS_MIN: usize = 16;
+    pub const VISITORS_SPAN: Duration = Duration::from_secs(600);
+    /// Relays that use more than this share of their budget have none to spare from a market's payments.
+    pub const BUSY_SHARE: f32 = 0.35;
+    /// A text that goes further takes over four hops, and goes by way of the market if it can.
+    pub const FAR_KM: f64 = 7.0;
+    /// It then waits this long for word that it has: a journey each way, and the waits for two travellers.
+    pub const FAR_WAIT: Duration = Duration::from_secs(2 * 3600);
+    /// Any member can claim that a market is on, so nothing waits for longer than a stallholder's day.
+    pub const WAIT_MAX: Duration = Duration::from_secs(7 * 3600);
+    /// How often mail that waits is considered again.
+    pub const REVIEW: Duration = Duration::from_secs(240);
+    /// One who has been in another village for less than this is taken to be passing through.
+    pub const PASSAGE: Duration = Duration::from_secs(3600);
+}

@@ -24,6 +24,8 @@ pub struct Conversation {
     /// Whether it holds anything that must not be forgotten: all but what unreadable parcels leave behind.
     pub is_real: bool,
     apart: Apart,
+    /// Between the two homes.
+    km: f32,
     hearing: Seal,
     envelope: Envelope,
 }
@@ -85,12 +87,15 @@ impl Conversation {
         } else {
             Apart::Farther
         };
-        let pace = Pace::new(apart, load);
+        let home = |member| charter.handset(handset(member)).home;
+        let km = charter.survey.km(home(pair.own), home(pair.peer)) as f32;
+        let pace = Pace::new(apart, km, load);
         Self {
             outgoing: Outgoing::new(pair, life, pace),
             incoming: Incoming::new(pair, life, started, pace),
             is_real: false,
             apart,
+            km,
             hearing,
             envelope: Envelope { to: Address::Handset(handset(pair.peer)), names, saying },
         }
@@ -108,7 +113,7 @@ impl Conversation {
     }
 
     pub fn handle_load(&mut self, load: Load) {
-        let pace = Pace::new(self.apart, load);
+        let pace = Pace::new(self.apart, self.km, load);
         (self.outgoing.pace, self.incoming.pace) = (pace, pace);
     }
 

@@ -13,6 +13,8 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(8 * 3600);
 /// relay on a text's way is spent well before the mean is high. A narrow band's queues are longer still.
 const SCARCITY_PER_DOUBLING: f32 = 0.14;
 const NARROW_SCARCITY_PER_DOUBLING: f32 = 0.04;
+/// A probe waits one more timeout for each such distance between the two homes, which is about two hops each way.
+const KM_PER_TIMEOUT: f32 = 5.0;
 /// How many timeouts pass before the first probe, the second, and so on. The last is repeated.
 const PROBE_TIMEOUTS: [u32; 4] = [1, 2, 6, 15];
 /// After so many unanswered probes, the next and its answer travel as fast as texts. Errands can starve, and the
@@ -44,6 +46,8 @@ pub struct Load {
     pub scarcity: f32,
     /// Whether some relay, however far off, has a long backlog of texts.
     pub is_jammed: bool,
+    /// Whether a market is on, so that even a neighbour's texts may be waiting for a traveller.
+    pub is_market_day: bool,
 }
 
 /// How far apart two members live.
@@ -58,21 +62,26 @@ pub enum Apart {
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     apart: Apart,
+    km: f32,
     timeout: Duration,
-    /// A jam may lie between the two members.
+    /// A jam, or a journey, may lie between the two members.
     is_jammed: bool,
 }
 
 impl Pace {
-    pub fn new(apart: Apart, Load { scarcity, is_jammed }: Load) -> Self {
+    pub fn new(apart: Apart, km: f32, Load { scarcity, is_jammed, is_market_day }: Load) -> Self {
         let step = match apart {
             Apart::FartherOnNarrowBand => NARROW_SCARCITY_PER_DOUBLING,
             _ => SCARCITY_PER_DOUBLING,
         };
         let doublings = (scarcity / step).clamp(0.0, 8.0);
         let timeout = (TIMEOUT_MIN * (1 << doublings as u32)).mul_f32(1.0 + doublings % 1.0);
-        let is_jammed = is_jammed && matches!(apart, Apart::Farther | Apart::FartherOnNarrowBand);
-        Self { apart, timeout: if is_jammed { TIMEOUT_MAX } else { timeout.min(TIMEOUT_MAX) }, is_jammed }
+        let is_jammed = match apart {
+            Apart::SameHandset => false,
+            Apart::SameVillage => is_market_day,
+            _ => is_jammed || is_market_day,
+        };
+        Self { apart, km, timeout: if is_jammed { TIMEOUT_MAX } else { timeout.min(TIMEOUT_MAX) }, is_jammed }
     }
 
     /// How long an ack waits for a reply to ride on, or for a further text to cover as well.
@@ -102,6 +111,8 @@ impl Pace {
 
     /// From the last sign of progress, after so many unanswered probes.
     pub fn probe_wait(self, probes: u32) -> Duration {
-        (self.timeout * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)]).min(TIMEOUT_MAX)
+        (self.timeout.mul_f32(1.0 + self.km / KM_PER_TIMEOUT)
+            * PROBE_TIMEOUTS[(probes as usize).min(PROBE_TIMEOUTS.len() - 1)])
+        .min(TIMEOUT_MAX)
     }
 }

@@ -39,7 +39,7 @@ fn a_reply_carries_the_ack() {
 fn when_airtime_is_scarce_an_ack_that_must_go_far_waits_longest_and_draws_no_probe() {
     let mut valley = Valley::new(0);
     for member in [ANN, BOB, CAT] {
-        valley.post(member).handle_load(Load { scarcity: 0.5, is_jammed: false });
+        valley.post(member).handle_load(Load { scarcity: 0.5, is_jammed: false, is_market_day: false });
     }
     valley.write(ANN, BOB, "From the next village");
     valley.write(CAT, BOB, "From next door");
@@ -51,7 +51,7 @@ fn when_airtime_is_scarce_an_ack_that_must_go_far_waits_longest_and_draws_no_pro
 #[test]
 fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() {
     let mut valley = Valley::new(0);
-    valley.post(ANN).handle_load(Load { scarcity: 0.5, is_jammed: false });
+    valley.post(ANN).handle_load(Load { scarcity: 0.5, is_jammed: false, is_market_day: false });
     valley.write(ANN, BOB, "Lost on the way");
     valley.wait(8 * HOUR);
     assert!(valley.take_air().len() <= 8);
@@ -60,7 +60,7 @@ fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() 
     }
     assert!(valley.run(HOUR).is_empty());
 
-    valley.post(ANN).handle_load(Load { scarcity: 0.0, is_jammed: false });
+    valley.post(ANN).handle_load(Load { scarcity: 0.0, is_jammed: false, is_market_day: false });
     valley.run(30 * MINUTE);
     assert_eq!(valley.inbox(BOB), ["Lost on the way"]);
 }
@@ -70,7 +70,7 @@ fn an_old_text_is_seldom_asked_after_past_busy_relays_and_soon_once_they_rest() 
 #[should_panic(expected = "the stored text is still shown as waiting")]
 fn a_lost_ack_is_made_good_within_twenty_minutes_though_relays_are_busy() {
     let mut valley = Valley::new(0);
-    valley.post(ANN).handle_load(Load { scarcity: 0.5, is_jammed: false });
+    valley.post(ANN).handle_load(Load { scarcity: 0.5, is_jammed: false, is_market_day: false });
     valley.write(ANN, BOB, "Hello");
     valley.take_air().iter().for_each(|sent| valley.deliver(sent));
     valley.wait(5 * MINUTE);
@@ -86,7 +86,7 @@ fn a_lost_ack_is_made_good_within_twenty_minutes_though_relays_are_busy() {
 fn in_a_jam_only_a_text_within_a_village_is_soon_asked_after_and_the_rest_once_it_clears() {
     let mut valley = Valley::new(0);
     for member in [ANN, CAT] {
-        valley.post(member).handle_load(Load { scarcity: 0.0, is_jammed: true });
+        valley.post(member).handle_load(Load { scarcity: 0.0, is_jammed: true, is_market_day: false });
         valley.write(member, BOB, "Lost on the way");
     }
     valley.take_air();
@@ -102,7 +102,7 @@ fn in_a_jam_only_a_text_within_a_village_is_soon_asked_after_and_the_rest_once_i
 fn word_of_a_jam_that_never_ends_only_delays_a_lost_text() {
     let mut valley = Valley::new(0);
     for member in [ANN, BOB] {
-        valley.post(member).handle_load(Load { scarcity: 0.0, is_jammed: true });
+        valley.post(member).handle_load(Load { scarcity: 0.0, is_jammed: true, is_market_day: false });
     }
     valley.write(ANN, BOB, "Lost on the way");
     valley.take_air();
@@ -198,7 +198,7 @@ fn after_a_restart_a_text_of_unknown_age_costs_one_challenge_and_one_proof() {
 fn the_ack_for_a_text_that_waited_for_a_proof_still_rides_on_the_reply() {
     let mut valley = Valley::new(0);
     valley.restart(BOB);
-    valley.post(BOB).handle_load(Load { scarcity: 1.0, is_jammed: false });
+    valley.post(BOB).handle_load(Load { scarcity: 1.0, is_jammed: false, is_market_day: false });
     valley.write(ANN, BOB, "Hello");
     assert_eq!(purposes(&valley.run(120)), [Purpose::Texts, Purpose::Upkeep, Purpose::Upkeep]);
 }

@@ -12,13 +12,25 @@ const LIFE: Duration = JamAges::STEP.saturating_mul(JamAges::AGES as u32);
 /// for it waits this long after the queue has gone.
 const SHORT_LIFE: Duration = Duration::from_secs(1200);
 
-/// When the word of each port's jam dies.
+const MARKET: usize = 2;
+
+/// When the word of each port's jam dies, and then that of a market.
 #[derive(Default)]
-pub struct Jams([Time; 2]);
+pub struct Jams([Time; 3]);
 
 impl Jams {
     pub fn is_on(&self, now: Time, port: Port) -> bool {
         now < self.0[port as usize]
+    }
+
+    /// Whether a crowd has lately been heard in a market anywhere in the valley.
+    pub fn is_market_on(&self, now: Time) -> bool {
+        now < self.0[MARKET]
+    }
+
+    /// This relay hears such a crowd itself.
+    pub fn note_market(&mut self, now: Time) {
+        self.0[MARKET] = now + LIFE;
     }
 
     /// This relay has such a backlog itself.

@@ -1,127 +1,132 @@
-//! A handset keeps for a while what is handed out to its village, in case its owner leaves for where that is
-//! going. Whoever handed a piece out keeps it until word comes that it was brought, so a bag may forget anything.
+//! The copies of mail that a handset keeps for its village, and what it knows of their fates. A sender keeps each text until
+//! its reader acknowledges it, so a bag may forget anything.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, Time};
+use harrow_base::Time;
 
-use super::Handset;
-use super::roll::ROLL_WAIT;
-use crate::hop::{BAG_LIFE, Held};
-use crate::route::Journey;
-use crate::wire::{End, Entry, Manifest, Mark, Piece, Place};
+use crate::hop::Held;
+use crate::parameters::carrying::{BYTES_MAX, COPIES_MAX, COPY_LIFE, FATES_MAX, NEWS_MAX, TRIED_MEMORY};
+use crate::wire::{Digest, Piece, Pocket, Sharing};
 
-/// With their labels, a third of the share that a member can save up at a relay, which may have to take them all.
-const BYTES_MAX: usize = 1000;
-const PIECES_MAX: usize = 32;
-/// A piece is dropped once so many have gone its way without listing it. The first may have missed it.
-const TRAVELLERS: u8 = 2;
-/// A traveller has left about this long before the date of its word.
-const NOTICING: Duration = Duration::from_secs(45);
-
-struct Kept {
-    piece: Piece,
-    gist: u64,
-    journey: Journey,
-    heard: Time,
-    travellers: u8,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// It was shared at this place, at this time.
+    Tried(Time),
+    /// Its reader has it, or its reader's village has taken it over from this one.
+    Done,
 }
 
-/// Oldest first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Kept,
+    /// It has come from another place, and may be new to this one.
+    Brought,
+    /// A query has listed it.
+    Listed,
+}
+
+struct Copy {
+    piece: Piece,
+    digest: Digest,
+    heard: Time,
+    stage: Stage,
+    /// The lowest makes room first. It is random, so that full bags differ and every piece is in some.
+    lot: u16,
+}
+
+impl Copy {
+    fn held(&self) -> Held {
+        Held::new(self.heard, Piece { sharing: Sharing::Keep, ..self.piece.clone() })
+    }
+}
+
+/// Both lists are oldest first.
 #[derive(Default)]
-pub struct Bag(VecDeque<Kept>);
+pub struct Bag {
+    copies: Vec<Copy>,
+    fates: VecDeque<(Digest, Fate)>,
+}
 
 impl Bag {
-    pub fn leave_out(&mut self, brought: &[Entry]) {
-        self.0.retain(|kept| !brought.contains(&Entry::of(kept.gist, kept.journey.is_homeward)));
+    pub fn fate(&self, now: Time, digest: Digest) -> Option<Fate> {
+        let (_, fate) = *self.fates.iter().rfind(|(known, _)| *known == digest)?;
+        (!matches!(fate, Fate::Tried(at) if now.since(at) >= TRIED_MEMORY)).then_some(fate)
     }
 
-    fn put(&mut self, new: Kept) {
-        self.0.retain(|kept| kept.gist != new.gist);
-        self.0.push_back(new);
-        let bytes = |bag: &Self| bag.0.iter().map(|kept| kept.piece.bytes.len()).sum::<usize>();
-        while self.0.len() > PIECES_MAX || bytes(self) > BYTES_MAX {
-            self.0.pop_front();
+    /// Returns the copy that this makes needless.
+    pub fn note(&mut self, digest: Digest, fate: Fate) -> Option<Piece> {
+        let place = self.fates.iter().rposition(|(known, _)| *known == digest);
+        if place.is_none_or(|place| self.fates[place].1 != Fate::Done) {
+            place.or((self.fates.len() == FATES_MAX).then_some(0)).map(|place| self.fates.remove(place));
+            self.fates.push_back((digest, fate));
         }
+        let place = self.copies.iter().rposition(|copy| copy.digest == digest)?;
+        self.copies[place].stage = Stage::Kept;
+        (fate == Fate::Done).then(|| self.copies.remove(place).piece)
     }
-}
 
-impl Handset {
-    /// Whether there is anything to say.
-    pub(super) fn hear_hand_out(&mut self, now: Time, mut piece: Piece) -> bool {
-        let atlas = &self.core.atlas;
-        let Some(home) = self.end().home(atlas).filter(|_| self.echoes.may_give()) else { return false };
-        let here = self.locator.place().spot;
-        let journey = match (self.square(), piece.to, atlas.nearest_market(here)) {
-            (None, End::Pocket(pocket, place), Some(market)) => {
-                // A neighbour has been tried at home, and so is most likely at the market.
-                if atlas.village(place.spot) == atlas.village(here) {
-                    piece.to = End::Pocket(pocket, market);
-                }
-                Journey::between(atlas, here, market.spot)
-            }
-            _ => Journey::of_piece(atlas, here, &piece),
-        };
-        let Some(journey) = journey.filter(|journey| journey.village == atlas.village(home.spot)) else {
-            return false;
-        };
-        if let (true, Some(pocket), Some(place)) =
-            (journey.is_homeward, piece.to.pocket(), piece.to.home(atlas))
+    pub fn keep(&mut self, now: Time, piece: &Piece, digest: Digest, lot: u16) {
+        if self.copies.iter().any(|copy| copy.digest == digest && copy.piece.sharing >= piece.sharing) {
+            return;
+        }
+        self.copies.retain(|copy| now.since(copy.heard) < COPY_LIFE && copy.digest != digest);
+        self.copies.push(Copy { piece: piece.clone(), digest, heard: now, stage: Stage::Kept, lot });
+        while self.copies.len() > COPIES_MAX
+            || self.copies.iter().map(|copy| copy.piece.bytes.len()).sum::<usize>() > BYTES_MAX
         {
-            piece.to = End::Pocket(pocket, place);
+            let lowest = self.copies.iter().map(|copy| copy.lot).min();
+            self.copies.retain(|copy| Some(copy.lot) != lowest);
         }
-        piece.is_handed_out = false;
-        piece.avoid.clear();
-        let gist = piece.gist();
-        let is_brought = journey.is_homeward && self.answer_roll(now, [Entry::of(gist, true)].into());
-        if !is_brought {
-            self.bag.put(Kept { piece, gist, journey, heard: now, travellers: 0 });
-        }
-        is_brought
     }
 
-    /// A neighbour has left.
-    pub(super) fn hear_traveller(&mut self, now: Time, word: &Piece) {
-        let Some((made, manifest)) = self.core.hear_traveller(now, word) else { return };
-        if made.is_homeward {
-            self.day.homecoming_heard = Some(now);
-        }
-        self.ways.insert(made, (now, manifest.scarcity));
-        let left = word.as_of.map_or(Time::ZERO, |at| at.time(&self.core.clock, now)) - NOTICING;
-        self.bag.0.retain_mut(|kept| {
-            kept.travellers += u8::from(kept.journey == made && kept.heard < left);
-            let is_listed = kept.journey == made && manifest.marks.contains(&Mark::of(kept.gist));
-            let is_brought = is_listed || kept.travellers >= TRAVELLERS;
-            if is_brought {
-                self.roll.note(Entry::of(kept.gist, made.is_homeward), now);
-            }
-            !is_brought
+    pub fn copies_for(&self, reader: Pocket) -> Vec<Held> {
+        self.copies.iter().filter(|copy| copy.piece.to.pocket() == Some(reader)).map(Copy::held).collect()
+    }
+
+    /// The handset has come to another place, where the newest `count` of the copies that are `of_use` may be new.
+    /// Returns the latest that were done with at the last place.
+    pub fn arrive(&mut self, now: Time, count: usize, of_use: impl Fn(&Piece) -> bool) -> Vec<Digest> {
+        self.copies.retain(|copy| {
+            now.since(copy.heard) < COPY_LIFE && copy.piece.sharing == Sharing::Carry && of_use(&copy.piece)
         });
+        for (place, copy) in self.copies.iter_mut().rev().enumerate() {
+            // It is not carried back.
+            copy.piece.sharing = Sharing::Keep;
+            copy.stage = if place < count { Stage::Brought } else { Stage::Kept };
+        }
+        self.fates.retain(|(_, fate)| *fate == Fate::Done);
+        self.fates.iter().rev().take(NEWS_MAX).map(|(digest, _)| *digest).collect()
     }
 
-    /// Sends on what was meant for the way that this handset has just come. The payload of its word.
-    pub(super) fn unpack(&mut self, now: Time, left: Place) -> Vec<u8> {
-        let Some(made) = Journey::between(&self.core.atlas, left.spot, self.locator.place().spot) else {
-            return Vec::new();
-        };
-        let (mut manifest, mut entries) = (Manifest::default(), Vec::new());
-        for Kept { piece, gist, journey, heard, .. } in core::mem::take(&mut self.bag.0) {
-            if journey != made || now.since(heard) >= BAG_LIFE {
-                continue;
-            }
-            manifest.marks.push(Mark::of(gist));
-            entries.push(Entry::of(gist, made.is_homeward));
-            if piece.to.pocket() == Some(self.pocket()) {
-                self.core.arrive(now, Piece { age: piece.age.after_hop(now.since(heard)), ..piece });
-            } else {
-                let mut held = Held { since: heard, ..Held::new(now, piece) };
-                held.put_off(now + ROLL_WAIT);
-                self.core.hold(now, held);
-            }
-        }
-        self.tell_news(now, made);
-        self.call_roll(now, entries);
-        manifest.emit()
+    /// The copies that a query is to ask about.
+    pub fn list(&mut self, count: usize) -> Vec<Digest> {
+        let brought = self.copies.iter_mut().rev().filter(|copy| copy.stage != Stage::Kept).take(count);
+        brought
+            .map(|copy| {
+                copy.stage = Stage::Listed;
+                copy.digest
+            })
+            .collect()
+    }
+
+    /// Those that were listed, and that no answer has named.
+    pub fn take_new(&mut self) -> Vec<Held> {
+        let listed = self.copies.iter_mut().filter(|copy| copy.stage == Stage::Listed);
+        listed
+            .map(|copy| {
+                copy.stage = Stage::Kept;
+                copy.held()
+            })
+            .collect()
+    }
+
+    pub fn is_listed(&self, digest: Digest) -> bool {
+        self.copies.iter().any(|copy| (copy.digest, copy.stage) == (digest, Stage::Listed))
+    }
+
+    pub fn has_unlisted(&self) -> bool {
+        self.copies.iter().any(|copy| copy.stage == Stage::Brought)
     }
 }

@@ -6,11 +6,10 @@ use harrow_base::radio::{Heard, Tuning};
 use harrow_base::{Duration, Time};
 
 use super::Handset;
-use super::hand_out::NEAR_TRIES;
 use crate::clock::Clock;
-use crate::hop::Held;
+use crate::hop::{Held, Lodging};
 use crate::route::Route;
-use crate::wire::{End, Header, Hop, TICK};
+use crate::wire::{End, Header, Hop, Pocket, TICK};
 
 /// How often a corner opens, and for how long.
 const PERIOD: Duration = Duration::from_secs(24);
@@ -69,37 +68,64 @@ impl Corner {
         (self.opens..self.opens + OPEN).contains(&now)
     }
 
+    fn is_over(self, now: Time) -> bool {
+        now >= self.opens + OPEN
+    }
+
     pub fn next_change(self, now: Time) -> Time {
         if now < self.opens { self.opens } else { self.opens + OPEN }
     }
 }
 
 impl Handset {
-    /// The market town has none. Its people are in earshot at home too, where they must listen for echoes.
-    fn corner_of(&self, now: Time, end: End) -> Option<Corner> {
-        let atlas = &self.core.atlas;
-        let village = atlas.village(end.home(atlas)?.spot);
-        let (channel, turn) = atlas.channels.corner(atlas.village_rank(village))?;
-        let has_one = self.was_in_crowd(now) && atlas.village(self.square()?) != village;
-        has_one.then(|| Corner { tuning: Tuning { channel, sf: Sf7 }, opens: self.clock.opening(now, turn) })
+    fn corner_at(&self, now: Time, rank: u16) -> Option<Corner> {
+        let (channel, turn) = self.core.atlas.channels.corner(rank)?;
+        self.was_in_crowd(now)
+            .then(|| Corner { tuning: Tuning { channel, sf: Sf7 }, opens: self.clock.opening(now, turn) })
     }
 
-    /// The corner to listen at: its own village's, or one where it has just handed a piece out and may be answered.
+    /// The market town's people are in earshot at home too, where some must always listen for echoes. So they are spread
+    /// over all the corners.
+    fn corner_of(&self, now: Time, end: End) -> Option<Corner> {
+        let atlas = &self.core.atlas;
+        match end {
+            End::Pocket(Pocket::Handset(id), _) if end.is_of_market_town(atlas) => {
+                self.corner_at(now, id.0 as u16)
+            }
+            End::Around(place) if atlas.village(place.spot) == atlas.village(self.square()?) => None,
+            End::Around(place) => self.corner_at(now, atlas.village_rank(place.spot)),
+            _ => self.corner_at(now, atlas.village_rank(end.village(atlas)?)),
+        }
+    }
+
+    /// The corner to listen at: its own village's, or one where it has just shared a piece and may be answered.
     pub(super) fn attended_corner(&self, now: Time) -> Option<Corner> {
-        let is_in_market = self.core.atlas.markets.contains(&self.locator.place().spot);
-        let own = || self.corner_of(now, self.end()).filter(|_| is_in_market);
+        let own = || self.corner_of(now, self.end());
         (!self.is_trading && now >= self.access.rush_until)
-            .then(|| self.visited_corner.filter(|it| it.is_open(now)).or_else(own))
+            .then(|| {
+                self.visits
+                    .iter()
+                    .copied()
+                    .filter(|it| !it.is_over(now))
+                    .chain(own())
+                    .min_by_key(|it| it.opens)
+            })
             .flatten()
     }
 
-    /// Where a piece is said, if not on the common channel. Every second try is made there, for a reader who is trading.
-    /// But texts can be kept off the common channel for most of an hour, and then only the last try waits for it.
+    /// A piece is being shared in this corner. The answer may miss this opening, so it listens at the next as well.
+    pub(super) fn visit(&mut self, now: Time, corner: Corner) {
+        self.visits
+            .retain(|it| !it.is_over(now) && it.opens != corner.opens && it.opens != corner.opens + PERIOD);
+        self.visits.extend([corner, Corner { opens: corner.opens + PERIOD, ..corner }]);
+    }
+
+    /// Where a piece is said, if not on the common channel. Every third try is made there, for a reader who is trading.
     pub(super) fn corner_for(&self, now: Time, held: &Held) -> Option<Corner> {
-        let reader = if held.is_for_earshot && held.piece.is_word() { self.end() } else { held.piece.to };
-        let is_shut_out = now < self.access.texts_from && held.pocket_misses + 1 < NEAR_TRIES;
-        let is_its_turn = held.pocket_misses.is_multiple_of(2) || held.piece.is_handed_out || is_shut_out;
-        (is_its_turn && self.is_text_in_market(now, held)).then(|| self.corner_of(now, reader)).flatten()
+        let is_forwarded =
+            held.lodging == Lodging::Elsewhere && held.piece.to.is_of_market_town(&self.core.atlas);
+        let is_its_turn = (held.pocket_misses % 3 != 2 || !self.is_reader_here(held)) && !is_forwarded;
+        (is_its_turn && self.is_text_in_market(now, held)).then(|| self.corner_of(now, held.piece.to))?
     }
 
     pub(super) fn by_corner(&self, now: Time, held: &Held, route: Route) -> Route {

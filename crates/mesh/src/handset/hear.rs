@@ -21,10 +21,8 @@ const SECOND_ACK: Duration = Duration::from_millis(60);
 /// A handset that has just restarted cannot afford it.
 const SECOND_ACK_HEADROOM: Duration = Duration::from_secs(1);
 const OWED_MAX: usize = 16;
-/// How old a sender's place is taken to be when its piece has come through the relays.
+/// How old a sender's place is taken to be when a piece of the ledger's has come through the relays.
 const RELAYED_AGE: Duration = Duration::from_secs(60);
-/// And when it was brought to a market by hand.
-const BROUGHT_AGE: Duration = Duration::from_secs(600);
 
 impl Handset {
     pub fn handle_frame(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
@@ -37,6 +35,9 @@ impl Handset {
         if atlas.markets.contains(&header.speaker.site()) {
             let was_in_crowd = self.was_in_crowd(now);
             self.access.heard_market(now);
+            if let Speaker::Handset { id, .. } = header.speaker {
+                self.presence.hear(now, id);
+            }
             if heard.tuning.channel == COMMON {
                 self.clock.hear(&self.core.clock, now, header, heard);
             }
@@ -53,7 +54,8 @@ impl Handset {
         {
             self.locator.reassure();
             let is_for_room = hint == Hint::ROOM && self.room.is_some() && self.is_narrow();
-            let is_for_group = hint == Hint::ALL || Some(hint) == self.village_hint || is_for_room;
+            let is_for_group =
+                hint == Hint::ALL || Some(hint) == self.village.map(Hint::of_village) || is_for_room;
             if !is_for_group && hint != Hint::of(self.pocket()) {
                 return false;
             }
@@ -106,15 +108,13 @@ impl Handset {
             } else {
                 self.core.neighbours = Neighbours::default();
             }
+            self.note_stop(now);
             let Custody { waiting, flights, .. } = &mut self.core.custody;
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
-            for held in waiting
-                .iter_mut()
-                .filter(|held| held.piece.port == Port::Post && held.piece.to.pocket().is_some())
-            {
-                held.unpark(now);
+            for held in waiting.iter_mut().filter(|held| held.piece.is_mail()) {
+                held.try_afresh(now);
             }
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
@@ -137,7 +137,7 @@ impl Handset {
         }
         if is_news {
             for held in self.core.custody.waiting.iter_mut().filter(|held| held.sendings > 0) {
-                held.put_off(held.due.min(now).max(held.parked_until()));
+                held.put_off(held.due.min(now));
             }
         }
         is_news
@@ -145,7 +145,11 @@ impl Handset {
 
     fn note_acks(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
         let speaker = frame.speaker.who();
-        let is_acked = !self.core.custody.take_acked(speaker, &frame.body.acks).is_empty();
+        let acked = self.core.custody.take_acked(speaker, &frame.body.acks);
+        let (is_acked, pieces) = (!acked.is_empty(), acked.iter().flat_map(|flight| &flight.pieces));
+        for held in pieces.filter(|held| held.piece.is_shared() && frame.speaker.pocket().is_some()) {
+            self.tell_of_delivery(now, held);
+        }
         match (speaker, frame.body.speakers_end(frame.speaker)) {
             (Who::Relay(relay), _) => {
                 if is_acked {
@@ -157,7 +161,10 @@ impl Handset {
                 let is_expected = heard.tuning == self.locator.place().tuning();
                 is_acked | (is_expected && self.core.custody.passed_over(relay, began))
             }
-            (_, End::Pocket(pocket, place)) if is_acked => self.contacts.learn(pocket, place, now) | true,
+            (_, End::Pocket(pocket, place)) if is_acked => {
+                self.retry_mail_for(pocket, now);
+                self.contacts.learn(pocket, place, now) | true
+            }
             _ => false,
         }
     }
@@ -171,15 +178,17 @@ impl Handset {
             match (hop, piece.to) {
                 (Hop::Pocket, End::Pocket(pocket, _)) if pocket == self.pocket() => {
                     own_turn.get_or_insert(turn);
-                    if let End::Pocket(sender, place) = piece.from {
-                        match speaker {
-                            Who::Relay(_) => self.contacts.learn(sender, place, now - RELAYED_AGE),
-                            Who::Pocket(other) if other == sender => self.contacts.learn(sender, place, now),
-                            Who::Pocket(_) => {
-                                self.square().is_some()
-                                    && self.contacts.learn(sender, place, now - BROUGHT_AGE)
-                            }
-                        };
+                    let is_first_hand = frame.speaker.pocket() == piece.from.pocket();
+                    if let (true, Some(sender)) = (is_first_hand && piece.is_mail(), piece.from.pocket()) {
+                        self.retry_mail_for(sender, now + patience::SLACK);
+                    }
+                    let age = match piece.port {
+                        _ if is_first_hand => Some(Duration::ZERO),
+                        Port::Post => piece.age.at_most(),
+                        Port::Ledger => Some(RELAYED_AGE),
+                    };
+                    if let (End::Pocket(sender, place), Some(age)) = (piece.from, age) {
+                        self.contacts.learn(sender, place, now - age);
                     }
                     if matches!(piece.from, End::Relay(_)) && piece.part.is_none() {
                         // Long enough for a second answer, or a repeat of this one, to find it still there.
@@ -191,10 +200,19 @@ impl Handset {
                     }
                 }
                 (Hop::Pocket, End::Around(_)) if is_relay => self.core.arrive(now, piece),
-                (Hop::Pocket, _) => {
-                    turn += 1;
-                    if piece.is_handed_out && !is_relay {
-                        has_answer |= self.hear_hand_out(now, piece);
+                (Hop::Relay { .. }, End::Pocket(pocket, _)) if pocket == self.pocket() && piece.is_mail() => {
+                    let held = Held::new(now, piece);
+                    self.tell_of_delivery(now, &held);
+                    if self.core.is_new(now, &held) {
+                        self.core.arrive(now, held.piece);
+                    }
+                    has_answer = true;
+                }
+                (Hop::Pocket | Hop::Relay { .. }, _) => {
+                    turn += u32::from(hop == Hop::Pocket);
+                    if piece.is_shared() {
+                        self.hear_shared(now, frame.speaker, frame.receipt, heard, (hop, piece));
+                        has_answer = true;
                     }
                 }
                 (Hop::All, End::Pocket(pocket, _)) if pocket == self.pocket() => match piece.from {
@@ -208,15 +226,13 @@ impl Handset {
                     }
                     _ => self.core.arrive(now, piece),
                 },
-                (Hop::All, End::Pocket(..)) if is_relay => {
-                    self.day.hand_out_heard = Some(now);
-                    has_answer |= self.hear_hand_out(now, piece);
+                (Hop::All, End::Around(_)) if !is_relay => {
+                    self.hear_summary(now, frame.speaker.site(), &piece);
+                    has_answer = true;
                 }
-                (Hop::All, End::Around(_)) if is_relay => self.hear_traveller(now, &piece),
-                (Hop::All, End::Around(_)) => has_answer |= self.hear_roll(now, &piece),
                 (Hop::All, End::Nearby) if !is_relay => {
                     if piece.urgency == Urgency::Payment {
-                        self.day.trade_heard = Some(now);
+                        self.trade_heard = Some(now);
                     }
                     self.core.arrive(now, piece);
                 }

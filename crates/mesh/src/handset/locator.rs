@@ -111,6 +111,7 @@ pub struct Locator {
     told: Place,
     told_at: Time,
     tell_at: Option<Time>,
+    is_away_untold: bool,
 }
 
 impl Locator {
@@ -133,6 +134,7 @@ impl Locator {
             told: home,
             told_at: Time::ZERO,
             tell_at: None,
+            is_away_untold: false,
         }
     }
 
@@ -349,6 +351,15 @@ impl Locator {
         (search.listening, search.next) = (Some((sf, until)), until + pause + core.jitter(pause));
     }
 
+    pub fn is_word_due(&self, now: Time) -> bool {
+        self.tell_at.is_some_and(|at| at <= now)
+    }
+
+    /// Leaves the network to think that the handset is where it was. If it goes back there, it has nothing to tell.
+    pub fn put_off_word(&mut self, now: Time) {
+        (self.tell_at, self.is_away_untold) = (Some(now + CLUE_LIFE), true);
+    }
+
     pub fn tell_soon(&mut self, now: Time) {
         self.tell_at = Some((now + TELL_DELAY).max(self.told_at + TELL_GAP));
     }
@@ -364,6 +375,10 @@ impl Locator {
     pub fn poll_places_to_tell(&mut self, now: Time, is_idle: impl FnOnce() -> bool) -> Vec<Place> {
         let [early, late] = self.tell_again_at().map(|at| at.is_some_and(|at| at <= now));
         if self.tell_at.take_if(|at| *at <= now).is_none() && !late && !(early && is_idle()) {
+            return Vec::new();
+        }
+        // One that has told nothing since its start cannot know what the network thinks.
+        if core::mem::take(&mut self.is_away_untold) && self.told == self.place && self.told_at > Time::ZERO {
             return Vec::new();
         }
         self.told_at = now;

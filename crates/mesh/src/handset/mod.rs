@@ -2,40 +2,39 @@
 //! told where it is.
 
 mod access;
+mod backpressure;
 mod bag;
+mod carrying;
 mod corner;
 mod echo;
-mod hand_out;
 mod hear;
 mod locator;
-mod market_day;
 mod narrow;
-mod roll;
+mod presence;
+mod sharing;
 mod sounding;
 mod speak;
 mod way;
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::radio::{Answer, Purpose, Tuning};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 use rand::Rng;
 
 use self::access::Access;
 use self::bag::Bag;
+use self::carrying::Journey;
 use self::corner::{Corner, CrowdClock};
 use self::echo::Echoes;
 use self::locator::Locator;
-use self::market_day::MarketDay;
-use self::roll::{ROLL_WAIT, Roll};
+use self::presence::Presence;
 use self::speak::Owed;
 use crate::Port;
-use crate::airtime::Scarcity;
 use crate::hop::{Core, Held, Proofs, patience};
-use crate::route::{Journey, Whereabouts};
+use crate::route::Whereabouts;
 use crate::wire::{End, Hint, Moment, Piece, Place, Pocket, Speaker};
 
 /// How many other handsets' places are remembered.
@@ -52,16 +51,17 @@ enum Name {
 pub struct Handset {
     pub core: Core,
     name: Name,
-    /// Marks the frames that are for its home village. A guest has none.
-    village_hint: Option<Hint>,
+    /// Where it lives, and how many handsets do. A guest has no village.
+    village: Option<SiteId>,
+    villagers: u32,
     locator: Locator,
     echoes: Echoes,
     sounding_at: Option<Time>,
     bag: Bag,
-    roll: Roll,
-    /// How busy the relays were on each way that word came by, and when. Two entries a village at most.
-    ways: BTreeMap<Journey, (Time, Scarcity)>,
-    day: MarketDay,
+    journey: Journey,
+    presence: Presence,
+    /// When something was last called out for a payment.
+    trade_heard: Option<Time>,
     contacts: Whereabouts,
     proofs: Proofs<RelayId>,
     room: Option<WardId>,
@@ -69,7 +69,8 @@ pub struct Handset {
     /// It may not leave the common channel for a corner.
     is_trading: bool,
     clock: CrowdClock,
-    visited_corner: Option<Corner>,
+    /// Other villages' corners at which it awaits an answer: those of one period and the next.
+    visits: Vec<Corner>,
     spoke_in_room_at: Time,
     left_room_at: Time,
     /// What the radio was last told to listen to.
@@ -97,7 +98,7 @@ impl Handset {
             locator.tell_soon(now + core.jitter(Duration::from_secs(10)));
         }
         let echoes = Echoes::new(forwards, now);
-        Self { day: MarketDay::new(start), ..Self::new(core, Name::Household(id), secret, locator, echoes) }
+        Self::new(core, Name::Household(id), secret, locator, echoes)
     }
 
     pub fn of_guest(mut core: Core, member: MemberId, secret: Secret, now: Time) -> Self {
@@ -108,28 +109,33 @@ impl Handset {
     }
 
     fn new(core: Core, name: Name, secret: Secret, locator: Locator, echoes: Echoes) -> Self {
-        let village_hint = match name {
-            Name::Household(id) => Some(Hint::of_village(core.atlas.village(core.atlas.home(id).spot))),
+        let atlas = &core.atlas;
+        let village = match name {
+            Name::Household(id) => Some(atlas.village(atlas.home(id).spot)),
             Name::Guest(..) => None,
         };
+        let spots = (0..atlas.charter().survey.sites.len()).map(SiteId::at);
+        let villagers =
+            spots.filter(|&it| Some(atlas.village(it)) == village).map(|it| atlas.crowds.residents(it)).sum();
         Self {
             core,
             name,
-            village_hint,
+            village,
+            villagers,
             locator,
             echoes,
             sounding_at: None,
             bag: Bag::default(),
-            roll: Roll::default(),
-            ways: BTreeMap::new(),
-            day: MarketDay::default(),
+            journey: Journey::default(),
+            presence: Presence::default(),
+            trade_heard: None,
             contacts: Whereabouts::new(CONTACTS_MAX),
             proofs: Proofs::new(secret),
             room: None,
             is_visiting: false,
             is_trading: false,
             clock: CrowdClock::default(),
-            visited_corner: None,
+            visits: Vec::new(),
             spoke_in_room_at: Time::ZERO,
             left_room_at: Time::ZERO,
             listening: None,
@@ -237,6 +243,10 @@ impl Handset {
         if self.in_crowd(now) {
             self.locator.call_off_search(now);
         }
+        self.tend_query(now);
+        if self.locator.is_word_due(now) && self.keeps_move_quiet(now) {
+            self.locator.put_off_word(now);
+        }
         let (neighbours, is_in_crowd) = (&self.core.neighbours, self.in_crowd(now));
         let is_idle = || !is_in_crowd && neighbours.usual_scarcity(now).share() < IDLE_SHARE;
         for place in self.locator.poll_places_to_tell(now, is_idle) {
@@ -246,18 +256,11 @@ impl Handset {
 
     fn tell_move(&mut self, now: Time, place: Place) {
         if let Name::Household(_) = self.name {
-            let brought = self.unpack(now, place);
-            if self.keeps_move_quiet(now, place) {
-                return;
-            }
-            let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), brought);
+            let mut word = Piece::new(Port::Post, Urgency::Text, self.end(), End::Around(place), Vec::new());
             let moment = Moment::of(&self.core.clock, now);
             (word.as_of, word.place_proof) = (Some(moment), self.prove_place(now, place, moment));
             self.core.custody.waiting.retain(|held| held.piece.to != word.to || held.is_for_earshot);
-            let mut held = Held::new(now, word);
-            if self.core.custody.waiting.iter().any(roll::is_call) {
-                held.put_off(now + ROLL_WAIT);
-            }
+            let held = Held::new(now, word);
             self.core.hold(now, held);
         }
     }

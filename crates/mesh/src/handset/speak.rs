@@ -50,6 +50,7 @@ impl Handset {
             .chain([self.answer_due])
             .chain(self.sounding_at)
             .chain(corner)
+            .chain(self.journey.due())
             .chain(self.core.next_time_question(now).map(|question| question.due))
             .chain(self.core.clock.awaited(now).map(|(.., until)| until))
             .filter(|&due| due > now);
@@ -138,8 +139,7 @@ impl Handset {
         let is_narrow = self.is_narrow();
         let rank = match (to, route.hop) {
             _ if is_text && route.channel.is_some() => Rank::Corner,
-            (_, Hop::Pocket) if is_text => Rank::Text,
-            (_, Hop::All) if is_text && piece.as_of.is_some() => Rank::Text,
+            (_, Hop::Pocket | Hop::All) if is_text => Rank::Text,
 
             _ if piece.is_offer() && is_narrow => Rank::NarrowOffer,
             (End::Nearby, _) if is_narrow && *purpose == Purpose::Acks => Rank::Rest,
@@ -263,9 +263,16 @@ impl Handset {
     ) -> Option<Command> {
         let Held { piece, .. } = &self.core.custody.waiting[first];
         let (to, urgency) = (piece.to, piece.urgency);
-        let call = Some(&self.core.custody.waiting[first]).filter(|held| super::roll::is_call(held)).cloned();
-        if piece.is_handed_out && route.channel.is_some() {
-            self.visited_corner = self.corner_for(now, &self.core.custody.waiting[first]);
+        let is_summary = self.core.custody.waiting[first].summary().is_some();
+        let village = match to {
+            End::Around(place) => Some(self.core.atlas.village(place.spot)),
+            _ => self.keepers_of(now, &self.core.custody.waiting[first]),
+        };
+        if piece.is_shared()
+            && route.channel.is_some()
+            && let Some(corner) = self.corner_for(now, &self.core.custody.waiting[first])
+        {
+            self.visit(now, corner);
         }
         let mut draft = self.empty_draft(tuning, Hint::ALL);
         draft.body.proofs = route.hop.relays().map(|_| 0).collect();
@@ -282,6 +289,9 @@ impl Handset {
             let is_ready = held.ready <= now
                 && (route.hop != Hop::All || held.is_for_earshot)
                 && held.piece.urgency >= urgency
+                && (route.hop != Hop::Pocket
+                    || !held.piece.is_mail()
+                    || self.keepers_of(now, held) == village)
                 && index < 4 * POCKETS_MAX;
             let is_same_way = |other: Route| {
                 (other.hop, other.sf, other.echo, other.channel)
@@ -294,16 +304,13 @@ impl Handset {
         }
 
         let is_for_one = draft.body.pieces.iter().all(|(_, piece)| piece.to == to);
-        let is_hand_out = draft.body.pieces.iter().any(|(_, piece)| piece.is_handed_out);
+        let is_shared = draft.body.pieces.iter().any(|(_, piece)| piece.is_shared());
         draft.speaker = self.speaker(match (route.hop, to.pocket()) {
             _ if self.asks_crowd(route) => Hint::ALL,
             (Hop::Relay { .. } | Hop::Any(_), _) => Hint::NONE,
-            (Hop::All, None) if matches!(to, End::Around(_)) => (self.end().home(&self.core.atlas))
-                .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
+            (Hop::All, None) if is_summary => village.map_or(Hint::NONE, Hint::of_village),
             _ if matches!(to, End::Room(_)) && self.is_narrow() => Hint::ROOM,
-            (Hop::Pocket, _) if is_hand_out && self.square().is_none() => Hint::ALL,
-            (Hop::Pocket, _) if is_for_one && is_hand_out => (to.home(&self.core.atlas))
-                .map_or(Hint::ALL, |home| Hint::of_village(self.core.atlas.village(home.spot))),
+            (Hop::Pocket, _) if is_shared => village.map_or(Hint::ALL, Hint::of_village),
             (Hop::Pocket | Hop::All, Some(pocket)) if is_for_one => Hint::of(pocket),
             _ => Hint::ALL,
         });
@@ -320,8 +327,8 @@ impl Handset {
         if let End::Room(_) = to {
             self.spoke_in_room_at = now + draft.airtime(&self.core.atlas);
         }
-        if let Some(call) = call {
-            self.await_roll(now, call);
+        if is_summary {
+            self.note_summary_sent(now, &draft.body.pieces[0].1.bytes);
         }
         self.core.add_head(now, &mut draft);
         let (command, receipt) = draft.send(&mut self.core, now);

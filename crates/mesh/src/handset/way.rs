@@ -1,19 +1,20 @@
 //! Which way a handset's piece goes: straight to the other handset while that may be in earshot, and
 //! otherwise to a relay.
 
-use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_base::radio::SpreadingFactor::{Sf7, Sf9};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
+use super::sharing::Tries;
 use super::{Handset, narrow};
-use crate::hop::{Flight, Held, patience};
+use crate::hop::{Flight, Held, Lodging, patience};
+use crate::parameters::carrying::ANSWER_LIFE;
+use crate::parameters::forwarding::{self, DIRECT_CHANCE_MIN, SURE_CHANCE};
 use crate::route::{Din, Route, Sender};
-use crate::wire::{End, Hop, Place, Who};
+use crate::wire::{End, Hop, Place, Sharing, Who};
 
 /// People come and go at a market, so older word of a contact's place is not relied on.
 const CONTACT_LIFE: Duration = Duration::from_secs(1800);
-/// A direct try costs no relay anything, so it is worth making at long odds.
-const DIRECT_CHANCE_MIN: f32 = 0.12;
 /// How long a stallholder whose own airtime is spent lets receipts gather.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// One certificate sets many stallholders sending at once.
@@ -26,7 +27,8 @@ const CROWD_MEMORY: Duration = Duration::from_secs(120);
 const HANDSET_PRICE: f32 = 0.06;
 /// On a single channel, its long frames also spoil those of the relays.
 const SINGLE_PRICE: f32 = 0.3;
-/// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer.
+/// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer. The one after
+/// waits four times as long, by when a payment is over.
 const CROWD_PAUSE_S: f32 = 12.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
 /// A relay that has left so many sendings unacked may be stolen or have a new key, however well it is heard.
@@ -83,63 +85,70 @@ impl Handset {
     }
 
     /// Where to try a handset directly, and how many times.
-    fn direct_way(&self, now: Time, held: &mut Held) -> Option<(Place, u8)> {
+    fn direct_way(&self, now: Time, held: &mut Held) -> Option<Tries> {
         let End::Pocket(pocket, mut place) = held.piece.to else { return None };
         let heard =
             self.contacts.find(&self.core.atlas, now, pocket).filter(|&(_, at)| now.since(at) < CONTACT_LIFE);
-        if let Some((known, _)) = heard {
+        // Mail does not follow a shopper, who will be home before long.
+        let is_out_of_earshot = |place: Place| self.market().is_none_or(|market| market.spot != place.spot);
+        let stays_home = held.piece.is_mail() && self.core.jams.is_market_on(now);
+        let heard = heard
+            .map(|(known, _)| known)
+            .filter(|&known| held.own && !(stays_home && is_out_of_earshot(known)));
+        if let Some(known) = heard.or(held.piece.to.home(&self.core.atlas).filter(|_| stays_home)) {
             place = known;
             held.piece.to = End::Pocket(pocket, place);
+        }
+        if held.piece.is_mail()
+            && let Some(tries) = self.tries_of_mail(now, held, place, heard.is_some())
+        {
+            return Some(tries);
         }
         let chance = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf);
         let is_payment = held.piece.urgency == Urgency::Payment;
         // Someone who lives nearer another market is seldom at this one.
         let in_crowd = self.in_crowd(now) && self.core.atlas.nearest_market(place.spot) == self.market();
         let is_near = chance >= DIRECT_CHANCE_MIN;
-        if self.is_text_in_market(now, held) {
-            let is_in_market = self.core.atlas.markets.contains(&place.spot);
-            let tries = self.market_tries(
-                now,
-                held,
-                heard.map(|_| is_near).or((is_in_market || is_near).then_some(true)),
-            );
-            return Some((if is_near { place } else { self.locator.place() }, tries));
-        }
         match self.market() {
             // A payer is nearly always in the market, but may be in a room or lost in the rush.
-            Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => Some((market, 8)),
-            _ if is_near => {
-                Some((place, if is_payment { 3 } else { 5 + u8::from(held.piece.is_handed_out) }))
+            Some(market) if is_payment && in_crowd && (heard.is_none() || chance > 0.5) => {
+                Some(Tries::alone(market, 8))
             }
-            Some(market) => Some((market, if heard.is_some() { 1 } else { 2 })),
-            None => {
-                let here = self.locator.place();
-                self.way_to_market(now, held).map(|_| (here, u8::from(held.piece.is_handed_out)))
+            _ if is_near => Some(Tries::alone(place, if is_payment { 3 } else { 5 })),
+            Some(market) if self.is_text_in_market(now, held) && heard.is_none() => {
+                Some(Tries::alone(market, 4))
             }
+            market => market.map(|market| Tries::alone(market, if heard.is_some() { 1 } else { 2 })),
         }
     }
 
     pub(super) fn route(&self, now: Time, held: &mut Held) -> Option<Route> {
-        if held.piece.from.pocket() == Some(self.pocket()) {
+        // Word of a move keeps the place that its date is for.
+        if held.piece.from.pocket() == Some(self.pocket())
+            && !(held.piece.is_word() && held.piece.as_of.is_some())
+        {
             held.piece.from = self.end();
         }
         match held.piece.to {
             End::Nearby => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             End::Room(_) => return Some(Route::direct(Hop::All, Sf7)),
+            // A relay that misses a report sends its piece again, so this one is loud.
+            End::Relay(relay) if held.is_for_earshot => {
+                let channel = Some(self.core.atlas.channels.ack(relay.0));
+                return Some(Route { channel, ..Route::direct(Hop::All, Sf9) });
+            }
             _ if held.is_for_earshot => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             _ => {}
         }
         // A handset that has just started takes half a minute to earn each try.
         let is_dry =
             self.core.shares.allowance(now, false).headroom < patience::PROMPT_FRAME && !self.in_crowd(now);
-        if self.direct_way(now, held).is_some_and(|(_, tries)| held.pocket_misses >= tries) {
-            self.hand_out(now, held);
-        }
         match self.direct_way(now, held) {
-            Some((place, tries)) if held.pocket_misses < if is_dry { 1 } else { tries } => {
-                return Some(Route::direct(Hop::Pocket, place.sf));
+            Some(tries) if held.pocket_misses < if is_dry { 1 } else { tries.all } => {
+                held.piece.sharing =
+                    if held.piece.is_mail() { self.sharing_of(now, held, tries) } else { Sharing::None };
+                return Some(Route::direct(Hop::Pocket, tries.place.sf));
             }
-
             // A rush must not push a market's receipts onto the relays ahead of its payments.
             Some(_) if self.in_crowd(now) => held.piece.urgency = held.piece.urgency.max(Urgency::Text),
             _ => {}
@@ -176,12 +185,28 @@ impl Handset {
             let pause_s = if let Who::Pocket(_) = flight.taker {
                 let doubling = f32::from(1u8 << held.pocket_misses.min(6));
                 held.pocket_misses += 1;
-                if self.direct_way(now, &mut held).is_some_and(|(_, tries)| held.pocket_misses == tries) {
-                    self.park(now, &mut held);
+                let tries = self.direct_way(now, &mut held);
+                if let Some(Tries { place, .. }) =
+                    tries.filter(|it| held.pocket_misses >= it.all && held.piece.is_shared())
+                {
+                    if held.lodging == Lodging::Elsewhere {
+                        continue;
+                    }
+                    let is_sure = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf)
+                        >= SURE_CHANCE;
+                    if is_sure && held.piece.to.home(&self.core.atlas) == Some(place) {
+                        held.lodging = Lodging::WithNeighbours;
+                    }
                 }
-                let is_elsewhere = held.pocket_misses > 1 && !is_payment && self.in_crowd(now);
-                (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 })
-                    + if is_elsewhere { CROWD_PAUSE_S } else { 0.0 }
+                let away_s = match !is_payment && self.in_crowd(now) {
+                    true if held.pocket_misses > 1 => CROWD_PAUSE_S * doubling * doubling / 4.0,
+                    true if held.piece.is_shared() && !self.is_reader_here(&held) => {
+                        2.0 * ANSWER_LIFE.as_secs_f32()
+                    }
+                    _ if held.piece.is_shared() => forwarding::WAIT.as_secs_f32(),
+                    _ => 0.0,
+                };
+                (0.3 + 6.0 * load * load) * doubling.min(if is_payment { 64.0 } else { 8.0 }) + away_s
             } else if is_payment && self.in_crowd(now) {
                 0.3 * f32::from(3u16.pow(held.sendings.saturating_sub(2).min(5).into()))
             } else if is_payment || flight.is_prompt {

@@ -7,10 +7,10 @@ use harrow_base::radio::{Band, PacketName, Portion, Purpose};
 use harrow_base::{Duration, Time};
 use harrow_charter::{RelayId, Urgency, WardId};
 
-use super::{Parked, patience};
+use super::patience;
 use crate::Port;
 use crate::route::Route;
-use crate::wire::{End, Hop, Piece, Receipt, Who};
+use crate::wire::{Digest, End, Hop, Piece, Receipt, Sharing, Summary, Who};
 
 /// Most of a day of a relay's airtime. A market day filled a queue of 2,048 by noon.
 const WAITING_MAX: usize = 8192;
@@ -36,6 +36,16 @@ const NARROW_LEDGER_WEIGHT: isize = 3;
 /// A text is sent this often again the same way before another is tried.
 const STICKY_SENDINGS: u8 = 2;
 
+/// Who else is known to keep a piece of mail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lodging {
+    None,
+    /// Its reader's neighbours have copies, and have not found the reader.
+    WithNeighbours,
+    /// Another answers for it, and this holder only helps.
+    Elsewhere,
+}
+
 #[derive(Clone, Debug)]
 pub struct Held {
     pub piece: Piece,
@@ -50,7 +60,9 @@ pub struct Held {
     pub is_aside: bool,
     /// It is a ward's answer to a market, and passes those of its kind that came before it.
     pub is_newest_first: bool,
-    pub parked: Option<Parked>,
+    pub lodging: Lodging,
+    /// The relay for which a handset makes this last hop.
+    pub helps: Option<RelayId>,
     /// It queues as if it had come this much later.
     pub handicap: Duration,
     /// The share that it draws on here, which for a flooder's is less than it asks for.
@@ -100,7 +112,8 @@ impl Held {
             is_for_earshot: false,
             is_aside: false,
             is_newest_first: false,
-            parked: None,
+            lodging: Lodging::None,
+            helps: None,
             handicap: Duration::ZERO,
             urgency: piece.urgency,
             since: now,
@@ -124,7 +137,6 @@ impl Held {
     /// except in [the post's turn](Custody::is_posts_turn): they are asked for again, so hours in a queue would multiply them.
     fn rank(&self) -> (Urgency, bool, bool, bool, bool, Option<Reverse<Time>>, Time) {
         let goes_ahead = matches!(self.piece.to, End::Around(_))
-            || self.is_for_earshot && self.piece.is_handed_out
             || self.urgency == Urgency::Payment && !self.is_fresh_payment();
         let is_catching_up = self.urgency == Urgency::Payment
             && matches!((self.piece.from, self.piece.to), (End::Relay(_), End::Relay(_)))
@@ -165,14 +177,25 @@ impl Held {
         self.route.is_some_and(|(route, _)| matches!(route.hop, Hop::Any(_)))
     }
 
-    pub fn parked_until(&self) -> Time {
-        self.parked.map_or(Time::ZERO, |parked| parked.until)
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.piece, self.gist)
     }
 
-    /// One of its ends has moved, so no traveller will bring it.
-    pub fn unpark(&mut self, now: Time) {
-        (self.parked, self.piece.is_handed_out, self.pocket_misses) = (None, false, 0);
-        self.put_off(now);
+    /// What it says, if it is a summary.
+    pub fn summary(&self) -> Option<Summary> {
+        (self.is_for_earshot && self.piece.port == Port::Post)
+            .then(|| Summary::parse(&self.piece.bytes).ok())?
+    }
+
+    /// One of its ends has moved, so its reader may now be in earshot.
+    pub fn try_afresh(&mut self, at: Time) {
+        self.pocket_misses = 0;
+        self.sendings = 0;
+        self.piece.sharing = Sharing::None;
+        if self.lodging == Lodging::WithNeighbours {
+            self.lodging = Lodging::None;
+        }
+        self.put_off(at);
     }
 
     pub fn is_text_of(&self, port: Port) -> bool {
@@ -223,8 +246,7 @@ pub struct Custody {
 
 impl Custody {
     /// The piece that there is no longer room for.
-    pub fn hold(&mut self, mut held: Held) -> Option<Held> {
-        (held.ready, held.due) = (held.ready.max(held.parked_until()), held.due.max(held.parked_until()));
+    pub fn hold(&mut self, held: Held) -> Option<Held> {
         let place = self.waiting.partition_point(|other| other.rank() <= held.rank());
         self.waiting.insert(place, held);
         if self.waiting.len() > WAITING_MAX { self.waiting.pop() } else { None }
@@ -285,6 +307,15 @@ impl Custody {
         }
         self.flights.retain(|flight| !flight.pieces.is_empty());
         done > 0
+    }
+
+    /// Notes that the reader's neighbours keep this piece.
+    pub fn lodge(&mut self, digest: Digest) {
+        let all =
+            self.waiting.iter_mut().chain(self.flights.iter_mut().flat_map(|flight| &mut flight.pieces));
+        for held in all.filter(|held| held.lodging == Lodging::None && held.digest() == digest) {
+            held.lodging = Lodging::WithNeighbours;
+        }
     }
 
     pub fn holds(&self, gist: u64) -> bool {

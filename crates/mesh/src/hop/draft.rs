@@ -10,7 +10,7 @@ use super::{Core, Flight, Held, patience};
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::Route;
-use crate::wire::{self, Body, Head, Hop, Piece, Receipt, Speaker, Takers, Who};
+use crate::wire::{self, Body, Head, Hop, Piece, Receipt, Sharing, Speaker, Takers, Who};
 
 /// About what a piece's label takes.
 const LABEL_BYTES: usize = 6;
@@ -80,9 +80,18 @@ impl Draft {
             return false;
         }
         let Held { piece, since, .. } = &core.custody.waiting[index];
-        self.body
-            .pieces
-            .push((route.hop, Piece { age: piece.age.after_hop(now.since(*since)), ..piece.clone() }));
+        self.body.pieces.push((
+            route.hop,
+            Piece {
+                sharing: if route.hop == Hop::Pocket || route.channel.is_some() {
+                    piece.sharing
+                } else {
+                    Sharing::None
+                },
+                age: piece.age.after_hop(now.since(*since)),
+                ..piece.clone()
+            },
+        ));
         let fits = self.fits(&core.atlas, allowed);
         if fits {
             self.taken.push((route, core.custody.take(index, &core.atlas.charter().band)));

@@ -6,21 +6,22 @@ use harrow_charter::{RelayId, Urgency};
 use rand::Rng;
 
 use super::Relay;
-use crate::hop::{Core, Held, patience};
+use crate::hop::{Core, Held, Lodging, patience};
+use crate::parameters::forwarding;
 use crate::route::{KEEPER_SILENCE_MAX, cost};
 use crate::wire::{AVOID_MAX, End, Moment, Piece, Place, Pocket};
 
 /// How old the place in a piece is taken to be, if it has no date. For a payment it is all but fresh.
 const PAYMENT_AGE: Duration = Duration::from_secs(20);
 const TEXT_AGE: Duration = Duration::from_secs(600);
-/// One that names the place which its sender has left was more likely parked, or brought by hand.
-const LATE_TEXT_AGE: Duration = Duration::from_secs(4000);
+/// One who was only overheard on a market day is followed there for this long.
+const UNTOLD_LIFE: Duration = Duration::from_secs(900);
 /// The date of a place that is only guessed is so old that any recent word outweighs it.
 const GUESS_AGE: Duration = Duration::from_secs(3600);
 /// The pause after each time that a handset does not answer. It may be in a room, or switched off.
 const PAUSES_S: [u64; 7] = [0, 10, 90, 400, 1200, 2400, 3600];
 /// On a market day it has more likely left, and is heard when it comes home.
-const MARKET_DAY_PAUSES_S: [u64; 7] = [3, 30, 2400, 2400, 2400, 3600, 3600];
+const MARKET_DAY_PAUSES_S: [u64; 7] = [10, 40, 2400, 2400, 2400, 3600, 3600];
 const PAYMENT_PAUSES_MS: [u64; 6] = [500, 1500, 4000, 6000, 10_000, 20_000];
 /// After this many misses a piece is tried by another relay, or at another place.
 const MISSES_TO_MOVE_ON: u8 = 4;
@@ -42,7 +43,10 @@ impl Relay {
         let as_of = match (piece.to, piece.as_of, piece.urgency) {
             (End::Around(_), Some(moment), _) => moment.time(&self.core.clock, now),
             (_, _, Urgency::Payment) => now - PAYMENT_AGE,
-            (_, _, Urgency::Text) if self.whereabouts.has_left(pocket, place.spot) => now - LATE_TEXT_AGE,
+            (_, _, Urgency::Text) if piece.is_mail() => {
+                piece.age.at_most().map_or(Time::ZERO, |age| now - age)
+            }
+            (_, _, Urgency::Text) if self.whereabouts.has_left(pocket, place.spot) => return,
             (_, _, Urgency::Text) => now - TEXT_AGE,
             (_, _, Urgency::Errand) => return,
         };
@@ -134,18 +138,18 @@ impl Relay {
         if !self.whereabouts.learn(pocket, place, as_of) {
             return;
         }
-        let mut any = false;
+        let (mut any, is_shopping) = (false, self.is_shopping(now, pocket, place));
         for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.to.pocket() == Some(pocket))
         {
             held.route = None;
             let is_home = held.piece.to.home(&self.core.atlas) == Some(place);
-            if held.parked.is_some() && (is_home || held.piece.to != End::Pocket(pocket, place)) {
-                held.unpark(now);
-                any = true;
-            }
-            if held.pocket_misses > 0 {
-                // Not at once: a handset that has just spoken is waiting for its own ack.
-                held.put_off(held.due.min(now + Duration::from_secs(2)));
+            if (held.pocket_misses > 0 || held.lodging != Lodging::None)
+                && (is_home || !(held.piece.is_mail() && is_shopping))
+            {
+                // Not at once: a handset that has just spoken is waiting for its own ack, and its neighbours may have the piece.
+                let wait = if held.piece.is_shared() { 5 * forwarding::WAIT } else { Duration::from_secs(2) };
+                held.put_off(held.due.min(now + wait));
+                held.lodging = Lodging::None;
                 any = true;
             }
         }
@@ -158,7 +162,14 @@ impl Relay {
     pub(super) fn redirect(&self, now: Time, held: &mut Held) {
         let End::Pocket(pocket, place) = held.piece.to else { return };
         let Some((known, as_of)) = self.whereabouts.find(&self.core.atlas, now, pocket) else { return };
-        if held.urgency != Urgency::Payment && self.may_have_gone_home(now, pocket, known, as_of) {
+        // One who was only overheard away from home may go back without a word.
+        let is_away = held.piece.to.village(&self.core.atlas) != Some(self.core.atlas.village(known.spot));
+        let is_untold = !self.whereabouts.is_told(pocket) && now.since(as_of) > UNTOLD_LIFE;
+        let was_shopping = self.core.jams.is_market_on(as_of) && is_untold;
+        if is_away
+            && held.urgency != Urgency::Payment
+            && (was_shopping || held.piece.is_mail() && self.is_shopping(now, pocket, known))
+        {
             return;
         }
         let believed = match held.piece.as_of {
@@ -179,13 +190,18 @@ impl Relay {
         }
     }
 
+    /// Whether a handset that was last known to be at this place, away from home, is at a market or on the way.
+    fn is_shopping(&self, now: Time, pocket: Pocket, place: Place) -> bool {
+        self.core.jams.is_market_on(now)
+            && (self.core.atlas.markets.contains(&place.spot) || !self.whereabouts.is_told(pocket))
+    }
+
     /// The handset did not answer. Whether the piece is still worth keeping.
     pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
         let End::Pocket(pocket, place) = held.piece.to else { return false };
-        let is_market_day = self.is_market_day(now) && !self.core.atlas.markets.contains(&place.spot);
-        if is_market_day && held.piece.urgency != Urgency::Payment {
-            self.miss_on_market_day(now, held);
-        }
+        let is_market_day =
+            self.may_be_shopping(now, held.piece.to) && !self.core.atlas.markets.contains(&place.spot);
+
         let misses = usize::from(held.pocket_misses);
         held.pocket_misses += 1;
         let pause = match held.piece.urgency {
@@ -204,6 +220,7 @@ impl Relay {
             return stands_aside;
         };
         // Two relays that have the same answer would go on spoiling each other's tries.
+        let pause = if held.piece.is_shared() { pause.max(2 * forwarding::WAIT) } else { pause };
         let pause = pause + self.core.jitter(Duration::from_millis(600));
         held.ready += pause;
         held.due += pause;
@@ -250,7 +267,7 @@ impl Relay {
         let is_market = atlas.markets.contains(&place.spot);
         // While a market is on, nearly all who are missed have come or gone. In a jam, most were missed by a collision.
         let is_busy = self.scarcity.share() > BUSY_SHARE
-            || if is_market { self.core.shares.is_market_on(now) } else { self.is_market_day(now) };
+            || if is_market { self.core.shares.is_market_on(now) } else { self.core.jams.is_market_on(now) };
         let is_sure = is_keeper_untried && !is_market && (!is_busy || piece.urgency != Urgency::Payment);
         let is_likely = atlas.keeper(place.spot) != Some(self.id) && piece.avoid.len() < AVOID_MAX;
         piece.avoid.len() < piece.avoid_room_if_halved(atlas)
@@ -266,6 +283,5 @@ fn turn(held: &mut Held, to: End, as_of: Moment) {
     held.piece.to = to;
     held.piece.as_of = Some(as_of);
     held.piece.avoid.clear();
-    held.piece.is_handed_out = false;
     held.pocket_misses = 0;
 }

@@ -18,7 +18,7 @@ impl Relay {
     pub fn handle_frame(&mut self, now: Time, heard: Heard, preopened: Option<&Preopened>) -> bool {
         let opened = self.core.open(now, self.id.into(), heard, preopened);
         self.review_date(now);
-        let Some(mut frame) = opened else {
+        let Some(frame) = opened else {
             self.hear_time_question(now, heard);
             return true;
         };
@@ -83,12 +83,7 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
-        for (hop, piece) in &mut frame.body.pieces {
-            if *hop == Hop::All && piece.is_word() {
-                self.hear_news(now, piece);
-            }
-            self.hear_traveller(now, piece, !matches!(frame.speaker, Speaker::Relay { .. }));
-        }
+        self.hear_villager(now, &frame);
         if is_fresh {
             self.expect_others_answers(now, &frame);
             self.hear_express(now, last_end, &frame);
@@ -128,7 +123,7 @@ impl Relay {
     /// A relay is back, so pieces that had no way may have one.
     fn reroute_all(&mut self, now: Time) {
         for held in self.core.custody.waiting.iter_mut().filter(|held| held.pocket_misses == 0) {
-            (held.route, held.ready) = (None, now.max(held.parked_until()));
+            (held.route, held.ready) = (None, now);
         }
         self.core.wake_at(now);
     }
@@ -212,7 +207,7 @@ impl Relay {
             if !standing.admits(&held.piece) || !self.core.is_new(now, &held) {
                 continue;
             }
-            self.drop_parked_errand(held.gist);
+
             // A piece that was turned back takes the place of the copy that still waits for its ack. The copy would
             // only be turned back too, and then be dropped as a duplicate.
             self.core.custody.let_go(|it| {

@@ -1,69 +1,113 @@
-//! While a large market trades, its shoppers send no word of their moves. A relay learns that one is away by missing it,
-//! and that it is back by hearing it.
+//! A relay's part in carrying mail without relays. It tells the valley that a market is on, shares its last hops with the
+//! reader's neighbours, and lets go of what they have delivered.
 
-use harrow_base::{Duration, Time};
-use harrow_charter::Urgency;
+use alloc::collections::VecDeque;
+
+use harrow_base::Time;
+use harrow_base::radio::SpreadingFactor::Sf7;
+use harrow_charter::Link;
 
 use super::Relay;
 use crate::Port;
-use crate::hop::Held;
-use crate::route::Journey;
-use crate::wire::{End, Piece, Place, Pocket};
+use crate::channels::COMMON;
+use crate::hop::{Held, Lodging};
+use crate::parameters::backpressure::{VISITORS_MIN, VISITORS_SPAN, WAIT_MAX};
 
-/// From the last early comer's word to the first homecomer's news is about an hour.
-const OUTWARD_MEMORY: Duration = Duration::from_secs(5400);
-const HOMEWARD_MEMORY: Duration = Duration::from_secs(2400);
-const MISSES_TO_BE_AWAY: u8 = 2;
-/// One who was only overheard at a market may go home without a word. Texts follow it there for this long.
-const UNTOLD_LIFE: Duration = Duration::from_secs(900);
+use crate::parameters::forwarding::{DIRECT_CHANCE_MIN, SURE_CHANCE};
+use crate::route::Route;
+use crate::wire::{Digest, End, Hop, Opened, Pocket, Sharing, Summary};
+
+/// The last few from other villages who were heard in a market's square, oldest first.
+#[derive(Default)]
+pub struct Visitors(VecDeque<(Pocket, Time)>);
+
+impl Visitors {
+    /// Whether they make a crowd.
+    fn hear(&mut self, now: Time, visitor: Pocket) -> bool {
+        self.0.retain(|&(other, at)| other != visitor && now.since(at) < VISITORS_SPAN);
+        self.0.push_back((visitor, now));
+        self.0.len() == VISITORS_MIN && self.0.pop_front().is_some()
+    }
+}
 
 impl Relay {
-    pub(super) fn is_market_day(&self, now: Time) -> bool {
-        let atlas = &self.core.atlas;
-        // A handset in the market town takes itself to have moved to the square on any day.
-        let is_from_town =
-            |it: Journey| atlas.markets.iter().any(|&market| atlas.village(market) == it.village);
-        let is_travel_on = self.travel.journeys().any(|(journey, at)| {
-            now.since(at) < if journey.is_homeward { HOMEWARD_MEMORY } else { OUTWARD_MEMORY }
-                && !is_from_town(journey)
-        });
-        atlas.has_travellers() && (self.core.shares.is_market_on(now) || is_travel_on)
-    }
-
-    /// For a handset that was last known to be at this place, and when.
-    pub(super) fn may_have_gone_home(&self, now: Time, pocket: Pocket, place: Place, as_of: Time) -> bool {
-        self.core.atlas.has_travellers()
-            && self.core.atlas.markets.contains(&place.spot)
-            && !self.whereabouts.is_told(pocket)
-            && now.since(as_of) > UNTOLD_LIFE
-    }
-
-    /// The journey that would bring a piece to the market, for its reader or for the reader's neighbours.
-    pub(super) fn journey_in_trade(&self, now: Time, piece: &Piece) -> Option<Journey> {
-        let atlas = &self.core.atlas;
-        let is_from_village = matches!(piece.from, End::Pocket(_, from) if !atlas.is_in_square(from.spot));
-        let journey = |&village| {
-            let by_market = || Journey::by_way_of_market(atlas, village, piece).filter(|_| is_from_village);
-            Journey::of_piece(atlas, village, piece).or_else(by_market)
-        };
-        let is_trade_on = atlas.has_travellers() && self.core.shares.is_market_on(now);
-        atlas.parish(self.id).iter().filter(|_| is_trade_on).find_map(journey)
-    }
-
-    /// Before a miss is counted. A reader who misses two tries is most likely at the market, and so is one who has missed
-    /// another piece.
-    pub(super) fn miss_on_market_day(&mut self, now: Time, held: &mut Held) {
-        let End::Pocket(pocket, place) = held.piece.to else { return };
-        let is_missed =
-            |other: &Held| other.piece.to.pocket() == Some(pocket) && other.pocket_misses > MISSES_TO_BE_AWAY;
-        if held.pocket_misses + 1 < MISSES_TO_BE_AWAY && !self.core.custody.waiting.iter().any(is_missed) {
+    pub(super) fn hear_villager(&mut self, now: Time, frame: &Opened) {
+        let atlas = self.core.atlas.clone();
+        let speaker @ End::Pocket(pocket @ Pocket::Handset(_), place) =
+            frame.body.speakers_end(frame.speaker)
+        else {
             return;
+        };
+        if atlas.markets.contains(&place.spot)
+            && !speaker.is_of_market_town(&atlas)
+            && self.visitors.hear(now, pocket)
+        {
+            self.core.jams.note_market(now);
         }
-        held.pocket_misses = held.pocket_misses.max(MISSES_TO_BE_AWAY);
-        if (held.piece.port, held.urgency) == (Port::Post, Urgency::Text) && !held.piece.is_handed_out {
-            held.piece.is_handed_out = true;
-            let market = self.core.atlas.nearest_market(place.spot).unwrap_or(place);
-            self.say_to_village(now, held, End::Pocket(pocket, market));
+        for (hop, piece) in frame.body.pieces.iter().filter(|(_, piece)| piece.port == Port::Post) {
+            if *hop == Hop::All
+                && let Ok(Summary::Report { done, .. }) = Summary::parse(&piece.bytes)
+            {
+                self.core.custody.let_go(|held| held.piece.is_mail() && done.contains(&held.digest()));
+            } else if piece.sharing == Sharing::Carry
+                && piece.to.home(&atlas) == Some(place)
+                && self.may_be_shopping(now, piece.to)
+            {
+                // The reader's next-door neighbours have it. If they do not deliver it now, they will when the reader is back.
+                self.core.custody.lodge(Digest::of(piece, piece.gist()));
+            }
         }
+    }
+
+    /// Whether one who is not found at home is most likely on a visit to a market, and will be heard coming back.
+    pub(super) fn may_be_shopping(&self, now: Time, reader: End) -> bool {
+        self.core.jams.is_market_on(now) && !reader.is_of_market_town(&self.core.atlas)
+    }
+
+    /// Whether a piece is left to its reader's neighbours until the reader is heard, or the market is over.
+    pub(super) fn awaits_homecoming(&self, now: Time, held: &Held) -> bool {
+        held.lodging == Lodging::WithNeighbours
+            && self.may_be_shopping(now, held.piece.to)
+            && now.since(held.since) < WAIT_MAX
+    }
+
+    /// Asks for the help of the reader's neighbours, where that may save a relay a sending. It costs them a few frames on
+    /// the common channel, even if none is needed.
+    pub(super) fn share(&self, now: Time, held: &mut Held, route: Route) -> Route {
+        let (atlas, to) = (&self.core.atlas, held.piece.to);
+        held.piece.sharing = Sharing::None;
+        let End::Pocket(_, place) = to else { return route };
+        let is_market_on = self.core.jams.is_market_on(now);
+        if !held.piece.is_mail() || to.home(atlas) != Some(place) {
+            return route;
+        }
+        match route.hop {
+            Hop::Pocket if held.pocket_misses > 0 && self.may_be_shopping(now, to) => {
+                held.piece.sharing = Sharing::Carry
+            }
+            Hop::Pocket => {
+                let is_sure =
+                    held.pocket_misses == 0 && atlas.chance(self.id, place.spot, place.sf) >= SURE_CHANCE;
+                if !is_sure || self.may_be_shopping(now, to) {
+                    held.piece.sharing = Sharing::Forward;
+                }
+            }
+            // The next relay takes the piece in any case, and lets go of it if the village has delivered it.
+            Hop::Relay { near, .. }
+                if route.sf == Sf7 && !(is_market_on && atlas.market_drowns(self.id, near)) =>
+            {
+                let may_hear = |link: &Link| {
+                    Some(atlas.village(link.to)) == to.village(atlas)
+                        && atlas.crowds.any_hears(link.to, atlas.chance_over(link, Sf7, 0.0))
+                            >= DIRECT_CHANCE_MIN
+                };
+                if atlas.spot_links(self.id.into()).iter().any(may_hear) {
+                    held.piece.sharing = Sharing::Forward;
+                    return Route { channel: Some(COMMON), ..route };
+                }
+            }
+            _ => {}
+        }
+        route
     }
 }

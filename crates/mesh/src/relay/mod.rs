@@ -4,7 +4,6 @@ mod acks;
 mod arbiters;
 mod arrivals;
 mod beacons;
-mod by_hand;
 mod claims;
 mod cry;
 mod ears;
@@ -36,12 +35,12 @@ use self::acks::{Acks, Receipts};
 use self::arbiters::Inquiry;
 use self::arrivals::Arrivals;
 use self::beacons::Beacons;
-use self::by_hand::Travel;
 use self::claims::Claims;
 use self::ears::Ears;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::link_state::LinkState;
+use self::market_day::Visitors;
 use self::posers::Posers;
 use self::spent::Spent;
 use self::time::TimeAnswers;
@@ -49,6 +48,7 @@ use self::tuning::Crowd;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, Seen, patience};
+use crate::parameters::forwarding;
 use crate::route::{DinMeter, Sender, Whereabouts};
 use crate::wire::{End, Hop, Piece, Pocket, Who};
 
@@ -66,11 +66,9 @@ const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
 const ERRAND_WAIT_FACTOR: u32 = 8;
 /// A text queues as if it had come this much later than it did, so that acks which have waited their time pass a backlog.
 const TEXT_HANDICAP: Duration = Duration::from_secs(1200);
-/// And later again the further it goes, since one far text takes the airtime of several near ones,
+/// And later again the further it goes, since one far text takes the airtime of several near ones.
 const HANDICAP_PER_KM: Duration = Duration::from_secs(200);
 const HANDICAP_KM_MAX: f64 = 15.0;
-/// and if it may yet be brought by hand.
-const HANDED_OUT_HANDICAP: Duration = Duration::from_secs(1500);
 
 pub struct Relay {
     pub core: Core,
@@ -80,7 +78,7 @@ pub struct Relay {
     proved_places: Whereabouts,
     /// The pieces from which it has learnt where their senders were.
     pieces_heard: Seen,
-    travel: Travel,
+    visitors: Visitors,
     fairness: Fairness,
     posers: Posers,
     /// The channels that it may use towards other relays.
@@ -113,7 +111,7 @@ impl Relay {
             whereabouts: Whereabouts::new(core.atlas.charter().capacity().handsets + GUESTS_MAX),
             proved_places: Whereabouts::new(core.atlas.charter().capacity().handsets),
             pieces_heard: Seen::default(),
-            travel: Travel::default(),
+            visitors: Visitors::default(),
             fairness: Fairness::new(id, secret.clone()),
             posers: Posers::new(id, secret.clone()),
             trunks: core.atlas.channels.trunks(core.atlas.is_near_market(id)),
@@ -182,7 +180,7 @@ impl Relay {
             self.retry(now, flight);
         }
         self.core.custody.demote_old_asides(now);
-        self.drop_late_hand_outs(now);
+
         self.core.give_up_stale(now);
         self.core.custody.promote_old_errands(now);
     }
@@ -229,10 +227,12 @@ impl Relay {
             return;
         }
         self.sort_for_market(now, &mut held);
-        held.due = now + self.company_wait(held.urgency);
-        if held.piece.port == Port::Post {
-            self.hand_out(now, &mut held);
+        if held.piece.is_shared() {
+            // Its reader's neighbours may have heard it too.
+            held.ready = now + forwarding::WAIT;
         }
+        held.due = held.ready.max(now + self.company_wait(held.urgency));
+
         self.core.hold(now, held);
     }
 
@@ -242,8 +242,8 @@ impl Relay {
             return Duration::ZERO;
         };
         let km = self.core.atlas.charter().survey.km(from.spot, to.spot);
-        let by_hand = if piece.is_handed_out { HANDED_OUT_HANDICAP } else { Duration::ZERO };
-        TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX)) + by_hand
+
+        TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX))
     }
 
     fn company_wait(&mut self, urgency: Urgency) -> Duration {

@@ -9,9 +9,10 @@ use super::Relay;
 use super::acks::Owed;
 use super::claims::Claim;
 use crate::Port;
-use crate::airtime::{Allowance, Scarcity};
+use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
+use crate::parameters::backpressure::PASSAGE;
 use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, JamAges, Piece, Speaker};
 
@@ -87,10 +88,6 @@ impl Relay {
         self.fill(now, &mut draft, allowance, longest, is_posts_turn);
         self.claims.ride(&self.core.atlas, now, &mut draft, allowance.headroom);
         Some(draft)
-    }
-
-    pub(super) fn scarcity_at(&self, now: Time) -> Scarcity {
-        self.core.shares.scarcity(now, self.backlog(now, is_pressing))
     }
 
     fn backlog(&self, now: Time, counts: impl Fn(&Held) -> bool) -> Duration {
@@ -270,11 +267,13 @@ impl Relay {
         }) {
             return Some(route);
         }
-        if held.is_for_earshot {
-            return Some(Route { channel: Some(COMMON), ..Route::direct(Hop::All, SpreadingFactor::Sf7) });
+        if self.awaits_homecoming(now, held) {
+            self.core.custody.waiting[index].put_off(now + PASSAGE / 4);
+            return None;
         }
         let mut held = held.clone();
         self.redirect(now, &mut held);
+
         let route = match held.piece.to {
             End::Nearby => Some(match held.audience {
                 Some(ward) => self.sender(now).call(&held.piece, ward),
@@ -307,6 +306,7 @@ impl Relay {
         }
         let channel = ear.and_then(|it| self.ears.channel_of(now, it));
         let route = route.map(|route| Route { channel: channel.or(route.channel), ..route });
+        let route = route.map(|route| self.share(now, &mut held, route));
         held.route = route.map(|route| (route, now));
         if route.is_none() {
             let is_payment = held.piece.urgency == Urgency::Payment;

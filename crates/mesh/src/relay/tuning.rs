@@ -85,8 +85,8 @@ impl Relay {
         match route.hop {
             _ if route.echo.is_some() => Some(COMMON),
             Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
-            Hop::All => route.channel,
-            Hop::Relay { .. } | Hop::Any(_) => None,
+            Hop::All | Hop::Relay { .. } => route.channel,
+            Hop::Any(_) => None,
         }
     }
 

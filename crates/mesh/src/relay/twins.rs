@@ -11,7 +11,7 @@ use crate::wire::{Hop, Piece};
 impl Relay {
     pub(super) fn drop_twin(&mut self, now: Time, speaker: RelayId, hop: Hop, piece: &Piece) {
         let is_for_this = matches!(hop, Hop::Relay { near, far } if near == self.id || far == Some(self.id));
-        if piece.urgency == Urgency::Payment || is_for_this || hop == Hop::All && piece.is_handed_out {
+        if piece.urgency == Urgency::Payment || is_for_this || hop == Hop::All && piece.is_shared() {
             return;
         }
         let gist = piece.gist();

@@ -12,7 +12,6 @@ use super::leap::Leap;
 use super::neighbours::{GONE_PRICE, bounded_loss_db};
 use super::slope::Slope;
 use super::{Din, Neighbours};
-use crate::channels::COMMON;
 use crate::wire::{AVOID_MAX, Echo, End, Hop, Piece};
 use crate::{Atlas, Port};
 
@@ -220,9 +219,7 @@ impl Sender<'_> {
         let size = airtime_ms(Sf7, piece.bytes.len() + OVERHEAD_BYTES) / airtime_ms(Sf7, USUAL_BYTES);
         let links = self.atlas.relay_links(self.site).iter();
         let steps: Vec<_> = links.filter_map(|link| self.step(link, size, slope, prices)).collect();
-        // The crowd that a traveller has left must hear what was brought.
-        let has_manifest = matches!(piece.to, End::Around(_)) && !piece.bytes.is_empty();
-        let channel = self.answer_channel(piece, pocket_misses).or(has_manifest.then_some(COMMON));
+        let channel = self.answer_channel(piece, pocket_misses);
         let mut best = self.last_hop(piece, size, pocket_misses).map(|route| Route { channel, ..route });
         let stands_aside = self.atlas.relay_at(self.site).is_some_and(|this| piece.avoid.contains(&this));
         best.take_if(|_| stands_aside && !steps.is_empty());

@@ -142,6 +142,15 @@ impl End {
         if let Self::Pocket(Pocket::Handset(id), _) = self { Some(atlas.home(id)) } else { None }
     }
 
+    /// The village that a household lives in.
+    pub(crate) fn village(self, atlas: &Atlas) -> Option<SiteId> {
+        self.home(atlas).map(|home| atlas.village(home.spot))
+    }
+
+    pub(crate) fn is_of_market_town(self, atlas: &Atlas) -> bool {
+        atlas.markets.iter().any(|&market| Some(atlas.village(market)) == self.village(atlas))
+    }
+
     /// `senders_home` makes word of a move shorter, since it mostly goes there.
     pub(super) fn emit(self, atlas: &Atlas, senders_home: Option<Place>, out: &mut Writer) {
         let charter = atlas.charter();

@@ -32,6 +32,10 @@ pub enum Speaker {
 }
 
 impl Speaker {
+    pub fn pocket(self) -> Option<Pocket> {
+        if let Who::Pocket(pocket) = self.who() { Some(pocket) } else { None }
+    }
+
     pub fn who(self) -> Who {
         match self {
             Self::Relay { id, .. } => Who::Relay(id),

@@ -1,11 +1,11 @@
-//! A relay's frame may bear word that some relay, anywhere, has a long backlog of one port's pieces.
+//! A relay's frame may bear word that some relay, anywhere, has a long backlog of one port's pieces, or hears a market.
 
 use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 
-/// For the ledger and then for the post, how many whole steps ago that was known.
+/// For the ledger, for the post and then for a market, how many whole steps ago that was known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct JamAges(pub [Option<u8>; 2]);
+pub struct JamAges(pub [Option<u8>; 3]);
 
 impl JamAges {
     pub const STEP: Duration = Duration::from_secs(90);
@@ -25,6 +25,6 @@ impl JamAges {
             return Ok(Self::default());
         }
         let mut age = || input.flag()?.then(|| Ok(input.index(Self::AGES.into())? as u8)).transpose();
-        Some(Self([age()?, age()?])).filter(|it| *it != Self::default()).ok_or(Malformed)
+        Some(Self([age()?, age()?, age()?])).filter(|it| *it != Self::default()).ok_or(Malformed)
     }
 }

@@ -5,14 +5,13 @@ mod age;
 mod body;
 mod echo;
 mod end;
-mod entry;
 mod head;
 mod header;
 mod jam;
-mod manifest;
 mod outage;
 mod piece;
 mod seal;
+mod summary;
 mod time;
 
 pub use advertisement::{Advertisement, Levels};
@@ -20,17 +19,16 @@ pub use age::Age;
 pub use body::{Body, Hop, PROOF_BITS, RECEIPT_BITS, Receipt, Takers, Wariness};
 pub use echo::Echo;
 pub use end::{End, Place, Pocket};
-pub use entry::Entry;
 use harrow_base::bits::{Malformed, width};
 use harrow_charter::{Charter, HandsetId, SiteId};
 pub use head::Head;
 pub use header::{Header, Hint, STAMP_CYCLE, Speaker, TICK, Who};
 pub use jam::JamAges;
-pub use manifest::{Manifest, Mark};
 pub use outage::Outage;
-pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece};
+pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece, Sharing};
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, Preopened, TAG_BYTES, VERSION, open, open_copy, seal, seal_as, version_of};
+pub use summary::{Digest, Summary};
 pub use time::{
     TimeAnswer, TimeQuestion, is_about_time, open_time_answer, open_time_question, seal_time_answer,
     seal_time_question,

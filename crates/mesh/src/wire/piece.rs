@@ -21,7 +21,20 @@ const SERIAL_BITS: u32 = 3;
 const CHECK_BITS: u32 = 20;
 /// Five bits for the length of an ack, seven for most texts.
 const LENGTH_ORDER: u32 = 4;
+const SHARINGS: [Sharing; 4] = [Sharing::None, Sharing::Forward, Sharing::Keep, Sharing::Carry];
 const URGENCIES: [Urgency; 3] = [Urgency::Payment, Urgency::Text, Urgency::Errand];
+
+/// What a piece of mail asks of the villagers who overhear it. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sharing {
+    None,
+    /// Pass it on, if you are nearer to its reader.
+    Forward,
+    /// Keep a copy, in case its reader comes.
+    Keep,
+    /// Take the copy with you, to the market or home.
+    Carry,
+}
 
 /// A time within the last day and a half, to sixteen seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,8 +93,7 @@ pub struct Piece {
     /// In word of a move, the handset's proof to the keeper of its home.
     pub place_proof: Option<u32>,
     pub avoid: Vec<RelayId>,
-    /// It has been said to a crowd, of whom one may bring it by hand.
-    pub is_handed_out: bool,
+    pub sharing: Sharing,
     pub bytes: Vec<u8>,
 }
 
@@ -100,7 +112,7 @@ impl Piece {
             as_of: None,
             place_proof: None,
             avoid: Vec::new(),
-            is_handed_out: false,
+            sharing: Sharing::None,
             bytes,
         }
     }
@@ -120,13 +132,9 @@ impl Piece {
             hasher.update(&[kind]).update(&number.to_le_bytes());
         }
         let part = self.part.map_or(0, |part| part.check << 8 | u32::from(part.index));
-        // The first relay shortens the manifest in a word.
-        let (word, bytes) = match (self.to, self.as_of) {
-            (End::Around(_), Some(moment)) => (moment.0, &[][..]),
-            _ => (0, &self.bytes[..]),
-        };
+        let word = self.as_of.filter(|_| self.is_word()).map_or(0, |moment| moment.0);
         hasher.update(&[self.port as u8, self.urgency as u8]).update(&part.to_le_bytes());
-        short_hash(hasher.update(&word.to_le_bytes()).update(bytes).finalize())
+        short_hash(hasher.update(&word.to_le_bytes()).update(&self.bytes).finalize())
     }
 
     /// The same only for duplicates. A piece that was turned round may pass a relay twice.
@@ -176,10 +184,18 @@ impl Piece {
         matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
     }
 
-    /// Whether it is from one member's post to another's, and no errand.
+    /// Whether it is from one member's post to another's.
+    pub fn is_mail(&self) -> bool {
+        self.port == Port::Post && self.from.pocket().and(self.to.pocket()).is_some()
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.sharing != Sharing::None
+    }
+
+    /// Whether it is mail, and no errand.
     pub fn is_text(&self) -> bool {
-        (self.port, self.urgency) == (Port::Post, Urgency::Text)
-            && self.from.pocket().and(self.to.pocket()).is_some()
+        self.is_mail() && self.urgency == Urgency::Text
     }
 
     /// Whether it is word of a move.
@@ -216,7 +232,7 @@ impl Piece {
             self.age.emit(out);
         }
         let is_rare =
-            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_handed_out;
+            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_shared();
         out.flag(is_rare);
         if is_rare {
             self.emit_rarities(atlas, out);
@@ -224,7 +240,9 @@ impl Piece {
     }
 
     fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
-        out.flag(self.is_handed_out);
+        if self.is_mail() {
+            out.index(self.sharing as usize, SHARINGS.len());
+        }
         out.flag(self.part.is_some());
         if let Some(Part { check, index, count }) = self.part {
             out.fixed(check.into(), CHECK_BITS);
@@ -280,7 +298,9 @@ impl Piece {
     }
 
     fn parse_rarities(&mut self, atlas: &Atlas, input: &mut Reader) -> Result<(), Malformed> {
-        self.is_handed_out = input.flag()?;
+        if self.is_mail() {
+            self.sharing = SHARINGS[input.index(SHARINGS.len())?];
+        }
         if input.flag()? {
             let check = input.fixed(CHECK_BITS)? as u32;
             let count: u8 = input.small(2)?;

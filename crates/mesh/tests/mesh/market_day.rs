@@ -3,20 +3,21 @@
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use harrow_base::Time;
-use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::radio::{Frame, Portion, Purpose};
-use harrow_charter::Urgency::{Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, RelayId, WardId};
-use harrow_mesh::wire::{self, Body, End, Hop, Piece, Place, Pocket, Speaker};
-use harrow_mesh::{Atlas, Port};
+use harrow_base::{Duration, Start};
+use harrow_charter::Urgency::{Errand, Payment, Text};
+use harrow_charter::{Address, HandsetId, Parcel, SiteId};
+use harrow_mesh::wire;
+use harrow_mesh::{Atlas, Event, Port, Role};
 
 use crate::valley::*;
 
 /// They live by the square, and call things out all day.
 const STALLS: Range<usize> = RELAYS..RELAYS + 20;
 const VILLAGERS: Range<usize> = STALLS.end..RELAYS + 120;
-const SHOPPERS: Range<usize> = VILLAGERS.start..VILLAGERS.start + 8;
+const SHOPPERS: Range<usize> = VILLAGERS.start..VILLAGERS.start + 24;
+/// These call things out too, so relays know that the square has visitors.
+const CALLERS: Range<usize> = SHOPPERS.start + 4..SHOPPERS.end;
 const SHOPPER: usize = SHOPPERS.start;
 const FRIEND: usize = SHOPPER + 1;
 const WALKER: usize = SHOPPERS.end;
@@ -26,7 +27,14 @@ const LETTER: &[u8] = &[7; 40];
 static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
     let mut survey = survey();
     for (number, site) in survey.sites.iter_mut().enumerate() {
-        site.village = if [6, 7, EAST.index()].contains(&number) { "east" } else { "town" }.into();
+        site.village = if [6, 7, EAST.index()].contains(&number) {
+            "east"
+        } else if number == WEST.index() {
+            "west"
+        } else {
+            "town"
+        }
+        .into();
     }
     (survey.sites[EAST.index()].x_km, survey.sites[MARKET.index()].x_km) = (9.0, 2.0);
     let homes: Vec<_> = STALLS.map(|_| MARKET).chain(VILLAGERS.map(|_| EAST)).collect();
@@ -41,7 +49,7 @@ fn market_day(seed: u64) -> Valley {
         cry(&mut valley, 3);
         valley.run(20);
     }
-    trade(&mut valley, 120);
+    trade(&mut valley, 900);
     valley
 }
 
@@ -53,10 +61,15 @@ fn cry(valley: &mut Valley, relay: usize) {
 }
 
 fn trade(valley: &mut Valley, seconds: u64) {
-    for (second, stall) in (0..seconds).zip(STALLS.cycle()) {
+    for (second, stall) in (0..seconds).zip(STALLS.chain(CALLERS).cycle()) {
         valley.send(stall, Address::Nearby, Payment, &valley.now.as_secs().to_le_bytes().repeat(4));
         if second % 20 == 0 {
             cry(valley, 7);
+            cry(valley, 0);
+        }
+        // The relays on the way talk among themselves, and so spend most of what they have.
+        for relay in (2..RELAYS).filter(|_| second % 30 == 0) {
+            valley.send(relay, address(relay ^ 1), Text, &valley.now.as_secs().to_le_bytes().repeat(9));
         }
         valley.run(1);
     }
@@ -88,6 +101,8 @@ fn two_shoppers_talk_in_their_corner_and_leave_the_common_channel_to_trade() {
 fn one_who_is_trading_stays_on_the_common_channel_and_is_reached_there() {
     let days = days(|valley| {
         valley.with(SHOPPER, |mesh, now| mesh.note_trade(now, true, false));
+        valley.send(SHOPPER, Address::Nearby, Payment, b"a sale");
+        valley.run(2);
         valley.send(FRIEND, address(SHOPPER), Text, LETTER);
         trade(valley, 90);
         valley.has(SHOPPER, LETTER) && letters(valley, SHOPPERS).iter().any(|frame| frame.tuning.channel == 0)
@@ -128,12 +143,116 @@ fn one_who_comes_in_trade_sends_no_word_and_its_texts_come_by_hand_or_wait_for_i
     assert!(days >= 6, "{days}");
 }
 
-/// How many letters the village's relay has handed out since then.
-fn hand_outs(valley: &Valley, since: Time) -> usize {
-    let frames = valley.frames.iter().filter(|(at, node, _)| *node == 7 && *at >= since);
-    let opened = frames.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
-    let pieces = opened.flat_map(|frame| frame.body.pieces);
-    pieces.filter(|(hop, piece)| *hop == Hop::All && piece.bytes == LETTER).count()
+fn walk(valley: &mut Valley, node: usize, spot: SiteId) {
+    valley.carry(node, spot);
+    trade(valley, 300);
+}
+
+fn write(valley: &mut Valley, writer: usize, reader: usize) {
+    valley.send(writer, address(reader), Text, LETTER);
+    trade(valley, 120);
+}
+
+/// A few shoppers stay behind.
+fn close(valley: &mut Valley, seconds: u64) {
+    CALLERS.for_each(|node| valley.switch_off(node));
+    valley.run(seconds);
+}
+
+fn came_by_hand(valley: &Valley, reader: usize) -> bool {
+    valley.has(reader, LETTER) && letters(valley, 0..RELAYS).is_empty()
+}
+
+#[test]
+fn a_neighbour_who_goes_to_market_brings_a_text_and_the_relays_are_spared() {
+    let days = days(|valley| {
+        write(valley, STAYER, SHOPPER);
+        walk(valley, WALKER, MARKET);
+        came_by_hand(valley, SHOPPER)
+    });
+    assert!(days >= 7, "{days}");
+}
+
+#[test]
+fn one_who_goes_home_brings_a_text_through_a_stop_of_most_of_an_hour_and_sends_no_word_from_there() {
+    let days = days(|valley| {
+        write(valley, SHOPPER, STAYER);
+        valley.frames.clear();
+        valley.carry(FRIEND, WEST);
+        trade(valley, 3300);
+        let frames = valley.frames.iter().filter(|(_, node, _)| *node == FRIEND);
+        let opened = frames.filter_map(|(at, _, frame)| wire::open(&valley.atlas, *at, &frame.bytes).ok());
+        assert!(opened.flat_map(|frame| frame.body.pieces).all(|(_, piece)| piece.as_of.is_none()));
+        walk(valley, FRIEND, EAST);
+        came_by_hand(valley, STAYER)
+    });
+    assert!(days >= 7, "{days}");
+}
+
+#[test]
+fn a_text_that_was_carried_is_no_older_than_it_says() {
+    let days = days(|valley| {
+        let written = valley.now;
+        write(valley, STAYER, SHOPPER);
+        trade(valley, 900);
+        walk(valley, WALKER, MARKET);
+        let mut ages = valley.events.iter().filter_map(|(at, _, event)| match event {
+            Event::Arrived { bytes, age, .. } if bytes == LETTER => Some((at.since(written), age.unwrap())),
+            _ => None,
+        });
+        assert!(ages.clone().all(|(truth, said)| truth <= said));
+        ages.any(|(truth, said)| said < truth + Duration::from_secs(400))
+    });
+    assert!(days >= 7, "{days}");
+}
+
+#[test]
+fn a_second_traveller_leaves_out_what_the_first_has_brought() {
+    let days = days(|valley| {
+        write(valley, STAYER, SHOPPER);
+        walk(valley, WALKER, MARKET);
+        walk(valley, STAYER + 1, MARKET);
+        came_by_hand(valley, SHOPPER) && letters(valley, STAYER + 1..STAYER + 2).is_empty()
+    });
+    assert!(days >= 7, "{days}");
+}
+
+#[test]
+fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
+    for (writer, reader, urgency) in
+        [(STAYER, SHOPPER, Text), (SHOPPER, STAYER, Text), (STAYER, SHOPPER, Errand)]
+    {
+        let days = days(|valley| {
+            valley.send(writer, address(reader), urgency, LETTER);
+            trade(valley, 120);
+            close(valley, 4500);
+            valley.has(reader, LETTER)
+        });
+        assert_eq!(days, 10);
+    }
+}
+
+#[test]
+fn a_handset_whose_owner_says_no_brings_nothing() {
+    let days = days(|valley| {
+        let id = HandsetId::at(WALKER - RELAYS);
+        valley.switch_off(WALKER);
+        valley.start(WALKER, Role::Handset { id, secret: secret(WALKER), forwards: false }, Start::Founding);
+        write(valley, STAYER, SHOPPER);
+        walk(valley, WALKER, MARKET);
+        came_by_hand(valley, SHOPPER)
+    });
+    assert_eq!(days, 0);
+}
+
+#[test]
+fn nothing_waits_for_a_traveller_once_the_market_is_over() {
+    let mut valley = market_day(0);
+    close(&mut valley, 2 * 3600);
+    let written = valley.now;
+    valley.send(STAYER, address(SHOPPER), Text, LETTER);
+    valley.run(600);
+    assert!(valley.arrivals(SHOPPER, LETTER)[0].0.since(written) < Duration::from_secs(120));
 }
 
 #[test]
@@ -145,38 +264,10 @@ fn word_of_the_mornings_journeys_that_comes_at_night_starts_no_market_day() {
         cry(&mut valley, 3);
         valley.run(20);
     }
-    valley.run(600);
+    assert_eq!(valley.with(3, |mesh, now| mesh.is_market_day(now)), Some(true));
     SHOPPERS.for_each(|node| valley.switch_off(node));
     valley.run(3 * 3600);
     [5, 6].into_iter().for_each(|relay| valley.switch_on(relay));
     valley.run(1800);
-
-    let night = valley.now;
-    valley.switch_off(STAYER);
-    valley.send(7, address(STAYER), Text, LETTER);
-    valley.run(600);
-    assert_eq!(hand_outs(&valley, night), 0);
-}
-
-#[test]
-fn a_hand_out_that_trade_left_no_airtime_for_is_not_made_after_the_close() {
-    let mut valley = Valley::of(TWO_VILLAGES.clone(), 1);
-    let clerk = End::Pocket(Pocket::Handset(HandsetId(0)), Place { spot: MARKET, sf: Sf7 });
-    let batch = Piece::new(Port::Ledger, Payment, clerk, End::Ward(WardId(0)), vec![0; 150]);
-    let body = Body { pieces: vec![(Hop::Relay { near: RelayId(5), far: None }, batch)], ..Body::default() };
-    let (speaker, dawn) = (Speaker::Relay { id: RelayId(6), scarcity: Default::default() }, valley.now);
-    // Relay 7 hears the market's batches for an hour and a half, and has more payments than it can send.
-    for tick in 0..110 * 6u16 {
-        if tick < 90 * 6 && tick % 60 == 0 {
-            valley.hear(7, &wire::seal(&valley.atlas, valley.now, speaker, &body).0, Sf7, 6.0);
-        }
-        valley.send(7, address(6), Payment, &tick.to_le_bytes().repeat(70));
-        if tick == 20 * 6 {
-            valley.send(7, address(STALLS.start), Text, LETTER);
-        }
-        valley.run(10);
-    }
-    valley.run(3600);
-    assert_eq!(hand_outs(&valley, dawn), 0);
-    assert!(valley.has(STALLS.start, LETTER));
+    assert_eq!(valley.with(7, |mesh, now| mesh.is_market_day(now)), Some(false));
 }

@@ -518,7 +518,11 @@ fn play(seed: u64, edits_rows: bool, ages: Ages) {
                 let sent = (0..world.written.len() as u64).filter(|_| dice.random()).map(RequestId).collect();
                 world.act(device, |post, _| post.move_texts(Folder::Deleted, &received, &sent));
             }
-            16 => world.devices[device].post.handle_load(Load { scarcity: dice.random(), is_jammed: false }),
+            16 => world.devices[device].post.handle_load(Load {
+                scarcity: dice.random(),
+                is_jammed: false,
+                is_market_day: false,
+            }),
             17 => world.devices[device].ahead += Duration::from_secs(1 << dice.random_range(0..24)),
             18 => world.add_backup(device, backup),
             19 => world.ruin_page(device),

@@ -1,0 +1,275 @@
+//! Store-carry-forward between a village and its market. A handset that comes to either sends a *query* that lists what it has
+//! brought, and delivers what no *report* then names. Reports also tell all who have a copy that a piece has been delivered.
+
+use alloc::vec::Vec;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{HandsetId, SiteId, Urgency};
+use rand::Rng;
+
+use super::Handset;
+use super::bag::Fate;
+use crate::Port;
+use crate::hop::{Held, Lodging};
+use crate::parameters::carrying::{
+    ANSWER_LIFE, ANSWER_SPREAD, RESPONDERS, SETTLING, TASK_LIFE, TRIED_MEMORY,
+};
+use crate::wire::{Digest, End, Piece, Pocket, Summary};
+
+/// Where a handset is, as far as its village's mail goes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Stop {
+    #[default]
+    Home,
+    Market,
+    Elsewhere,
+}
+
+#[derive(Default)]
+pub struct Journey {
+    pub stop: Stop,
+    /// When it came there.
+    pub since: Time,
+    query: Option<Query>,
+}
+
+#[derive(Clone, Copy)]
+struct Query {
+    due: Time,
+    /// How often it has been asked.
+    rounds: u8,
+    is_answered: bool,
+}
+
+impl Journey {
+    pub fn due(&self) -> Option<Time> {
+        self.query.map(|query| query.due)
+    }
+}
+
+impl Handset {
+    /// Where a summary for this handset's own village goes.
+    pub(super) fn village_end(&self) -> Option<End> {
+        self.end().home(&self.core.atlas).map(End::Around)
+    }
+
+    /// The handset has found that it is at another spot. One who lives in a market's town is at home in its square.
+    pub(super) fn note_stop(&mut self, now: Time) {
+        let (atlas, spot) = (self.core.atlas.clone(), self.locator.place().spot);
+        let stop = match self.village {
+            Some(village) if village == atlas.village(spot) => Stop::Home,
+            Some(_) if self.square().is_some() => Stop::Market,
+            _ => Stop::Elsewhere,
+        };
+        if stop == self.journey.stop {
+            return;
+        }
+        let query = (stop != Stop::Elsewhere && self.core.jams.is_market_on(self.journey.since))
+            .then_some(Query { due: now + SETTLING, rounds: 0, is_answered: false });
+        self.journey = Journey { stop, since: now, query };
+        self.core.custody.let_go(|held| {
+            held.piece.port == Port::Post && (held.is_for_earshot || held.piece.is_shared() && !held.own)
+        });
+        if query.is_some() {
+            // The market's air is dear, and what is not brought there is still delivered when its reader comes home.
+            let count = if stop == Stop::Market { Summary::digests_max(&atlas) } else { usize::MAX };
+            let village = self.village;
+            let of_use = |piece: &Piece| {
+                piece.is_text() && (stop == Stop::Market || piece.to.village(&atlas) == village)
+            };
+            let news = self.bag.arrive(now, count, of_use);
+            self.report(now, SETTLING, self.village_end().filter(|_| !news.is_empty()), &[], &news);
+        }
+    }
+
+    pub(super) fn tend_query(&mut self, now: Time) {
+        let Some(mut query) = self.journey.query.take_if(|query| query.due <= now) else { return };
+        if self.is_trading && self.was_in_crowd(now) && !query.is_answered {
+            // It would not hear the answers.
+            self.journey.query = Some(Query { due: now + ANSWER_LIFE, rounds: 0, ..query });
+            return;
+        }
+        if query.is_answered || usize::from(query.rounds) == RESPONDERS.len() {
+            for copy in self.bag.take_new() {
+                self.forward(now, Duration::ZERO, copy);
+            }
+            if !self.bag.has_unlisted() {
+                return;
+            }
+            query.rounds = 0;
+        }
+        let carried = self.bag.list(Summary::digests_max(&self.core.atlas));
+        let is_answered = carried.is_empty();
+        self.journey.query = Some(Query { due: now + TASK_LIFE, rounds: query.rounds + 1, is_answered });
+        if let Some(to) = self.village_end() {
+            self.say_summary(now, now..now + TASK_LIFE, to, &Summary::Query { round: query.rounds, carried });
+        }
+    }
+
+    /// A summary of this handset's is going on the air.
+    pub(super) fn note_summary_sent(&mut self, now: Time, bytes: &[u8]) {
+        let wait = if self.was_in_crowd(now) { ANSWER_LIFE } else { 4 * ANSWER_SPREAD };
+        if let (Some(query), Ok(Summary::Query { .. })) = (&mut self.journey.query, Summary::parse(bytes)) {
+            query.due = now + wait;
+        }
+    }
+
+    fn say_summary(&mut self, now: Time, span: core::ops::Range<Time>, to: End, summary: &Summary) {
+        let piece = Piece::new(Port::Post, Urgency::Text, self.end(), to, summary.emit());
+        let mut held = Held { is_for_earshot: true, stale: span.end, ..Held::new(now, piece) };
+        held.put_off(span.start);
+        self.core.hold(now, held);
+    }
+
+    /// Sends a report after `wait`, as part of one that is waiting if there is room.
+    pub(super) fn report(
+        &mut self,
+        now: Time,
+        wait: Duration,
+        to: Option<End>,
+        tried: &[Digest],
+        done: &[Digest],
+    ) {
+        let (Some(to), most) = (to, Summary::digests_max(&self.core.atlas)) else { return };
+        let (mut all_tried, mut all_done) = (tried.to_vec(), done[..done.len().min(most)].to_vec());
+        for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.to == to) {
+            if let Some(Summary::Report { tried, done }) = held.summary()
+                && tried.len() + done.len() + all_tried.len() + all_done.len() <= most
+            {
+                all_tried.retain(|digest| !tried.contains(digest));
+                all_done.retain(|digest| !done.contains(digest));
+                let (tried, done) = ([tried, all_tried].concat(), [done, all_done].concat());
+                held.piece.bytes = Summary::Report { tried, done }.emit();
+                held.stale = held.stale.max(now + wait + ANSWER_LIFE);
+                return;
+            }
+        }
+        let report = Summary::Report { tried: all_tried, done: all_done };
+        self.say_summary(now, now + wait..now + wait + ANSWER_LIFE, to, &report);
+    }
+
+    /// Whether this handset is among the few who answer a question that has been asked so often before.
+    fn is_responder(&mut self, round: u8) -> bool {
+        let responders = RESPONDERS[usize::from(round).min(RESPONDERS.len() - 1)];
+        self.echoes.may_give() && self.core.dice.random::<f32>() * (self.villagers as f32) < responders
+    }
+
+    /// Says what it knows of these pieces, if it is among those who answer.
+    pub(super) fn answer(&mut self, now: Time, round: u8, digests: &[Digest]) {
+        if !digests.is_empty() && self.is_responder(round) {
+            let known = digests.iter().filter(|&&digest| self.bag.fate(now, digest).is_some());
+            let (done, tried): (Vec<_>, Vec<_>) =
+                known.partition(|&&it| self.bag.fate(now, it) == Some(Fate::Done));
+            let wait = self.core.jitter(ANSWER_SPREAD);
+            self.report(now, wait, self.village_end(), &tried, &done);
+        }
+    }
+
+    /// A handset at this spot has said a summary.
+    pub(super) fn hear_summary(&mut self, now: Time, spot: SiteId, piece: &Piece) {
+        let is_ours =
+            matches!(piece.to, End::Around(it) if Some(self.core.atlas.village(it.spot)) == self.village);
+        match (Summary::parse(&piece.bytes), piece.from.pocket()) {
+            (Ok(Summary::Query { round, carried }), Some(Pocket::Handset(newcomer))) if is_ours => {
+                self.answer(
+                    now,
+                    round,
+                    &carried[..carried.len().min(Summary::digests_max(&self.core.atlas))],
+                );
+                self.welcome(now, newcomer);
+            }
+            (Ok(Summary::Report { tried, done }), _) => {
+                self.let_go_of(now, &tried, &done);
+                if is_ours {
+                    self.hear_report(now, spot, &tried, &done);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// One for whom mail waits here has been heard at first hand.
+    pub(super) fn retry_mail_for(&mut self, reader: Pocket, due: Time) {
+        let waits = |held: &&mut Held| {
+            held.piece.is_mail() && held.piece.to.pocket() == Some(reader) && held.due > due
+        };
+        for held in self.core.custody.waiting.iter_mut().filter(waits) {
+            held.pocket_misses = 0;
+            held.put_off(due);
+        }
+    }
+
+    /// Tries again what waits for one who has just come.
+    fn welcome(&mut self, now: Time, id: HandsetId) {
+        let (newcomer, home) = (Pocket::Handset(id), self.core.atlas.home(id));
+        let due = now + SETTLING + self.core.jitter(SETTLING);
+        self.retry_mail_for(newcomer, due);
+        let is_in_crowd = self.was_in_crowd(now);
+        if !is_in_crowd || self.is_responder(1) {
+            for copy in self.bag.copies_for(newcomer) {
+                let wait = if is_in_crowd {
+                    Some(self.core.jitter(ANSWER_LIFE))
+                } else {
+                    self.turn_to_help(home, id.0, false)
+                };
+                // The newcomer's news comes first, and may name this very piece.
+                if let Some(wait) = wait {
+                    self.forward(now, SETTLING / 4 + wait, Held { lodging: Lodging::Elsewhere, ..copy });
+                }
+            }
+        }
+    }
+
+    fn let_go_of(&mut self, now: Time, tried: &[Digest], done: &[Digest]) {
+        tried.iter().for_each(|&digest| self.core.custody.lodge(digest));
+        let is_handed_over = |held: &&Held| {
+            !held.own
+                && held.piece.is_shared()
+                && !self.is_neighbour(held.piece.to)
+                && [tried, done].iter().any(|it| it.contains(&held.digest()))
+        };
+        let handed_over = Vec::from_iter(self.core.custody.all().filter(is_handed_over).map(Held::digest));
+        for &digest in &handed_over {
+            self.bag.note(digest, Fate::Done);
+            self.report(now, Duration::ZERO, self.village_end(), &[], &[digest]);
+        }
+        self.core.custody.let_go(|held| held.piece.is_mail() && done.contains(&held.digest()));
+    }
+
+    fn hear_report(&mut self, now: Time, spot: SiteId, tried: &[Digest], done: &[Digest]) {
+        if let Some(query) =
+            self.journey.query.as_mut().filter(|it| it.rounds > 0 && it.due <= now + ANSWER_LIFE)
+        {
+            query.is_answered |=
+                tried.iter().chain(done).any(|&it| self.bag.is_listed(it)) || tried.len() + done.len() == 0;
+        }
+        self.core.custody.waiting.retain_mut(|held| {
+            let (Some(Summary::Report { tried: mut ours, done: mut our_done }), End::Around(_)) =
+                (held.summary(), held.piece.to)
+            else {
+                return held.own
+                    || held.sendings > 0
+                    || !(held.piece.is_shared() && tried.contains(&held.digest()));
+            };
+            ours.retain(|digest| !tried.contains(digest) && !done.contains(digest));
+            our_done.retain(|digest| !done.contains(digest));
+            let is_news = ours.len() + our_done.len() > 0;
+            held.piece.bytes = Summary::Report { tried: ours, done: our_done }.emit();
+            is_news
+        });
+        for &digest in tried {
+            let fate = self.bag.fate(now, digest).unwrap_or(Fate::Tried(now - TRIED_MEMORY / 2));
+            self.bag.note(digest, fate);
+        }
+        let is_from_afar = done.len() == 1 && spot != self.locator.place().spot && !self.was_in_crowd(now);
+        for &digest in done {
+            // Its sender may have missed a report from another spot, so one of its neighbours repeats it.
+            if let Some(piece) = self.bag.note(digest, Fate::Done).filter(|_| is_from_afar)
+                && piece.from.home(&self.core.atlas) == Some(self.locator.place())
+                && let Some(wait) = self.turn_to_help(self.locator.place(), piece.gist() as u32, true)
+            {
+                self.report(now, wait, self.village_end(), &[], &[digest]);
+            }
+        }
+    }
+}
