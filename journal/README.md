@@ -46,6 +46,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [link-state.md](link-state.md) | Relays measure every link, and flood signed corrections for 8 km | Yes |
 | [porters.md](porters.md) | Handsets that take custody of a piece and forward it | No. They were built and taken out |
 | [echo.md](echo.md) | Handsets repeat a relay's frame, and nobody acks them | Yes |
+| [lookouts.md](lookouts.md) | A market's idle handsets listen for answers, and its relays advise on the first hop out | Yes |
 | [finding-a-handset.md](finding-a-handset.md) | A handset tells its home when it moves, and nobody searches | Yes, except while a large market trades |
 | [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | The time slots do. The rest gave way to the next row |
 | [carrying.md](carrying.md) | Texts wait at their source, and any neighbour who overhears one carries it through stops | Yes. The aim for texts is not met |

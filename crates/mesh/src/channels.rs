@@ -7,8 +7,6 @@ use harrow_base::Dice;
 use harrow_charter::{Charter, WardId};
 use rand::Rng;
 
-use crate::wire::Pocket;
-
 /// Where handsets listen when they are not in a room or waiting for an ack.
 pub const COMMON: u8 = 0;
 
@@ -85,14 +83,8 @@ impl Channels {
     }
 
     /// Where a handset in a market waits for a ward's answer. On the common channel half of them were lost.
-    pub fn answer(&self, pocket: Pocket) -> u8 {
-        nth(
-            &self.trunks,
-            match pocket {
-                Pocket::Handset(id) => id.0 as u16,
-                Pocket::Guest(number) => number,
-            },
-        )
+    pub fn answer(&self) -> u8 {
+        self.trunks.start
     }
 
     /// Where a handset waits for a relay's prompt ack of the frame with this tag. The ack can then ride on the

@@ -19,6 +19,10 @@ pub struct Hearer {
 }
 
 impl Hearer {
+    pub fn best_link(&self) -> Option<&Link> {
+        self.links.iter().flatten().max_by(|one, other| one.snr_db.total_cmp(&other.snr_db))
+    }
+
     /// That it gets at least one of so many frames, each of which crosses a link with `chance`.
     pub fn chance(&self, frames: u8, chance: impl Fn(&Link) -> f32) -> f32 {
         let any = |link| 1.0 - core::iter::repeat_n(1.0 - chance(link), frames.into()).product::<f32>();

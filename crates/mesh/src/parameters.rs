@@ -132,3 +132,47 @@ pub mod backpressure {
     /// One who has been in another village for less than this is taken to be passing through.
     pub const PASSAGE: Duration = Duration::from_secs(3600);
 }
+
+/// `handset/lookout.rs` and `route/landing.rs`
+pub mod lookouts {
+    use harrow_base::Duration;
+
+    /// An idle handset in a market listens on the answer channel for this long,
+    pub const WATCH: Duration = Duration::from_secs(5);
+    /// and then on the common channel for about this long. So a tenth of the crowd is on watch.
+    pub const REST: Duration = Duration::from_secs(45);
+    /// How many a relay counts on at each of a market's spots. Its record of their echoes corrects that.
+    pub const PER_SPOT: u8 = 14;
+    /// Those that heard an answer contend for it in so many slots, of which the later are geometrically likelier (Sift).
+    pub const SLOTS: u32 = 24;
+    /// The most contenders that the slots are drawn for. Up to this many, one wins alone seven times in eight.
+    pub const CONTENDERS_MAX: f32 = 200.0;
+    /// A contender senses at least this often, which is less than the shortest answer takes.
+    pub const SENSE_INTERVAL: Duration = Duration::from_millis(50);
+    /// After its first copy, the winner waits each of these for an ack and then sends another: on the answer channel,
+    /// or if the flag is set on the common channel, where an aggregator listens once it has stopped waiting.
+    pub const REPEATS: [(Duration, bool); 5] = [
+        (Duration::from_millis(300), false),
+        (Duration::from_millis(500), true),
+        (Duration::from_millis(1500), false),
+        (Duration::from_millis(2500), false),
+        (Duration::from_millis(500), true),
+    ];
+    /// The sender is sent copies that are strong enough for it to hear one with this chance.
+    pub const CONFIRMED_CHANCE: f32 = 0.96;
+}
+
+/// `relay/exits.rs` and `handset/exits.rs`
+pub mod exits {
+    use harrow_base::Duration;
+
+    /// A ward's exit rides on a frame this often at most. It takes five bytes.
+    pub const INTERVAL_MIN: Duration = Duration::from_secs(45);
+    /// If none has for this long while the ward trades, it gets a beacon.
+    pub const INTERVAL_MAX: Duration = Duration::from_secs(150);
+    /// Two full frames at SF10, and what a handset needs afterwards to announce its certificate. One that has less sends
+    /// its batch to a relay in the square, which acks it.
+    pub const OWN_COPIES_HEADROOM: Duration = Duration::from_secs(6);
+    /// After this long a handset chooses for itself again, by the survey.
+    pub const LIFE: Duration = Duration::from_secs(600);
+}

@@ -133,9 +133,7 @@ impl Echoes {
         let can_afford = self.can_afford(core, now, airtime, is_payment);
         // A frame that it is still waiting a slot for has most likely been taken by now.
         let is_free = self.task.as_ref().is_none_or(|task| matches!(task.stage, Stage::Waiting(_)));
-        let is_sound =
-            echo.copies > 0 && bytes.len() + Echo::MARK_BYTES <= core.atlas.charter().band.max_frame_bytes;
-        if !(can_afford && is_free && is_sound) {
+        if !(can_afford && is_free && echo.is_sound(&core.atlas, bytes.len())) {
             return None;
         }
         let stage =
@@ -174,7 +172,15 @@ impl Echoes {
         }
     }
 
-    fn can_afford(&self, core: &Core, now: Time, airtime: Duration, is_payment: bool) -> bool {
+    /// A lookout's copies for the relay whose frame it has taken.
+    pub fn confirm(&mut self, core: &mut Core, bytes: Vec<u8>, echo: Echo) {
+        let channels = core.atlas.channels.uplinks();
+        let lane = core.dice.random_range(0..channels.len());
+        self.task =
+            Some(Task { rests: OWN_RESTS_MAX, ..Task::new(bytes, Purpose::HopAcks, echo, channels, lane) });
+    }
+
+    pub fn can_afford(&self, core: &Core, now: Time, airtime: Duration, is_payment: bool) -> bool {
         let kept = if is_payment { Duration::ZERO } else { GIFT_FOR_PAYMENTS };
         airtime + kept <= self.gift(now)
             && airtime + OWN_RESERVE <= core.shares.allowance(now, false).headroom
@@ -217,21 +223,11 @@ impl Echoes {
     fn send_copy(&mut self, core: &mut Core, now: Time) -> Option<Command> {
         let task = self.task.take()?;
         let (tuning, copies_left) = (task.tuning(), task.copies_left - 1);
-        let bytes = [&task.bytes[..], &[copies_left]].concat();
-        let airtime = core.atlas.charter().band.time_on_air(tuning.sf, bytes.len());
         let kept = if task.is_own { CALLS_RESERVE } else { Duration::ZERO };
-        if core.shares.allowance(now, false).headroom < airtime + kept {
+        if core.shares.allowance(now, false).headroom < tuning.sf.time_on_air(task.bytes.len()) + kept {
             return None;
         }
-        core.shares.spend(now, airtime, Duration::ZERO);
-        core.await_answer();
-        let copy = Portion {
-            purpose: task.purpose,
-            bytes: 1,
-            is_repeat: task.purpose != Purpose::Routing,
-            packet: None,
-        };
-        let frame = Frame { tuning, bytes, purposes: [copy].into() };
+        let command = send_copy(core, now, tuning, &task.bytes, copies_left, task.purpose)?;
         // Two who shared a slot must not go on colliding.
         let lane = if task.is_own { task.lane } else { core.dice.random_range(0..task.channels.len()) };
         self.task = (copies_left > task.copies_spared).then_some(Task {
@@ -241,7 +237,7 @@ impl Echoes {
             busy_lanes: 0,
             ..task
         });
-        Some(Command::Send(frame))
+        Some(command)
     }
 
     /// The limit is on all that a handset sends, so its own frames come out of what it has to give.
@@ -256,11 +252,33 @@ impl Echoes {
     }
 }
 
+/// Sends a frame again with its mark, if the duty cycle allows.
+pub fn send_copy(
+    core: &mut Core,
+    now: Time,
+    tuning: Tuning,
+    bytes: &[u8],
+    copies_left: u8,
+    purpose: Purpose,
+) -> Option<Command> {
+    let bytes = [bytes, &[copies_left]].concat();
+    let airtime = core.atlas.charter().band.time_on_air(tuning.sf, bytes.len());
+    (airtime <= core.shares.allowance(now, false).headroom).then_some(())?;
+    core.shares.spend(now, airtime, Duration::ZERO);
+    core.await_answer();
+    let copy = Portion { purpose, bytes: 1, is_repeat: purpose != Purpose::Routing, packet: None };
+    Some(Command::Send(Frame { tuning, bytes, purposes: [copy].into() }))
+}
+
+/// How long after one handset has found a channel clear another can sense its frame, which is from the third symbol.
+pub fn slot_time(_atlas: &Atlas, sf: SpreadingFactor) -> Duration {
+    TURNAROUND + sf.symbol_time() * 7 / 2
+}
+
 /// Residents take the slots in an order that turns with the frame's tag. Only so many slots fit while the
 /// first copy is on the air, and one who would come later stays out.
 fn wait_for_slot(atlas: &Atlas, id: HandsetId, frame: &Opened, echo: Echo, bytes: usize) -> Option<Duration> {
-    // A radio senses a frame from its third symbol.
-    let slot = TURNAROUND + echo.sf.symbol_time() * 7 / 2;
+    let slot = slot_time(atlas, echo.sf);
     let slots = (echo.sf.time_on_air(bytes).div_duration_f32(slot) as u32).max(1);
     let residents = atlas.crowds.residents(echo.spot).max(1);
     let hears = Crowds::one_hears(atlas.chance(frame.speaker.site(), echo.spot, SpreadingFactor::Sf7));

@@ -63,6 +63,17 @@ impl Handset {
         let Some(frame) = self.core.open(now, self.locator.place().spot, heard, preopened) else {
             return matches!(header.speaker, Speaker::Relay { .. });
         };
+        self.lookout.overhear(&frame);
+        frame.body.exit.into_iter().for_each(|exit| self.exits.hear(now, exit));
+        if frame.is_for_lookouts(&self.core.atlas) {
+            // Its speaker may be far off, and says nothing of where this handset is.
+            let is_news = frame.copies_left.is_none() && self.contend(now, heard, &frame).is_some();
+            let is_news = self.take_pieces(now, heard, frame) | is_news;
+            if is_news {
+                self.core.wake_at(now);
+            }
+            return is_news || !self.core.events.is_empty();
+        }
         if frame.speaker.who() == Who::Pocket(self.pocket()) || frame.copies_left.is_some() {
             return false;
         }
@@ -172,7 +183,7 @@ impl Handset {
     /// Whether an ack or an answer is now owed.
     fn take_pieces(&mut self, now: Time, heard: Heard, frame: Opened) -> bool {
         let is_relay = matches!(frame.speaker, Speaker::Relay { .. });
-        let speaker = frame.speaker.who();
+        let (speaker, is_for_lookouts) = (frame.speaker.who(), frame.is_for_lookouts(&self.core.atlas));
         let (mut turn, mut own_turn, mut has_answer) = (0, None, false);
         for (hop, piece) in frame.body.pieces {
             match (hop, piece.to) {
@@ -245,7 +256,13 @@ impl Handset {
         let due = now + patience::RETUNE + patience::pocket_ack_turn(heard.tuning.sf) * turn;
         let mut owed =
             Owed { receipt, due, tuning: Tuning { channel, sf: heard.tuning.sf }, hint: Hint::NONE };
-        if let Who::Pocket(speaker) = speaker {
+        if is_for_lookouts && frame.copies_left.is_none() {
+            // The lookouts are about to contend on this channel. It is their copy that is acked.
+            return true;
+        } else if is_for_lookouts {
+            (owed.hint, owed.tuning) =
+                (Hint::ALL, Tuning { channel: self.core.atlas.channels.answer(), ..heard.tuning });
+        } else if let Who::Pocket(speaker) = speaker {
             owed.hint = Hint::of(speaker);
             if heard.tuning.channel != COMMON {
                 owed.tuning = heard.tuning;

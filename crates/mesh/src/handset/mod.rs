@@ -7,8 +7,10 @@ mod bag;
 mod carrying;
 mod corner;
 mod echo;
+mod exits;
 mod hear;
 mod locator;
+mod lookout;
 mod narrow;
 mod presence;
 mod sharing;
@@ -57,6 +59,8 @@ pub struct Handset {
     locator: Locator,
     echoes: Echoes,
     sounding_at: Option<Time>,
+    lookout: lookout::Lookout,
+    exits: exits::Exits,
     bag: Bag,
     journey: Journey,
     presence: Presence,
@@ -125,6 +129,8 @@ impl Handset {
             locator,
             echoes,
             sounding_at: None,
+            lookout: Default::default(),
+            exits: Default::default(),
             bag: Bag::default(),
             journey: Journey::default(),
             presence: Presence::default(),
@@ -163,6 +169,7 @@ impl Handset {
         let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
         for mut held in self.core.cut(now, port, self.end(), to, &parcel) {
             self.prepare_for_room(now, &mut held);
+            self.exits.note_sending(&held);
             self.core.hold(now, Held { due, is_for_earshot, ..held });
         }
     }
@@ -219,7 +226,8 @@ impl Handset {
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: Answer) {
-        if !self.echoes.handle_answer(&mut self.core, now, answer) {
+        if !self.echoes.handle_answer(&mut self.core, now, answer) && !self.lookout.handle_answer(now, answer)
+        {
             self.access.handle_answer(&mut self.core, now, answer);
         }
     }

@@ -38,6 +38,7 @@ impl Handset {
         let command = self
             .send_ack(now)
             .or_else(|| self.echoes.poll_radio(&mut self.core, now))
+            .or_else(|| self.poll_lookout(now))
             .or_else(|| self.speak(now));
         if let Some(Command::Send(frame)) = &command {
             self.echoes.spend(now, frame);
@@ -73,10 +74,13 @@ impl Handset {
                 Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
             }
             _ if now < self.answer_due => {
-                Tuning { channel: self.core.atlas.channels.answer(self.pocket()), sf: SpreadingFactor::Sf7 }
+                Tuning { channel: self.core.atlas.channels.answer(), sf: SpreadingFactor::Sf7 }
             }
             _ => match self.attended_corner(now) {
                 Some(corner) if corner.is_open(now) => corner.tuning,
+                _ if self.is_on_watch(now) => {
+                    Tuning { channel: self.core.atlas.channels.answer(), sf: SpreadingFactor::Sf7 }
+                }
                 _ => Tuning { channel: COMMON, sf: self.locator.listening_sf(now) },
             },
         }

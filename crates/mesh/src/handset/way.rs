@@ -10,7 +10,7 @@ use super::{Handset, narrow};
 use crate::hop::{Flight, Held, Lodging, patience};
 use crate::parameters::carrying::ANSWER_LIFE;
 use crate::parameters::forwarding::{self, DIRECT_CHANCE_MIN, SURE_CHANCE};
-use crate::route::{Din, Route, Sender};
+use crate::route::{Din, HANDSET_PRICE, Route, Sender};
 use crate::wire::{End, Hop, Place, Sharing, Who};
 
 /// People come and go at a market, so older word of a contact's place is not relied on.
@@ -22,10 +22,7 @@ const CROWD_SPREAD: Duration = Duration::from_millis(1500);
 /// A crowd is still there when it has been quiet for a while.
 const CROWD_MEMORY: Duration = Duration::from_secs(120);
 
-/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
-/// fills a channel and drains a battery.
-const HANDSET_PRICE: f32 = 0.06;
-/// On a single channel, its long frames also spoil those of the relays.
+/// In place of [`HANDSET_PRICE`] on a single channel, where a handset's long frames also spoil those of the relays.
 const SINGLE_PRICE: f32 = 0.3;
 /// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer. The one after
 /// waits four times as long, by when a payment is over.
@@ -50,7 +47,8 @@ impl Handset {
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: Some(place.sf),
             din: Din::in_market(self.access.load(now)),
-            names_takers: self.was_in_crowd(now),
+            names_takers: self.can_repeat_itself(now),
+            is_market_on: false,
         }
     }
 
@@ -139,6 +137,9 @@ impl Handset {
             }
             _ if held.is_for_earshot => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             _ => {}
+        }
+        if let Some(route) = self.advised_route(now, held) {
+            return Some(route);
         }
         // A handset that has just started takes half a minute to earn each try.
         let is_dry =

@@ -35,7 +35,9 @@ impl Core {
     ) -> Option<Opened> {
         let frame = self.open_by_date(now, site, heard, preopened)?;
         // A handset learns nothing from the strength of its neighbours in a market, and hears too many to remember.
-        let is_chatter = site == frame.speaker.site() && self.atlas.markets.contains(&site);
+        let is_lookouts =
+            frame.copies_left.is_some() && heard.tuning.sf == harrow_base::radio::SpreadingFactor::Sf7;
+        let is_chatter = (site == frame.speaker.site() || is_lookouts) && self.atlas.markets.contains(&site);
         (is_chatter || self.frames_heard.insert(now, name_of(&frame), patience::REPLAY_MEMORY))
             .then_some(())?;
         if let (Speaker::Relay { id, .. }, None) = (frame.speaker, frame.copies_left) {

@@ -177,7 +177,10 @@ impl Draft {
             let urgency = held.piece.urgency;
             let (wait, is_prompt) = if !matches!(taker, Who::Relay(_)) {
                 pocket_turns += 1;
-                (patience::pocket_ack_turn(route.ack_sf) * pocket_turns + patience::SLACK, true)
+                (
+                    patience::pocket_ack_turn(route.ack_sf) * pocket_turns + patience::SLACK,
+                    route.echo.is_none(),
+                )
             } else {
                 (
                     patience::ack_wait(urgency, route.ack_sf, far.is_some(), scarcity(taker)),

@@ -26,7 +26,10 @@ impl Relay {
             let odds = self.sender(now).odds();
             let sent =
                 odds.atlas.link(self.id, echo.spot).map_or(0.0, |link| odds.crowd(self.id.into(), link));
-            let heard = sent * odds.copies(echo, self.id);
+            let heard = match odds.atlas.markets.contains(&echo.spot) {
+                true => self.sender(now).landing_chance(echo.spot, self.id).unwrap_or(0.0),
+                false => sent * odds.copies(echo, self.id),
+            };
             self.core.neighbours.expect_echo(now, echo.spot, heard);
         }
     }
@@ -68,7 +71,10 @@ impl Relay {
     pub(super) fn hear_own_echo(&mut self, now: Time, last_end: Time, frame: &Opened) -> bool {
         let (Some(echo), Some(_)) = (frame.body.echo, frame.copies_left) else { return false };
         self.core.neighbours.heard_echo(now, echo.spot);
-        let was_in_it = |held: &Held| held.has_takers() && held.last.is_some_and(|it| it.0 == frame.receipt);
+        let was_in_it = |held: &Held| {
+            (held.has_takers() || frame.is_for_lookouts(&self.core.atlas))
+                && held.last.is_some_and(|it| it.0 == frame.receipt)
+        };
         if echo.is_ack {
             self.core.custody.let_go_payments(was_in_it);
         }

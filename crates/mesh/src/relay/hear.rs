@@ -74,6 +74,7 @@ impl Relay {
         if self.core.atlas.is_in_square(frame.speaker.site()) {
             self.ears.hear(now, last_end, heard, &frame);
         }
+        self.hear_exits(now, heard, &frame);
         self.note_speaker(now, heard, &frame);
         self.note_acks(now, heard, &frame);
         self.overhear_last_hops(now, &frame);

@@ -7,6 +7,7 @@ mod beacons;
 mod claims;
 mod cry;
 mod ears;
+mod exits;
 mod expect;
 mod express;
 mod fairness;
@@ -37,6 +38,7 @@ use self::arrivals::Arrivals;
 use self::beacons::Beacons;
 use self::claims::Claims;
 use self::ears::Ears;
+use self::exits::Exits;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::link_state::LinkState;
@@ -88,6 +90,7 @@ pub struct Relay {
     express: Express,
     claims: Claims,
     ears: Ears,
+    exits: Exits,
     beacons: Beacons,
     time_answers: TimeAnswers,
     inquiry: Inquiry,
@@ -120,6 +123,7 @@ impl Relay {
             express: Express::default(),
             claims: Claims::default(),
             ears: Ears::default(),
+            exits: Exits::default(),
             beacons: Beacons::new(&mut core, id, start, now),
             time_answers: TimeAnswers::default(),
             inquiry: Inquiry::default(),
@@ -196,6 +200,7 @@ impl Relay {
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: None,
             names_takers: true,
+            is_market_on: self.core.shares.is_market_on(now),
             din: self.din.read(now),
         }
     }

@@ -296,7 +296,8 @@ impl Relay {
             self.core.custody.waiting.splice(index..=index, halves);
             return self.route(now, index);
         }
-        let is_to_square = route.is_some_and(|route| route.hop == Hop::Pocket && route.channel.is_some());
+        let is_to_square =
+            route.is_some_and(|it| it.hop == Hop::Pocket && it.channel.is_some() && it.echo.is_none());
         let ear = held.piece.to.pocket().filter(|_| is_to_square && held.pocket_misses < 2);
         if let Some(until) = ear.and_then(|it| self.ears.deaf_until(it)).filter(|&until| until > now) {
             held.put_off(until);
@@ -341,6 +342,7 @@ impl Relay {
 
     fn send_draft(&mut self, now: Time, mut draft: Draft) -> Command {
         self.tell_of_outage(now, &mut draft);
+        self.tell_of_exit(now, &mut draft);
         self.core.add_head(now, &mut draft);
         for _ in 0..STAMPS_MAX {
             self.posers.vouch(&self.core, now, &mut draft);

@@ -83,8 +83,8 @@ impl Relay {
 
     fn channel_needed(&self, route: Route) -> Option<u8> {
         match route.hop {
-            _ if route.echo.is_some() => Some(COMMON),
             Hop::Pocket => Some(route.channel.unwrap_or(COMMON)),
+            _ if route.echo.is_some() => Some(COMMON),
             Hop::All | Hop::Relay { .. } => route.channel,
             Hop::Any(_) => None,
         }
@@ -95,7 +95,7 @@ impl Relay {
         let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
         route.sf == tuning.sf
             && match route.hop {
-                _ if route.echo.is_some() => tuning.channel == COMMON,
+                _ if route.echo.is_some() => self.channel_needed(route) == Some(tuning.channel),
                 Hop::All if route.channel.is_some() => route.channel == Some(tuning.channel),
                 Hop::Pocket => self.channel_needed(route) == Some(tuning.channel),
                 _ if atlas.channels.is_single() => true,

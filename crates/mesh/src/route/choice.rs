@@ -30,6 +30,9 @@ pub const KEEPER_SILENCE_MAX: Duration = Duration::from_secs(1500);
 const WAY_ROUND_GAIN: f32 = 1.4;
 
 const UNREACHED_PRICE: f32 = 100.0;
+/// What a handset's airtime is worth beside that of the relays around it. It is not free, since it
+/// fills a channel and drains a battery.
+pub const HANDSET_PRICE: f32 = 0.06;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Route {
@@ -67,6 +70,8 @@ pub struct Sender<'a> {
     /// Whether it may name several takers. A handset then waits for no ack, so it must be sure where it is.
     pub names_takers: bool,
     pub din: Din,
+    /// Whether a market has the crowd to keep lookouts.
+    pub is_market_on: bool,
 }
 
 /// A relay in earshot that is downhill.
@@ -106,7 +111,7 @@ impl Sender<'_> {
         if piece.urgency != Urgency::Payment {
             self.neighbours.add_backlogs(self.now, &mut prices);
         }
-        let slope = self.slope(piece.to, &piece.avoid, &prices);
+        let slope = self.slope(piece, &piece.avoid, &prices);
         let downhill = self.cheapest(piece, &slope, &prices, pocket_misses);
         if downhill.is_some() && piece.urgency != Urgency::Payment {
             return downhill;
@@ -127,7 +132,7 @@ impl Sender<'_> {
         } else if avoid.len() > AVOID_MAX {
             return downhill.or_else(|| self.route_far_round(piece, &dead, &prices, pocket_misses));
         }
-        let round = self.cheapest(piece, &self.slope(piece.to, &avoid, &prices), &prices, pocket_misses);
+        let round = self.cheapest(piece, &self.slope(piece, &avoid, &prices), &prices, pocket_misses);
         let is_better = |round: &Route| downhill.is_none_or(|it| round.cost_ms * WAY_ROUND_GAIN < it.cost_ms);
         round.filter(is_better).inspect(|_| piece.avoid = avoid).or(downhill)
     }
@@ -145,7 +150,7 @@ impl Sender<'_> {
         let this = self.atlas.relay_at(self.site)?;
         dead.iter().all(|&relay| self.neighbours.is_long_down(relay)).then_some(())?;
         let avoid = [&piece.avoid[..], dead].concat();
-        let route = self.cheapest(piece, &self.slope(piece.to, &avoid, prices), prices, pocket_misses)?;
+        let route = self.cheapest(piece, &self.slope(piece, &avoid, prices), prices, pocket_misses)?;
         let dead_end = [&piece.avoid[..], &[this]].concat();
         let within = |room| [&avoid, &dead_end].into_iter().find(|it| it.len() <= room).cloned();
         piece.avoid = within(piece.avoid_room(self.atlas))
@@ -155,9 +160,14 @@ impl Sender<'_> {
 
     /// A first hop to some other relay than this one.
     pub fn route_shunning(&self, piece: &Piece, shunned: RelayId) -> Option<Route> {
+        self.route_with_price(piece, shunned, f32::INFINITY)
+    }
+
+    /// A first hop, if one relay's airtime had this price.
+    pub fn route_with_price(&self, piece: &Piece, relay: RelayId, price: f32) -> Option<Route> {
         let mut prices = self.prices();
-        prices[shunned.index()] = f32::INFINITY;
-        self.cheapest(piece, &self.slope(piece.to, &piece.avoid, &prices), &prices, 0)
+        prices[relay.index()] = price;
+        self.cheapest(piece, &self.slope(piece, &piece.avoid, &prices), &prices, 0)
     }
 
     /// The pieces of one parcel must all go to the same witness, so whoever cuts it picks one, and none that it is to go round.
@@ -174,7 +184,7 @@ impl Sender<'_> {
 
     /// Whether this relay is further from the piece's end than another.
     pub fn is_above(&self, other: RelayId, piece: &Piece) -> bool {
-        let slope = self.slope(piece.to, &piece.avoid, &self.prices());
+        let slope = self.slope(piece, &piece.avoid, &self.prices());
         slope.height(other) < self.height(&slope)
     }
 
@@ -192,13 +202,13 @@ impl Sender<'_> {
         prices
     }
 
-    fn slope(&self, to: End, avoid: &[RelayId], prices: &[f32]) -> Slope {
+    fn slope(&self, piece: &Piece, avoid: &[RelayId], prices: &[f32]) -> Slope {
         let this = self.atlas.relay_at(self.site);
         // A handset leaves it to the relays to find a way round one that it cannot reach itself.
         let most = if this.is_some() { f32::INFINITY } else { UNREACHED_PRICE };
         let prices: Vec<_> =
             prices.iter().map(|&price| if price.is_finite() { price } else { most }).collect();
-        Slope::towards(self.atlas, to, avoid, &prices, this)
+        Slope::towards(self.atlas, piece.to, self.landings(piece), avoid, &prices, this)
     }
 
     pub(super) fn height(&self, slope: &Slope) -> f32 {
@@ -233,7 +243,8 @@ impl Sender<'_> {
                 }
             });
         }
-        best.into_iter().chain(by_any).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
+        let landing = self.landing(piece, size).filter(|_| pocket_misses < 2);
+        best.into_iter().chain(by_any).chain(landing).min_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms))
     }
 
     /// The last hop of a ward's answer, whatever it costs.
@@ -243,11 +254,11 @@ impl Sender<'_> {
 
     /// A ward's answer to a handset in a market is tried where it waits for one, and the third time in four not.
     fn answer_channel(&self, piece: &Piece, pocket_misses: u8) -> Option<u8> {
-        let (End::Relay(_), End::Pocket(pocket, place)) = (piece.from, piece.to) else { return None };
+        let (End::Relay(_), End::Pocket(_, place)) = (piece.from, piece.to) else { return None };
         let is_awaited = piece.urgency == Urgency::Payment
             && self.atlas.is_in_square(place.spot)
             && pocket_misses % 4 != 2;
-        is_awaited.then(|| self.atlas.channels.answer(pocket))
+        is_awaited.then(|| self.atlas.channels.answer())
     }
 
     fn last_hop(&self, piece: &Piece, size: f32, pocket_misses: u8) -> Option<Route> {

@@ -8,6 +8,7 @@ pub mod cost;
 mod din;
 mod estimate;
 mod hush;
+mod landing;
 mod leap;
 mod neighbours;
 mod odds;
@@ -17,7 +18,7 @@ mod slope;
 mod unlisted;
 mod whereabouts;
 
-pub use choice::{KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};
+pub use choice::{HANDSET_PRICE, KEEPER_SILENCE_MAX, OVERHEAD_BYTES, Route, Sender};
 pub use din::{Din, DinMeter};
 pub use estimate::Estimate;
 pub use hush::{Ack, Earshot, Hush};

@@ -29,8 +29,15 @@ pub struct Slope {
 
 impl Slope {
     /// `prices` has one for each relay, and is infinite for those that are down. The search stops
-    /// once it has risen to `top`.
-    pub fn towards(atlas: &Atlas, to: End, avoid: &[RelayId], prices: &[f32], top: Option<RelayId>) -> Self {
+    /// once it has risen to `top`. `landings` are further last hops with their airtime, which change no height.
+    pub fn towards(
+        atlas: &Atlas,
+        to: End,
+        landings: impl IntoIterator<Item = (RelayId, f32)>,
+        avoid: &[RelayId],
+        prices: &[f32],
+        top: Option<RelayId>,
+    ) -> Self {
         let mut slope =
             Self { height: vec![f32::INFINITY; prices.len()], cost: vec![f32::INFINITY; prices.len()] };
         let mut frontier = BinaryHeap::new();
@@ -40,6 +47,9 @@ impl Slope {
                 slope.cost[relay.index()] = airtime * prices[relay.index()];
                 frontier.push(Reverse((height.to_bits(), relay)));
             }
+        }
+        for (relay, airtime) in landings {
+            slope.cost[relay.index()] = slope.cost(relay).min(airtime * prices[relay.index()]);
         }
         while let Some(Reverse((bits, relay))) = frontier.pop() {
             let height = f32::from_bits(bits);
@@ -75,7 +85,8 @@ impl Slope {
 
 /// How far each of these relays is from where a piece is going. Heights do not depend on prices.
 pub fn height_of<const N: usize>(atlas: &Atlas, piece: &Piece, relays: [RelayId; N]) -> [f32; N] {
-    let slope = Slope::towards(atlas, piece.to, &piece.avoid, &vec![1.0; atlas.charter().relays.len()], None);
+    let slope =
+        Slope::towards(atlas, piece.to, [], &piece.avoid, &vec![1.0; atlas.charter().relays.len()], None);
     relays.map(|relay| slope.height(relay))
 }
 

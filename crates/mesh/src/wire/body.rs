@@ -8,7 +8,7 @@ use harrow_charter::{RelayId, SiteId};
 
 use super::echo::{emit_spot, parse_spot};
 use super::end::{emit_sf, emit_site, parse_sf, parse_site};
-use super::{Echo, End, Head, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
+use super::{Echo, End, Exit, Head, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
@@ -38,6 +38,20 @@ impl Takers {
 
     pub fn place_of(self, relay: RelayId) -> Option<usize> {
         self.iter().position(|taker| taker == relay)
+    }
+
+    pub(super) fn emit(self, atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, out: &mut Writer) {
+        out.index(self.iter().count() - 1, Self::MAX);
+        self.iter().for_each(|taker| emit_relay(atlas, speaker, echo, taker, out));
+    }
+
+    pub(super) fn parse(
+        atlas: &Atlas,
+        speaker: SiteId,
+        echo: Option<Echo>,
+        input: &mut Reader,
+    ) -> Result<Self, Malformed> {
+        (0..=input.index(Self::MAX)?).map(|_| parse_relay(atlas, speaker, echo, input)).collect()
     }
 }
 
@@ -78,8 +92,7 @@ impl Hop {
             Self::Relay { near, far } => (near, far),
             Self::Any(takers) => {
                 out.fixed(0b01, 2);
-                out.index(takers.iter().count() - 1, Takers::MAX);
-                return takers.iter().for_each(|taker| emit_relay(atlas, speaker, echo, taker, out));
+                return takers.emit(atlas, speaker, echo, out);
             }
             Self::Pocket => return out.fixed(0b1, 1),
             _ => return out.fixed(0b00, 2),
@@ -103,9 +116,7 @@ impl Hop {
             } else if !input.flag()? {
                 return Ok(Self::All);
             }
-            let count = input.index(Takers::MAX)? + 1;
-            let taker = |_| parse_relay(atlas, speaker, echo, input);
-            return (0..count).map(taker).collect::<Result<_, _>>().map(Self::Any);
+            return Takers::parse(atlas, speaker, echo, input).map(Self::Any);
         }
         let near = parse_relay(atlas, speaker, None, input)?;
         let far = if input.flag()? { Some(parse_relay(atlas, speaker, None, input)?) } else { None };
@@ -160,6 +171,8 @@ pub struct Body {
     /// Relays only.
     pub outage: Option<Outage>,
     /// Relays only.
+    pub exit: Option<Exit>,
+    /// Relays only.
     pub jams: JamAges,
     pub echo: Option<Echo>,
     /// Relays only: the spot that is to echo the acks alone, in a frame of its own.
@@ -178,6 +191,7 @@ impl Default for Body {
             proofs,
             wariness: None,
             outage: None,
+            exit: None,
             jams: JamAges::default(),
             echo: None,
             ack_echo: None,
@@ -229,6 +243,8 @@ impl Body {
             }
             out.flag(self.outage.is_some());
             self.outage.into_iter().for_each(|outage| outage.emit(atlas, &mut out));
+            out.flag(self.exit.is_some());
+            self.exit.into_iter().for_each(|exit| exit.emit(atlas, &mut out));
             self.jams.emit(&mut out);
         }
         out.flag(self.echo.is_some());
@@ -269,6 +285,7 @@ impl Body {
                 body.wariness = Some(Wariness { is_wary, codes });
             }
             body.outage = input.flag()?.then(|| Outage::parse(atlas, &mut input)).transpose()?;
+            body.exit = input.flag()?.then(|| Exit::parse(atlas, &mut input)).transpose()?;
             body.jams = JamAges::parse(&mut input)?;
         }
         if input.flag()? {

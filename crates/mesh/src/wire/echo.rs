@@ -35,6 +35,11 @@ impl Echo {
         (self.sf.time_on_air(frame_bytes + Self::MARK_BYTES) + 4 * TURNAROUND) * copies.into()
     }
 
+    /// Whether a frame of this length can be copied so.
+    pub(crate) fn is_sound(self, atlas: &Atlas, frame_bytes: usize) -> bool {
+        self.copies > 0 && frame_bytes + Self::MARK_BYTES <= atlas.charter().band.max_frame_bytes
+    }
+
     pub(super) fn emit(self, atlas: &Atlas, speaker: SiteId, out: &mut Writer) {
         if atlas.relay_at(speaker).is_none() {
             out.flag(self.spot == speaker);

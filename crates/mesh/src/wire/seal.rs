@@ -70,6 +70,11 @@ pub struct Opened {
 }
 
 impl Opened {
+    pub(crate) fn is_for_lookouts(&self, atlas: &Atlas) -> bool {
+        matches!(self.speaker, Speaker::Relay { .. })
+            && self.body.echo.is_some_and(|echo| atlas.markets.contains(&echo.spot))
+    }
+
     /// The same for a frame, its copies and its replays.
     pub(crate) fn name(&self) -> u64 {
         self.ticks << 32 | u64::from(self.speaker.site().0) << 16 | u64::from(self.receipt.0)

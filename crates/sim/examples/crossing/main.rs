@@ -19,8 +19,9 @@ use harrow_scenario::{Action, Scenario};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-const TRADE: std::ops::Range<u64> = 1200..8400;
-const HEADWAY: Duration = Duration::from_secs(55);
+/// The relays have four hours to measure their links first.
+const TRADE: std::ops::Range<u64> = 14_400..19_800;
+const HEADWAY: Duration = Duration::from_secs(45);
 const CALM_HEADWAY: Duration = Duration::from_secs(100);
 const RUSH_HEADWAY: Duration = Duration::from_millis(12_500);
 /// Each rush takes this part of its period.
@@ -135,7 +136,7 @@ impl Bench {
     }
 
     fn plan_chatter(&mut self, shoppers: &[usize]) {
-        let (wards, mut now) = (self.scenario.charter.wards.len(), Time::ZERO);
+        let (wards, mut now) = (self.scenario.charter.wards.len(), Time::from_secs(TRADE.start - 1500));
         while now < Time::from_secs(TRADE.end) {
             let is_rush = self.is_measured(now) && self.has_rushes;
             let every = if is_rush { RUSH_CHATTER_EVERY } else { CHATTER_EVERY };
@@ -156,7 +157,7 @@ impl Bench {
         while now < Time::from_secs(TRADE.end) {
             for ward in (0..wards).map(WardId::at) {
                 let at = now + headway.mul_f32(self.dice.random());
-                let (number, length) = (self.trips.len(), self.dice.random_range(110..=full));
+                let (number, length) = (self.trips.len(), self.dice.random_range(70..=full));
                 let clerk = clerks[number % clerks.len()];
                 self.say(at, clerk, Address::Ward(ward), Purpose::Orders, label(number, length));
                 self.trips.push(Trip { ward, clerk, times: vec![at] });
@@ -204,7 +205,9 @@ impl Bench {
         let mut seats = self.scenario.charter.ward(ward).seats.to_vec();
         seats.retain(|seat| self.nodes[seat.index()].is_some());
         self.say(now, node, Address::Seats(ward), Purpose::Votes, [&[CALL], &bytes[1..]].concat());
-        let tour: Vec<_> = seats.choose_multiple(&mut self.dice, 5).map(|seat| seat.index()).collect();
+        // The seats are in order of their distance from the market, and the nearest voter is the last.
+        let voters: Vec<_> = seats.choose_multiple(&mut self.dice, 5).collect();
+        let tour: Vec<_> = seats.iter().filter(|seat| voters.contains(seat)).map(|seat| seat.index()).collect();
         for (&seat, count) in tour[1..].iter().zip(2..) {
             self.say(step(count), seat, Address::Nearby, Purpose::Votes, vec![0; STEP_BYTES]);
         }
