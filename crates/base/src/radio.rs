@@ -6,7 +6,8 @@ use core::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// What a radio needs to go from hearing to sending or back, or to retune.
-pub const TURNAROUND: Duration = Duration::from_millis(10);
+pub const TURNAROUND: Duration = Duration::from_millis(TURNAROUND_MS as u64);
+pub const TURNAROUND_MS: u16 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SpreadingFactor {

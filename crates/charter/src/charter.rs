@@ -2,7 +2,7 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use harrow_base::radio::Band;
+use harrow_base::radio::{Band, TURNAROUND_MS};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Enrolment, PublicKey};
@@ -36,6 +36,8 @@ pub struct Charter {
     pub turnover: Turnover,
     /// Since format 3. Any other account begins at zero.
     pub openings: BTreeMap<MemberId, OpeningBalance>,
+    /// Since format 3. How long the slowest handset's modem takes from being handed a frame to sending it.
+    pub turnaround_ms: u16,
 }
 
 /// Its name and place are those of the site with the same number.
@@ -156,6 +158,7 @@ impl Charter {
             numbering,
             turnover: Turnover::default(),
             openings: BTreeMap::new(),
+            turnaround_ms: TURNAROUND_MS,
         })
     }
 

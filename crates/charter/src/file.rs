@@ -4,6 +4,8 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use harrow_base::radio::TURNAROUND_MS;
+
 use crate::stewardship::Turnover;
 use crate::{Charter, MemberId, OpeningBalance};
 
@@ -48,7 +50,7 @@ impl Charter {
 fn defaults_added_by(format: u16) -> Vec<u8> {
     let encoded = match format {
         2 => postcard::to_allocvec(&Turnover::default()),
-        _ => postcard::to_allocvec(&BTreeMap::<MemberId, OpeningBalance>::new()),
+        _ => postcard::to_allocvec(&(BTreeMap::<MemberId, OpeningBalance>::new(), TURNAROUND_MS)),
     };
     encoded.expect("it is plain data")
 }

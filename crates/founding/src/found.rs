@@ -123,7 +123,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let (network_key, nearby_km) = (entropy(), terms.nearby_km);
     let mut charter =
         Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })?;
-    charter.openings = openings;
+    (charter.openings, charter.turnaround_ms) = (openings, terms.turnaround_ms);
     charter.mark_as_newly_founded();
     let handset = desk.expect("the steward is one of the members");
     let household = &charter.handset(handset).members;

@@ -44,13 +44,23 @@ pub struct Terms {
     pub room_per_village: usize,
     /// How far from home a member's witnesses may stand.
     pub nearby_km: f64,
+    /// That of the slowest modem in any handset, as `harrow link-test` prints it.
+    pub turnaround_ms: u16,
     pub radio: Band,
 }
 
 impl Default for Terms {
     fn default() -> Self {
         let [name, currency, steward] = Default::default();
-        Self { name, currency, steward, room_per_village: 10, nearby_km: 6.0, radio: Band::EU868 }
+        Self {
+            name,
+            currency,
+            steward,
+            room_per_village: 10,
+            nearby_km: 6.0,
+            turnaround_ms: harrow_base::radio::TURNAROUND_MS,
+            radio: Band::EU868,
+        }
     }
 }
 

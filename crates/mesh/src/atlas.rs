@@ -6,6 +6,7 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor;
 use harrow_charter::{Charter, HandsetId, Link, Member, RelayId, SiteId};
 
@@ -118,6 +119,18 @@ impl Atlas {
 
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
+    }
+
+    /// From a handset's deciding to send to its frame's beginning.
+    pub(crate) fn turnaround(&self) -> Duration {
+        Duration::from_millis(self.charter.turnaround_ms.into())
+    }
+
+    /// A contention slot: how long after one handset has found a channel clear another can sense its frame, which is from
+    /// the third symbol.
+    pub(crate) fn slot(&self, sf: SpreadingFactor) -> Duration {
+        const SPARE: Duration = Duration::from_millis(2);
+        self.turnaround() + 3 * sf.symbol_time() + SPARE
     }
 
     pub(crate) fn relays(&self) -> impl Iterator<Item = RelayId> + use<> {

@@ -81,6 +81,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         members: (0..MEMBERS).filter(|&member| ward_of(member) == index).map(MemberId::at).collect(),
     };
     Arc::new(Charter {
+        turnaround_ms: harrow_base::radio::TURNAROUND_MS,
         name: "Sixteen valleys".into(),
         id: [1; 16],
         network_key: [1; 32],

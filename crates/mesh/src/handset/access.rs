@@ -1,5 +1,6 @@
 //! Taking turns on a channel with a crowd.
 
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::radio::{Answer, Command, Heard, Tuning};
 use harrow_base::{Duration, Time};
 
@@ -93,8 +94,6 @@ pub struct Access {
 impl Access {
     const MEMORY_S: f32 = 8.0;
     const CROWD_LOAD: f32 = 0.04;
-    /// A frame is sensed this long after its sender decided on it: the turnaround, three symbols, and a little.
-    const SLOT: Duration = Duration::from_millis(15);
     const PAYMENT_SLOTS_MIN: u32 = 3;
     const LONG_FRAME: Duration = Duration::from_millis(200);
     const CAREFUL_LOAD: f32 = 0.2;
@@ -170,14 +169,14 @@ impl Access {
                 (1 + slots, 6)
             }
         };
-        let (gap, end) = (Self::SLOT * first, Self::SLOT * (first + count));
+        let (gap, end) = (core.atlas.slot(Sf7) * first, core.atlas.slot(Sf7) * (first + count));
         // On a crowded channel, the only safe time to start is in a slot after a frame.
         let is_careful = matches!(rank, Rank::Call | Rank::First)
             && self.heard_on == Some(tuning)
             && self.load(now) > Self::CAREFUL_LOAD;
         if now < self.last_end + gap {
             // All who were put off by the gap must not come back at its end together.
-            let slot = gap + Self::SLOT * core.dice.random_range(0..count);
+            let slot = gap + core.atlas.slot(Sf7) * core.dice.random_range(0..count);
             self.not_before = self.not_before.max(self.last_end + slot);
         } else if is_careful && (end..Self::FRAME_WAIT).contains(&now.since(self.last_end)) {
             (self.not_before, self.awaits_gap) =
@@ -215,7 +214,7 @@ impl Access {
                 self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
                 (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));
                 // A text that is too old to be held back would otherwise sense again without a pause.
-                self.not_before = now + Self::SLOT + core.jitter(Self::BACKOFF);
+                self.not_before = now + core.atlas.slot(Sf7) + core.jitter(Self::BACKOFF);
             }
             (Answer::Clear, Some((tuning, _))) => {
                 (self.clear, self.busy, self.clears) = (Some((tuning, now)), 0, 0)
@@ -234,7 +233,8 @@ impl Access {
                         Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX))
                     }
                 };
-                self.not_before = now + Self::SLOT + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                self.not_before =
+                    now + core.atlas.slot(Sf7) + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 (self.busy, self.clears) = (self.busy.saturating_add(1), 0);
                 self.awaits_gap = matches!(rank, Rank::Answer | Rank::Call | Rank::First);
             }

@@ -1,17 +1,17 @@
 //! Echoing a frame: one that names this handset's spot, or this handset's own.
 //!
-//! All who heard the frame first find the same clear channel. Each then waits for its slot and senses
-//! again. The first finds it still clear and sends, and the rest find it busy and forget the frame.
+//! All who heard the frame first find the same clear channel. Each then listens there until its slot. The first finds it
+//! still clear and sends, and the rest find it busy and forget the frame. They listen, and do not merely sense, since some
+//! modems notice only a frame whose start they heard.
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Answer, Command, Frame, Portion, Purpose, SpreadingFactor, TURNAROUND, Tuning};
+use harrow_base::radio::{Answer, Command, Frame, Portion, Purpose, SpreadingFactor, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, Urgency};
 use rand::Rng;
 
 use crate::Atlas;
-use crate::crowds::Crowds;
 use crate::hop::Core;
 use crate::wire::{Echo, Opened};
 
@@ -23,21 +23,20 @@ const GIFT_SAVED_MAX: Duration = Duration::from_secs(130);
 const GIFT_FOR_PAYMENTS: Duration = Duration::from_secs(90);
 /// What an echo leaves for the handset's owner.
 const OWN_RESERVE: Duration = Duration::from_millis(2500);
-/// Long enough to sense every channel that echoes use.
-const SCOUTING: Duration = Duration::from_millis(30);
+/// One that waits senses after so many slots, so that it is soon back on the common channel if another has begun.
+const SENSE_SLOTS: u32 = 4;
 /// Nobody acks a handset's own frame, so its copies wait for a channel: so many times, and up to this long.
 const OWN_RESTS_MAX: u8 = 12;
 const OWN_REST: Duration = Duration::from_millis(800);
-/// On a faint link residents share slots, so long as a slot has a hearer at most this often.
-const SLOT_TAKEN_CHANCE: f32 = 0.2;
 /// What a clerk's own copies must leave it. One with no airtime to call out its certificate keeps thirty people waiting.
 const CALLS_RESERVE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     /// Looking for a clear channel, on which to wait for this slot.
-    Scouting(Time),
-    Waiting(Time),
+    Scouting(Duration),
+    /// For its slot, and until it next senses.
+    Waiting(Time, Time),
     /// The echo is this handset's, and it is looking for a clear channel for the next copy.
     Seeking,
     /// Every channel was busy, and the frame is this handset's own, so it looks again at this time.
@@ -110,6 +109,11 @@ impl Echoes {
         self.gift.is_some()
     }
 
+    /// Where it listens while it contends for an echo.
+    pub fn contended(&self) -> Option<Tuning> {
+        self.task.as_ref().filter(|task| matches!(task.stage, Stage::Waiting(..))).map(Task::tuning)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.task.is_some()
     }
@@ -132,12 +136,11 @@ impl Echoes {
             || frame.body.pieces.iter().any(|(_, piece)| piece.urgency == Urgency::Payment);
         let can_afford = self.can_afford(core, now, airtime, is_payment);
         // A frame that it is still waiting a slot for has most likely been taken by now.
-        let is_free = self.task.as_ref().is_none_or(|task| matches!(task.stage, Stage::Waiting(_)));
+        let is_free = self.task.as_ref().is_none_or(|task| matches!(task.stage, Stage::Waiting(..)));
         if !(can_afford && is_free && echo.is_sound(&core.atlas, bytes.len())) {
             return None;
         }
-        let stage =
-            Stage::Scouting(now + SCOUTING + wait_for_slot(&core.atlas, id, frame, echo, bytes.len())?);
+        let stage = Stage::Scouting(wait_for_slot(&core.atlas, id, frame, echo, bytes.len()));
         let purpose = frame
             .body
             .pieces
@@ -190,9 +193,12 @@ impl Echoes {
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) -> bool {
         let Some(mut task) = self.task.take_if(|task| task.is_sensing) else { return false };
         task.is_sensing = false;
+        let waiting =
+            |slot: Time| Stage::Waiting(slot, slot.min(now + SENSE_SLOTS * core.atlas.slot(task.sf)));
         match (task.stage, answer == Answer::Clear) {
-            (Stage::Waiting(_), false) => return true,
-            (Stage::Scouting(slot), true) => task.stage = Stage::Waiting(slot),
+            (Stage::Waiting(..), false) => return true,
+            (Stage::Scouting(wait), true) => task.stage = waiting(now + core.atlas.turnaround() + wait),
+            (Stage::Waiting(slot, _), true) if now < slot => task.stage = waiting(slot),
             (_, true) => task.stage = Stage::Clear,
             (_, false) => (task.lane, task.busy_lanes) = (task.lane + 1, task.busy_lanes + 1),
         }
@@ -207,7 +213,7 @@ impl Echoes {
     pub fn poll_radio(&mut self, core: &mut Core, now: Time) -> Option<Command> {
         let task = self.task.as_mut()?;
         match task.stage {
-            Stage::Waiting(slot) | Stage::Resting(slot) if now < slot => {
+            Stage::Waiting(_, slot) | Stage::Resting(slot) if now < slot => {
                 core.wake_at(slot);
                 None
             }
@@ -270,19 +276,12 @@ pub fn send_copy(
     Some(Command::Send(Frame { tuning, bytes, purposes: [copy].into() }))
 }
 
-/// How long after one handset has found a channel clear another can sense its frame, which is from the third symbol.
-pub fn slot_time(_atlas: &Atlas, sf: SpreadingFactor) -> Duration {
-    TURNAROUND + sf.symbol_time() * 7 / 2
-}
-
-/// Residents take the slots in an order that turns with the frame's tag. Only so many slots fit while the
-/// first copy is on the air, and one who would come later stays out.
-fn wait_for_slot(atlas: &Atlas, id: HandsetId, frame: &Opened, echo: Echo, bytes: usize) -> Option<Duration> {
-    let slot = slot_time(atlas, echo.sf);
-    let slots = (echo.sf.time_on_air(bytes).div_duration_f32(slot) as u32).max(1);
-    let residents = atlas.crowds.residents(echo.spot).max(1);
-    let hears = Crowds::one_hears(atlas.chance(frame.speaker.site(), echo.spot, SpreadingFactor::Sf7));
-    let sharers = ((SLOT_TAKEN_CHANCE / hears) as u32).clamp(1, residents.div_ceil(slots));
-    let place = (atlas.crowds.rank(id) + u32::from(frame.receipt.0)) % residents / sharers;
-    (place < slots).then(|| slot * place)
+/// Residents take the slots in an order that turns with the frame's tag. Only so many slots fit while the first copy is on
+/// the air, so the later ones are shared by more and more residents. Those are reached only where few have heard the frame.
+fn wait_for_slot(atlas: &Atlas, id: HandsetId, frame: &Opened, echo: Echo, bytes: usize) -> Duration {
+    let (slot, residents) = (atlas.slot(echo.sf), atlas.crowds.residents(echo.spot).max(1));
+    let slots = echo.sf.time_on_air(bytes).div_duration_f32(slot).max(1.0);
+    let place = (atlas.crowds.rank(id) + u32::from(frame.receipt.0)) % residents;
+    let log = |count: u32| libm::log1pf(3.0 * count as f32 / slots);
+    slot * place.min(libm::ceilf((slots - 1.0) * log(place) / log(residents)) as u32)
 }

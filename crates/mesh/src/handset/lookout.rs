@@ -13,7 +13,7 @@ use rand::Rng;
 
 use super::Handset;
 use super::access::Rank;
-use super::echo::{send_copy, slot_time};
+use super::echo::send_copy;
 use crate::channels::COMMON;
 use crate::hop::patience;
 use crate::parameters::lookouts::*;
@@ -94,7 +94,7 @@ impl Handset {
             && echo.is_sound(&self.core.atlas, heard.bytes.len());
         is_able.then_some(())?;
         let lateness = 1.0 + libm::logf(self.core.dice.random()) / libm::logf(CONTENDERS_MAX);
-        let slot = now + slot_time(&self.core.atlas, Sf7) * (1 + (lateness * SLOTS as f32) as u32);
+        let slot = now + self.core.atlas.slot(Sf7) * (1 + (lateness * SLOTS as f32) as u32);
         self.lookout.delivery = Some(Delivery {
             bytes: heard.bytes.into(),
             receipt: frame.receipt,

@@ -30,7 +30,7 @@ pub struct Owed {
 impl Handset {
     pub fn poll_radio(&mut self, now: Time) -> Option<Command> {
         self.handle_timeout(now);
-        let tuning = self.wanted_tuning(now);
+        let tuning = self.echoes.contended().unwrap_or_else(|| self.wanted_tuning(now));
         if self.listening.replace(tuning) != Some(tuning) {
             self.core.wake_at(now);
             return Some(Command::Listen(tuning));

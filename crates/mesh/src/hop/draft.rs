@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::radio::{Command, Frame, Portion, Purpose, TURNAROUND, Tuning};
+use harrow_base::radio::{Command, Frame, Portion, Purpose, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
@@ -141,7 +141,7 @@ impl Draft {
             }
         };
         let ended = now
-            + TURNAROUND
+            + core.atlas.turnaround()
             + airtime
             + self.body.echo.map_or(Duration::ZERO, |echo| patience::echo_wait(echo, bytes.len()));
         let slot = patience::taker_slot(patience::is_patient(&core.atlas, self.speaker, self.body.echo));
