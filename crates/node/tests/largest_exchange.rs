@@ -15,7 +15,8 @@ use harrow_charter::{
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Clearance, Closing, Deed, Figures, Grounds, Mark, Memo, NOTE_BYTES_MAX, Opening,
-    Order, PaidFor, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Wire,
+    Order, PaidFor, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Total,
+    Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
 use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
@@ -23,8 +24,8 @@ use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 use harrow_payments::message::{
-    Asker, Checksum, Draft, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Sought, Spare, Step,
-    Summary, Ticket, Trip, Try, Unmarked, Want,
+    Asker, Draft, Listing, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Sought, Spare, Step,
+    Ticket, Trip, Try, Unmarked, Want,
 };
 
 /// Beyond sixteen bits, and each with a handset of their own.
@@ -130,7 +131,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let reports = Reports { payer, seq, by_seat: [(6, report)].into(), signature: Signature::NONE };
     let attempt = Try { number: u16::MAX, is_urgent: true };
     let last_relay = Address::Relay(RelayId::at(charter.relays.len() - 1));
-    let route = Route { asker: Asker(last_relay), attempt, visited: seats };
+    let route = Route { asker: Asker(last_relay), attempt, visited: seats, redrafts: 3 };
+    let takings = Total { sum: total, digest: u16::MAX };
     let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
     let holding = Holding {
         salt: tag,
@@ -196,12 +198,20 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Inquiry { opening, asker, trip, reports: Some(reports.clone()) },
         Message::Reported { reports },
         Message::Nudge { payer, seq },
-        Message::Remind { ward, payee: member, payments: vec![(payer, seq)] },
-        Message::Reminded { ward, payee: member, lacking: vec![(payer, seq)], tag },
-        Message::AskSummary { member, nonce: tag, unchanged_min: u32::MAX, is_urgent: true },
-        Message::AskPaid { ward, asker: ward, nonce: tag, is_urgent: true, members: vec![member] },
-        Message::Paid { ward, payer: ward, tag, is_whole: true, paid: vec![(member, Checksum::of(-1))] },
-        Message::Summary { member, tag, summary: Summary { used: seq, paid: vec![Some(Checksum::of(-1))] } },
+        Message::Notice { member, takings: vec![takings], edition: u32::MAX },
+        Message::Noted { member, tag },
+        Message::Signed { ward, draft: Draft::Challenge((Default::default(), vec![tag])) },
+        Message::Listed {
+            ward,
+            listing: Listing {
+                member,
+                page: 9,
+                total: takings,
+                payments: vec![(payer, seq)],
+                has_more: true,
+            },
+        },
+        Message::Page { ward, name: batch, page: 2000, bytes: vec![255; Closing::PAGE_BYTES] },
         Message::AskStatement { ward, member, challenge: tag, is_urgent: true, sought: Default::default() },
         Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
         Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },

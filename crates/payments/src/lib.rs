@@ -16,6 +16,7 @@ extern crate alloc;
 
 pub mod message;
 mod parameters;
+mod query;
 mod turn;
 pub mod wallet;
 mod witness;

@@ -3,8 +3,7 @@
 mod address;
 mod drafts;
 mod market;
-mod reminder;
-mod summary;
+mod notice;
 mod touring;
 mod tracing;
 
@@ -18,17 +17,15 @@ use harrow_ledger::witness::{Lacks, Question};
 
 use self::address::AddressWire;
 pub use self::address::is_device;
-pub use self::drafts::{Asker, Draft, Request, Route, Try};
+pub use self::drafts::{AskCheck, AskListing, AskTotals, Asker, Draft, Listing, Request, Route, Try};
 pub use self::market::{Load, Paid, Queue, RollCall, Spare, Ticket};
-pub use self::reminder::reminder_tag;
-pub(crate) use self::reminder::{news_of_return, return_in};
-pub use self::summary::{Checksum, Summary};
+pub use self::notice::{noted_tag, notifying_seats};
 pub use self::touring::{Step, Trip, Want};
 pub use self::tracing::{Sought, Unmarked};
 pub use crate::papers::Nonce;
 use crate::papers::{
     Certificate, Closing, Marks, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder,
-    Stamp, Statement, Submission, Tally, Wire,
+    Stamp, Statement, Submission, Tally, Total, Wire,
 };
 use crate::rules::{Round, Seq};
 
@@ -115,11 +112,6 @@ messages! {
     /// The answer to `Trace`: it was not, or the payee cannot tell. Its till has forgotten nothing for `sure_min` minutes.
     /// `tag` authenticates it.
     43 Traced Retries { payer: MemberId, is_unpaid: bool, sure_min: u32, tag: Nonce }
-    /// A witness to a payee, long after: no later order has called these payments receipted. Do you hold their certificates?
-    /// If it names none, your last answer bore the wrong tag, and your charter may lack this relay's key.
-    54 Remind Upkeep { ward: WardId, payee: MemberId, payments: Vec<(MemberId, Seq)> }
-    /// The answer to `Remind`: all but these. The tag is [`reminder_tag`].
-    55 Reminded Upkeep { ward: WardId, payee: MemberId, lacking: Vec<(MemberId, Seq)>, tag: Nonce }
     /// A witness to a payer who keeps showing it a later certificate, and that payer to whoever may be the payee: the ward
     /// lacks this number. The payee shows it to the ward.
     56 Lacking Retries { payer: MemberId, seq: Seq }
@@ -139,22 +131,23 @@ messages! {
     /// A witness to a member's own handset: this number needs its attention.
     15 Nudge Upkeep { payer: MemberId, seq: Seq }
 
-    // Summaries, after a handset has started.
 
-    /// A handset to one of its witnesses. It has neither started nor been paid for so many minutes. It is urgent if a payment waits.
-    50 AskSummary Upkeep { member: MemberId, nonce: Nonce, unchanged_min: u32, is_urgent: bool }
-    /// That witness to the seat with the same number in another ward: what have you paid these members?
-    51 AskPaid Upkeep { ward: WardId, asker: WardId, nonce: Nonce, is_urgent: bool, members: Vec<MemberId> }
-    /// The answer to `AskPaid`: the totals that are not zero, of those members or of their whole ward. The tag covers the question too.
-    52 Paid Upkeep { ward: WardId, payer: WardId, tag: Nonce, is_whole: bool, paid: Vec<(MemberId, Checksum)> }
-    /// The answer to `AskSummary`. The tag is [`Summary::tag`].
-    53 Summary Upkeep { member: MemberId, tag: Nonce, summary: Summary }
 
     // Papers that a ward draws up on request.
     /// Anyone to a ward.
     60 Ask Upkeep { ward: WardId, request: Request, attempt: Try }
     /// A witness to the next.
     61 Sign Upkeep { ward: WardId, draft: Draft, route: Route }
+    /// The last witness to the asker, unless the paper is a record, which goes by `Show`.
+    62 Signed Upkeep { ward: WardId, draft: Draft }
+    /// The answer to `Request::Listing`.
+    63 Listed Upkeep { ward: WardId, listing: Listing }
+    /// The answer to `Request::Page`.
+    64 Page Upkeep { ward: WardId, name: Reference, page: u32, bytes: Vec<u8> }
+    /// A witness to a member of its ward: this is what each ward has paid you, and this is my edition of the charter.
+    65 Notice Upkeep { member: MemberId, takings: Vec<Total>, edition: u32 }
+    /// The answer to `Notice`, once the handset holds all that. The tag is [`noted_tag`].
+    66 Noted Upkeep { member: MemberId, tag: Nonce }
 
     // Statements.
 

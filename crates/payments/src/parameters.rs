@@ -8,6 +8,133 @@ pub mod drafts {
     pub const DUPLICATE_WINDOW: Duration = Duration::from_secs(20);
     /// Drafts. More than a seat has the airtime to pass on in that window.
     pub const REMEMBERED_MAX: usize = 64;
+    /// How often the signing of one draft may start again.
+    pub const REDRAFTS_MAX: u16 = 3;
+}
+
+/// `query.rs`
+pub mod queries {
+    use harrow_base::Duration;
+
+    use crate::Backoff;
+
+    pub const RETRY: Backoff = Backoff::secs(120, 1200);
+    /// While a payment waits for the answer.
+    pub const URGENT_RETRY: Backoff = Backoff::secs(30, 600);
+    /// How often deferred upkeep looks whether the relays are still busy.
+    pub const BUSY_POLL: Duration = Duration::from_secs(120);
+    /// Some relays are never idle, and anyone can claim a jam. So a request is deferred only for this long, with a share
+    /// for each member of the exchange,
+    pub const DEFERRAL: Duration = Duration::from_secs(3600);
+    pub const DEFERRAL_PER_MEMBER: Duration = Duration::from_secs(60);
+    /// and at most for this long, which outlasts a market.
+    pub const DEFERRAL_MAX: Duration = Duration::from_secs(12 * 3600);
+}
+
+/// `witness/totals.rs`. What is given for each member is multiplied by the size of the ward, so that the load on the
+/// relays is bounded in a large exchange and a small one is prompt.
+pub mod totals {
+    use harrow_base::Duration;
+
+    /// Between routine polls of each other ward: 4.5 hours in a ward of 1,000.
+    pub const POLL_INTERVAL: Duration = Duration::from_secs(1200);
+    pub const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);
+    /// The token bucket for refreshes, each of which costs about a batch for every other ward.
+    pub const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1500);
+    pub const REFRESH_BURST: u32 = 2;
+    /// A refresh waits this long for further questions, such as a household's.
+    pub const GATHERING: Duration = Duration::from_secs(1);
+    /// Seats that may all want a refresh take turns, this far apart. It is time for a challenge to go round.
+    pub const SEAT_STAGGER: Duration = Duration::from_secs(20);
+    /// A seat gives a peer's refresh this long before it makes its own.
+    pub const PEERS_REFRESH_WAIT: Duration = Duration::from_secs(600);
+    /// How often each ward is asked in one refresh.
+    pub const TRIES_MAX: u32 = 4;
+}
+
+/// `witness/checks.rs` and `wallet/checker.rs`
+pub mod checks {
+    use harrow_base::Duration;
+
+    /// How long a seat holds a question for a refresh, so that the balance is still checked within two minutes,
+    pub const HOLD: Duration = Duration::from_secs(40);
+    /// and how long if old totals would not do.
+    pub const HOLD_FOR_FRESH: Duration = Duration::from_secs(110);
+    /// Allowed for new totals to reach the other seats, before a question that they answer goes round.
+    pub const SPREADING: Duration = Duration::from_secs(2);
+    /// The token bucket for the checks that a seat begins while no payment waits. Each costs the ward half a second.
+    pub const INTERVAL: Duration = Duration::from_secs(30);
+    pub const BURST: u32 = 16;
+    /// A routine check that was deferred or shed is tried again within this for each member of the ward.
+    pub const SPREAD_PER_MEMBER: Duration = Duration::from_secs(10);
+    /// Questions held. Their nonces fit a frame with the challenge.
+    pub const HELD_MAX: usize = 24;
+    /// Allowed for a question's way to the last seat, which the handset must count into the totals' age.
+    pub const TRANSIT: Duration = Duration::from_secs(20);
+    /// A member with under this share of their ward's usual credit left gets fresh totals at once. They may soon need a
+    /// refusal at a market, where the answer is dear.
+    pub const LOW_CREDIT_SHARE: f64 = 0.25;
+    /// After so many tries, which is most of an hour, a payment that waits for the check lets later ones go first.
+    pub const TRIES_BEFORE_PASSING: u16 = 8;
+    /// Between the checks of a handset whose key may be on another too, with a share for each member of the ward.
+    pub const RIVAL_INTERVAL: Duration = Duration::from_secs(1800);
+    pub const RIVAL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);
+    /// Its balance is unchecked once so many of those intervals have passed with no answer.
+    pub const RIVAL_INTERVALS_MAX: u32 = 16;
+}
+
+/// `witness/notices.rs`
+pub mod notices {
+    use harrow_base::Duration;
+
+    use crate::Backoff;
+
+    /// An account must have been quiet for this long before the first of its three seats speaks. The others follow as far apart.
+    pub const QUIET: Duration = Duration::from_secs(600);
+    pub const RETRY: Backoff = Backoff::secs(1800, 86_400);
+    /// A seat sends one notice in this long at most.
+    pub const INTERVAL: Duration = Duration::from_secs(60);
+    /// The same while relays are busy. After a market there are many, and nearly all find nothing lacking.
+    pub const BUSY_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+    /// A member who has left is told so often, in case their handset is still on.
+    pub const LEAVERS_TRIES: u32 = 6;
+}
+
+/// `wallet/backfill.rs` and `witness/listing.rs`
+pub mod backfill {
+    use harrow_base::Duration;
+
+    /// Payments named in one answer, which is a frame.
+    pub const LISTED_MAX: usize = 64;
+    /// Payments in one reissued certificate, which is a frame.
+    pub const REISSUED_MAX: usize = 28;
+    /// Pages of names that a till goes through before it takes the older payments as a sum.
+    pub const PAGES_BEFORE_BASE: u32 = 2;
+    /// Unanswered tries of one step, after which the till starts again. A seat may have named payments that there are not.
+    pub const TRIES_MAX: u32 = 4;
+    /// A batch that has had votes for this long is taken to have lost its aggregator.
+    pub const ABANDONED_AFTER: Duration = Duration::from_secs(600);
+}
+
+/// `wallet/evidence.rs`
+pub mod evidence {
+    use crate::Backoff;
+
+    /// A voucher costs the relays under two certificates' airtime, but a payment would wait for it. So up to this many
+    /// certificates are shown in its place.
+    pub const CERTIFICATES_MAX: usize = 4;
+    /// A ward that has been asked for a voucher so often in vain may be down. Its certificates are then shown after all.
+    pub const VAIN_TRIES: u16 = 6;
+    /// A voucher is fetched ahead of need once the proven takings would cover fewer than so many more payments of the
+    /// member's usual size,
+    pub const RESERVE_PAYMENTS: i128 = 4;
+    /// if it would cover at least so many.
+    pub const WORTHWHILE_PAYMENTS: i128 = 8;
+    /// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
+    /// again for this long.
+    pub const IN_TRANSIT: Backoff = Backoff::secs(30, 240);
+    /// Every so many doubts are of all that was ever shown. An earlier showing may have been lost, and not missed until now.
+    pub const DOUBTS_OF_ALL: u32 = 3;
 }
 
 /// `wallet/visit.rs`

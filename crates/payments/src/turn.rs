@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency};
+use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency, WardId};
 use harrow_ledger::Context;
 use rand::Rng;
 
@@ -134,6 +134,11 @@ impl Turn<'_> {
         &mut self.effects.writes
     }
 
+    /// So much for each member of a ward.
+    pub(crate) fn per_member(&self, ward: WardId, each: Duration) -> Duration {
+        each * self.charter.ward(ward).members.len() as u32
+    }
+
     pub fn is_narrow(&self) -> bool {
         self.charter.band.is_narrow()
     }
@@ -186,6 +191,21 @@ impl Backoff {
 
     pub fn after(self, tries: u32) -> Duration {
         self.first.saturating_mul(1 << tries.min(20)).min(self.longest)
+    }
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TokenBucket(Time);
+
+impl TokenBucket {
+    pub fn next_token_at(self, interval: Duration, burst: u32) -> Time {
+        self.0 - interval * (burst - 1)
+    }
+
+    /// An empty bucket stays empty.
+    pub fn draw(&mut self, now: Time, interval: Duration, burst: u32) {
+        self.0 = (self.0.max(now) + interval).min(now + interval * burst);
     }
 }
 

@@ -284,7 +284,7 @@ impl Summary {
                     numbers.extend(it.certified().map(|(_, it)| (it.payer, it.seq, Some(it))))
                 }
                 Record::Bypass(it) => _ = numbers.insert((it.0.payer, it.0.seq, None)),
-                Record::Statement(_) => {}
+                Record::Statement(_) | Record::Voucher(_) | Record::Totals(_) => {}
             }
         }
         Self::of_items(numbers.iter().map(|it| postcard::to_allocvec(it).expect("an order is plain data")))

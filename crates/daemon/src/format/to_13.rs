@@ -2,7 +2,8 @@
 
 mod epochs;
 mod servers;
+mod totals;
 
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[epochs::add, servers::add];
+pub const REWRITES: &[Rewrite] = &[epochs::add, servers::add, totals::replace_statements];

@@ -7,11 +7,12 @@
 
 use alloc::vec::Vec;
 
+use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Reports, SignedOrder};
+use super::{Order, Reports, SignedOrder, Wire};
 use crate::rules::{self, Round, Seq};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +48,16 @@ impl Bypass {
     /// The most that the number can have paid.
     pub fn held(&self) -> i128 {
         self.undecided().iter().map(Order::amount).max().unwrap_or(0)
+    }
+}
+
+impl Wire for Bypass {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.0.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        Wire::parse(from, charter).map(Self)
     }
 }
 

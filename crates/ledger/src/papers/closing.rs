@@ -48,6 +48,8 @@ pub struct Totals {
     pub takeovers: Option<BTreeMap<MemberId, Marks>>,
     /// The latest midnight that the ward has closed, if that is later than this closing's, since the date has gone back.
     pub later_midnight: Option<Stamp>,
+    /// Those of the [totals](super::Total) in `paid`. Payments that an earlier version closed have none.
+    pub digests: BTreeMap<MemberId, u16>,
 }
 
 impl Totals {
@@ -76,13 +78,13 @@ impl Totals {
     /// Postcard writes `None` as a zero, which the closings of older totals were signed without.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = postcard::to_allocvec(self).expect("totals are plain data");
-        bytes.pop_if(|_| self.later_midnight.is_none());
-        bytes.pop_if(|_| self.later_midnight.is_none() && self.takeovers.is_none());
+        let are_absent = [self.digests.is_empty(), self.later_midnight.is_none(), self.takeovers.is_none()];
+        bytes.truncate(bytes.len() - are_absent.into_iter().take_while(|&it| it).count());
         bytes
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0, 0, 0]].concat()).ok()
     }
 }
 
@@ -211,6 +213,7 @@ impl ClosedBooks {
             Record::Certificate(it) if it.batch.ward == self.closing.ward => self.cover(it),
             Record::Certificate(it) => it.batch.stamp < self.closing.until,
             Record::Statement(it) => it.figures.until < self.closing.until,
+            Record::Voucher(_) | Record::Totals(_) => true,
             Record::Bypass(it) => it.0.seq < self.totals.account(it.0.payer).open_from,
         }
     }

@@ -27,7 +27,7 @@ macro_rules! wire_variants {
             fn emit(&self, to: &mut harrow_base::bits::Writer, charter: &harrow_charter::Charter) {
                 match self {
                     $(Self::$variant(value) => {
-                        to.number($number, 2);
+                        to.number($number, 0);
                         $crate::papers::Wire::emit(value, to, charter);
                     })*
                 }
@@ -37,7 +37,7 @@ macro_rules! wire_variants {
                 from: &mut harrow_base::bits::Reader,
                 charter: &harrow_charter::Charter,
             ) -> Result<Self, harrow_base::bits::Malformed> {
-                match from.number(2)? {
+                match from.number(0)? {
                     $($number => $crate::papers::Wire::parse(from, charter).map(Self::$variant),)*
                     _ => Err(harrow_base::bits::Malformed),
                 }

@@ -3,11 +3,12 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Signature, Verifier};
 use harrow_charter::{Charter, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Seat, Seats, Wire, seat_key};
+use super::{Seat, Seats, Wire, seat_key, witness_heading};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
@@ -53,5 +54,60 @@ impl Wire for Endorsement {
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         Ok(Self { signers: Wire::parse(from, charter)?, signature: Wire::parse(from, charter)? })
+    }
+}
+
+/// Something that witnesses can put their names to.
+pub trait Attestation: Serialize {
+    /// Keeps its signatures apart from those on any other kind of paper.
+    const KIND: &str;
+}
+
+/// An attestation in a ward's name, with the signatures that it has so far.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsed<T> {
+    pub ward: WardId,
+    pub body: T,
+    pub endorsement: Endorsement,
+}
+
+impl<T: Attestation> Endorsed<T> {
+    pub fn unsigned(ward: WardId, body: T) -> Self {
+        Self { ward, body, endorsement: Endorsement::NONE }
+    }
+
+    pub(super) fn contents(&self) -> Vec<u8> {
+        postcard::to_allocvec(&(self.ward, &self.body)).expect("papers are plain data")
+    }
+
+    fn message(&self, charter: &Charter) -> Vec<u8> {
+        [witness_heading(T::KIND, self.ward, charter), self.contents()].concat()
+    }
+
+    pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
+        self.endorsement.add(seat, &secret.sign(&self.message(charter)));
+    }
+
+    /// Whether the signers so far, of today's relays, did sign.
+    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
+    }
+
+    /// Whether five witnesses did sign it, of any one bench.
+    pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        self.endorsement.has_quorum() && charter.ever(self.ward, &[], |then| self.is_genuine(then, verifier))
+    }
+}
+
+impl<T: Wire> Wire for Endorsed<T> {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.ward.emit(to, charter);
+        self.body.emit(to, charter);
+        self.endorsement.emit(to, charter);
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (ward, (body, endorsement)) = Wire::parse(from, charter)?;
+        Ok(Self { ward, body, endorsement })
     }
 }

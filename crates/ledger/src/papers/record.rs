@@ -1,18 +1,21 @@
 //! What a witness keeps until the books are closed on it: anything that five witnesses have signed.
 
-use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Bypass, Certificate, Stamp, Statement, Wire};
+use super::{Bypass, Certificate, Endorsed, RunningTotals, Stamp, Statement, Voucher};
+use crate::wire_variants;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     Certificate(Certificate),
     Statement(Statement),
     Bypass(Bypass),
+    Voucher(Endorsed<Voucher>),
+    Totals(Endorsed<RunningTotals>),
 }
+wire_variants!(Record { 0 Certificate, 1 Voucher, 2 Bypass, 3 Totals, 4 Statement });
 
 /// Records that prove the same thing have the same key, whoever signed them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +37,14 @@ impl Record {
                 hasher.update(&statement.contents());
                 statement.figures.until
             }
-            // No date ends it.
+            Self::Voucher(voucher) => {
+                hasher.update(b"voucher").update(&voucher.contents());
+                Stamp::default()
+            }
+            Self::Totals(totals) => {
+                hasher.update(b"totals").update(&totals.contents());
+                Stamp::default()
+            }
             Self::Bypass(bypass) => {
                 let (payer, seq) = bypass.number();
                 hasher.update(&payer.0.to_be_bytes()).update(&seq.to_be_bytes());
@@ -55,33 +65,8 @@ impl Record {
                 it.has_quorum() && charter.ever(it.ward, &[], |then| it.is_genuine(then, verifier))
             }
             Self::Bypass(it) => it.is_proof(charter, verifier),
+            Self::Voucher(it) => it.is_proof(charter, verifier),
+            Self::Totals(it) => it.is_proof(charter, verifier),
         }
-    }
-}
-
-/// A bypass begins as would a statement of a ward that there is not, so that it costs the other records no bit.
-impl Wire for Record {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        to.flag(!matches!(self, Self::Certificate(_)));
-        match self {
-            Self::Certificate(certificate) => certificate.emit(to, charter),
-            Self::Statement(statement) => statement.emit(to, charter),
-            Self::Bypass(Bypass(reports)) => {
-                WardId::at(charter.wards.len()).emit(to, charter);
-                reports.emit(to, charter);
-            }
-        }
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(if !from.flag()? {
-            Self::Certificate(Wire::parse(from, charter)?)
-        } else if WardId::parse(&mut from.clone(), charter).is_ok() {
-            Self::Statement(Wire::parse(from, charter)?)
-        } else if from.number(2)? == charter.wards.len() as u64 {
-            Self::Bypass(Bypass(Wire::parse(from, charter)?))
-        } else {
-            return Err(Malformed);
-        })
     }
 }

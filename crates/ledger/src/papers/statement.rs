@@ -8,10 +8,10 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, MemberId, QUORUM, SEATS, WardId};
+use harrow_charter::{Charter, MemberId, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Endorsement, Marks, Seat, Seats, Stamp, Wire, witness_heading};
+use super::{Endorsement, Marks, Seat, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Witnesses see a ward at different moments, so they agree on bounds.
@@ -33,53 +33,6 @@ pub struct Figures {
     /// The takeovers among those numbers. Like [`Statement::sought`], they are of use only when the statement comes.
     #[serde(skip)]
     pub takeovers: Marks,
-}
-
-/// What the asker wants done about open votes. A payer who abandons a payment leaves them open for good, and then no
-/// ordinary statement is ever exact. The scope is the top two bits of the challenge, and so is signed with it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Scope {
-    /// `most` counts them.
-    #[default]
-    Votes,
-    /// Only witnesses that have none for the member sign. It still takes five: any four may be two liars and two that lag.
-    NonVoters,
-    /// `most` counts only certificates. It bounds what the signers can prove, and not what was paid.
-    /// Witnesses with open votes for the member also try to finish those payments.
-    Certificates,
-    /// As `Votes`, by a tour that leaves out two seats, since one of them may be spoiling every other.
-    Detour,
-}
-
-impl Scope {
-    const SHIFT: u32 = u32::BITS - 2;
-    const PAIRS: u32 = (SEATS * (SEATS - 1) / 2) as u32;
-
-    pub fn of(challenge: u32) -> Self {
-        match challenge >> Self::SHIFT {
-            1 => Self::NonVoters,
-            2 => Self::Certificates,
-            3 => Self::Detour,
-            _ => Self::Votes,
-        }
-    }
-
-    /// The challenge that asks for this scope.
-    pub fn put_in(self, challenge: u32) -> u32 {
-        challenge % (1 << Self::SHIFT) + ((self as u32) << Self::SHIFT)
-    }
-
-    /// A challenge that asks for the detour with this number.
-    pub fn detour(number: u32, random: u32) -> u32 {
-        Self::Detour.put_in(random % ((1 << Self::SHIFT) / Self::PAIRS) * Self::PAIRS + number % Self::PAIRS)
-    }
-
-    /// The seats that take no part. The first four detours leave out every seat, and the first 21 every pair.
-    pub fn left_out(challenge: u32) -> Seats {
-        let number = (Self::Votes.put_in(challenge) % Self::PAIRS) as usize;
-        let pair = [2 * number, 2 * number + 1 + number / SEATS].map(|seat| seat % SEATS);
-        pair.into_iter().filter(|_| Self::of(challenge) == Self::Detour).collect()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,10 +90,6 @@ impl Statement {
 
     pub fn has_quorum(&self) -> bool {
         self.endorsement.has_quorum()
-    }
-
-    pub fn scope(&self) -> Scope {
-        Scope::of(self.challenge)
     }
 
     /// How many more must sign before it answers its question.

@@ -8,7 +8,10 @@ use core::ops::Deref;
 use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;
 
-use super::{Bypass, Certificate, ClosedBooks, Closing, Opening, Record, Reports, Statement, Submission};
+use super::{
+    Attestation, Bypass, Certificate, ClosedBooks, Closing, Endorsed, Opening, Record, Reports, Statement,
+    Submission,
+};
 
 /// A paper, or a reference to one, that has passed its type's `verify`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +48,13 @@ impl<T> Deref for Verified<T> {
 
     fn deref(&self) -> &T {
         &self.paper
+    }
+}
+
+impl<T: Attestation> Endorsed<T> {
+    /// Five witnesses signed it.
+    pub fn verify(&self, charter: &Charter, verifier: &dyn Verifier) -> Option<Verified<&Self>> {
+        self.is_proof(charter, verifier).then(|| Verified { paper: self, edition: charter.edition() })
     }
 }
 

@@ -5,6 +5,7 @@
 //! ([`Payer::verdict`], [`Payer::poll_need`], [`Payer::deliveries`]), and the caller decides when to ask for it, whom, and
 //! how often. `docs/safety.md` lists the invariants.
 
+mod checks;
 mod deliveries;
 mod epoch;
 mod payer;
@@ -13,10 +14,12 @@ mod proposer;
 mod purchase;
 mod receipts;
 pub mod restoring;
+mod subsets;
 mod takings;
 
 use harrow_base::RequestId;
 
+pub use self::checks::{Doubt, Finding, Views};
 pub use self::deliveries::{Deliveries, Delivery, Receipted};
 pub use self::epoch::{Binding, Epoch};
 pub use self::payer::{
@@ -26,7 +29,8 @@ pub use self::payments::{Keyed, Means, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
 pub use self::purchase::{Outcome, Purchase};
 pub use self::receipts::Counted;
-pub use self::takings::{Arrival, Held, Labels, NewTaking, Taking, Takings, Tick};
+pub use self::subsets::Subsets;
+pub use self::takings::{Arrival, FLOORS, Held, Labels, NewTaking, Taking, Takings, Tick};
 use crate::Context;
 use crate::rules::Seq;
 

@@ -1,8 +1,8 @@
 //! One ward's payments to one member. A payment counts only on a verified certificate, and only once.
 //!
-//! A busy stall's old takings are kept only as a sum for each payer, so that its handset does not grow for ever. A taking
-//! is archived only below a later order of the same payer's that says all before it were receipted. So a certificate that
-//! turns up for a lower number has been counted already: here, or else by a statement, if this handset has forgotten it.
+//! Old payments count as one sum, the *base*, which covers each payer's numbers below a cut. A payment is counted by the
+//! base if it is below the cut, and otherwise by its certificate. A busy stall moves its old takings into the base, so that
+//! its handset does not grow for ever. One that has lost them takes the base that the paying ward signs.
 
 use alloc::collections::BTreeMap;
 use alloc::collections::btree_map::Entry;
@@ -14,14 +14,19 @@ use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Counted, Notice};
-use crate::papers::{Certificate, Order, Stamp, Verified};
+use super::{Context, Counted, Finding, Notice, Subsets};
+use crate::papers::{BroughtForward, Certificate, Cut, Endorsed, Manifest, Order, Stamp, Total, Verified};
 use crate::rules::Seq;
 
 /// By payee, payer and number.
 pub(super) const TAKINGS: Table<(MemberId, MemberId, Seq), Held> = Table::new(0x23);
 /// By payee and payer.
 pub(super) const ARCHIVES: Table<(MemberId, MemberId), Archived> = Table::new(0x25);
+
+/// By payee and paying ward.
+pub(super) const BASES: Table<(MemberId, WardId), Base> = Table::new(0x46);
+/// The same.
+pub const FLOORS: Table<(MemberId, WardId), i128> = Table::new(0x43);
 
 /// A payment that the payee has verified and stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +56,10 @@ pub struct Held {
 }
 
 impl Held {
+    fn total(&self) -> Total {
+        Total::of(self.taking.payer, self.taking.seq, self.taking.amount)
+    }
+
     pub(super) fn save(&self, writes: &mut Writes) {
         TAKINGS.put(writes, &(self.taking.payee, self.taking.payer, self.taking.seq), self);
     }
@@ -80,11 +89,20 @@ impl Archived {
     }
 }
 
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Base {
+    cut: Cut,
+    total: Total,
+    /// False on a disk from before totals had digests, since the ward may have closed its books on some of the takings
+    /// without theirs. The first total of the same sum then sets the digest.
+    has_digest: bool,
+}
+
 /// What a certified payment to the member is to their takings.
 pub enum Arrival {
     New(NewTaking),
     Held(Counted),
-    /// Only its payer's word says that it was counted.
+    /// It is older than a taking of the same payer's that has been dropped.
     Archived(Counted),
 }
 
@@ -102,13 +120,25 @@ pub struct Takings {
     held: BTreeMap<(MemberId, Seq), Held>,
     /// At most one entry for each member of the ward.
     archive: BTreeMap<MemberId, Archived>,
+    base: Base,
+    /// The base, and the takings held that are not below its cut.
+    total: Total,
+    /// The most that the member's witnesses have said that they have proof of.
+    floor: i128,
 }
 
 impl Takings {
     /// One for each ward.
     pub fn load(payee: MemberId, disk: &Disk, charter: &Charter) -> Result<Vec<Self>, Damaged> {
-        let empty =
-            |ward| Self { payee, ward: WardId::at(ward), held: BTreeMap::new(), archive: BTreeMap::new() };
+        let empty = |ward| Self {
+            payee,
+            ward: WardId::at(ward),
+            held: BTreeMap::new(),
+            archive: BTreeMap::new(),
+            base: Base::default(),
+            total: Total::ZERO,
+            floor: 0,
+        };
         let mut by_ward = Vec::from_iter((0..charter.wards.len()).map(empty));
         let ward_of = |payer| charter.is_member(payer).then(|| charter.member(payer).ward.index());
         for ((_, payer, seq), held) in
@@ -121,7 +151,99 @@ impl Takings {
         {
             by_ward[ward_of(payer).ok_or(ARCHIVES.damaged())?].archive.insert(payer, archived);
         }
+        let (mut bases, floors): (BTreeMap<_, _>, BTreeMap<_, _>) = (BASES.load(disk)?, FLOORS.load(disk)?);
+        for takings in &mut by_ward {
+            takings.base = bases.remove(&(payee, takings.ward)).unwrap_or_else(|| takings.first_base());
+            takings.floor = floors.get(&(payee, takings.ward)).copied().unwrap_or(0);
+            takings.total = takings.total_over(&takings.base);
+        }
         Ok(by_ward)
+    }
+
+    fn first_base(&self) -> Base {
+        Base {
+            cut: Cut(self.archive.iter().map(|(&payer, it)| (payer, it.before)).collect()),
+            total: Total { sum: self.archive.values().map(|it| it.sum).sum(), digest: 0 },
+            has_digest: self.held.is_empty(),
+        }
+    }
+
+    fn total_over(&self, base: &Base) -> Total {
+        let above = self.held.iter().filter(|((payer, seq), _)| *seq >= base.cut.at(*payer));
+        base.total + above.map(|(_, held)| held.total()).sum()
+    }
+
+    fn save_base(&self, writes: &mut Writes) {
+        BASES.put(writes, &(self.payee, self.ward), &self.base);
+    }
+
+    pub fn payee(&self) -> MemberId {
+        self.payee
+    }
+
+    pub fn ward(&self) -> WardId {
+        self.ward
+    }
+
+    /// The payments that the device can tell from new ones.
+    pub fn total(&self) -> Total {
+        self.total
+    }
+
+    /// The ward has paid the member at least this.
+    pub fn at_least(&self) -> i128 {
+        self.total.sum.max(self.floor)
+    }
+
+    /// How much of that this disk has never held the certificates of.
+    pub fn unlisted(&self) -> i128 {
+        let held = self.held.values().map(|held| i128::from(held.taking.amount));
+        self.at_least() - self.archive.values().map(|it| it.sum).chain(held).sum::<i128>()
+    }
+
+    pub fn subsets(&self) -> Subsets {
+        let mut held = Vec::from_iter(self.held.values());
+        held.sort_by_key(|it| it.arrived);
+        Subsets::new(self.total, held.into_iter().map(Held::total))
+    }
+
+    pub fn is_in_base(&self, payer: MemberId, seq: Seq) -> bool {
+        seq < self.base.cut.at(payer)
+    }
+
+    /// Says whether that has changed the total, so that the views are to be judged again.
+    pub fn raise_floor(&mut self, writes: &mut Writes, &Finding { floor, unseen, .. }: &Finding) -> bool {
+        // An earlier version worked its floor out from stamps, and may have been misled.
+        let is_refuted = unseen.is_some_and(|unseen| self.floor > floor.sum.max(self.total.sum + unseen));
+        if floor.sum > self.at_least() || is_refuted {
+            self.floor = floor.sum;
+            FLOORS.put(writes, &(self.payee, self.ward), &self.floor);
+        }
+        let sets_digest = !self.base.has_digest && floor.sum == self.total.sum;
+        if sets_digest {
+            self.base.total += floor - core::mem::replace(&mut self.total, floor);
+            self.base.has_digest = true;
+            self.save_base(writes);
+        }
+        sets_digest
+    }
+
+    /// Takes the ward's base in place of its own, if `cut` is the paper's and covers all that its own does.
+    pub fn bring_forward(
+        &mut self,
+        cx: &mut Context,
+        paper: Verified<&Endorsed<BroughtForward>>,
+        cut: &[u8],
+    ) {
+        let BroughtForward { member, total, cut: manifest } = paper.body;
+        if (member, paper.ward, manifest) == (self.payee, self.ward, Manifest::of(cut))
+            && let Ok(cut) = Cut::from_bytes(cut, self.ward, cx.charter)
+            && self.base.cut.0.iter().all(|(&payer, &seq)| seq <= cut.at(payer))
+        {
+            self.base = Base { cut, total, has_digest: true };
+            self.total = self.total_over(&self.base);
+            self.save_base(cx.writes);
+        }
     }
 
     /// The payment, if this very certificate is held for it. That spares verifying it again.
@@ -159,12 +281,17 @@ impl Takings {
     pub fn store(&mut self, cx: &mut Context, new: NewTaking, labels: Labels) -> Counted {
         let NewTaking { order, taking, stamp } = new;
         assert_eq!(taking.payee, self.payee, "a taking is stored by those that judged it");
+        if self.held.is_empty() {
+            self.save_base(cx.writes);
+        }
+        let is_in_base = self.is_in_base(order.payer, order.seq);
         if let Entry::Vacant(place) = self.held.entry((order.payer, order.seq)) {
             let Labels { arrived, received_on, is_recovered, may_be_refunded } = labels;
             cx.notices.push(Notice::Received(taking.clone()));
             let stored =
                 place.insert(Held { taking, stamp, arrived, received_on, is_recovered, may_be_refunded });
             stored.save(cx.writes);
+            self.total += if is_in_base { Total::ZERO } else { stored.total() };
         }
         Counted(order)
     }
@@ -176,12 +303,6 @@ impl Takings {
     /// The payment that is held under this number.
     pub fn counted(&self, payer: MemberId, seq: Seq, charter: &Charter) -> Option<Counted> {
         self.certificate(payer, seq, charter)?.order_of(payer, seq).map(|(_, order)| Counted(*order))
-    }
-
-    /// Of the archive, and of the takings held that count.
-    pub fn sum(&self, counts: impl Fn(&Held) -> bool) -> i128 {
-        let held = self.held.values().filter(|held| counts(held)).map(|held| i128::from(held.taking.amount));
-        self.archive.values().map(|archived| archived.sum).chain(held).sum()
     }
 
     /// A payment that the device has no record of has gone to this member, or if `None` to anyone. It may have been a refund.
@@ -205,21 +326,21 @@ impl Takings {
         self.archive.get(&payer).is_some_and(|archived| archived.covers(seq))
     }
 
-    /// Keeps only the taking's sum, if a later order of its payer's allows that. Says whether it did.
-    pub fn archive(&mut self, cx: &mut Context, payer: MemberId, seq: Seq) -> bool {
-        let mut later = self.held.range((payer, seq)..=(payer, Seq::MAX)).skip(1).map(|(&(_, seq), _)| seq);
-        let vouches =
-            |&later: &Seq| self.counted(payer, later, cx.charter).is_some_and(|order| order.all_receipted);
-        let Some(before) = later.find(vouches) else { return false };
-        let Some(held) = self.held.remove(&(payer, seq)) else { return false };
-        let archived = self.archive.entry(payer).or_default();
-        *archived = Archived {
-            before: archived.before.max(before),
-            sum: archived.sum + i128::from(held.taking.amount),
-        };
-        TAKINGS.remove(cx.writes, &(self.payee, payer, seq));
-        ARCHIVES.put(cx.writes, &(self.payee, payer), archived);
-        true
+    /// Drops these takings, and moves what they come to into the base. The device must have held all the ward's payments
+    /// at some moment since they came, or a payment that it lacks would fall below the cut uncounted.
+    pub fn archive(&mut self, writes: &mut Writes, payments: &[(MemberId, Seq)]) {
+        for &(payer, seq) in payments {
+            let below = self.held.range((payer, self.base.cut.at(payer).min(seq + 1))..(payer, seq + 1));
+            self.base.total += below.map(|(_, held)| held.total()).sum();
+            self.base.cut.0.insert(payer, self.base.cut.at(payer).max(seq + 1));
+            let archived = self.archive.entry(payer).or_default();
+            archived.before = archived.before.max(seq + 1);
+            archived.sum += self.held.remove(&(payer, seq)).map_or(0, |held| held.total().sum);
+            TAKINGS.remove(writes, &(self.payee, payer, seq));
+            ARCHIVES.put(writes, &(self.payee, payer), archived);
+        }
+        assert_eq!(self.total, self.total_over(&self.base), "archiving changes no total");
+        self.save_base(writes);
     }
 }
 

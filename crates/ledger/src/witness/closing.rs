@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::Duration;
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::{MemberId, WardId};
+use harrow_charter::WardId;
 
 use super::WitnessCore;
 use crate::Context;
@@ -40,14 +40,6 @@ impl SignedClosings {
 }
 
 impl WitnessCore {
-    /// The latest stamp that a taking of the member's can bear, if it is in the closed books. Totals can fail to name a
-    /// later midnight: an earlier version drew them up, or witnesses that never learnt of that closing. But any five
-    /// witnesses include a sound one that signed it.
-    pub(super) fn closed_takings_until(&self, member: MemberId) -> Stamp {
-        let has_any = self.books.closed().is_some_and(|it| it.totals.paid.contains_key(&member));
-        self.closings.midnights.last().copied().filter(|_| has_any).unwrap_or_default()
-    }
-
     /// The first release kept no totals of what it signed. Books only grow, so the same sums now count all that they did then.
     pub(super) fn recover_signed_totals(&mut self, context: &mut Context) {
         if let (Some((last, _)), None) = (self.closings.signed, &self.closings.signed_totals) {

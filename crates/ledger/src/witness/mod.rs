@@ -8,13 +8,16 @@
 //! | [`vote`](WitnessCore::vote) | a vote or a prevote | `voting.rs` |
 //! | [`promise`](WitnessCore::promise) | a report | `promising.rs` |
 //! | [`reissue`](WitnessCore::reissue) | a vote for settled orders | `reissue.rs` |
+//! | [`vouch`](WitnessCore::vouch) and the like | what the ward has paid others | `attesting.rs` |
 //! | [`attest`](WitnessCore::attest) | a statement | `statements.rs` |
 //! | [`endorse_closing`](WitnessCore::endorse_closing) | a closing | `closing.rs` |
 //!
 //! `catch_up/` decides when a witness is awake. `docs/safety.md` lists the invariants.
 
+mod attesting;
 pub(crate) mod books;
 pub(crate) mod catch_up;
+mod checks;
 mod closing;
 mod doubts;
 pub(crate) mod locks;
@@ -41,6 +44,7 @@ pub use self::catch_up::{
     Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
     doubt_seats, keep_only_ward, open_seats, trust_seat,
 };
+use self::checks::Freshness;
 use self::closing::SignedClosings;
 pub use self::locks::Locks;
 pub use self::paper::Paper;
@@ -62,6 +66,7 @@ pub struct WitnessCore {
     /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
     deadlocked: BTreeMap<MemberId, (Seq, Round)>,
     closings: SignedClosings,
+    freshness: Freshness,
     catch_up: CatchUp,
     #[cfg(feature = "lying")]
     is_lying: bool,
@@ -76,8 +81,8 @@ impl WitnessCore {
         disk: &Disk,
         start: Start,
     ) -> Result<Self, Damaged> {
-        let mut books = Books::load(ward, disk, context.charter)?;
-        let locks = Locks::load(ward, disk, &mut books)?;
+        let books = Books::load(ward, disk, context.charter)?;
+        let locks = Locks::load(ward, disk)?;
         let seats = context.charter.ward(ward).seats;
         let is_successor =
             context.charter.was_replaced(seats[seat]) && books.stretch(0, None).next().is_none();
@@ -94,6 +99,7 @@ impl WitnessCore {
             locks,
             deadlocked: BTreeMap::new(),
             closings: SignedClosings::load(ward, disk)?,
+            freshness: Freshness::new(context, start),
             catch_up: CatchUp::new(ward, memory, context.writes),
             #[cfg(feature = "lying")]
             is_lying: false,
@@ -130,11 +136,14 @@ impl WitnessCore {
                 self.check_memory(certificate, context.writes);
                 true
             }
-            Record::Certificate(_) | Record::Statement(_) => false,
             Record::Bypass(_) => true,
+            _ => false,
         };
         let key = record.key();
         self.books.enter(key, Record::clone(&record), context.charter, context.writes);
+        if let Record::Totals(totals) = *record {
+            self.note_totals(totals, context.charter);
+        }
         if may_end_locks {
             self.locks.release(&self.books, context.writes);
         }
@@ -158,8 +167,8 @@ impl WitnessCore {
             self.books.stretch(from, Some(until)).filter_map(|key| Some((key, self.books.record(key)?)));
         let own = records.filter(|(_, record)| match record {
             Record::Certificate(certificate) => certificate.batch.ward == self.ward,
-            Record::Statement(_) => false,
             Record::Bypass(_) => true,
+            _ => false,
         });
         self.is_awake().then_some(own)
     }

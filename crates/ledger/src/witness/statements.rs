@@ -4,11 +4,7 @@ use harrow_charter::{Charter, MemberId};
 
 use super::WitnessCore;
 use crate::Context;
-use crate::papers::{Figures, Marks, Scope, Seats, Statement};
-use crate::rules::Seq;
-
-/// What a lying witness adds to a member's takings.
-const INFLATION: i128 = 1_000_000;
+use crate::papers::{Figures, Marks, Seats, Statement};
 
 impl WitnessCore {
     /// This witness's own figures, unsigned.
@@ -20,10 +16,7 @@ impl WitnessCore {
         charter: &Charter,
     ) -> Statement {
         let sought = if charter.member(member).ward == self.ward { sought } else { Marks::default() };
-        let mut figures = self.figures(member, Scope::of(challenge), sought);
-        if self.is_lying() {
-            (figures.least, figures.most) = (figures.least + INFLATION, figures.most + INFLATION);
-        }
+        let figures = self.figures(member, sought);
         Statement { sought, ..Statement::unsigned(self.ward, member, challenge, figures) }
     }
 
@@ -31,10 +24,8 @@ impl WitnessCore {
     /// again. Returns the seats whose signatures that has cost.
     pub fn attest(&self, context: &Context, statement: &mut Statement) -> Seats {
         let Statement { member, challenge, figures: drafted, sought, .. } = *statement;
-        let scope = statement.scope();
         let mut overruled = Seats::default();
-        let stands_aside = scope == Scope::NonVoters && self.locks.voted_to(member, &self.books) > 0;
-        let may_sign = self.is_awake() && !stands_aside && statement.ward == self.ward;
+        let may_sign = self.is_awake() && statement.ward == self.ward;
         if !may_sign && !self.is_lying() {
             return overruled;
         }
@@ -43,11 +34,11 @@ impl WitnessCore {
         // Nor does one signer's claim to certificates that this witness knows nothing of. If it is true, later
         // signers widen the figures again. If not, one liar would spoil every statement that it begins.
         let is_lone_claim =
-            statement.endorsement.count() == 1 && drafted.least > self.figures(member, scope, sought).most;
+            statement.endorsement.count() == 1 && drafted.least > self.figures(member, sought).most;
         let figures = match (self.is_lying(), is_signed && !is_lone_claim) {
             (true, _) => drafted,
-            (false, true) => self.widened(member, scope, sought, drafted),
-            (false, false) => self.figures(member, scope, sought),
+            (false, true) => self.widened(member, sought, drafted),
+            (false, false) => self.figures(member, sought),
         };
         if figures != drafted || !is_signed {
             overruled = statement.endorsement.signers;
@@ -57,14 +48,13 @@ impl WitnessCore {
         overruled
     }
 
-    fn figures(&self, member: MemberId, scope: Scope, sought: Marks) -> Figures {
-        let (takings, resume_at) = (self.books.paid_to(member), self.books.resume_at(member, sought));
+    fn figures(&self, member: MemberId, sought: Marks) -> Figures {
+        let resume_at = self.books.resume_at(member, sought);
         let carried = self.books.carried(member);
-        let voted = if scope == Scope::Certificates { 0 } else { self.locks.voted_to(member, &self.books) };
         Figures {
-            least: takings.certified,
-            most: takings.certified + voted,
-            until: takings.until.max(self.closed_takings_until(member)),
+            least: 0,
+            most: 0,
+            until: Default::default(),
             resume_at,
             spent: self.books.spent_before_resuming(member, resume_at).unwrap_or_default(),
             closed: (carried.open_from, carried.spent),
@@ -73,8 +63,8 @@ impl WitnessCore {
     }
 
     /// The least change to `drafted` that this witness can put its name to.
-    fn widened(&self, member: MemberId, scope: Scope, sought: Marks, drafted: Figures) -> Figures {
-        let own = self.figures(member, scope, sought);
+    fn widened(&self, member: MemberId, sought: Marks, drafted: Figures) -> Figures {
+        let own = self.figures(member, sought);
         let agrees = self.books.spent_before_resuming(member, drafted.resume_at) == Some(drafted.spent)
             && drafted.resume_at <= own.resume_at;
         let Figures { resume_at, spent, .. } = if agrees { drafted } else { own };
@@ -90,18 +80,5 @@ impl WitnessCore {
             closed,
             takeovers,
         }
-    }
-
-    /// For a summary: what this ward has paid a member or voted to. A liar denies it all, which would leave an old
-    /// backup in peace.
-    pub fn paid_or_voted(&self, member: MemberId) -> Option<i128> {
-        let total = self.books.paid_to(member).certified + self.locks.voted_to(member, &self.books);
-        self.is_awake().then_some(if self.is_lying() { 0 } else { total })
-    }
-
-    /// For a summary: how many of the member's numbers are settled or open.
-    pub fn numbers_used(&self, member: MemberId) -> Option<Seq> {
-        let used = self.books.account(member).next.saturating_add(Seq::from(self.locks.is_open(member)));
-        self.is_awake().then_some(if self.is_lying() { 0 } else { used })
     }
 }

@@ -3,30 +3,96 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::{Address, Charter, MemberId, QUORUM, RelayId, SEATS, Urgency};
+use harrow_charter::{Address, Charter, MemberId, QUORUM, RelayId, SEATS, Urgency, WardId};
 use harrow_ledger::{wire_fields, wire_variants};
 
 use super::address::AddressWire;
-use crate::papers::{Certificate, Seats, Wire};
+use crate::papers::{
+    BroughtForward, Certificate, Challenge, Check, Endorsed, Nonce, Reference, RunningTotals, Seats, Total,
+    Voucher, Wire,
+};
 use crate::rules::Seq;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// One certificate for these payments, by payer and number.
     Reissue(Vec<(MemberId, Seq)>),
+    Voucher(MemberId),
+    Check(AskCheck),
+    /// From a witness of another ward.
+    Totals(AskTotals),
+    Listing(AskListing),
+    BroughtForward(MemberId),
+    /// Of the bytes whose manifest has this name.
+    Page((Reference, u32)),
 }
-wire_variants!(Request { 0 Reissue });
+wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AskCheck {
+    pub member: MemberId,
+    pub nonce: Nonce,
+    /// How old the other wards' totals should be at most.
+    pub age_max_s: Option<u32>,
+    /// Older ones would not do.
+    pub needs_fresh: bool,
+    /// The seat is to answer by itself.
+    pub is_for_one_seat: bool,
+}
+wire_fields!(AskCheck { member, nonce, age_max_s, needs_fresh, is_for_one_seat });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AskTotals {
+    pub to: WardId,
+    /// What the totals that the asker holds add up to.
+    pub held: Total,
+    pub page: u32,
+    pub challenge: Option<Challenge>,
+}
+wire_fields!(AskTotals { to, held, page, challenge });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AskListing {
+    pub member: MemberId,
+    pub held: Total,
+    pub page: u32,
+}
+wire_fields!(AskListing { member, held, page });
+
+/// One seat's unsigned word on its ward's payments to a member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    pub member: MemberId,
+    pub page: u32,
+    /// Of all the pages, and of the payments that are too old to be listed.
+    pub total: Total,
+    pub payments: Vec<(MemberId, Seq)>,
+    pub has_more: bool,
+}
+wire_fields!(Listing { member, page, total, payments, has_more });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Draft {
     Reissue(Certificate),
+    Voucher(Endorsed<Voucher>),
+    Check(Check),
+    /// With the open payments for which seats have declined to sign.
+    Totals((Endorsed<RunningTotals>, Vec<(MemberId, Total)>)),
+    /// With the nonces of the checks that wait for the totals.
+    Challenge((Challenge, Vec<Nonce>)),
+    BroughtForward(Endorsed<BroughtForward>),
 }
-wire_variants!(Draft { 0 Reissue });
+wire_variants!(Draft { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Challenge, 5 BroughtForward });
 
 impl Draft {
     pub fn signers(&self) -> Seats {
         match self {
             Self::Reissue(it) => it.tally.votes.keys().copied().collect(),
+            Self::Voucher(it) => it.endorsement.signers,
+            Self::Check(it) => it.views.keys().copied().collect(),
+            Self::Totals((it, _)) => it.endorsement.signers,
+            Self::Challenge((it, _)) => (0..SEATS).filter(|&seat| it.0[seat] != 0).collect(),
+            Self::BroughtForward(it) => it.endorsement.signers,
         }
     }
 
@@ -90,5 +156,13 @@ pub struct Route {
     pub asker: Asker,
     pub attempt: Try,
     pub visited: Seats,
+    /// How often the signing has started again.
+    pub redrafts: u16,
 }
-wire_fields!(Route { asker, attempt, visited });
+wire_fields!(Route { asker, attempt, visited, redrafts });
+
+impl Route {
+    pub fn new(asker: Asker, attempt: Try) -> Self {
+        Self { asker, attempt, visited: attempt.left_out(), redrafts: 0 }
+    }
+}

@@ -1,4 +1,4 @@
-//! Which of a busy stall's takings are old enough to be archived. The ledger says which may be.
+//! Which of a busy stall's takings are old enough to be archived.
 
 use alloc::vec::Vec;
 
@@ -15,18 +15,17 @@ const KEPT_FOR: Duration = DAY.saturating_mul(40);
 /// A drawer keeps this many however old they are, so that those who are seldom paid lose none.
 const KEPT_MIN: usize = 200;
 
-/// Some takings are old enough, but must stay until a later statement has come.
+/// Some takings are old enough, but must stay until a check has shown that no earlier one is missing.
 #[derive(PartialEq, Eq)]
-pub struct WantsStatement;
+pub struct NeedsCheck;
 
 impl Drawer {
     /// Does nothing more than once a day.
-    pub fn archive_old(&mut self, turn: &mut Turn, links: &mut Links) -> Result<(), WantsStatement> {
+    pub fn archive_old(&mut self, turn: &mut Turn, links: &mut Links) -> Result<(), NeedsCheck> {
         let spare = self.held.len().saturating_sub(KEPT_MIN);
         if spare == 0 || self.tidied_at.is_some_and(|at| turn.now.since(at) < DAY) {
             return Ok(());
         }
-        self.tidied_at = Some(turn.now);
         // Either clock may have leapt ahead, so a taking is old only if both say so.
         let age =
             |held: &Held| turn.now.since(held.taking.received_at).min(turn.date().since(held.received_on));
@@ -37,18 +36,14 @@ impl Drawer {
         old.sort_by_key(|held| held.arrived);
         old.truncate(spare);
 
-        // The archive is taken to be counted in the statement, so anything later would be set against
-        // the takings that only the statement knows of.
-        let statement = self.statement.as_ref().filter(|&statement| self.forgotten(Some(statement)) > 0);
-        let (counted, later): (Vec<_>, Vec<_>) =
-            old.into_iter().partition(|held| statement.is_none_or(|it| held.stamp <= it.figures.until));
-        let verdict = if later.is_empty() { Ok(()) } else { Err(WantsStatement) };
-        let old: Vec<_> = counted.into_iter().map(|held| (held.taking.payer, held.taking.seq)).collect();
-        for (payer, seq) in old {
-            if self.held.archive(&mut turn.context(), payer, seq) {
-                links.remove(turn.writes(), payer, seq);
-            }
+        let newest = old.iter().map(|held| age(held)).min();
+        let old: Vec<_> = old.into_iter().map(|held| (held.taking.payer, held.taking.seq)).collect();
+        if newest.is_some_and(|age| self.complete_at.is_none_or(|at| turn.now.since(at) >= age)) {
+            return Err(NeedsCheck);
         }
-        verdict
+        self.tidied_at = Some(turn.now);
+        self.held.archive(turn.writes(), &old);
+        old.into_iter().for_each(|(payer, seq)| links.remove(turn.writes(), payer, seq));
+        Ok(())
     }
 }

@@ -1,5 +1,5 @@
-//! Spending takings. A member's witnesses know what their own ward has paid the member, and nothing else
-//! until they are shown it. They are shown only when a payment needs it, and only as much as it needs.
+//! Spending takings. A member's witnesses know what their own ward has paid the member, and what other wards' totals
+//! said when they were last polled. Anything later is shown to them when a payment needs it, by certificates or a voucher.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -11,22 +11,12 @@ use harrow_ledger::wallet::Held;
 
 use super::drawer::Drawer;
 use super::till::Till;
+use super::vouchers::Vouchers;
 use crate::message::Message;
-use crate::papers::{Certificate, Closing, Record, Stamp};
+use crate::papers::{Certificate, Closing, Endorsed, Record, Stamp, Voucher};
+use crate::parameters::evidence::*;
 use crate::rules::Seq;
-use crate::turn::{Backoff, Turn};
-
-/// Where more records than this are needed, it is cheaper to have a statement drawn up.
-const RECORDS_MAX: usize = 4;
-/// But a ward that has been asked for one so often in vain may be down. Its certificates are then shown after all, that
-/// many at a time.
-const VAIN_ASKS: u32 = 6;
-/// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
-/// again for this long.
-const IN_TRANSIT: Backoff = Backoff::secs(30, 240);
-
-/// Every so many doubts are of all that was ever shown. An earlier showing may have been lost, and not missed until now.
-const DOUBTS_OF_ALL: u32 = 3;
+use crate::turn::Turn;
 
 /// What the member's witnesses are believed to have seen of one ward's payments.
 #[derive(Clone, Default)]
@@ -44,7 +34,12 @@ impl Shown {
     }
 
     /// What one more record can raise this to at best, and that record.
-    fn best_step(&self, drawer: &Drawer, turn: &Turn) -> Option<(Self, Record)> {
+    fn best_step(
+        &self,
+        drawer: &Drawer,
+        voucher: Option<&Endorsed<Voucher>>,
+        turn: &Turn,
+    ) -> Option<(Self, Record)> {
         // One certificate may hold several payments to the member.
         let mut unshown: BTreeMap<&[u8], Vec<&Held>> = BTreeMap::new();
         for (_, held) in drawer.held.iter().filter(|(payment, _)| !self.payments.contains(payment)) {
@@ -61,16 +56,21 @@ impl Shown {
                 after.certified += worth(takings);
                 Some((after, Record::Certificate(certificate)))
             });
-        let by_statement = (drawer.statement.clone()).map(|statement| {
-            (Self { stated: statement.figures.least, ..self.clone() }, Record::Statement(statement))
+        let by_voucher = voucher.map(|voucher| {
+            let stated = voucher.body.sum_for(drawer.held.payee());
+            (Self { stated, ..self.clone() }, Record::Voucher(voucher.clone()))
         });
-        let steps = by_certificate.into_iter().chain(by_statement);
-        steps.filter(|(after, _)| after.total() > self.total()).max_by_key(|(after, _)| after.total())
+        // A certificate adds nothing until those shown exceed what is stated, but it is a step towards that.
+        let by_certificate = by_certificate
+            .filter(|_| self.certified + unshown.values().map(|it| worth(it)).sum::<i128>() > self.total());
+        let by_voucher = by_voucher.filter(|(after, _)| after.total() > self.total());
+        by_certificate.into_iter().chain(by_voucher).max_by_key(|(after, _)| after.total())
     }
 }
 
 #[derive(Default)]
 pub struct Evidence {
+    pub vouchers: Vouchers,
     shown: BTreeMap<WardId, Shown>,
     /// What was shown before the last showing, which may not have arrived.
     before: BTreeMap<WardId, Shown>,
@@ -86,7 +86,7 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Shows the ward enough to prove takings of `needed`. If that takes statements which the till does
+    /// Shows the ward enough to prove takings of `needed`. If that takes vouchers which the till does
     /// not have, asks for them and returns false.
     pub fn prove(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {
         if needed <= 0 {
@@ -95,13 +95,18 @@ impl Evidence {
         self.forget_closed(Closing::latest_at(turn.date()));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
+        for ward in others() {
+            let shown = self.shown.entry(ward).or_default();
+            shown.stated = shown.stated.max(core::mem::take(&mut till.drawers[ward.index()].proven));
+        }
         let (mut shown, mut steps) = (self.shown.clone(), Vec::new());
         let total = |shown: &BTreeMap<WardId, Shown>| shown.values().map(Shown::total).sum::<i128>();
         let mut certificates = 0;
-        while total(&shown) < needed && certificates <= RECORDS_MAX {
+        while total(&shown) < needed && certificates <= CERTIFICATES_MAX {
             let step = |ward: WardId| {
                 let now = shown.get(&ward).cloned().unwrap_or_default();
-                let (after, record) = now.best_step(&till.drawers[ward.index()], turn)?;
+                let (after, record) =
+                    now.best_step(&till.drawers[ward.index()], self.vouchers.best(ward), turn)?;
                 Some((after.total() - now.total(), ward, after, record))
             };
             let Some((_, ward, after, record)) = others().filter_map(step).max_by_key(|(gain, ..)| *gain)
@@ -113,22 +118,23 @@ impl Evidence {
             steps.push((ward, after, record));
         }
 
-        let is_whole = total(&shown) >= needed && certificates <= RECORDS_MAX;
-        self.has_more &= certificates > RECORDS_MAX;
+        let is_whole = total(&shown) >= needed && certificates <= CERTIFICATES_MAX;
+        self.has_more &= certificates > CERTIFICATES_MAX;
         if !is_whole {
-            let is_understated = |ward: &WardId| {
-                let drawer = &till.drawers[ward.index()];
-                drawer.at_least() > drawer.statement.as_ref().map_or(0, |statement| statement.figures.least)
-            };
-            let understated: Vec<_> = others().filter(is_understated).collect();
-            understated.iter().for_each(|&ward| till.hurry(turn, ward));
-            let is_vain = |ward: &WardId| {
-                let drawer = &till.drawers[ward.index()];
-                drawer.inexact + drawer.question.as_ref().map_or(0, |it| it.tries) >= VAIN_ASKS
-            };
-            // Behind queues the statement is most likely on its way.
+            // The wards that can prove most come first, and as many are asked as it takes.
+            let unproven = |ward: WardId| till.drawers[ward.index()].at_least() - self.shown[&ward].total();
+            let mut unproven =
+                Vec::from_iter(others().map(|ward| (unproven(ward), ward)).filter(|it| it.0 > 0));
+            unproven.sort();
+            let (mut lacking, mut is_vain) = (needed - total(&self.shown), false);
+            while let Some((gain, ward)) = unproven.pop().filter(|_| lacking > 0) {
+                let tries = self.vouchers.want(turn.now, ward, self.shown[&ward].total());
+                is_vain |= tries >= VAIN_TRIES;
+                lacking -= if tries >= VAIN_TRIES { 0 } else { gain };
+            }
+            // Behind queues the voucher is most likely on its way.
             let is_ripe = !turn.is_queueing() && turn.now.since(self.shown_at) >= IN_TRANSIT.first;
-            if certificates <= RECORDS_MAX || !is_ripe || !understated.iter().any(is_vain) {
+            if certificates <= CERTIFICATES_MAX || !is_ripe || !is_vain {
                 return false;
             }
             steps.pop();
@@ -142,6 +148,40 @@ impl Evidence {
             self.show(turn, home, record);
         }
         is_whole
+    }
+
+    /// Whoever fetched the voucher has shown it to the member's ward. Says whether it proves more than was known.
+    pub fn hear_voucher(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        till: &Till,
+        voucher: &Endorsed<Voucher>,
+    ) -> bool {
+        let is_news = self.vouchers.hear(turn, from, till.member, voucher);
+        if is_news {
+            (self.before, self.shown_at) = (self.shown.clone(), turn.now);
+            let shown = self.shown.entry(voucher.ward).or_default();
+            shown.stated = shown.stated.max(voucher.body.sum_for(till.member));
+        }
+        is_news
+    }
+
+    /// After a payment, which has brought what the member has spent of their takings to `used`. If the next few payments
+    /// of the `usual` size would each need a certificate, it sends for the voucher that proves most.
+    pub fn look_ahead(&mut self, now: Time, till: &Till, home: WardId, used: i128, usual: i128) {
+        let unproven =
+            |drawer: &Drawer| drawer.at_least() - self.shown.get(&drawer.held.ward()).map_or(0, Shown::total);
+        let others =
+            till.drawers.iter().filter(|it| it.held.ward() != home).map(|it| (unproven(it), it.held.ward()));
+        let reserve = till.at_least() - others.clone().map(|(unproven, _)| unproven).sum::<i128>() - used;
+        if let Some((gain, ward)) = others.max()
+            && used > 0
+            && reserve < usual * RESERVE_PAYMENTS
+            && gain > usual * WORTHWHILE_PAYMENTS
+        {
+            self.vouchers.want(now, ward, till.drawers[ward.index()].at_least() - gain);
+        }
     }
 
     fn show(&self, turn: &mut Turn, home: WardId, record: Record) {
@@ -195,5 +235,6 @@ impl Evidence {
     /// The witnesses have voted for a payment.
     pub fn trust(&mut self) {
         (self.doubts, self.doubter, self.has_more) = (0, None, false);
+        self.vouchers.stop_asking();
     }
 }

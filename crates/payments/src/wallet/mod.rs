@@ -3,22 +3,20 @@
 mod admission;
 mod archive;
 mod attempt;
+mod backfill;
 mod bookkeeping;
 mod bustle;
+mod checker;
 mod clerk;
 mod client;
 mod deliveries;
-mod detours;
 mod drawer;
 mod evidence;
-mod freshness;
 mod gossip;
 mod lane;
-mod lease;
 mod line;
 mod links;
 mod narrow;
-mod open_votes;
 mod pace;
 pub mod pairing;
 mod purse;
@@ -32,6 +30,7 @@ mod terms;
 mod till;
 mod today;
 mod visit;
+mod vouchers;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -57,7 +56,7 @@ pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
-use crate::message::{Load, Message, Ticket, return_in};
+use crate::message::{Load, Message, Ticket};
 pub use crate::papers::PaidFor;
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Record, Verified};
 use crate::turn::Turn;
@@ -223,10 +222,9 @@ impl Wallet {
                     mattered = true;
                 }
             }
-            Message::Remind { payee, payments, .. } => {
-                let is_behind = payments.is_empty()
-                    || payments.iter().any(|&it| return_in(it) > Some(turn.charter.edition()));
-                self.strangers.is_news |= is_behind && self.purses.iter().any(|purse| purse.member == *payee);
+            Message::Notice { member, edition, .. } => {
+                self.strangers.is_news |=
+                    *edition > turn.charter.edition() && self.purse_of(*member).is_some();
             }
             Message::Departed { ticket, .. } => self.bustle.hear_departure(turn.now, *ticket),
             _ => {}
@@ -403,7 +401,10 @@ impl Wallet {
 
     /// What a sale that is opened now must keep, to know its payment by. `None` for another handset's member.
     pub fn open_sale(&mut self, turn: &mut Turn, seller: MemberId) -> Option<SaleOpening> {
-        self.purses.iter_mut().find(|purse| purse.member == seller).map(|purse| purse.open_sale(turn))
+        self.purses
+            .iter_mut()
+            .find(|purse| purse.member == seller)
+            .map(|purse| purse.till.open_sale(turn, purse.payer.may_have_rival()))
     }
 
     /// Whatever the till hears from now on has this tick or a later one.

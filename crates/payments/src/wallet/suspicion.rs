@@ -6,10 +6,10 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::{Amount, Charter, MemberId, WardId};
+use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use crate::papers::{Stamp, Statement};
+use crate::papers::Stamp;
 
 const SUSPICIONS: Table<MemberId, Suspicion> = Table::new(0x27);
 
@@ -32,9 +32,6 @@ pub struct Suspicion {
     payees: BTreeSet<MemberId>,
     /// Of statements that were asked for after the last payment to their ward was found.
     horizons: BTreeMap<WardId, Horizon>,
-    /// The challenges of statements that had been asked for already.
-    #[serde(skip)]
-    too_early: BTreeSet<u32>,
 }
 
 impl Suspicion {
@@ -50,41 +47,30 @@ impl Suspicion {
         SUSPICIONS.put(writes, &member, self);
     }
 
-    /// `payee` is `None` if it is not known. `asked` are the challenges of the statements that are on their way.
-    pub fn add(&mut self, payee: Option<MemberId>, asked: BTreeSet<u32>, charter: &Charter) {
+    /// `payee` is `None` if it is not known.
+    pub fn add(&mut self, payee: Option<MemberId>, charter: &Charter) {
         self.is_of_anyone |= payee.is_none();
         self.payees.extend(payee);
         self.horizons.retain(|&ward, _| payee.is_some_and(|payee| charter.member(payee).ward != ward));
-        self.too_early = asked;
     }
 
-    pub fn wants_statement(&self, ward: WardId, charter: &Charter) -> bool {
+    pub fn wants_check(&self, ward: WardId, charter: &Charter) -> bool {
         let is_of_ward =
             |payee: &MemberId| charter.members.get(payee.index()).is_some_and(|it| it.ward == ward);
-        !self.horizons.contains_key(&ward) && (self.is_of_anyone || self.payees.iter().any(is_of_ward))
+        !self.is_cleared(ward) && (self.is_of_anyone || self.payees.iter().any(is_of_ward))
     }
 
-    /// `held` is what the till held when it first asked. Says whether the statement was of use.
-    pub fn hear_statement(&mut self, statement: &Statement, held: i128, charter: &Charter) -> bool {
-        let Statement { ward, challenge, figures, .. } = *statement;
-        let is_vague = self.horizons.get(&ward).is_some_and(|it| it.unseen.min(it.open) > 0);
-        let is_of_use =
-            (is_vague || self.wants_statement(ward, charter)) && !self.too_early.contains(&challenge);
-        if is_of_use {
-            let (unseen, open) = (figures.most - held, figures.most - figures.least);
-            self.horizons.insert(ward, Horizon { unseen, open, until: figures.until });
-        }
-        is_of_use
+    /// The till has been shown to be whole since the last such payment was found.
+    pub fn clear(&mut self, charter: &Charter) {
+        let horizon = Horizon { unseen: 0, open: 0, until: Stamp::default() };
+        self.horizons = (0..charter.wards.len()).map(|ward| (WardId::at(ward), horizon)).collect();
     }
 
     pub fn may_have_paid(&self, payee: MemberId) -> bool {
         self.is_of_anyone || self.payees.contains(&payee)
     }
 
-    /// Of a taking that the till does not hold yet.
-    pub fn falls_on(&self, payer: MemberId, ward: WardId, amount: Amount, stamp: Stamp) -> bool {
-        let amount = i128::from(amount);
-        let is_new = |it: &Horizon| amount > it.unseen || stamp > it.until && amount > it.open;
-        self.may_have_paid(payer) && !self.horizons.get(&ward).is_some_and(is_new)
+    pub fn is_cleared(&self, ward: WardId) -> bool {
+        self.horizons.get(&ward).is_some_and(|it| it.unseen == 0)
     }
 }

@@ -59,8 +59,7 @@ impl Purse {
     pub(super) fn review_return(&mut self, turn: &mut Turn) {
         let returned_by = turn.charter.returns().remove(&self.member);
         if core::mem::replace(&mut self.returned_by, returned_by) != returned_by && !self.is_guest {
-            self.till.forget_ceilings();
-            self.till.prove_all(turn);
+            self.till.doubt(turn.now);
         }
     }
 
@@ -85,7 +84,7 @@ impl Purse {
             return;
         }
         if !self.is_surely_refused(turn, payee, amount.into()) {
-            self.till.hurry_uncertain(turn);
+            self.till.hurry_check(turn.now);
         } else if self.payer.refuse_if_curbed(self.till.bounds(), turn.charter) {
             self.attempt = Some(Attempt::new(turn.now));
         }

@@ -1,57 +1,43 @@
 //! What one member has been paid.
 //!
 //! The till holds the certificates that reached this device. After a restart it cannot know whether it
-//! has forgotten some. Until a ward's statement comes that is exact, it has only bounds: it spends by the
+//! has forgotten some. Until a check has shown that it lacks none, it has only bounds: it spends by the
 //! lower and refuses by the upper.
 
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::AgreementKey;
-use harrow_charter::{Address, Amount, MemberId, SEATS, Urgency, WardId};
-use harrow_ledger::wallet::{
-    Arrival, Counted, Held, Labels, NewTaking, Taking, Takings, TakingsBounds, Tick,
-};
+use harrow_charter::{Address, Amount, MemberId, Urgency};
+use harrow_ledger::wallet::{Arrival, Counted, Held, Labels, NewTaking, Takings, TakingsBounds, Tick};
 use rand::Rng;
 
 use super::Heard;
-use super::archive::WantsStatement;
+use super::archive::NeedsCheck;
 use super::bustle::Bustle;
-use super::detours::Detours;
-use super::drawer::{Drawer, Question};
+use super::checker::{Checker, Demand, Standing};
+use super::drawer::Drawer;
 use super::links::{LinkedOrder, Links, is_borne_out};
-use super::open_votes::OpenVotes;
 use super::pairing::{SALES, Sale};
-use super::purse::is_idle;
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::{Memory, SaleOpening, Ticker};
 use super::suspicion::Suspicion;
 use super::today::Today;
-use crate::message::{Message, Nonce, reminder_tag, return_in};
-use crate::papers::{
-    Certificate, Order, PaidFor, Record, SaleLink, SaleNumber, Scope, Stamp, Statement, Verified,
-};
+use crate::message::Message;
+use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink, SaleNumber};
 use crate::rules::Seq;
-use crate::turn::{Backoff, Turn, earliest};
+use crate::turn::{Turn, earliest};
 
-pub const STATEMENTS: Table<(MemberId, WardId), Statement> = Table::new(0x24);
-/// The statements that came with a backup, and have not been replaced since.
-pub const RESTORED_STATEMENTS: Table<(MemberId, WardId), ()> = Table::new(0x4c);
-
-const FIRST_ASK: Duration = Duration::from_secs(120);
-const ASK_AGAIN: Backoff = Backoff::secs(600, 3600);
-const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(25, 600);
-/// How often a question that no payment waits for is asked as a text.
-const PATIENT_TRIES: u32 = 2;
-/// How often a question that no payment waits for is put off because relays are queueing.
-const PUT_OFFS_MAX: u32 = 30;
 /// A member who was paid this lately is taken to have more customers coming.
 const TRADING_MEMORY: Duration = Duration::from_secs(3600);
 
 pub struct Till {
-    member: MemberId,
-    is_guest: bool,
+    pub(super) member: MemberId,
+    pub(super) is_guest: bool,
+    /// The member had opened sales before the start.
+    pub has_sales: bool,
+    pub checker: Checker,
     /// One for each ward.
     pub drawers: Vec<Drawer>,
     pub links: Links,
@@ -73,27 +59,21 @@ impl Till {
         disk: &Disk,
         is_restart: bool,
     ) -> Result<Self, Damaged> {
-        let ceiling = (!is_restart).then_some(0);
         let takings = Takings::load(member, disk, turn.charter)?;
-        let mut drawers = Vec::from_iter(takings.into_iter().map(|held| Drawer::new(held, ceiling)));
+        let drawers = takings.into_iter().map(|held| Drawer::new(turn.now, held, !is_restart)).collect();
+        let sales = SALES.load::<Vec<_>>(disk)?;
         let is_strangers = |sale: &Sale| {
             sale.seller == member && sale.customer.is_some_and(|it| !turn.charter.is_member(it))
         };
-        if SALES.load::<Vec<_>>(disk)?.iter().any(|(_, sale)| is_strangers(sale)) {
+        if sales.iter().any(|(_, sale)| is_strangers(sale)) {
             return Err(SALES.damaged());
-        }
-        let restored = RESTORED_STATEMENTS.load::<Vec<_>>(disk)?;
-        for ((_, ward), statement) in
-            STATEMENTS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == member)
-        {
-            let drawer = drawers.get_mut(ward.index()).ok_or(STATEMENTS.damaged())?;
-            drawer.statement = Some(statement);
-            drawer.is_statement_restored = restored.contains(&((member, ward), ()));
         }
         let (links, started_at) = (Links::load(member, disk, turn.charter)?, turn.now);
         Ok(Self {
             member,
             is_guest,
+            has_sales: sales.iter().any(|(_, sale)| sale.seller == member),
+            checker: Checker::new(turn.now, Standing::Checked),
             drawers,
             links,
             suspicion: Suspicion::load(member, disk)?,
@@ -104,10 +84,6 @@ impl Till {
             receipts: Receipts::default(),
             paid_at: None,
         })
-    }
-
-    pub fn takings(&self) -> impl Iterator<Item = &Taking> {
-        self.drawers.iter().flat_map(|drawer| drawer.held.values()).map(|held| &held.taking)
     }
 
     pub(super) fn held(&self, payer: MemberId, seq: Seq) -> Option<&Held> {
@@ -123,53 +99,24 @@ impl Till {
         self.ticker.first
     }
 
-    /// `spares_marks` if so many would jam the market that even a replacement asks for none.
-    pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool, spares_marks: bool) -> SaleOpening {
-        let lacks_takings = |drawer: &Drawer| drawer.forgotten(drawer.statement.as_ref()) > 0;
-        let may_lack_takings =
-            may_have_rival || self.is_known_stale || self.drawers.iter().any(lacks_takings);
-        let can_afford_marks = is_idle(turn) && !turn.is_any_jam_on();
-        let started_on = self.today.started_on(turn.now, turn.carrier);
-        let memory = if may_have_rival && !spares_marks {
-            Memory::InDoubt
-        } else if !may_have_rival && self.drawers.iter().all(|drawer| drawer.unseen() == Some(0)) {
-            Memory::Whole
-        } else if may_lack_takings || can_afford_marks {
-            // A stamp that a cheat has set ahead would rule out every honest one.
-            let until = self
-                .forgotten_until(may_have_rival)
-                .filter(|until| spares_marks && until.time() < turn.date());
-            let lacking = |(started_on, until)| Memory::ByStamps { started_on, until: Some(until) };
-            started_on.zip(until).map_or(Memory::InDoubt, lacking)
-        } else {
-            started_on.map_or(Memory::InDoubt, |started_on| Memory::ByStamps { started_on, until: None })
-        };
+    /// A sale asks for a tag unless the till can tell every old payment from a new one.
+    pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool) -> SaleOpening {
+        if !self.is_whole() && !may_have_rival {
+            // Tags cost a market more than the check does.
+            self.checker.want(Demand::Fresh, turn.now).hurry(turn.now);
+        }
+        let memory = if self.is_whole() && !may_have_rival { Memory::Whole } else { Memory::InDoubt };
         let tick = self.ticker.next;
         // So that a later start knows the sale for an earlier one.
         self.ticker.tick(turn);
         SaleOpening { tick, memory }
     }
 
-    /// The latest stamp that a forgotten taking can bear, unless there is a sign of one that no statement has counted.
-    fn forgotten_until(&self, may_have_rival: bool) -> Option<Stamp> {
-        self.drawers.iter().try_fold(Stamp::default(), |latest, drawer| {
-            // A replacement may have been restarted before its statements had counted all that it lacks.
-            let was_counted = !self.is_known_stale && (!may_have_rival || drawer.is_statement_whole());
-            let is_counted = drawer.at_most().map_or(was_counted, |most| most == drawer.at_least());
-            // With no gap between its bounds, each honest signer held every certificate that it had voted for.
-            let until = match drawer.statement.as_ref().filter(|&it| drawer.forgotten(Some(it)) > 0) {
-                Some(it) => (it.figures.least == it.figures.most).then_some(it.figures.until)?,
-                None => latest,
-            };
-            is_counted.then_some(latest.max(until))
-        })
-    }
-
     /// Whether a life that the disk has forgotten may have been paid for this sale. Its payer will not say so again.
     pub fn may_have_forgotten(&self, opening: SaleOpening, price: Amount) -> bool {
         let may_lack_it = |drawer: &Drawer| match drawer.unseen() {
             Some(unseen) => unseen >= price.into(),
-            None => self.is_known_stale || drawer.forgotten(drawer.statement.as_ref()) >= price.into(),
+            None => self.is_known_stale || drawer.forgotten() >= price.into(),
         };
         opening.tick < self.ticker.first && self.drawers.iter().any(may_lack_it)
     }
@@ -186,65 +133,8 @@ impl Till {
         TakingsBounds { at_least: self.at_least(), at_most: self.at_most() }
     }
 
-    pub fn spendable_at_most(&self) -> Option<i128> {
-        self.drawers.iter().map(Drawer::spendable_at_most).sum()
-    }
-
-    pub fn is_certain(&self) -> bool {
-        self.is_guest || self.drawers.iter().all(Drawer::is_certain)
-    }
-
     pub fn is_trading(&self, now: Time) -> bool {
         self.paid_at.is_some_and(|at| now.since(at) < TRADING_MEMORY)
-    }
-
-    /// Certificates may have gone to another device. They never go to a guest, whose upper bound is good for one request only.
-    pub fn forget_ceilings(&mut self) {
-        self.drawers.iter_mut().for_each(Drawer::forget_ceiling);
-    }
-
-    /// Asks for this ward's statement at leisure, unless one has come since the start.
-    pub fn prove(&mut self, turn: &mut Turn, ward: WardId) {
-        if let Some(drawer) = self.drawers.get_mut(ward.index()).filter(|drawer| drawer.ceiling.is_none()) {
-            drawer.doubt(turn, FIRST_ASK);
-        }
-    }
-
-    /// The same, though one has come: certificates may have gone to another device since.
-    pub fn prove_again(&mut self, turn: &mut Turn, ward: WardId) {
-        self.drawers[ward.index()].forget_ceiling();
-        self.prove(turn, ward);
-    }
-
-    pub fn prove_all(&mut self, turn: &mut Turn) {
-        (0..self.drawers.len()).for_each(|ward| self.prove(turn, WardId::at(ward)));
-    }
-
-    /// The same with no cause. If it `is_routine`, a till that was certain stays so meanwhile.
-    pub fn scrub(&mut self, turn: &mut Turn, is_routine: bool) {
-        for drawer in self.drawers.iter_mut().filter(|it| it.ceiling.is_none() && it.question.is_none()) {
-            drawer.doubt(turn, FIRST_ASK).is_routine = is_routine;
-        }
-    }
-
-    /// A payment is waiting for this ward's statement.
-    pub fn hurry(&mut self, turn: &mut Turn, ward: WardId) {
-        let drawer = &mut self.drawers[ward.index()];
-        let rested_at =
-            drawer.inexact.checked_sub(1).map(|tries| drawer.answered_at + ASK_AGAIN_URGENTLY.after(tries));
-        let question = drawer.doubt(turn, Duration::ZERO);
-        if !question.is_urgent {
-            (question.is_urgent, question.tries, question.due) = (true, 0, rested_at.unwrap_or(turn.now));
-        }
-    }
-
-    pub fn hurry_uncertain(&mut self, turn: &mut Turn) {
-        for ward in (0..self.drawers.len()).map(WardId::at) {
-            let drawer = &self.drawers[ward.index()];
-            if drawer.spendable_at_most().is_none_or(|at_most| at_most > drawer.at_least()) {
-                self.hurry(turn, ward);
-            }
-        }
     }
 
     /// Stores whatever the certificate pays this member. Says whether it pays them anything.
@@ -275,10 +165,7 @@ impl Till {
                 Some(Arrival::New(taking)) => self.store(turn, taking, order, certificate),
                 Some(Arrival::Held(counted)) => counted,
                 Some(Arrival::Archived(counted)) => {
-                    // A statement counts it in any case.
-                    (drawer.ceiling, drawer.seems_current) = (None, false);
-                    drawer.doubt(turn, FIRST_ASK);
-                    // If its number was bypassed, the ward cannot state it unseen.
+                    // If its number was bypassed, the ward has yet to count it. A notice then brings the sum.
                     show_ward(turn, certificate.clone());
                     counted
                 }
@@ -286,6 +173,9 @@ impl Till {
             };
             self.owe_receipt(turn, counted, place, heard, is_new, bustle);
             is_paid = true;
+        }
+        if is_paid {
+            self.review_check(turn);
         }
         is_paid
     }
@@ -368,27 +258,6 @@ impl Till {
         }
     }
 
-    /// Tells a witness which of these certificates to show. Its word alone puts nothing in doubt, since it may lie.
-    pub fn hear_reminder(
-        &self,
-        turn: &mut Turn,
-        secret: &AgreementKey,
-        from: Address,
-        ward: WardId,
-        payments: &[(MemberId, Seq)],
-    ) {
-        let seats = turn.charter.ward(ward).seats;
-        let Some(relay) = seats.into_iter().find(|&relay| from == Address::Relay(relay)) else { return };
-        let drawer = &self.drawers[ward.index()];
-        let is_lacking = |&(payer, seq): &(MemberId, Seq)| match return_in((payer, seq)) {
-            Some(amendment) => amendment > turn.charter.edition(),
-            None => !drawer.held.contains_key(&(payer, seq)) && !drawer.held.has_archived(payer, seq),
-        };
-        let lacking: Vec<_> = payments.iter().copied().filter(is_lacking).collect();
-        let tag = reminder_tag(secret, &turn.charter.relay(relay).key, payments, &lacking, turn.charter);
-        turn.send(from, Urgency::Errand, &Message::Reminded { ward, payee: self.member, lacking, tag });
-    }
-
     fn store(
         &mut self,
         turn: &mut Turn,
@@ -396,31 +265,25 @@ impl Till {
         order: &Order,
         certificate: &Certificate,
     ) -> Counted {
-        let (ward, stamp, arrived) =
-            (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
-        self.links.certify(turn.writes(), order, certificate, arrived);
+        let (ward, stamp, tick) = (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
         let drawer = &mut self.drawers[ward.index()];
+        // One that the base has counted is older than every sale and day.
+        let is_old = drawer.held.is_in_base(order.payer, order.seq);
+        let arrived = if is_old { Tick::default() } else { tick };
+        self.links.certify(turn.writes(), order, certificate, arrived);
         let labels = Labels {
             arrived,
             received_on: if turn.carrier.has_time() { turn.date() } else { stamp.time() },
-            is_recovered: drawer.unseen() != Some(0) && self.today.doubts(turn, order, stamp),
-            may_be_refunded: order
-                .payment()
-                .is_some_and(|(_, amount)| self.suspicion.falls_on(order.payer, ward, amount, stamp)),
+            is_recovered: is_old || drawer.unseen() != Some(0) && self.today.doubts(turn, order, stamp),
+            may_be_refunded: self.suspicion.may_have_paid(order.payer)
+                && (is_old || !self.suspicion.is_cleared(ward)),
         };
-        let statement = drawer.statement.as_ref();
-        // The statement may have counted this one already, or may not. Only a new one can tell.
-        if statement.is_some_and(|it| stamp <= it.figures.until) && drawer.forgotten(statement) > 0 {
-            drawer.doubt(turn, FIRST_ASK);
-        }
-        for question in
-            drawer.question.iter_mut().chain(&mut drawer.detours.question).filter(|it| it.held.is_some())
-        {
-            question.disturbed = Some(question.disturbed.map_or(stamp, |earliest| earliest.min(stamp)));
+        if drawer.backfill.note_arrival(turn.now, (order.payer, order.seq)) {
+            drawer.backfilled += order.amount();
         }
         let counted = drawer.held.store(&mut turn.context(), taking, labels);
-        if drawer.archive_old(turn, &mut self.links) == Err(WantsStatement) {
-            drawer.doubt(turn, FIRST_ASK);
+        if drawer.archive_old(turn, &mut self.links) == Err(NeedsCheck) {
+            self.checker.recheck(turn.now, Demand::FreshIfCheap);
         }
         self.paid_at = Some(turn.now);
         counted
@@ -449,154 +312,20 @@ impl Till {
         }
     }
 
-    /// Returns it if it is five witnesses' answer to a question of this till's.
-    pub fn hear_statement<'a>(
-        &mut self,
-        turn: &mut Turn,
-        statement: &'a Statement,
-    ) -> Option<Verified<&'a Statement>> {
-        let drawer = &mut self.drawers[statement.ward.index()];
-        let scope = statement.scope();
-        let is_answer = |question: &&Question| {
-            scope.put_in(question.challenge) == statement.challenge
-                && statement.sought.covers(question.sought)
-                && statement.has_quorum()
-        };
-        let asked = if scope == Scope::Detour { &mut drawer.detours.question } else { &mut drawer.question };
-        let verified =
-            asked.as_ref().filter(is_answer).and_then(|_| statement.verify(turn.charter, turn.verifier))?;
-        let Some(Question { held: Some(held), asked_at, disturbed, .. }) = asked.take() else {
-            return None;
-        };
-        let figures = statement.figures;
-        let (unseen, claimed) = ((figures.most - held).max(0), drawer.forgotten(drawer.statement.as_ref()));
-        // One that adds more than the ward can have paid counted takings that are stamped after it. That can be this very one.
-        let refutes = |it: &Statement| {
-            scope != Scope::Certificates
-                && it.figures.least <= figures.least
-                && drawer.forgotten(Some(it)) > unseen
-        };
-        let is_sound = !refutes(statement);
-        if is_sound && drawer.forgotten(Some(statement)) >= claimed
-            || drawer.statement.as_ref().is_some_and(refutes)
-        {
-            drawer.statement = is_sound.then(|| statement.clone());
-            match &drawer.statement {
-                Some(it) => STATEMENTS.put(turn.writes(), &(self.member, statement.ward), it),
-                None => STATEMENTS.remove(turn.writes(), &(self.member, statement.ward)),
-            }
-            if core::mem::take(&mut drawer.is_statement_restored) {
-                RESTORED_STATEMENTS.remove(turn.writes(), &(self.member, statement.ward));
-            }
-        }
-        if scope == Scope::Votes && self.suspicion.hear_statement(statement, held, turn.charter) {
-            self.suspicion.save(self.member, turn.writes());
-        }
-        let forgotten = drawer.forgotten(drawer.statement.as_ref());
-        let is_tight = unseen <= forgotten
-            || is_sound
-                && figures.least == figures.most
-                && disturbed.is_none_or(|stamp| stamp > figures.until);
-        let is_exact = match scope {
-            Scope::Votes | Scope::Detour => {
-                let ceiling = unseen.min(drawer.ceiling.unwrap_or(i128::MAX));
-                drawer.ceiling = Some(ceiling);
-                drawer.open_votes.note_gap(&figures);
-                // More than the ceiling is a payment that has yet to arrive, and a loose statement may count only a part of it.
-                ceiling == forgotten || is_tight
-            }
-            Scope::NonVoters => {
-                drawer.seems_current |= unseen <= forgotten;
-                unseen <= forgotten
-            }
-            Scope::Certificates => {
-                drawer.note_provable(unseen);
-                false
-            }
-        };
-        if is_exact {
-            drawer.open_votes = OpenVotes::default();
-            (drawer.question, drawer.detours.question) = (None, None);
-        }
-        // An earlier ceiling says nothing of what another handset has been paid since.
-        if is_exact && is_tight {
-            drawer.lease.renew(asked_at);
-        }
-        drawer.answered_at = turn.now;
-        drawer.inexact = if is_exact && figures.least >= held { 0 } else { drawer.inexact + 1 };
-        if drawer.inexact == 0 {
-            drawer.detours = Detours::default();
-        } else if !is_exact && !self.is_guest {
-            let wait = ASK_AGAIN.after(drawer.inexact - 1);
-            drawer.doubt(turn, wait);
-        }
-        Some(verified)
-    }
-
-    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey) {
-        let now = turn.now;
+    /// Answers are tagged for the account's present key, so a retired one `may_ask` nothing.
+    pub(super) fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey, may_ask: bool) {
         self.receipts.handle_timeout(turn, secret, &self.links);
         self.today.review(turn, &mut self.drawers);
-        for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
-            let Some(mut question) = drawer.question.take_if(|question| question.due <= now) else {
-                continue;
-            };
-            // It would only lie in a queue, beside the same one from last time.
-            let is_first = question.tries + drawer.inexact == 0;
-            let is_busy = if is_first { turn.is_queueing() } else { turn.is_backlogged() };
-            if !question.is_urgent && (is_busy || turn.is_any_jam_on()) && question.put_offs < PUT_OFFS_MAX {
-                // It waits out a market, however long.
-                let put_offs = question.put_offs + u32::from(!turn.carrier.is_in_crowd());
-                let due = turn.after_about(FIRST_ASK * 2);
-                drawer.question = Some(Question { due, put_offs, ..question });
-                continue;
-            }
-            if question.held.is_none() {
-                (question.held, question.sought) = (Some(drawer.held.sum(|_| true)), drawer.sought);
-                question.asked_at = now;
-            }
-            let sought = drawer.sought.with(question.sought);
-            let Question { challenge, is_urgent, tries, .. } = question;
-            let challenge = drawer.next_scope().put_in(challenge);
-            // The nearest seat may be the trouble, so later tries go to each in turn.
-            let next_seat = turn.charter.ward(ward).seats[(drawer.asks + self.member.index()) % SEATS];
-            let to = if is_first { Address::Ward(ward) } else { Address::Relay(next_seat) };
-            drawer.asks += 1;
-            let again = if is_urgent { ASK_AGAIN_URGENTLY } else { ASK_AGAIN };
-            // A draft that travels as a text can wait for hours on a dead seat. An urgent one is sent round it.
-            let is_urgent = is_urgent || tries >= PATIENT_TRIES && !turn.is_queueing();
-            let urgency = if is_urgent { Urgency::Payment } else { Urgency::Text };
-            turn.send(
-                to,
-                urgency,
-                &Message::AskStatement {
-                    ward,
-                    member: self.member,
-                    challenge: Nonce(challenge),
-                    is_urgent,
-                    sought,
-                },
-            );
-            let queued =
-                turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(tries)).min(ASK_AGAIN_URGENTLY.longest);
-            // An urgent question is answered in minutes or not at all, so its wait does not grow to an hour.
-            let longest = if is_urgent { ASK_AGAIN_URGENTLY.longest } else { ASK_AGAIN.longest };
-            let wait = again.after(tries).min(longest).max(queued);
-            let due = turn.after_about(wait);
-            let is_routine = question.is_routine && tries == 0;
-            drawer.question = Some(Question { due, tries: tries + 1, put_offs: 0, is_routine, ..question });
+        if !may_ask {
+            self.checker = Checker::new(turn.now, self.checker.standing);
         }
-        for (ward, drawer) in (0..).map(WardId).zip(&mut self.drawers) {
-            drawer.tend_detours(turn, ward, self.member);
-        }
+        self.tend_check(turn);
+        self.drawers.iter_mut().for_each(|drawer| drawer.tend_backfill(turn));
     }
 
     pub fn due(&self) -> Option<Time> {
-        earliest([
-            self.receipts.due(),
-            self.drawers.iter().filter_map(|drawer| Some(drawer.question.as_ref()?.due)).min(),
-            self.drawers.iter().filter_map(Drawer::detour_due).min(),
-        ])
+        let backfills = self.drawers.iter().filter_map(|drawer| drawer.backfill.due());
+        earliest([self.receipts.due(), self.check_due(), backfills.min()])
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which takings were made since the start, at a till that may be shown old ones again.
 //!
 //! It holds the stamp against the date by radio, which the clerk took it from, and never against its own clock.
-//! No refund rests on that, and no sale but those that `sales.rs` excepts.
+//! That only labels a taking: no balance or sale rests on it.
 
 use alloc::vec::Vec;
 
@@ -12,7 +12,7 @@ use harrow_ledger::wallet::Held;
 use super::drawer::Drawer;
 use crate::papers::{Order, Stamp};
 use crate::rules::Seq;
-use crate::turn::{Carrier, Turn};
+use crate::turn::Turn;
 
 /// An honest clerk takes the time by radio, and is no further from it than this.
 pub const STAMP_LEAD_MAX: Duration = Duration::from_secs(300);
@@ -33,12 +33,6 @@ pub struct Today {
 impl Today {
     pub fn new(started_at: Time) -> Self {
         Self { started_at, starts: Vec::new(), doubted: Vec::new() }
-    }
-
-    /// The date of the start, once every honest stamp is sure to be later.
-    pub fn started_on(&self, now: Time, carrier: &dyn Carrier) -> Option<Time> {
-        (carrier.has_time() && now.since(self.started_at) > STAMP_LEAD_MAX)
-            .then(|| carrier.date(self.started_at))
     }
 
     fn is_since_start(&self, turn: &Turn, stamp: Stamp, received_at: Time) -> bool {

@@ -4,8 +4,8 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::{QUORUM, Urgency};
 
+use super::Witness;
 use super::lobby::Aside;
-use super::{Witness, ask_payee};
 use crate::message::{Message, Trip};
 use crate::papers::{Closing, DAY, Reference, Seat};
 use crate::turn::Turn;
@@ -46,7 +46,6 @@ impl Witness {
             return;
         }
         self.closer.due = turn.reading_at(next_try(turn.date(), self.seat));
-        self.core.books().undecided().for_each(|order| ask_payee(turn, order));
         let has_time = turn.carrier.has_time();
         if let Some(closed) = self.core.draft_closing(&turn.context(), has_time)
             && (self.core.books().count_dropped_by(&closed) >= DROPPED_MIN

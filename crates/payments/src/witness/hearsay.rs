@@ -65,7 +65,7 @@ impl Hearsay {
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
         match books.record(self.rumours.get(&batch)?.sealed.as_ref()?)? {
             Record::Certificate(certificate) => Some(certificate),
-            Record::Statement(_) | Record::Bypass(_) => None,
+            _ => None,
         }
     }
 

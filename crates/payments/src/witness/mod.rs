@@ -3,20 +3,22 @@
 mod absences;
 pub(crate) mod allowance;
 mod catch_up;
+mod checks;
 mod closing;
 mod copying;
 mod drafts;
 mod guests;
 mod hearsay;
 mod inquiry;
+mod listing;
 mod lobby;
 mod means;
+mod notices;
 mod nudges;
-mod reminders;
 mod statements;
-mod summaries;
 mod supplies;
 mod telling;
+mod totals;
 mod tour;
 mod trips;
 
@@ -29,6 +31,7 @@ use harrow_ledger::witness::{Paper, WitnessCore};
 use self::absences::Absences;
 use self::allowance::Allowances;
 use self::catch_up::CatchUp;
+use self::checks::HeldChecks;
 use self::closing::Closer;
 use self::copying::Copyist;
 use self::drafts::PassedDrafts;
@@ -36,13 +39,13 @@ use self::guests::Guests;
 use self::hearsay::Hearsay;
 use self::lobby::Lobby;
 use self::means::Means;
+use self::notices::Notices;
 use self::nudges::Nudges;
-use self::reminders::Reminders;
-use self::summaries::Summaries;
 use self::supplies::Supplies;
 use self::telling::Told;
+use self::totals::Totals;
 use self::trips::Trips;
-use crate::message::{Message, Step, is_device};
+use crate::message::{Draft, Message, Step, is_device};
 use crate::papers::{Certificate, Order, Record, Seat};
 use crate::turn::{Turn, earliest};
 
@@ -68,8 +71,9 @@ pub struct Witness {
     copyist: Option<Copyist>,
     passed_drafts: PassedDrafts,
     nudges: Nudges,
-    reminders: Reminders,
-    summaries: Summaries,
+    notices: Notices,
+    totals: Totals,
+    held_checks: HeldChecks,
     allowances: Allowances,
     payers_allowances: Allowances,
 }
@@ -105,12 +109,14 @@ impl Witness {
             copyist: None,
             passed_drafts: PassedDrafts::default(),
             nudges: Nudges::default(),
-            reminders: Reminders::load(turn.now, ward, disk)?,
-            summaries: Summaries::default(),
+            notices: Notices::load(ward, disk)?,
+            totals: Totals::default(),
+            held_checks: HeldChecks::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
         };
         witness.watch_all(turn);
+        witness.schedule_poll(turn);
         Ok(witness)
     }
 
@@ -147,10 +153,9 @@ impl Witness {
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) {
         if let Message::Reported { reports } = message {
             return self.core.hear_of_deadlock(&turn.context(), reports);
-        } else if !self.is_for_this_ward(turn, message) {
+        } else if !self.is_for_this_ward(turn, message) || self.hear_other_ward(turn, from, message) {
             return;
         }
-        self.handle_counterpart(turn, from, message);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
@@ -177,10 +182,7 @@ impl Witness {
                 }
             }
             Message::Ask { request, attempt, .. } => self.hear_request(turn, from, request, attempt),
-            Message::AskSummary { member, nonce, unchanged_min, is_urgent } => {
-                self.hear_ask_summary(turn, member, from, nonce, unchanged_min, is_urgent)
-            }
-            Message::Reminded { payee, lacking, tag, .. } => self.hear_reminded(turn, payee, &lacking, tag),
+            Message::Noted { member, tag } => self.hear_noted(turn, member, tag),
             Message::AskStatement { member, challenge, is_urgent, sought, .. } => {
                 self.begin_statement(turn, member, challenge.0, sought, from, is_urgent);
             }
@@ -208,6 +210,9 @@ impl Witness {
                     statement,
                     statements::Errand { asker, trip, redrafts, is_urgent },
                 );
+            }
+            Message::Signed { draft: Draft::Challenge((challenge, _)), .. } => {
+                self.hear_challenge(turn, challenge)
             }
             Message::Sign { draft, route, .. } => self.review_draft(turn, draft, route),
             Message::Want { of, want, .. } => {
@@ -290,8 +295,9 @@ impl Witness {
         self.tend_closing(turn);
         self.tend_copying(turn);
         self.send_nudges(turn);
-        self.tend_reminders(turn);
-        self.tend_summaries(turn);
+        self.send_notice(turn);
+        self.tend_totals(turn);
+        self.tend_checks(turn);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -304,8 +310,9 @@ impl Witness {
             Some(self.closer.due()),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
-            self.reminders.due,
-            self.summaries.due,
+            self.notices.due(),
+            self.totals.due(),
+            self.held_checks.due(),
         ])
     }
 
@@ -317,9 +324,7 @@ impl Witness {
             | Message::AskStatement { ward, .. }
             | Message::Ask { ward, .. }
             | Message::Sign { ward, .. }
-            | Message::AskPaid { ward, .. }
-            | Message::Paid { ward, .. }
-            | Message::Reminded { ward, .. }
+            | Message::Signed { ward, .. }
             | Message::Want { ward, .. }
             | Message::Closed { ward, .. }
             | Message::WantTotals { ward, .. }
@@ -332,7 +337,7 @@ impl Witness {
             Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
                 turn.charter.member(*payer).ward
             }
-            Message::AskSummary { member, .. } => turn.charter.member(*member).ward,
+            Message::Noted { member, .. } => turn.charter.member(*member).ward,
             Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
@@ -360,9 +365,17 @@ impl Witness {
                 self.lobby.hear_end(batch.reference());
                 self.hearsay.note_sealed(turn.now, batch.reference(), record.key());
                 batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
-                self.note_payees(turn, batch);
+                batch
+                    .orders
+                    .iter()
+                    .filter_map(Order::payment)
+                    .for_each(|(payee, _)| self.review_takings(turn, payee));
             }
-            Record::Certificate(_) | Record::Statement(_) => {}
+            Record::Totals(totals) => {
+                totals.body.lines.iter().for_each(|&(payee, _)| self.review_takings(turn, payee));
+                self.held_checks.note_totals(turn.now);
+            }
+            _ => {}
         }
         self.take_stock(turn, givers);
         self.resume_tours(turn);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use harrow_base::bits::Writer;
-use harrow_ledger::papers::{Batch, Endorsement, Mark, Order, Stamp, Statement, Submission, Wire};
+use harrow_ledger::papers::{Batch, Mark, Order, Stamp, Submission, Total, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{self, Completed};
 
@@ -54,20 +54,17 @@ fn a_cheats_two_batches_with_one_name_keep_no_witness_from_waking() {
     assert_eq!([false, true].map(after_four_restarts), [(4, Some(Completed)); 2]);
 }
 
-/// Witnesses sign any `most` that a lying peer drafts, and the member's ward logs the statement.
+/// A witness passes on any figure that a lying peer drafts.
 #[test]
-fn a_statement_that_a_witness_can_read_can_be_read_again_once_it_has_passed_it_on() {
-    let (charter, mut to) = (charter(), Writer::new());
-    (charter.member(ANN).ward, VENDOR).emit(&mut to, &charter);
-    to.fixed(1, 32);
-    // Nothing at least, and at most a total whose low part runs over into its high part.
-    [(0, 0), (0, 8), (u32::MAX.into(), 0), (1 << 60, 0)]
-        .into_iter()
-        .for_each(|(it, order)| to.number(it, order));
-    Stamp(u32::MAX).emit(&mut to, &charter);
-    [(0, 0), (0, 0), (0, 4), (0, 0)].into_iter().for_each(|(it, order)| to.number(it, order));
-    Endorsement::NONE.emit(&mut to, &charter);
-    if let Ok(read) = Statement::from_bytes(&to.finish(), &charter) {
-        assert_eq!(Statement::from_bytes(&read.to_bytes(&charter), &charter), Ok(read));
+fn a_sum_that_a_witness_can_read_can_be_read_again_once_it_has_passed_it_on() {
+    for low in [(1 << 60) - 1, 1 << 60] {
+        let (charter, mut to) = (charter(), Writer::new());
+        to.flag(true);
+        to.number(u32::MAX.into(), 0);
+        to.number(low, 12);
+        to.fixed(0, 16);
+        let read = Total::from_bytes(&to.finish(), &charter);
+        assert_eq!(read.is_ok(), low < 1 << 60);
+        assert_eq!(read.and_then(|it| Total::from_bytes(&it.to_bytes(&charter), &charter)), read);
     }
 }

@@ -4,8 +4,7 @@ use harrow_charter::stewardship::{Change, Membership};
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
-    Certificate, ClosedBooks, Closing, Deed, Figures, Order, Record, SignedOrder, Stamp, Statement,
-    Submission,
+    Certificate, ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission,
 };
 use harrow_payments::message::{Message, Nonce};
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
@@ -349,13 +348,12 @@ fn put_row<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
 
 /// An earlier version's witnesses gave it a statement that counts its taking, and is stamped before that.
 #[test]
-fn a_till_drops_a_statement_that_a_later_one_refutes() {
+fn a_till_drops_a_floor_that_a_check_refutes() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, CAT, 700);
     exchange.wait_s(600);
     let ward = exchange.charter.member(ANN).ward;
-    let wrong = Statement::unsigned(ward, CAT, 0, Figures { least: 700, most: 700, ..Figures::default() });
-    put_row(&mut exchange, handset(CAT), Table::new(0x24), &(CAT, ward), &wrong);
+    put_row(&mut exchange, handset(CAT), harrow_ledger::wallet::FLOORS, &(CAT, ward), &1400);
     assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (1400, false));
     let request = exchange.pay(CAT, DAN, LIMIT + 1000);
     exchange.wait_s(3600);

@@ -387,9 +387,9 @@ fn play_at_a_large_market(seed: u64) {
     let (mut exchange, mut dice) = (Exchange::with_market(150), Dice::seed_from_u64(seed));
     let (mut requests, mut backups, mut others) =
         (Vec::new(), vec![Disk::new(), first_disk(ANN)], Vec::new());
-    let no_summaries = |it: &Message| matches!(it, Message::AskSummary { is_urgent: false, .. });
+    let is_routine_check = |it: &Message| matches!(it, Message::Ask { attempt, .. } if !attempt.is_urgent);
     exchange.scarcity_at_home = 0.55;
-    exchange.lose(move |_, _, it| no_summaries(it));
+    exchange.lose(move |_, _, it| is_routine_check(it));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     for step in 0..30 {
         match dice.random_range(0..26) {
@@ -418,8 +418,8 @@ fn play_at_a_large_market(seed: u64) {
                 bring_back(&mut exchange, others.swap_remove(dice.random_range(0..others.len())));
             }
             14..16 => exchange.switch_on(handset(ANN)),
-            16 => exchange.lose(move |from, _, it| from == handset(ANN) || no_summaries(it)),
-            17 => exchange.lose(move |_, to, it| to == handset(ANN) || no_summaries(it)),
+            16 => exchange.lose(move |from, _, it| from == handset(ANN) || is_routine_check(it)),
+            17 => exchange.lose(move |_, to, it| to == handset(ANN) || is_routine_check(it)),
             18 => (0..8).for_each(|_| {
                 exchange.pay(ANN, BEN, 1);
                 exchange.wait_s(30);
@@ -446,7 +446,7 @@ fn play_at_a_large_market(seed: u64) {
                 exchange.market = market;
                 bring_back(&mut exchange, handset);
             }
-            _ => exchange.lose(move |_, _, it| no_summaries(it)),
+            _ => exchange.lose(move |_, _, it| is_routine_check(it)),
         }
         if let Some(&seconds) = [1, 100, 100, 1000].get(dice.random_range(0..6)) {
             exchange.wait_s(seconds);

@@ -5,8 +5,8 @@ use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{
-    Batch, Certificate, Clearance, Endorsement, Figures, Grounds, Mark, Opening, Order, Phase, Record,
-    Reports, SignedOrder, Stamp, Statement, Submission, Tally,
+    Batch, Certificate, Clearance, Endorsed, Endorsement, Grounds, Mark, Opening, Order, Phase, Record,
+    Reports, SignedOrder, Stamp, Submission, Tally, Voucher,
 };
 use harrow_ledger::rules::Report;
 use harrow_payments::message::{Message, Nonce, Spare, Step, Trip};
@@ -14,6 +14,7 @@ use harrow_payments::wallet::Outcome::Completed;
 
 use crate::cheats::{order, signed_by, submission, submit_everywhere};
 use crate::exchange::*;
+use crate::kinds::*;
 
 fn submit(exchange: &mut Exchange, signed: SignedOrder) {
     let submission = Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap();
@@ -166,29 +167,29 @@ fn only_the_key_holder_can_make_witnesses_promise_and_then_they_keep_to_it() {
     }
 }
 
-fn statement(exchange: &Exchange, least: i128, signers: usize) -> Statement {
-    let figures = Figures { least, most: least, ..Figures::default() };
-    let mut statement = Statement::unsigned(exchange.charter.member(ANN).ward, VENDOR, 1, figures);
+fn voucher(exchange: &Exchange, sum: i128, signers: usize) -> Endorsed<Voucher> {
+    let mut voucher =
+        Endorsed::unsigned(exchange.charter.member(ANN).ward, Voucher { lines: vec![(VENDOR, sum)] });
     for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate().take(signers) {
-        statement.sign(seat, &relay_secret(relay), &exchange.charter);
+        voucher.sign(seat, &relay_secret(relay), &exchange.charter);
     }
-    statement
+    voucher
 }
 
 #[test]
-fn takings_are_not_swelled_by_false_records_nor_by_adding_a_statement_to_its_certificates() {
+fn takings_are_not_swelled_by_false_records_nor_by_adding_a_voucher_to_its_certificates() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(VENDOR));
     let mut forged = signed_by(&exchange, order(ANN, 1, VENDOR, 9000), 5);
     forged.tally.signature = Signature::NONE;
     for record in [
         Record::Certificate(signed_by(&exchange, order(ANN, 0, VENDOR, 500), 5)),
-        Record::Statement(statement(&exchange, 500, 5)),
+        Record::Voucher(voucher(&exchange, 500, 5)),
         Record::Certificate(forged),
-        Record::Statement(statement(&exchange, 9000, 4)),
-        Record::Statement(Statement {
+        Record::Voucher(voucher(&exchange, 9000, 4)),
+        Record::Voucher(Endorsed {
             endorsement: Endorsement { signers: (0..5).collect(), signature: Signature::NONE },
-            ..statement(&exchange, 9001, 5)
+            ..voucher(&exchange, 9001, 5)
         }),
     ] {
         exchange.say(handset(VENDOR), exchange.witnesses(VENDOR)[0], Message::Show { record });
@@ -199,45 +200,36 @@ fn takings_are_not_swelled_by_false_records_nor_by_adding_a_statement_to_its_cer
     assert_eq!(exchange.audit().balances[&CAT], 500);
 }
 
-fn last_statement(exchange: &Exchange) -> Statement {
-    let ward = exchange.charter.member(ANN).ward;
-    let statement = |(.., message): &(Address, Address, Message)| match message {
-        Message::Show { record: Record::Statement(it) } if it.ward == ward => Some(it.clone()),
-        _ => None,
-    };
-    exchange.said.iter().rev().find_map(statement).unwrap()
-}
-
 #[test]
-fn a_statement_allows_for_a_certificate_that_none_of_its_signers_has_seen() {
+fn totals_allow_for_a_certificate_that_none_of_their_signers_has_seen() {
     let mut exchange = with_hidden_certificate(order(ANN, 0, VENDOR, 500), &[]);
-    let ward = exchange.charter.member(ANN).ward;
-    let question = Message::AskStatement {
-        ward,
-        member: VENDOR,
-        challenge: Nonce(1),
-        is_urgent: true,
-        sought: Default::default(),
-    };
-    exchange.say(handset(VENDOR), Address::Ward(ward), question);
+    exchange.switch_on(handset(VENDOR));
     exchange.wait_s(30);
-    let figures = last_statement(&exchange).figures;
-    assert_eq!((figures.least, figures.most), (0, 500));
+    let ceiling = exchange.said.iter().find_map(|(.., message)| match message {
+        Message::Show { record: Record::Totals(it) } => it.body.ceiling.clone(),
+        _ => None,
+    });
+    let open = Vec::from_iter(order(ANN, 0, VENDOR, 500).credit());
+    assert_eq!(ceiling.map(|it| (it.certified.sum, it.open)), Some((0, open)));
 }
 
 #[test]
-fn a_replayed_statement_does_not_make_a_blank_handset_forget_later_takings() {
+fn a_replayed_check_does_not_make_a_blank_handset_forget_later_takings() {
     let mut exchange = Exchange::new();
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(900);
-    let record = Record::Statement(last_statement(&exchange));
+    let old = Vec::from_iter(
+        exchange.said.iter().filter(|it| answers_check(&it.2) || shows_totals(&it.2)).cloned(),
+    );
     exchange.pay(ANN, VENDOR, 500);
     exchange.wait_s(300);
 
     exchange.lose(|from, _, _| from == handset(VENDOR));
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(300);
-    exchange.say(handset(BEN), handset(VENDOR), Message::Show { record });
+    old.into_iter().for_each(|(from, to, it)| exchange.say(from, to, it));
+    exchange.wait_s(1);
+    assert!(!exchange.is_balance_checked(handset(VENDOR), VENDOR));
     exchange.settle();
     assert_eq!(exchange.balance(VENDOR), 500);
 }

@@ -7,7 +7,7 @@ use harrow_charter::{Address, HandsetId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Certificate, Record, SignedOrder, Stamp, Submission};
 use harrow_ledger::witness::Question;
-use harrow_payments::message::{Message, Nonce};
+use harrow_payments::message::{Message, Request};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 
 use crate::cheats::{order, signed_by, submission, submit_everywhere};
@@ -51,13 +51,7 @@ fn a_flood_in_a_members_name_does_not_stop_them_paying_or_spending_their_takings
     exchange.pay(ANN, VENDOR, 500);
     exchange.wait_s(300);
     let ward = exchange.charter.member(VENDOR).ward;
-    let question = Message::AskStatement {
-        ward,
-        member: BEN,
-        challenge: Nonce(1),
-        is_urgent: false,
-        sought: Default::default(),
-    };
+    let question = Message::Ask { ward, request: Request::Voucher(BEN), attempt: Default::default() };
     let flood = |exchange: &mut Exchange, times| {
         for witness in exchange.witnesses(VENDOR) {
             (0..times).for_each(|_| exchange.say(handset(VENDOR), witness, question.clone()));

@@ -5,6 +5,7 @@ use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome;
 
 use crate::exchange::*;
+use crate::kinds::*;
 use crate::market::announce;
 use crate::restarting_handsets::first_disk;
 
@@ -53,7 +54,7 @@ fn a_restarted_handset_checks_its_disk_after_the_jam() {
     exchange.switch_on(handset(ANN));
     let since = exchange.said.len();
     exchange.wait_s(3 * HOUR);
-    assert_eq!(count_said(&exchange, since, |it| matches!(it, Message::AskSummary { .. })), 0);
+    assert_eq!(count_said(&exchange, since, asks_check), 0);
 
     exchange.is_jammed = false;
     exchange.wait_s(2 * HOUR);
@@ -96,15 +97,17 @@ fn and_does_so_within_two_hours() {
 }
 
 #[test]
-fn in_a_jam_a_payment_that_waits_for_summaries_asks_for_them_ever_more_seldom() {
+fn in_a_jam_a_payment_that_waits_for_a_check_asks_for_it_ever_more_seldom() {
     let mut exchange = Exchange::with_neighbours(150);
     (exchange.is_jammed, exchange.scarcity_at_home) = (true, 0.6);
-    exchange.lose(|_, _, it| matches!(it, Message::AskSummary { .. }));
+    exchange.lose(|_, _, it| asks_check(it));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     let request = exchange.pay(ANN, BEN, LIMIT + 1);
     exchange.wait_s(HOUR);
-    let questions = count_said(&exchange, 0, |it| matches!(it, Message::AskSummary { .. }));
-    assert_eq!(questions, 2 * 5);
+    let questions = count_said(&exchange, 0, asks_check);
+    exchange.said.clear();
+    exchange.wait_s(HOUR);
+    assert!(questions <= 2 * 5 && count_said(&exchange, 0, asks_check) < questions, "{questions}");
 
     exchange.heal();
     exchange.wait_s(HOUR);

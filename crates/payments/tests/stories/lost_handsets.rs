@@ -2,12 +2,13 @@ use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
-use harrow_ledger::papers::{Deed, Figures, Record, Stamp, Statement};
+use harrow_ledger::papers::{Deed, Endorsed, Record, Voucher};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
 use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};
 
 use crate::exchange::*;
+use crate::kinds::*;
 use crate::stewards_word;
 
 /// The longest that a replacement in so small a ward calls its balance checked on old answers.
@@ -421,7 +422,7 @@ fn a_replacements_balance_is_dated_before_the_lost_handset_was_paid_and_a_check_
 fn a_new_taking_does_not_date_a_replacements_balance_after_the_lost_handsets_payment() {
     let mut exchange = after_the_lost_handset_paid_its_own_member();
     let paid_from = exchange.now - Duration::from_secs(1200);
-    exchange.lose(|_, _, it| matches!(it, Message::Missed { .. }));
+    exchange.lose(|_, _, it| is_drafting(it));
     exchange.pay(CAT, ANN, 50);
     exchange.wait_s(60);
     exchange.heal();
@@ -498,19 +499,16 @@ fn a_replacement_that_cannot_ask_its_witnesses_stops_calling_its_balance_checked
     }
 }
 
-/// A scrub's question waits out a market, however long.
 #[test]
-fn a_routine_scrub_that_is_put_off_does_not_keep_a_replacements_balance_checked() {
+fn a_routine_check_that_is_put_off_does_not_keep_a_replacements_balance_checked() {
     let mut exchange = Exchange::with_neighbours(20);
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.wait_s(3600);
     exchange.switch_on(handset(ANN));
-    exchange.said.clear();
-    while !exchange.said.iter().any(|(.., it)| matches!(it, Message::Submit { .. })) {
-        exchange.wait_s(30);
-    }
+    exchange.wait_s(60);
     exchange.market = Some(1.0);
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.lose(|_, _, it| asks_check(it));
     exchange.wait_s(86_400);
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
 }
@@ -577,7 +575,6 @@ fn summaries_that_count_the_lost_handsets_payment_do_not_renew_a_replacements_le
 /// The answers to a replacement's first questions are held up for a day, in which the lost handset trades.
 #[test]
 fn an_answer_that_comes_late_does_not_give_a_replacement_a_new_lease() {
-    let is_statement = |it: &Message| matches!(it, Message::Show { record: Record::Statement(_) });
     for is_paid in [false, true] {
         let mut exchange = Exchange::new();
         let lost = exchange.pause(handset(ANN));
@@ -585,23 +582,17 @@ fn an_answer_that_comes_late_does_not_give_a_replacement_a_new_lease() {
         exchange.settle();
         exchange.switch_on(handset(ANN));
         exchange.said.clear();
-        // These are the scrub's statements, or else all word of its fence.
-        let is_held = move |it: &Message| match it {
-            Message::Seal { .. } | Message::Show { .. } => is_statement(it) == is_paid,
-            _ => false,
-        };
-        exchange.lose(move |_, to, message| to == handset(ANN) && is_held(message));
+
+        exchange.lose(move |_, to, message| to == handset(ANN) && answers_check(message));
         exchange.wait_s(4 * 3600);
-        let late = Vec::from_iter(exchange.said.iter().filter(|(.., it)| is_held(it)).cloned());
+        let late = Vec::from_iter(exchange.said.iter().filter(|(.., it)| answers_check(it)).cloned());
         let replacement = exchange.pause(handset(ANN));
         exchange.heal();
         exchange.resume(lost);
         let (payer, payee) = if is_paid { (CAT, ANN) } else { (ANN, CAT) };
         exchange.pay(payer, payee, 50);
         exchange.wait_s(600);
-        exchange.lose(move |from, _, message| {
-            from == handset(ANN) && (is_paid || !matches!(message, Message::AskStatement { .. }))
-        });
+        exchange.lose(|from, _, _| from == handset(ANN));
         exchange.resume(replacement);
         exchange.wait_s(86_400);
         late.into_iter().for_each(|(from, to, message)| exchange.say(from, to, message));
@@ -635,14 +626,14 @@ fn a_replacement_that_has_met_the_lost_handsets_order_learns_of_its_takings_with
 }
 
 #[test]
-fn a_replacement_whose_summaries_agree_stays_checked_and_fetches_no_statement() {
+fn a_replacement_whose_checks_agree_stays_checked_and_troubles_no_other_ward() {
     let mut exchange = Exchange::new();
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.settle();
     exchange.switch_off(exchange.witnesses(ANN)[3]);
     exchange.said.clear();
     exchange.wait_s(7 * 86_400);
-    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
+    assert!(!exchange.said.iter().any(|(.., it)| asks_fresh_totals(it)));
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
@@ -657,7 +648,7 @@ fn keeps_its_lease_with_no_proof(fault: fn(&mut Exchange, Address)) {
         faulty.into_iter().for_each(|seat| fault(&mut exchange, seats[seat]));
         exchange.said.clear();
         exchange.wait_s(4 * 86_400);
-        let is_proof = |it: &Message| matches!(it, Message::AskStatement { .. } | Message::Submit { .. });
+        let is_proof = |it: &Message| asks_fresh_totals(it) || matches!(it, Message::Submit { .. });
         assert!(!exchange.said.iter().any(|(.., it)| is_proof(it)), "{faulty:?}");
         assert!(exchange.is_balance_checked(handset(ANN), ANN));
     }
@@ -674,7 +665,7 @@ fn and_while_any_two_lie() {
 }
 
 #[test]
-fn a_frozen_replacement_with_two_witnesses_dead_signs_one_fence_for_each_lease_of_a_long_jam() {
+fn a_frozen_replacement_with_two_witnesses_dead_signs_nothing_to_be_checked_in_a_long_jam() {
     let mut exchange = stewards_word::exchange();
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.settle();
@@ -686,17 +677,12 @@ fn a_frozen_replacement_with_two_witnesses_dead_signs_one_fence_for_each_lease_o
     exchange.is_jammed = false;
     exchange.wait_s(4 * 3600);
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.wallet(ANN).is_settled());
-    let numbers = exchange.said.iter().filter_map(|(.., it)| match it {
-        Message::Submit { submission } => Some(submission.batch.orders[0].round),
-        _ => None,
-    });
-    let fences = numbers.clone().max().unwrap() - numbers.min().unwrap() + 1;
-    assert!((6..=8).contains(&fences), "{fences}");
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Submit { .. })));
 }
 
-/// The replacement fetches a statement only in order to spend. One of its signers lags, and so lowers its lower bound.
+/// The replacement fetches a voucher only in order to spend. One of its signers lags, and so lowers it.
 #[test]
-fn a_statement_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_replacements_lease() {
+fn a_voucher_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_replacements_lease() {
     let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
     let lost = exchange.pause(till);
     exchange.restart_from(till, Disk::new());
@@ -706,33 +692,22 @@ fn a_statement_that_leaves_room_for_the_lost_handsets_taking_does_not_renew_a_re
     exchange.pay(CAT, VENDOR, 50);
     exchange.wait_s(600);
     exchange.resume(replacement);
-    // A reminder would bring it Cat's certificate.
-    exchange.lose(|_, _, it| matches!(it, Message::Remind { .. }));
+    // A notice or a check would bring it Cat's certificate.
+    exchange.lose(|_, _, it| is_notice(it) || is_drafting(it));
     for _ in 0..12 {
         exchange.pay(ANN, VENDOR, 100);
         exchange.wait_s(1200);
     }
-    exchange.lose(|_, _, it| {
-        matches!(it, Message::AskStatement { .. } | Message::AskSummary { .. } | Message::Remind { .. })
-    });
+    exchange.lose(|_, _, it| is_drafting(it) || is_notice(it));
     let limit = i128::from(exchange.charter.member(VENDOR).credit_limit);
     exchange.said.clear();
     exchange.pay(VENDOR, BEN, limit as u64 + 1200);
     exchange.wait_s(10);
-    let asked = exchange.said.iter().find_map(|(.., it)| match it {
-        Message::AskStatement { ward, challenge, .. } => Some((*ward, challenge.0)),
-        _ => None,
-    });
-    let (ward, challenge) = asked.expect("so many certificates are not shown one by one");
-    let figures = Figures { least: 1200, most: 1250, until: Stamp::at(exchange.now), ..Figures::default() };
-    let mut statement = Statement::unsigned(ward, VENDOR, challenge, figures);
+    let mut voucher =
+        Endorsed::unsigned(exchange.charter.member(ANN).ward, Voucher { lines: vec![(VENDOR, 1200)] });
     let seats = *exchange.charter.witnesses(ANN);
-    (0..5).for_each(|seat| statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter));
-    exchange.say(Address::Relay(seats[4]), till, Message::Show { record: Record::Statement(statement) });
-    exchange.lose(move |_, _, it| match it {
-        Message::AskStatement { ward: asked, .. } => *asked == ward,
-        _ => matches!(it, Message::AskSummary { .. } | Message::Remind { .. }),
-    });
+    (0..5).for_each(|seat| voucher.sign(seat, &relay_secret(seats[seat]), &exchange.charter));
+    exchange.say(Address::Relay(seats[4]), till, Message::Show { record: Record::Voucher(voucher) });
     exchange.wait_s(600);
     assert_eq!(exchange.balance(VENDOR), -limit);
     // The lost handset was paid over four hours before that.

@@ -2,7 +2,7 @@
 
 use harrow_base::RequestId;
 use harrow_charter::Address;
-use harrow_payments::message::{Message, Queue};
+use harrow_payments::message::{Message, Queue, Request};
 use harrow_payments::wallet::Outcome::Completed;
 
 use crate::exchange::*;
@@ -39,7 +39,13 @@ fn turned_away() -> (Exchange, RequestId) {
     keep_line(&mut exchange, 20.0, 1);
     let request = exchange.pay(ANN, VENDOR, 100);
     keep_line(&mut exchange, 20.0, 10);
-    assert_eq!(count(&exchange, |message| !matches!(message, Message::Delayed { .. })), 0);
+    assert_eq!(
+        count(&exchange, |message| !matches!(
+            message,
+            Message::Delayed { .. } | Message::Ask { request: Request::Totals(_), .. }
+        )),
+        0
+    );
     (exchange, request)
 }
 

@@ -44,7 +44,7 @@ fn an_old_taking_is_dropped_and_is_still_counted_once_and_can_be_spent() {
 }
 
 #[test]
-fn takings_that_only_a_statement_knows_of_outlast_the_dropping_of_later_ones() {
+fn takings_that_were_forgotten_outlast_the_dropping_of_later_ones() {
     let mut exchange = Exchange::new();
     sell(&mut exchange, 5);
     exchange.restart_from(handset(VENDOR), Disk::new());
@@ -103,17 +103,19 @@ fn a_certificate_that_its_payer_hid_for_forty_days_is_counted_if_it_is_receipted
         let order = Order::plain(ANN, seq, deed);
         exchange.certify_as_ann(order, Stamp::at(exchange.now))
     });
+    // The witnesses would bring it.
+    exchange.lose(|_, _, it| matches!(it, Message::Listed { .. }));
     shown.into_iter().for_each(|show| exchange.say(handset(ANN), handset(VENDOR), show));
     for days in [0; 205].into_iter().chain([41]) {
         exchange.wait_s(days * DAY_S);
         exchange.pay(BEN, VENDOR, 1);
         exchange.wait_s(300);
     }
-    assert_eq!(exchange.balance(VENDOR), 208);
+    assert_eq!(exchange.takings(VENDOR).len(), 208);
 
     exchange.say(handset(ANN), handset(VENDOR), hidden);
     exchange.wait_until_said(|message| matches!(message, Message::Receipt { .. }));
-    assert!(!exchange.is_balance_checked(handset(VENDOR), VENDOR));
+
     exchange.wait_s(600);
     assert_eq!((exchange.is_balance_checked(handset(VENDOR), VENDOR), exchange.balance(VENDOR)), (true, 908));
     let request = exchange.pay(VENDOR, BEN, 908);

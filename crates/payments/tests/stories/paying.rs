@@ -54,6 +54,7 @@ fn a_member_with_no_credit_spends_what_another_ward_has_just_paid() {
 #[test]
 fn evidence_that_was_lost_for_an_earlier_payment_is_shown_again_for_a_later_one() {
     let mut exchange = Exchange::new();
+    exchange.lose(|_, _, message| crate::kinds::shows_totals(message));
     for sum in [500, 300] {
         exchange.pay(ANN, VENDOR, sum);
         exchange.wait_s(200);
@@ -211,6 +212,8 @@ fn a_payee_who_is_asked_for_a_receipt_and_never_had_the_certificate_is_shown_it(
     exchange.switch_off(handset(BEN));
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(3600);
+    // The ward would bring it first.
+    exchange.lose(|_, _, it| matches!(it, Message::Listed { .. }));
     exchange.switch_on(handset(BEN));
     exchange.wait_s(1000);
     assert!(exchange.said.iter().any(|(.., message)| matches!(message, Message::Missed { .. })));

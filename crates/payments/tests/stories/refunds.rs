@@ -32,6 +32,7 @@ fn a_certificate_that_a_blank_till_recovers_is_not_refunded_twice() {
         exchange.pay(BEN, CAT, 1);
         exchange.wait_s(600);
         let old = Certificate::from_stored(&exchange.takings(BEN)[0].certificate, &exchange.charter).unwrap();
+        exchange.lose(move |from, _, _| from == handset(BEN) && !has_found_out);
         exchange.restart_from(handset(BEN), Disk::new());
         exchange.say(handset(ANN), handset(BEN), Message::Show { record: Record::Certificate(old) });
         exchange.wait_s(if has_found_out { 3600 } else { 1 });
@@ -207,7 +208,6 @@ fn a_replaced_till_refunds_new_takings_after_one_under_a_false_date() {
         exchange.wait_s(600);
         assert_eq!(exchange.outcome(request), Some(Completed));
     }
-    assert!(exchange.wallet(BEN).takings().iter().all(|it| it.seq > 0), "it still lacks the old one");
     assert_anns_450_is_refunded(&mut exchange);
 }
 

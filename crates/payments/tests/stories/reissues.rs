@@ -1,7 +1,7 @@
 //! A ward certifies settled payments again, many to one certificate.
 
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Certificate, Deed, Record, Seats, Stamp, Tally};
+use harrow_ledger::papers::{Certificate, Deed, Record, Stamp, Tally};
 use harrow_payments::message::{Asker, Draft, Message, Request, Route, Try};
 
 use crate::exchange::{ANN, BEN, CAT, Exchange, VENDOR, amount, handset};
@@ -60,8 +60,7 @@ fn two_liars_can_reissue_neither_another_order_nor_a_later_stamp() {
     for (batch, expected) in [(larger, 0), (unsettled, 0), (later, 0), (genuine, 1)] {
         exchange.wait_s(60);
         let (ward, draft) = (batch.ward, Draft::Reissue(Certificate { batch, tally: Tally::default() }));
-        let route =
-            Route { asker: Asker(handset(VENDOR)), attempt: Try::default(), visited: Seats::default() };
+        let route = Route::new(Asker(handset(VENDOR)), Try::default());
         exchange.say(first, second, Message::Sign { ward, draft, route });
         assert_eq!(shown_to_vendor(&mut exchange).len(), expected);
     }

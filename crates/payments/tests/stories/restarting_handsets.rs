@@ -2,18 +2,18 @@
 
 use harrow_base::disk::{Disk, Writes};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::Order;
-use harrow_payments::message::{Checksum, Message, Nonce, Summary};
+use harrow_ledger::papers::{Check, Credited, Order, View};
+use harrow_payments::message::{AskCheck, Draft, Message, Request};
 use harrow_payments::wallet::Outcome::{Completed, Refused};
 use harrow_payments::wallet::open_account;
 
 use crate::exchange::*;
+use crate::kinds::*;
 use crate::market::announce;
 
-/// Ann's ward is so large that an unprompted proof is days away, and summaries come within hours.
+/// Ann's ward is so large that a check which is deferred can take an hour.
 const NEIGHBOURS: u32 = 150;
-const SUMMARIES_S: u64 = 2 * 3600;
-const SCRUB_S: u64 = 5 * 86_400;
+const CHECK_S: u64 = 2 * 3600;
 
 pub fn first_disk(member: MemberId) -> Disk {
     let (mut writes, mut disk) = (Writes::default(), Disk::new());
@@ -29,17 +29,21 @@ fn proofs(exchange: &Exchange) -> usize {
     exchange.said.iter().filter(is_proof).count()
 }
 
-/// A witness answers Ann's last question by saying that she has neither paid nor been paid.
-fn deny_all(exchange: &mut Exchange, liar: Address) {
-    let asked = exchange.said.iter().rev().find_map(|(.., message)| match *message {
-        Message::AskSummary { nonce, unchanged_min, .. } => Some((nonce, unchanged_min)),
+/// These witnesses answer Ann's last question by saying that she has neither paid nor been paid.
+fn deny_all(exchange: &mut Exchange, liars: &[Address]) {
+    let nonce = exchange.said.iter().rev().find_map(|(.., message)| match message {
+        Message::Ask { request: Request::Check(ask), .. } => Some(ask.nonce),
         _ => None,
     });
-    let Address::Relay(relay) = liar else { panic!("not a relay") };
-    let key = Summary::key(&relay_secret(relay), &exchange.charter.member(ANN).key);
-    let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
-    let tag = summary.tag(&key, ANN, asked.unwrap(), &exchange.charter);
-    exchange.say(liar, handset(ANN), Message::Summary { member: ANN, tag, summary });
+    let mut check = Check::new(ANN, nonce.unwrap());
+    for (seat, &relay) in
+        exchange.charter.witnesses(ANN).iter().enumerate().filter(|it| liars.contains(&Address::Relay(*it.1)))
+    {
+        let view = View { next: 0, is_open: false, credited: vec![Credited::default(); 2] };
+        check.add(seat, (view, Some(0)), &relay_secret(relay), &exchange.charter);
+    }
+    let ward = exchange.charter.member(ANN).ward;
+    exchange.say(liars[0], handset(ANN), Message::Signed { ward, draft: Draft::Check(check) });
 }
 
 /// Ann is paid 700 from the other ward, and 50 from her own. She pays 20.
@@ -88,21 +92,45 @@ fn what_was_pending_on_a_true_first_handset_is_not_paid_once_another_has_taken_o
 }
 
 #[test]
-fn a_restart_with_a_current_disk_costs_five_summaries_and_no_proof() {
+fn a_restart_with_a_current_disk_costs_one_question_and_no_order() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
     assert!(!exchange.is_balance_checked(handset(ANN), ANN));
-    exchange.wait_s(SUMMARIES_S);
-    let questions = exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskSummary { .. }));
-    assert_eq!((questions.count(), proofs(&exchange)), (5, 0));
+    exchange.wait_s(10);
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    for _ in 0..5 * 24 {
+        exchange.wait_s(3600);
+        assert!(exchange.wallet(ANN).is_settled() && checked_balance(&mut exchange) == Some(730));
+    }
+    assert_eq!((exchange.said.iter().filter(|(.., it)| asks_check(it)).count(), proofs(&exchange)), (1, 0));
 }
 
 #[test]
-fn a_payment_beyond_the_disks_funds_is_refused_on_five_summaries_and_until_then_only_on_proof() {
+fn with_the_other_ward_out_of_reach_a_balance_is_checked_as_of_its_last_totals_and_nothing_is_refused() {
+    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+    exchange.pay(CAT, VENDOR, 700);
+    exchange.wait_s(300);
+    let paid_from = exchange.now;
+    exchange.pay(VENDOR, ANN, 700);
+    exchange.wait_s(60);
+    exchange.lose(|_, _, it| shows_totals(it));
+    exchange.restart_from(handset(ANN), first_disk(ANN));
+    exchange.wait_s(120);
+    assert_eq!(checked_balance(&mut exchange), Some(0));
+    assert!(exchange.wallet(ANN).balance_checked_at(ANN).unwrap() <= paid_from);
+    let request = exchange.pay(ANN, BEN, LIMIT + 700);
+    exchange.wait_s(CHECK_S);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.heal();
+    exchange.wait_s(CHECK_S);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payment_beyond_the_disks_funds_is_refused_only_after_a_check() {
     let mut exchange = after_trade();
     exchange.switch_on(handset(ANN));
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     let request = exchange.pay(ANN, BEN, LIMIT + 731);
     assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Refused), 0));
 
@@ -113,28 +141,26 @@ fn a_payment_beyond_the_disks_funds_is_refused_on_five_summaries_and_until_then_
 }
 
 #[test]
-fn in_a_market_such_a_payment_hurries_the_summaries_and_costs_no_statement() {
+fn in_a_market_such_a_payment_hurries_the_check() {
     let mut exchange = after_trade();
     exchange.market = Some(0.0);
     exchange.switch_on(handset(ANN));
     let request = exchange.pay(ANN, BEN, LIMIT + 731);
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(request), Some(Refused));
-    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
-    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskPaid { is_urgent: true, .. })));
+    assert_eq!(exchange.said.iter().filter(|(.., it)| asks_check(it)).count(), 1);
 }
 
 #[test]
 fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_started_by_then() {
     let mut exchange = after_trade();
     let backup = exchange.disks[&handset(ANN)].clone();
-    let refreshes = |exchange: &Exchange| {
-        exchange.said.iter().filter(|(.., it)| matches!(it, Message::AskPaid { .. })).count()
-    };
+    let refreshes =
+        |exchange: &Exchange| exchange.said.iter().filter(|(.., it)| asks_fresh_totals(it)).count();
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_on(handset(member)));
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     assert!([ANN, BEN].into_iter().all(|member| exchange.is_balance_checked(handset(member), member)));
-    assert_eq!(refreshes(&exchange), 5);
+    assert_eq!(refreshes(&exchange), 1);
 
     for (payer, payee) in [(CAT, VENDOR), (VENDOR, ANN)] {
         exchange.pay(payer, payee, 5);
@@ -142,36 +168,20 @@ fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_starte
     }
     assert_eq!(exchange.balance(ANN), 735);
     exchange.restart_from(handset(ANN), backup);
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     assert_eq!(exchange.balance(ANN), 735);
 }
 
-#[test]
-fn in_a_market_it_asks_urgently_once_it_holds_up_a_payment_that_credit_covers() {
-    let mut exchange = after_trade();
-    exchange.market = Some(0.0);
-    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { is_urgent: false, .. }));
-    exchange.switch_on(handset(ANN));
-    let beyond = exchange.pay(ANN, BEN, LIMIT + 731);
-    exchange.wait_s(120);
-    assert_eq!(exchange.outcome(beyond), None);
-
-    let covered = exchange.pay(ANN, BEN, 10);
-    exchange.wait_s(300);
-    assert_eq!([beyond, covered].map(|it| exchange.outcome(it)), [Refused, Completed].map(Some));
-    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskStatement { .. })));
-}
-
-/// Ann starts from a disk that shows no takings, at a market where no errand gets through.
+/// Ann starts from a disk that shows no takings, at a market where no check gets through.
 fn at_a_large_market(mut exchange: Exchange) -> Exchange {
     exchange.market = Some(0.0);
-    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { is_urgent: false, .. }));
+    exchange.lose(|_, _, message| is_drafting(message));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange
 }
 
 #[test]
-fn at_a_large_market_it_lets_later_payments_pass_and_hurries_nothing() {
+fn at_a_large_market_it_lets_later_payments_pass_while_it_waits_for_fresh_totals() {
     let mut exchange = at_a_large_market(Exchange::with_market(NEIGHBOURS));
     let beyond = exchange.pay(ANN, BEN, LIMIT + 1);
     let covered = [10, 20].map(|sum| exchange.pay(ANN, BEN, sum));
@@ -180,14 +190,10 @@ fn at_a_large_market_it_lets_later_payments_pass_and_hurries_nothing() {
         (covered.map(|it| exchange.outcome(it)), exchange.outcome(beyond)),
         ([Some(Completed); 2], None)
     );
-    let is_dear = |it: &Message| {
-        matches!(it, Message::AskSummary { is_urgent: true, .. } | Message::AskStatement { .. })
-    };
-    assert!(!exchange.said.iter().any(|(.., it)| is_dear(it)));
 
     exchange.market = None;
     exchange.heal();
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     assert_eq!((exchange.outcome(beyond), exchange.balance(BEN)), (Some(Refused), 30));
 }
 
@@ -205,7 +211,7 @@ fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() 
     exchange.heal();
     for disk in [exchange.disks[&handset(ANN)].clone(), backup] {
         exchange.restart_from(handset(ANN), disk);
-        exchange.wait_s(SUMMARIES_S);
+        exchange.wait_s(CHECK_S);
         assert!(exchange.payments(ANN).iter().all(|it| it.outcome == Some(Completed)));
         assert_eq!(exchange.balance(BEN), i128::from(LIMIT) + 11);
     }
@@ -233,8 +239,10 @@ fn a_first_handset_pays_at_once_and_asks_nothing_in_a_market() {
     assert_eq!((exchange.outcome(request), proofs(&exchange)), (Some(Completed), 2), "a claim and the order");
 
     exchange.market = Some(0.0);
-    exchange.wait_s(SUMMARIES_S);
-    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::AskSummary { .. })));
+    exchange.said.clear();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(CHECK_S);
+    assert!(!exchange.said.iter().any(|(.., it)| asks_check(it)));
 }
 
 #[test]
@@ -243,29 +251,31 @@ fn an_old_backup_is_found_out_whichever_one_witness_lies() {
         let mut exchange = after_trade();
         exchange.start_lying(exchange.witnesses(ANN)[liar]);
         exchange.restart_from(handset(ANN), first_disk(ANN));
-        exchange.wait_s(2 * SUMMARIES_S);
+        exchange.wait_s(2 * CHECK_S);
         assert_eq!(exchange.balance(ANN), 730);
     }
 }
 
 #[test]
-fn an_old_backup_is_found_out_in_the_end_with_no_summary_at_all() {
+fn an_old_backup_gets_its_takings_back_though_no_check_is_answered() {
     let mut exchange = after_trade();
-    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. }));
+    exchange.lose(|_, _, message| answers_check(message));
     exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(SCRUB_S);
-    assert_eq!(exchange.balance(ANN), 730);
-    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.wait_s(86_400);
+    assert_eq!((exchange.wallet(ANN).takings().len(), checked_balance(&mut exchange)), (2, None));
+    exchange.heal();
+    exchange.wait_s(CHECK_S);
+    assert_eq!(checked_balance(&mut exchange), Some(730));
 }
 
 #[test]
-fn false_summaries_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
+fn false_checks_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
     let mut exchange = after_trade();
     let witnesses = exchange.witnesses(ANN);
-    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. } | Message::Remind { .. }));
+    exchange.lose(|_, _, message| asks_check(message) || is_notice(message));
     exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(SUMMARIES_S);
-    witnesses.into_iter().for_each(|liar| deny_all(&mut exchange, liar));
+    exchange.wait_s(CHECK_S);
+    deny_all(&mut exchange, &witnesses);
     exchange.wait_s(60);
     assert!(exchange.is_balance_checked(handset(ANN), ANN) && exchange.balance(ANN) == 0);
 
@@ -293,11 +303,11 @@ fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
     exchange
         .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..5].contains(&to));
     exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(4 * SUMMARIES_S);
+    exchange.wait_s(4 * CHECK_S);
     assert!(!exchange.is_balance_checked(handset(ANN), ANN) || exchange.balance(ANN) == 50);
     let request = exchange.pay(ANN, CAT, LIMIT + 50);
     exchange.heal();
-    exchange.wait_s(2 * SUMMARIES_S);
+    exchange.wait_s(2 * CHECK_S);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
@@ -361,7 +371,7 @@ fn a_restarted_payer_sends_nobodys_batch_round_twice() {
 #[test]
 fn an_old_backup_that_shares_a_fence_does_not_take_its_old_payment_for_a_new_one() {
     let mut exchange = Exchange::with_market(NEIGHBOURS);
-    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. }));
+    exchange.lose(|_, _, message| asks_check(message));
     exchange.pay(ANN, DAN, 20);
     exchange.wait_s(300);
     [ANN, BEN].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
@@ -374,19 +384,19 @@ fn an_old_backup_that_shares_a_fence_does_not_take_its_old_payment_for_a_new_one
 }
 
 #[test]
-fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_fence() {
+fn an_old_backup_does_not_take_a_forgotten_payment_in_a_check_for_its_own_fence() {
     let mut exchange = Exchange::with_market(NEIGHBOURS);
     exchange.pay(ANN, DAN, 20);
     exchange.wait_s(300);
-    exchange.lose(|_, _, message| matches!(message, Message::AskSummary { .. } | Message::Submit { .. }));
+    exchange.lose(|_, _, message| asks_check(message) || matches!(message, Message::Submit { .. }));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(1800);
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Open { .. }));
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     assert!(!exchange.is_balance_checked(handset(ANN), ANN) || exchange.balance(ANN) == -20);
 
     exchange.heal();
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
     assert_eq!(exchange.balance(ANN), -20);
 }
@@ -396,19 +406,19 @@ fn checked_balance(exchange: &mut Exchange) -> Option<i128> {
 }
 
 #[test]
-fn an_old_backup_does_not_take_a_forgotten_payment_in_a_summary_for_its_own_new_payment() {
+fn an_old_backup_does_not_take_a_forgotten_payment_in_a_check_for_its_own_new_payment() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     exchange.pay(ANN, DAN, 20);
     exchange.wait_s(300);
     exchange.lose(|_, _, message| matches!(message, Message::Submit { .. } | Message::Open { .. }));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     let new = exchange.pay(ANN, BEN, 5);
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     let shown = checked_balance(&mut exchange);
     assert!(matches!(shown, None | Some(-20)), "{shown:?} is called checked, and the balance is -20");
 
     exchange.heal();
-    exchange.wait_s(SUMMARIES_S);
+    exchange.wait_s(CHECK_S);
     assert_eq!((exchange.outcome(new), checked_balance(&mut exchange)), (Some(Completed), Some(-25)));
 }
 
@@ -435,7 +445,7 @@ fn one_liar_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cur
             is_cut(from, to) || from == handset(ANN) && witnesses[..4].contains(&to)
         });
         exchange.restart_from(handset(ANN), first_disk(ANN));
-        exchange.wait_s(4 * SUMMARIES_S);
+        exchange.wait_s(4 * CHECK_S);
         let shown = checked_balance(&mut exchange);
         let affordable = exchange.pay(ANN, CAT, LIMIT + 50);
         let is_refused = exchange.outcome(affordable) == Some(Refused);
@@ -464,60 +474,75 @@ fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cu
     exchange
         .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..3].contains(&to));
     exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(4 * SUMMARIES_S);
+    exchange.wait_s(4 * CHECK_S);
     assert_eq!(checked_balance(&mut exchange), None, "the balance is 50");
     let affordable = exchange.pay(ANN, CAT, LIMIT + 50);
     exchange.heal();
-    exchange.wait_s(4 * SUMMARIES_S);
+    exchange.wait_s(4 * CHECK_S);
     assert_eq!(exchange.outcome(affordable), Some(Completed));
 }
 
-/// Past the first relay a sender is only a claim. One liar swallows every question. It answers in the name of whoever was
-/// asked, or else passes the question on altered, so that the totals which were fetched for Ben will do.
+/// Past the first relay a sender is only a claim. One liar swallows every question. It answers with what was said for
+/// an earlier check of Ann's, or else passes the question on altered, so that those old totals will do.
 #[test]
 fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
-    type Forgery = fn(Address, Address, Message) -> Option<(Address, Address, Message)>;
-    let summaries: Forgery = |from, to, message| {
-        let Message::AskSummary { member, nonce, .. } = message else { return None };
-        let summary = Summary { used: 0, paid: vec![Some(Checksum::of(0)); 2] };
-        Some((to, from, Message::Summary { member, tag: nonce, summary }))
+    type Forgery = fn(Address, Address, Message, &[Message]) -> Option<(Address, Address, Message)>;
+    let checks: Forgery = |from, to, message, old| {
+        let Message::Ask { ward, request: Request::Check(ask), .. } = message else { return None };
+        let Message::Signed { draft: Draft::Check(check), .. } =
+            old.iter().find(|it| answers_check(it))?.clone()
+        else {
+            return None;
+        };
+        Some((to, from, Message::Signed { ward, draft: Draft::Check(Check { nonce: ask.nonce, ..check }) }))
     };
-    let totals: Forgery = |from, to, message| {
-        let Message::AskPaid { ward, asker, nonce, .. } = message else { return None };
-        Some((to, from, Message::Paid { ward: asker, payer: ward, tag: nonce, is_whole: true, paid: vec![] }))
+    let totals: Forgery = |from, to, message, old| {
+        Some((
+            to,
+            from,
+            old.iter().find(|it| shows_totals(it)).filter(|_| asks_fresh_totals(&message))?.clone(),
+        ))
     };
-    let older_totals: Forgery = |from, to, message| {
-        let Message::AskSummary { member, nonce, is_urgent, .. } = message else { return None };
-        Some((from, to, Message::AskSummary { member, nonce, unchanged_min: 1000, is_urgent }))
+    let older_totals: Forgery = |from, to, message, _| {
+        let Message::Ask { ward, request: Request::Check(ask), attempt } = message else { return None };
+        Some((
+            from,
+            to,
+            Message::Ask { ward, request: Request::Check(AskCheck { age_max_s: None, ..ask }), attempt },
+        ))
     };
-    let shown = [summaries, totals, older_totals].map(|forge| {
+    for forge in [checks, totals, older_totals] {
         let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
-        for witness in exchange.witnesses(BEN) {
-            let question =
-                Message::AskSummary { member: BEN, nonce: Nonce(1), unchanged_min: 0, is_urgent: false };
-            exchange.say(handset(BEN), witness, question);
-        }
+        exchange.restart_from(handset(ANN), first_disk(ANN));
         exchange.wait_s(60);
+        let old = Vec::from_iter(exchange.said.iter().map(|(.., it)| it.clone()));
+        let paid_from = exchange.now;
         for (payer, payee) in [(BEN, VENDOR), (VENDOR, ANN)] {
             exchange.pay(payer, payee, 700);
             exchange.wait_s(300);
         }
         exchange.restart_from(handset(ANN), first_disk(ANN));
-        for _ in 0..SUMMARIES_S / 60 {
+        let affordable = exchange.pay(ANN, ANN, LIMIT + 700);
+        for _ in 0..CHECK_S / 60 {
             exchange.said.clear();
-            exchange.lose(move |from, to, message| forge(from, to, message.clone()).is_some());
+            let earlier = old.clone();
+            exchange
+                .lose(move |from, to, it| is_notice(it) || forge(from, to, it.clone(), &earlier).is_some());
             exchange.wait_s(60);
             exchange.heal();
-            let forged = exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it));
+            let forged =
+                exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it, &old));
             forged.for_each(|(from, to, it)| exchange.say(from, to, it));
             exchange.wait_s(0);
+            assert!(
+                exchange.balance(ANN) == 700
+                    || exchange.wallet(ANN).balance_checked_at(ANN) <= Some(paid_from)
+            );
+            assert_ne!(exchange.outcome(affordable), Some(Refused));
         }
-        checked_balance(&mut exchange).filter(|&balance| balance != 700)
-    });
-    assert_eq!(shown, [None; 3], "the balance is 700");
+    }
 }
 
-/// A seat asks only the seat with its own number in the other ward, and just three such pairs are left.
 #[test]
 fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
@@ -526,12 +551,12 @@ fn a_balance_is_checked_with_two_witnesses_dead_in_each_ward() {
         dead.into_iter().for_each(|relay| exchange.switch_off(relay));
     }
     exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(6 * SUMMARIES_S);
+    exchange.wait_s(6 * CHECK_S);
     assert_eq!(checked_balance(&mut exchange), Some(0));
-    assert!(batches(&exchange).is_empty(), "it took a scrub");
+    assert!(batches(&exchange).is_empty(), "it took an order");
 }
 
-/// With two dead in its own ward it needs all the rest. With a third in the other, it needs that ward's statement.
+/// With two dead in its own ward it needs all the rest.
 #[test]
 fn a_balance_is_checked_with_two_of_its_witnesses_dead_and_perhaps_one_more_in_the_other_ward() {
     for (own, other) in [([0, 1], None), ([5, 6], None), ([0, 1], Some(2)), ([2, 4], Some(6))] {
@@ -541,15 +566,15 @@ fn a_balance_is_checked_with_two_of_its_witnesses_dead_and_perhaps_one_more_in_t
             exchange.switch_off(Address::Relay(exchange.charter.witnesses(member)[seat]));
         }
         exchange.restart_from(handset(ANN), first_disk(ANN));
-        exchange.wait_s(6 * SUMMARIES_S);
+        exchange.wait_s(6 * CHECK_S);
         assert_eq!(checked_balance(&mut exchange), Some(0), "{own:?} and {other:?}");
-        assert!(batches(&exchange).is_empty(), "it took a scrub");
+        assert!(batches(&exchange).is_empty(), "it took an order");
     }
 }
 
-/// A seat relays one seat of the other ward, so a liar in each ward and a second in either can spoil three summaries.
+/// Neither ward has more than two liars.
 #[test]
-#[should_panic(expected = "the balance is 700")]
+
 fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     let [own, other] = [ANN, VENDOR].map(|it| exchange.charter.witnesses(it).map(Address::Relay));
@@ -565,12 +590,11 @@ fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_o
 
     other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
     // The third liar denies whatever the other ward tells it. No reminder comes, as none would for an older taking.
-    exchange.lose(move |from, to, it| {
-        is_cut(from, to) || from == handset(ANN) && to == own[2] || matches!(it, Message::Remind { .. })
-    });
+    exchange
+        .lose(move |from, to, it| is_cut(from, to) || from == handset(ANN) && to == own[2] || is_notice(it));
     exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(4 * SUMMARIES_S);
-    deny_all(&mut exchange, own[2]);
+    exchange.wait_s(4 * CHECK_S);
+    deny_all(&mut exchange, &own[2..3]);
     exchange.wait_s(60);
     assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
 }
@@ -590,13 +614,12 @@ fn nor_do_they_one_whose_rollback_is_noticed() {
     assert_eq!(exchange.outcome(taking), Some(Completed));
 
     other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
-    // The handset asks for statements and for no summary, so the third liar has no summary to falsify.
+
     exchange.start_lying(own[2]);
-    exchange.lose(move |from, to, it| {
-        is_cut(from, to) || from == handset(ANN) && to == own[2] || matches!(it, Message::Remind { .. })
-    });
+    exchange
+        .lose(move |from, to, it| is_cut(from, to) || from == handset(ANN) && to == own[2] || is_notice(it));
     exchange.restart_from(handset(ANN), noticed(first_disk(ANN)));
-    exchange.wait_s(4 * SUMMARIES_S);
+    exchange.wait_s(4 * CHECK_S);
     assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
 }
 
@@ -608,7 +631,7 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
     exchange.wait_s(600);
     // The witnesses fetch the other ward's totals for Ben, and keep them.
     exchange.switch_on(handset(BEN));
-    exchange.wait_s(2 * SUMMARIES_S);
+    exchange.wait_s(2 * CHECK_S);
     exchange.pay(VENDOR, ANN, 700);
     exchange.wait_s(3600);
 
@@ -617,41 +640,6 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
     exchange.wait_s(30);
     exchange.clock_lags.clear();
     exchange.switch_on(handset(ANN));
-    exchange.wait_s(2 * SUMMARIES_S);
+    exchange.wait_s(2 * CHECK_S);
     assert_eq!(checked_balance(&mut exchange), Some(700));
-}
-
-/// Ann's handset restarts, and is watched from when summaries have borne its disk out until it has scrubbed it.
-fn is_at_rest_throughout_a_scrub(is_statement_lost: bool) -> bool {
-    let mut exchange = after_trade();
-    exchange.switch_on(handset(ANN));
-    exchange.wait_s(SUMMARIES_S);
-    assert_eq!(proofs(&exchange), 0);
-    exchange.lose(move |_, _, it| is_statement_lost && matches!(it, Message::AskStatement { .. }));
-    let is_at_rest = (0..SCRUB_S / 60).all(|_| {
-        exchange.wait_s(60);
-        exchange.wallet(ANN).is_settled() && checked_balance(&mut exchange) == Some(730)
-    });
-    assert!(proofs(&exchange) > 0);
-    is_at_rest
-}
-
-#[test]
-fn a_routine_scrub_puts_nothing_in_doubt_unless_it_goes_unanswered() {
-    assert_eq!([false, true].map(is_at_rest_throughout_a_scrub), [true, false]);
-}
-
-/// A run that ends in those minutes finds the handset unsettled.
-#[test]
-fn a_scrub_leaves_a_balance_unchecked_for_only_a_few_minutes() {
-    let mut exchange = Exchange::new();
-    exchange.pay(ANN, BEN, 20);
-    exchange.wait_s(300);
-    exchange.switch_on(handset(ANN));
-    exchange.said.clear();
-    let unchecked_minutes = (0..6 * 60).filter(|_| {
-        exchange.wait_s(60);
-        checked_balance(&mut exchange).is_none()
-    });
-    assert!(unchecked_minutes.count() <= 10 && proofs(&exchange) > 0);
 }

@@ -3,12 +3,13 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Deed, Mark, Memo, Order, Record, SaleLink, SaleNumber, Scope, Stamp, Wire};
-use harrow_payments::message::Message;
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, Record, SaleLink, SaleNumber, Stamp, Wire};
+use harrow_payments::message::{Message, Request};
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{Memory, PaidFor, Purchase, SaleOpening, mark_as_restored};
 
 use crate::exchange::*;
+use crate::kinds::*;
 use crate::market::{announce, market};
 use crate::restarting_handsets::first_disk;
 
@@ -150,7 +151,7 @@ fn a_restored_payers_old_certificate_is_not_tied_to_the_new_sale_of_a_blank_till
     exchange.lose(move |_, _, message| is_new_order(message));
     buy(&mut exchange, handset(ANN), 3);
     exchange.wait_s(900);
-    assert_eq!(exchange.wallet(VENDOR).takings().len(), 1, "the old certificate has come back");
+    assert_eq!(exchange.wallet(VENDOR).takings().len(), 2, "the old certificates have come back");
     assert_eq!(links(&mut exchange), [(2, 3, false)]);
     exchange.settle();
     assert_eq!(links(&mut exchange), [(2, 3, true)]);
@@ -189,7 +190,7 @@ fn a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills_new_sale() {
         let stamp = Stamp::at(exchange.now + Duration::from_secs(hours_ahead * 3600));
         let show = exchange.certify_as_ann(anns_order(0), stamp);
         // It is the cheat who shows it, after the sale has been opened.
-        exchange.lose(|_, _, it| matches!(it, Message::Remind { .. }));
+        exchange.lose(|_, _, it| matches!(it, Message::Listed { .. }));
         exchange.restart_from(handset(VENDOR), Disk::new());
         exchange.wait_s(blank_for_s);
 
@@ -227,16 +228,12 @@ fn cheat_an_unchecked_old_disk(stamp_ahead_s: u64, is_busy: bool) -> (Exchange, 
     let copy = exchange.disks[&handset(VENDOR)].clone();
     let show =
         exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(stamp_ahead_s)));
-    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskStatement { .. }));
     exchange.restart_from(handset(VENDOR), copy);
     exchange.wait_s(600);
 
     let sale = open_sale_among(&mut exchange, VENDOR, is_busy);
-    assert_eq!(
-        sale.1.is_challenge(),
-        !is_busy,
-        "every stall that was switched on this morning would ask for marks"
-    );
+    assert!(sale.1.is_challenge());
     tell(&mut exchange, anns_order(0), sale.1.0);
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(60);
@@ -259,7 +256,7 @@ fn a_busy_till_whose_rollback_is_noticed_takes_no_old_payment_whatever_its_stamp
     exchange.wait_s(60);
     let copy = exchange.disks[&handset(VENDOR)].clone();
     let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(300)));
-    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message));
     exchange.restart_from(handset(VENDOR), noticed(copy));
     exchange.wait_s(600);
 
@@ -297,11 +294,11 @@ fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option
     exchange.wait_s(3 * 3600);
     exchange.switch_off(handset(ANN));
     exchange.date_set_back = opening;
-    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskStatement { .. }));
     exchange.switch_on(handset(BEN));
     exchange.wait_s(600);
     let sale = open_sale_among(&mut exchange, BEN, is_busy);
-    assert_eq!(matches!(sale.0.memory, Memory::ByStamps { until: None, .. }), is_busy);
+    assert_eq!(sale.0.memory, Memory::InDoubt);
 
     let paid_for = if sale.1.is_challenge() { PaidFor::Sale(sale.1) } else { PaidFor::Anything };
     let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, paid_for, ..anns_order(0) };
@@ -314,9 +311,8 @@ fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option
     exchange.date_set_back = later;
     exchange.heal();
     exchange.wait_s(4 * 3600);
-    let (verdict, till) = (exchange.verdict_on(BEN, sale, 450), exchange.wallet(BEN));
-    assert!(!is_busy || verdict != Some(true) || !till.is_recovered(&till.takings()[0]), "it is not counted");
-    verdict
+    assert!(!exchange.till_with(BEN, sale, 450).paid[0].is_recovered, "it is not counted");
+    exchange.verdict_on(BEN, sale, 450)
 }
 
 #[test]
@@ -333,7 +329,6 @@ fn a_paid_sale_is_not_called_unpaid_though_its_clerk_goes_by_a_date_that_the_til
 }
 
 #[test]
-#[should_panic(expected = "the till cannot tell")]
 fn a_busy_unchecked_till_shows_such_a_sale_as_paid_in_the_end() {
     assert_eq!(verdict_while_the_date_moves([0, 1, 0, 0], true), Some(true), "the till cannot tell");
 }
@@ -590,16 +585,6 @@ fn verdict_on_anns(
 }
 
 #[test]
-fn a_replaced_stall_at_a_large_market_has_no_order_marked() {
-    for restarts in [false, true] {
-        let (mut exchange, _, sale) = replace_a_market_stall(0, restarts);
-        assert!(!sale.1.is_challenge(), "restarts: {restarts}");
-        let show = exchange.certify_as_ann(anns_order(1), Stamp::at(exchange.now));
-        assert_eq!(verdict_on_anns(&mut exchange, 1, show, sale), Some(true));
-    }
-}
-
-#[test]
 fn and_takes_no_payment_that_the_lost_handset_took_whatever_its_stamp() {
     for (ahead_s, restarts) in
         [0, 3600, 7500, 8000, 86_400].into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -617,7 +602,7 @@ fn verdict_of_a_stall_restarted_too_soon(mut exchange: Exchange, disk: Disk) -> 
     let anns_ward = exchange.charter.member(ANN).ward;
     exchange.lose(move |_, _, it| match it {
         Message::AskStatement { ward, .. } => *ward == anns_ward,
-        _ => matches!(it, Message::AskSummary { .. }),
+        _ => asks_check(it),
     });
     exchange.restart_from(handset(VENDOR), disk);
     exchange.wait_s(1200);
@@ -647,20 +632,9 @@ fn nor_if_it_was_restored_from_a_backup_that_held_older_statements() {
     assert_ne!(verdict_of_a_stall_restarted_too_soon(exchange, backup), Some(true));
 }
 
-#[test]
-fn a_restored_stall_that_has_had_new_statements_has_no_order_marked_after_a_restart() {
-    let (mut exchange, backup) = back_up_a_stall_with_statements();
-    exchange.restart_from(handset(VENDOR), backup);
-    exchange.wait_s(7200);
-    exchange.lose(|_, to, _| to == handset(VENDOR));
-    exchange.switch_on(handset(VENDOR));
-    exchange.wait_s(600);
-    assert!(!open_sale_among(&mut exchange, VENDOR, true).1.is_challenge());
-}
-
 /// The witnesses hold only votes for Ann's payment. The lost handset may have its certificate, and she can have another made.
 #[test]
-fn nor_if_it_was_restarted_while_its_statement_had_a_gap() {
+fn nor_if_it_was_restarted_while_a_payment_to_it_was_open() {
     let mut exchange = Exchange::with_market(150);
     let deaf = exchange.witnesses(ANN)[4..].to_vec();
     exchange.lose(move |_, to, _| deaf.contains(&to));
@@ -668,10 +642,7 @@ fn nor_if_it_was_restarted_while_its_statement_had_a_gap() {
     exchange.wait_s(60);
     exchange.switch_off(handset(ANN));
     exchange.wait_s(600);
-    exchange.lose(|_, _, it| match it {
-        Message::AskStatement { challenge, .. } => Scope::of(challenge.0) != Scope::Votes,
-        _ => matches!(it, Message::AskSummary { .. }),
-    });
+    exchange.lose(|_, _, it| matches!(it, Message::Ask { request: Request::Listing(_), .. }));
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(1200);
     exchange.switch_on(handset(VENDOR));
@@ -773,7 +744,6 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
     let hour = Duration::from_secs(3600);
     for (is_blank, started_s) in [(false, 3600), (false, 310), (false, 10), (true, 10), (true, 3600)] {
         for (lag_at_opening, lag_at_paying) in [(0, 0), (0, 4), (4, 0)] {
-            // So many that an unprompted proof is days away.
             let mut exchange = Exchange::with_neighbours(150);
             exchange.set_all_back(hour * 2);
             exchange.pay(ANN, BEN, 450);
@@ -785,7 +755,7 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             exchange.restart_from(handset(BEN), disk);
             exchange.wait_s(started_s);
             let sale = open_sale_among(&mut exchange, BEN, true);
-            assert_eq!(sale.1.is_challenge(), is_blank || started_s == 10);
+            assert_eq!(sale.1.is_challenge(), is_blank);
             if lag_at_paying != lag_at_opening {
                 exchange.clock_lags.insert(handset(BEN), hour * lag_at_paying);
                 exchange.switch_on(handset(BEN));
@@ -813,7 +783,7 @@ fn a_payment_that_was_made_while_the_tills_disk_was_full_counts_in_the_days_tota
     exchange.switch_off(handset(VENDOR));
     exchange.pay(ANN, VENDOR, 450);
     exchange.wait_s(3600);
-    exchange.lose(|_, _, message| matches!(message, Message::Summary { .. } | Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskStatement { .. }));
     exchange.carry_on(handset(VENDOR), running_since);
     exchange.wait_s(4 * 3600);
     let till = exchange.wallet(VENDOR);

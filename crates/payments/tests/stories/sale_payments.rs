@@ -55,7 +55,7 @@ fn an_order_that_was_released_is_no_longer_in_hand() {
 }
 
 #[test]
-fn in_a_crowd_a_checked_till_calls_an_honest_sale_paid_and_an_unchecked_one_received() {
+fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
     for is_checked in [true, false] {
         let mut exchange = Exchange::with_market(150);
         exchange.pay(VENDOR, BEN, 0);
@@ -67,8 +67,12 @@ fn in_a_crowd_a_checked_till_calls_an_honest_sale_paid_and_an_unchecked_one_rece
         exchange.wait_s(600);
         let sale = exchange.open_sale(VENDOR);
         buy(&mut exchange, ANN, 450, sale.1);
-        assert!(!sale.1.is_challenge(), "the order is longer than a market can carry");
+        assert_eq!(sale.1.is_challenge(), !is_checked);
         assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
-        assert_eq!(exchange.is_sale_proven(VENDOR, sale, 450), is_checked);
+        assert!(exchange.is_sale_proven(VENDOR, sale, 450));
+        assert!(
+            !exchange.open_sale(VENDOR).1.is_challenge(),
+            "its orders stay longer than a market can carry"
+        );
     }
 }

@@ -4,14 +4,15 @@ use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId};
 use harrow_charter::Address;
 use harrow_ledger::audit::{certificates, open_votes};
-use harrow_ledger::papers::{Figures, Record, Scope, Seats, Statement};
-use harrow_payments::message::{Message, Trip};
+use harrow_ledger::papers::{Ceiling, Endorsed, RunningTotals, Seats, Total};
+use harrow_payments::message::{AskTotals, Asker, Draft, Message, Request, Route};
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
 use harrow_payments::wallet::Waiting;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::exchange::*;
+use crate::kinds::*;
 
 const DAY_S: u64 = 86_400;
 
@@ -19,7 +20,7 @@ const DAY_S: u64 = 86_400;
 fn a_payment_that_the_checked_balance_covers_is_not_refused() {
     for payer_dies in [false, true] {
         let mut exchange = Exchange::new();
-        // The vendor's handset is no founder. It has started, and had its statements.
+        // The vendor's handset is no founder. It has started, and been checked.
         exchange.switch_on(handset(VENDOR));
         exchange.wait_s(6 * 3600);
         for _ in 0..6 {
@@ -32,7 +33,7 @@ fn a_payment_that_the_checked_balance_covers_is_not_refused() {
         }
         exchange.wait_s(600);
 
-        // This takes more certificates than are shown singly, so a statement is fetched. It counts Ann's payment too.
+        // This takes more certificates than are shown singly, so a voucher is fetched. It counts Ann's payment too.
         exchange.pay(VENDOR, CAT, if payer_dies { 600 } else { 1400 });
         exchange.wait_s(3600);
         assert!(exchange.is_balance_checked(handset(VENDOR), VENDOR));
@@ -45,7 +46,7 @@ fn a_payment_that_the_checked_balance_covers_is_not_refused() {
     }
 }
 
-/// The statement counts Ann's payment, which the till lacks. It does not count Cat's, which has the same stamp and overtakes it.
+/// The voucher counts Ann's payment, which the till lacks. It does not count Cat's, which has the same stamp and overtakes it.
 #[test]
 fn a_checked_balance_counts_all_of_a_payment_that_has_not_arrived_or_none_of_it() {
     let mut exchange = Exchange::new();
@@ -53,8 +54,8 @@ fn a_checked_balance_counts_all_of_a_payment_that_has_not_arrived_or_none_of_it(
         exchange.pay(BEN, VENDOR, 100);
         exchange.wait_s(320);
     }
-    let is_statement = |it: &Message| matches!(it, Message::Show { record: Record::Statement(_) });
-    exchange.lose(move |from, to, it| to == handset(VENDOR) && (from == handset(ANN) || is_statement(it)));
+
+    exchange.lose(move |from, to, it| to == handset(VENDOR) && (from == handset(ANN) || shows_voucher(it)));
     exchange.pay(ANN, VENDOR, 250);
     exchange.wait_s(1);
     exchange.switch_off(handset(ANN));
@@ -63,8 +64,8 @@ fn a_checked_balance_counts_all_of_a_payment_that_has_not_arrived_or_none_of_it(
     exchange.pay(CAT, VENDOR, 200);
     exchange.wait_s(1);
     exchange.heal();
-    let (from, to, statement) = exchange.said.iter().rfind(|(.., it)| is_statement(it)).cloned().unwrap();
-    exchange.say(from, to, statement);
+    let (from, to, voucher) = exchange.said.iter().rfind(|(.., it)| shows_voucher(it)).cloned().unwrap();
+    exchange.say(from, to, voucher);
     exchange.wait_s(60);
     let (balance, is_checked) =
         (exchange.balance(VENDOR), exchange.is_balance_checked(handset(VENDOR), VENDOR));
@@ -233,7 +234,7 @@ fn an_abandoned_payment_that_is_marked_is_finished_too() {
 
 /// Ann's replacement opens a round at that number, and is lost too. No witness can then vote in the first.
 fn abandon_a_later_round(exchange: &mut Exchange) {
-    exchange.lose(|_, _, message| matches!(message, Message::Reported { .. }));
+    exchange.lose(|from, _, message| from == handset(VENDOR) || matches!(message, Message::Reported { .. }));
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.wait_s(3600);
     exchange.switch_off(handset(ANN));
@@ -453,21 +454,18 @@ fn a_forgotten_taking_that_only_a_dead_witness_holds_is_found_and_can_be_spent()
 }
 
 #[test]
-fn a_till_asks_each_seat_in_turn_so_that_one_which_spoils_statements_is_not_asked_again_and_again() {
+fn a_till_asks_each_seat_in_turn_so_that_one_which_spoils_checks_is_not_asked_again_and_again() {
     let mut exchange = Exchange::new();
-    exchange.lose(|_, _, message| matches!(message, Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| asks_check(message));
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(DAY_S / 2);
-    let seats = exchange.witnesses(ANN);
-    let is_ordinary = |it: &Message| matches!(it, Message::AskStatement { challenge, .. } if Scope::of(challenge.0) != Scope::Detour);
-    let asked = exchange.said.iter().filter(|(_, to, it)| is_ordinary(it) && seats.contains(to));
-    let mut asked: Vec<_> = asked.map(|(_, to, _)| *to).take(7).collect();
-    asked.sort();
-    assert_eq!(asked, seats);
+    let asked = exchange.said.iter().filter(|(_, to, it)| asks_check(it) && matches!(to, Address::Relay(_)));
+    let asked = std::collections::BTreeSet::from_iter(asked.map(|(_, to, _)| *to).take(11));
+    assert_eq!(Vec::from_iter(asked), exchange.witnesses(VENDOR));
 }
 
 #[test]
-fn a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins() {
+fn a_liar_at_the_nearest_seat_does_not_spoil_the_totals_that_it_begins() {
     let mut exchange = stall(0, true);
     exchange.start_lying(exchange.witnesses(ANN)[0]);
     exchange.wait_s(600);
@@ -475,7 +473,7 @@ fn a_liar_at_the_nearest_seat_does_not_spoil_the_statement_that_it_begins() {
 }
 
 #[test]
-fn whichever_seat_inflates_the_statements_that_it_begins_a_blank_till_is_checked_within_the_hour() {
+fn whichever_seat_lies_a_blank_till_is_checked_within_the_hour() {
     for liar in 0..7 {
         let mut exchange = stall(0, true);
         exchange.start_lying(exchange.witnesses(ANN)[liar]);
@@ -484,31 +482,28 @@ fn whichever_seat_inflates_the_statements_that_it_begins_a_blank_till_is_checked
     }
 }
 
-/// A blank till asks for so long, while these witnesses take each draft that comes to them, alter it, sign it and send it
-/// round from the start. Honest witnesses can only widen a draft.
-fn ask_among_liars(liars: &[usize], seconds: u64, alter: fn(Figures) -> Figures) -> Exchange {
+/// A blank till asks for so long, while these witnesses of the paying ward take each draft that comes to them. They alter
+/// the totals, sign them and send them round from the start. They swallow any other draft.
+fn ask_among_liars(liars: &[usize], seconds: u64, alter: fn(&mut RunningTotals)) -> Exchange {
     let mut exchange = stall(0, true);
     let (seats, witnesses) = (*exchange.charter.witnesses(ANN), exchange.witnesses(ANN));
     let liars = Vec::from_iter(liars.iter().map(|&place| witnesses[place]));
     let (next, deaf) = (*witnesses.iter().find(|it| !liars.contains(it)).unwrap(), liars.clone());
-    exchange.lose(move |_, to, message| {
-        deaf.contains(&to) && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
-    });
+    exchange.lose(move |_, to, message| deaf.contains(&to) && is_drafting(message));
     for _ in 0..seconds / 5 {
         exchange.said.clear();
         exchange.wait_s(5);
         for (_, to, mut message) in exchange.said.clone() {
-            let Message::Draft { statement, trip, .. } = &mut message else { continue };
+            let Message::Sign { draft: Draft::Totals((totals, open)), route, .. } = &mut message else {
+                continue;
+            };
             if liars.contains(&to) {
                 let seat = seats.iter().position(|&relay| Address::Relay(relay) == to).unwrap();
-                *statement = Statement::unsigned(
-                    statement.ward,
-                    VENDOR,
-                    statement.challenge,
-                    alter(statement.figures),
-                );
-                statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
-                trip.visited = Seats::default().with(seat);
+                alter(&mut totals.body);
+                *open = totals.body.ceiling.iter().flat_map(|it| it.open.clone()).collect();
+                *totals = Endorsed::unsigned(totals.ward, totals.body.clone());
+                totals.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
+                route.visited = Seats::default().with(seat);
                 exchange.say(to, next, message);
             }
         }
@@ -516,10 +511,19 @@ fn ask_among_liars(liars: &[usize], seconds: u64, alter: fn(Figures) -> Figures)
     exchange
 }
 
+fn nothing_paid(ask: AskTotals) -> RunningTotals {
+    let ceiling =
+        ask.challenge.map(|challenge| Ceiling { challenge, certified: Total::ZERO, open: Vec::new() });
+    RunningTotals { to: ask.to, lines: Vec::new(), ceiling }
+}
+
+fn invent_an_open_payment(totals: &mut RunningTotals) {
+    totals.ceiling.iter_mut().for_each(|it| it.open = vec![(VENDOR, Total::of(ANN, 9, amount(5000)))]);
+}
+
 #[test]
 fn a_balance_is_checked_though_a_liar_widens_every_draft() {
-    let alterations: [fn(Figures) -> Figures; 2] =
-        [|it| Figures { most: 5000, ..it }, |it| Figures { least: 0, ..it }];
+    let alterations: [fn(&mut RunningTotals); 2] = [invent_an_open_payment, |it| it.lines.clear()];
     for (liar, alter) in (0..7).flat_map(|liar| alterations.map(|alter| (liar, alter))) {
         let mut exchange = ask_among_liars(&[liar], DAY_S / 4, alter);
         assert_eq!(checked_balance(&mut exchange), Some(400), "{liar}");
@@ -529,38 +533,36 @@ fn a_balance_is_checked_though_a_liar_widens_every_draft() {
 #[test]
 fn and_in_the_end_though_two_do() {
     for liars in [[0, 1], [0, 3], [1, 2]] {
-        let mut exchange = ask_among_liars(&liars, 3 * DAY_S, |it| Figures { most: 5000, ..it });
+        let mut exchange = ask_among_liars(&liars, 3 * DAY_S, invent_an_open_payment);
         assert_eq!(checked_balance(&mut exchange), Some(400), "{liars:?}");
     }
 }
 
 /// The liar swallows every draft. It also overhears each question for a detour that leaves it out. Before that arrives, it
-/// sends one witness on the way a wide draft for each lap, in another's name, which claims to be further on than any.
+/// sends one witness on the way a wide draft , in another's name, which claims to be further on than any.
 fn ask_past_a_forger(liar: usize, is_jammed: bool, seconds: u64) -> Exchange {
     let mut exchange = stall(0, true);
     exchange.is_jammed = is_jammed;
     let (liar, seats) = (exchange.witnesses(ANN)[liar], exchange.charter.witnesses(ANN).map(Address::Relay));
-    let is_swallowed = move |to, message: &Message| {
-        to == liar && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
-    };
+    let is_swallowed = move |to, message: &Message| to == liar && is_drafting(message);
     for _ in 0..seconds / 60 {
         if checked_balance(&mut exchange).is_some() {
             break;
         }
         exchange.said.clear();
-        exchange.lose(move |_, to, it| is_swallowed(to, it) || matches!(it, Message::AskStatement { .. }));
+        exchange.lose(move |_, to, it| is_swallowed(to, it) || asks_fresh_totals(it));
         exchange.wait_s(60);
         exchange.lose(move |_, to, it| is_swallowed(to, it));
         for (asker, to, question) in exchange.said.clone() {
-            let Message::AskStatement { ward, member, challenge, .. } = question else { continue };
-            let left_out = Scope::left_out(challenge.0);
-            let on_the_way = Vec::from_iter(left_out.others().iter().map(|seat| seats[seat]));
-            for lap in (0..Trip::LAPS).filter(|_| left_out.iter().any(|seat| seats[seat] == liar)) {
-                let figures = Figures { most: 5000, ..Figures::default() };
-                let statement = Statement::unsigned(ward, member, challenge.0, figures);
-                let trip = Trip { visited: Seats::default().others(), lap };
-                let draft = Message::Draft { statement, asker, trip, redrafts: 3, is_urgent: true };
-                exchange.say(on_the_way[0], on_the_way[1], draft);
+            let Message::Ask { ward, request: Request::Totals(ask), attempt } = question else { continue };
+            let on_the_way = Vec::from_iter(attempt.left_out().others().iter().map(|seat| seats[seat]));
+            if !on_the_way.contains(&liar) && seats.contains(&to) {
+                let mut totals = Endorsed::unsigned(ward, nothing_paid(ask));
+                invent_an_open_payment(&mut totals.body);
+                let route =
+                    Route { asker: Asker(asker), attempt, visited: Seats::default().others(), redrafts: 3 };
+                let draft = Draft::Totals((totals, Vec::new()));
+                exchange.say(on_the_way[0], on_the_way[1], Message::Sign { ward, draft, route });
             }
             exchange.say(asker, to, question);
             exchange.wait_s(0);
@@ -586,9 +588,7 @@ fn a_balance_is_checked_though_a_liar_swallows_every_draft() {
     for liar in 0..7 {
         let mut exchange = stall(0, true);
         let liar = exchange.witnesses(ANN)[liar];
-        exchange.lose(move |_, to, message| {
-            to == liar && matches!(message, Message::Draft { .. } | Message::AskStatement { .. })
-        });
+        exchange.lose(move |_, to, message| to == liar && is_drafting(message));
         exchange.wait_s(DAY_S / 4);
         assert_eq!(checked_balance(&mut exchange), Some(400), "{liar:?}");
     }
@@ -618,17 +618,20 @@ fn two_liars_and_two_witnesses_that_lag_do_not_pass_a_forgotten_taking_off_as_ab
     for _ in 0..DAY_S / 2 / 60 {
         exchange.said.clear();
         exchange.wait_s(60);
-        for (_, _, message) in exchange.said.clone() {
-            let Message::AskStatement { ward, challenge, .. } = message else { continue };
-            if Scope::of(challenge.0) == Scope::NonVoters {
-                let mut statement = Statement::unsigned(ward, VENDOR, challenge.0, Figures::default());
+        for (asker, _, message) in exchange.said.clone() {
+            let Message::Ask { ward, request: Request::Totals(ask), attempt } = message else { continue };
+            if ward == exchange.charter.member(ANN).ward {
+                let mut totals = Endorsed::unsigned(ward, nothing_paid(ask));
                 for seat in liars.map(seat) {
-                    statement.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
+                    totals.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
                 }
-                let trip = Trip { visited: witnesses[..5].iter().map(|&it| seat(it)).collect(), lap: 0 };
-                let draft =
-                    Message::Draft { statement, asker: handset(VENDOR), trip, redrafts: 0, is_urgent: true };
-                exchange.say(liars[0], witnesses[5], draft);
+                let visited = witnesses[..5].iter().map(|&it| seat(it)).collect();
+                let route = Route { visited, ..Route::new(Asker(asker), attempt) };
+                exchange.say(
+                    liars[0],
+                    witnesses[5],
+                    Message::Sign { ward, draft: Draft::Totals((totals, Vec::new())), route },
+                );
             }
         }
         let shown = checked_balance(&mut exchange);

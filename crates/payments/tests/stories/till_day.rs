@@ -67,6 +67,7 @@ fn a_restored_till_that_lacks_a_taking_says_that_the_day_may_be_short_until_the_
             take(&mut exchange, CAT, 700);
         }
         mark_as_restored(&mut backup).unwrap();
+        exchange.lose(|_, _, it| matches!(it, harrow_payments::message::Message::Listed { .. }));
         exchange.restart_from(handset(BEN), backup);
         assert_eq!(today(&mut exchange), (100, true));
         exchange.wait_s(900);

@@ -6,7 +6,9 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::Context;
-use harrow_ledger::papers::{DAY, Marks, Opening, Order, Seats, Stamp, Submission, Tally, Verified};
+use harrow_ledger::papers::{
+    Check, DAY, Marks, Nonce, Opening, Order, Seats, Stamp, Submission, Tally, Verified,
+};
 use harrow_ledger::wallet::Notice;
 use harrow_ledger::witness::{LOG_END, WitnessCore};
 use rand::SeedableRng;
@@ -91,8 +93,8 @@ fn a_waking_witness_gives_no_figure_to_a_handset_or_an_auditor() {
     for (start, is_awake) in [(Start::Founding, true), (Start::Restart, false)] {
         let core = first_witness(&mut context(charter, scratch), ANN, &Disk::new(), start);
         let given = [
-            core.paid_or_voted(ANN).is_some(),
-            core.numbers_used(ANN).is_some(),
+            core.vouch(&context(charter, scratch), &mut core.draft_voucher(VENDOR, charter)),
+            core.add_view(&context(charter, scratch), &mut Check::new(ANN, Nonce(1))),
             core.net_position(ANN, charter).is_some(),
             core.own_records(0, LOG_END).is_some(),
         ];

@@ -1,6 +1,7 @@
 //! A witness's log of records, and the accounts that follow from it.
 
 mod bypasses;
+mod credits;
 mod totals;
 
 use alloc::collections::BTreeMap;
@@ -13,7 +14,7 @@ use harrow_charter::{Amount, Charter, MemberId, WardId};
 use self::bypasses::Bypassed;
 pub use self::totals::CLOSED;
 use super::Position;
-use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp};
+use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp, Total};
 use crate::rules::{Round, Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
@@ -35,15 +36,6 @@ pub struct Account {
     pub heeded: Option<(u32, Amount)>,
 }
 
-/// What one ward's members have paid one member.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Takings {
-    pub certified: i128,
-    /// The most that a statement vouches for. It counts the same payments, so the two are never added.
-    stated: i128,
-    pub until: Stamp,
-}
-
 pub struct Books {
     ward: WardId,
     /// What stands in for the records that have been dropped.
@@ -55,14 +47,16 @@ pub struct Books {
     /// The latest certified claim at each number of the ward's own accounts.
     claims: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
     accounts: BTreeMap<MemberId, Account>,
-    takings: BTreeMap<(MemberId, WardId), Takings>,
+    /// What each ward has paid each member, by the certificates that have been entered.
+    takings: BTreeMap<(MemberId, WardId), Total>,
+    credits: credits::Credits,
     latest_takings: BTreeMap<MemberId, Vec<RecordKey>>,
 }
 
 impl Books {
     pub(super) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
-        let mut books = Self::carried_forward(ward, closed.remove(&ward));
+        let mut books = Self::carried_forward(ward, closed.remove(&ward), credits::load(ward, disk)?);
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
         for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
             books.apply(key, record, charter);
@@ -79,6 +73,8 @@ impl Books {
             }),
             // The ward's own statements say no more than its certificates do.
             Record::Statement(statement) => is_ours(statement.member) && statement.ward != self.ward,
+            Record::Voucher(it) => it.ward != self.ward && it.body.lines.iter().any(|line| is_ours(line.0)),
+            Record::Totals(it) => it.ward != self.ward && it.body.to == self.ward,
             Record::Bypass(bypass) => is_ours(bypass.0.payer),
         }
     }
@@ -86,6 +82,7 @@ impl Books {
     /// Keeps a record that has been verified.
     pub(super) fn enter(&mut self, key: RecordKey, record: Record, charter: &Charter, writes: &mut Writes) {
         LOG.put(writes, &(self.ward, key), &record);
+        self.credit(&record, charter, writes);
         self.apply(key, record, charter);
     }
 
@@ -103,9 +100,15 @@ impl Books {
                 }
             }
             Record::Statement(statement) if charter.member(statement.member).ward == self.ward => {
-                let takings = self.takings.entry((statement.member, statement.ward)).or_default();
-                takings.stated = takings.stated.max(statement.figures.least);
+                let credit = self.credits.entry((statement.member, statement.ward)).or_default();
+                credit.floor = credit.floor.max(statement.figures.least);
                 self.remember_taking(statement.member, key);
+            }
+            Record::Voucher(it) => {
+                it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
+            }
+            Record::Totals(it) => {
+                it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
             }
             Record::Statement(_) => {}
             Record::Bypass(bypass) => self.bypass(bypass, key),
@@ -114,13 +117,12 @@ impl Books {
     }
 
     fn settle(&mut self, order: Order, payers_ward: WardId, key: RecordKey) {
-        self.note_stamp(&order, payers_ward, key.stamp);
         if order.seq < self.open_from(order.payer) || self.settled.contains_key(&(order.payer, order.seq)) {
             return;
         }
         self.settled.insert((order.payer, order.seq), (order, key));
-        if let Some((payee, amount)) = order.payment() {
-            self.takings.entry((payee, payers_ward)).or_default().certified += i128::from(amount);
+        if let Some((payee, total)) = order.credit() {
+            *self.takings.entry((payee, payers_ward)).or_default() += total;
             self.remember_taking(payee, key);
         }
         if self.bypassed.remove(&(order.payer, order.seq)).is_some() {
@@ -154,14 +156,6 @@ impl Books {
         }
     }
 
-    /// One order can be certified in two batches. A statement must cover the stamps of both.
-    pub(super) fn note_stamp(&mut self, order: &Order, payers_ward: WardId, stamp: Stamp) {
-        if let Some((payee, _)) = order.payment() {
-            let takings = self.takings.entry((payee, payers_ward)).or_default();
-            takings.until = takings.until.max(stamp);
-        }
-    }
-
     fn remember_taking(&mut self, member: MemberId, key: RecordKey) {
         let latest = self.latest_takings.entry(member).or_default();
         latest.retain(|known| *known != key);
@@ -183,15 +177,8 @@ impl Books {
     }
 
     pub fn standing(&self, member: MemberId, limit: Amount) -> Standing {
-        let from_each_ward = self.takings.range((member, WardId(0))..=(member, WardId(u16::MAX)));
-        let takings: i128 = from_each_ward.map(|(_, takings)| takings.certified.max(takings.stated)).sum();
         let account = self.account(member);
-        Standing { next: account.next, room: i128::from(limit) + takings - account.spent }
-    }
-
-    /// What this ward's members have paid `member`.
-    pub fn paid_to(&self, member: MemberId) -> Takings {
-        self.takings.get(&(member, self.ward)).copied().unwrap_or_default()
+        Standing { next: account.next, room: i128::from(limit) + self.proven_takings(member) - account.spent }
     }
 
     /// The last number that a device may skip to, with these requests pending.

@@ -6,8 +6,9 @@ use core::mem;
 use harrow_base::disk::{Table, Writes};
 use harrow_charter::{Charter, MemberId, WardId};
 
+use super::credits::Credits;
 use super::{Account, Books, LOG};
-use crate::papers::{Carried, ClosedBooks, Marks, Record, RecordKey, Stamp, Totals};
+use crate::papers::{Carried, ClosedBooks, Cut, Marks, Record, RecordKey, Stamp, Total, Totals};
 use crate::rules::Seq;
 
 pub const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x13);
@@ -18,9 +19,14 @@ impl From<Carried> for Account {
     }
 }
 
+fn paid(totals: &Totals, payee: MemberId) -> Total {
+    let (sum, digest) = (totals.paid.get(&payee).unwrap_or(&0), totals.digests.get(&payee).unwrap_or(&0));
+    Total { sum: *sum, digest: *digest }
+}
+
 impl Books {
     /// Books with nothing in the log yet.
-    pub(super) fn carried_forward(ward: WardId, closed: Option<ClosedBooks>) -> Self {
+    pub(super) fn carried_forward(ward: WardId, closed: Option<ClosedBooks>, credits: Credits) -> Self {
         let mut books = Self {
             ward,
             closed: None,
@@ -30,16 +36,15 @@ impl Books {
             claims: BTreeMap::new(),
             accounts: BTreeMap::new(),
             takings: BTreeMap::new(),
+            credits,
             latest_takings: BTreeMap::new(),
         };
-        let Some(last @ ClosedBooks { totals, .. }) = &closed else { return books };
+        let Some(ClosedBooks { totals, .. }) = &closed else { return books };
         books.accounts.extend(totals.accounts.iter().map(|(&member, &carried)| (member, carried.into())));
-        for (&payee, &paid) in &totals.paid {
-            let takings = books.takings.entry((payee, ward)).or_default();
-            (takings.certified, takings.until) = (paid, last.latest_midnight());
-        }
+        books.takings.extend(totals.paid.keys().map(|&payee| ((payee, ward), paid(totals, payee))));
         for (&source, &proven) in &totals.proven {
-            books.takings.entry(source).or_default().stated = proven;
+            let credit = books.credits.entry(source).or_default();
+            credit.floor = credit.floor.max(proven);
         }
         Self { closed, ..books }
     }
@@ -56,6 +61,17 @@ impl Books {
         self.closed().map(|closed| closed.totals.account(member)).unwrap_or_default()
     }
 
+    /// Where each account's closed numbers end.
+    pub fn cut(&self) -> Cut {
+        let accounts = self.closed().into_iter().flat_map(|it| &it.totals.accounts);
+        Cut(accounts.map(|(&payer, carried)| (payer, carried.open_from)).collect())
+    }
+
+    /// What those numbers paid a member.
+    pub fn carried_to(&self, payee: MemberId) -> Total {
+        self.closed().map(|it| paid(&it.totals, payee)).unwrap_or_default()
+    }
+
     pub fn closed_takeovers(&self, member: MemberId) -> Marks {
         self.closed().map(|closed| closed.totals.takeovers_of(member)).unwrap_or_default()
     }
@@ -70,7 +86,7 @@ impl Books {
     pub fn has_outlived(&self, record: &Record) -> bool {
         self.closed().is_some_and(|closed| match record {
             Record::Certificate(it) => closed.cover(it),
-            Record::Statement(_) => false,
+            Record::Statement(_) | Record::Voucher(_) | Record::Totals(_) => false,
             Record::Bypass(_) => closed.supplant(record),
         })
     }
@@ -91,7 +107,7 @@ impl Books {
         for record in self.stamped_before(until) {
             match record {
                 Record::Statement(it) => prove((it.member, it.ward), it.figures.least),
-                Record::Bypass(_) => {}
+                Record::Bypass(_) | Record::Voucher(_) | Record::Totals(_) => {}
                 Record::Certificate(it) if it.batch.ward != self.ward => {
                     shown.extend(
                         it.certified().map(|(_, order)| ((order.payer, order.seq), (it.batch.ward, order))),
@@ -130,8 +146,10 @@ impl Books {
                     let marks = takeovers.entry(payer).or_default();
                     *marks = marks.with(Marks::of(mark.random));
                 }
-                if let Some((payee, _)) = order.payment() {
-                    *totals.paid.entry(payee).or_default() += order.amount();
+                if let Some((payee, total)) = order.credit() {
+                    *totals.paid.entry(payee).or_default() += total.sum;
+                    let digest = totals.digests.entry(payee).or_default();
+                    *digest = digest.wrapping_add(total.digest);
                 }
             }
         }
@@ -148,18 +166,14 @@ impl Books {
     /// Goes on from totals that five have signed, and that follow the last. No account moves back.
     pub(in crate::witness) fn close(&mut self, closed: ClosedBooks, charter: &Charter, writes: &mut Writes) {
         CLOSED.put(writes, &self.ward, &closed);
-        let old = mem::replace(self, Self::carried_forward(self.ward, Some(closed)));
+        let credits = mem::take(&mut self.credits);
+        let old = mem::replace(self, Self::carried_forward(self.ward, Some(closed), credits));
         for (key, record) in old.log {
             if self.closed().is_some_and(|closed| closed.supplant(&record)) {
                 LOG.remove(writes, &(self.ward, key));
             } else {
                 self.apply(key, record, charter);
             }
-        }
-        // Some stamps were noted with a vote, and are in no record.
-        for (source, was) in old.takings.into_iter().filter(|((_, ward), _)| *ward == self.ward) {
-            let takings = self.takings.entry(source).or_default();
-            takings.until = takings.until.max(was.until);
         }
     }
 }

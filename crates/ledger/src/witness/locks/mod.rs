@@ -21,9 +21,6 @@ use crate::rules::{Lock, Objection, Proof, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
 const PAPERS: Table<(WardId, Reference), Paper> = Table::new(0x12);
-/// For each payee, the latest stamp of a batch that was voted for, where an earlier one settled the order.
-/// It may have been certified too, unknown to this witness, so statements must go on covering it.
-const OUTRUN: Table<(WardId, MemberId), (Order, Stamp)> = Table::new(0x1f);
 
 /// Up to so many votes on one paper are named to a waking peer one by one. It has mostly cast the same in other batches.
 const VOTES_NAMED_MAX: usize = 5;
@@ -125,7 +122,7 @@ pub struct Locks {
 }
 
 impl Locks {
-    pub(super) fn load(ward: WardId, disk: &Disk, books: &mut Books) -> Result<Self, Damaged> {
+    pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
         fn of_ward<K: Ord, V>(ward: WardId, rows: Vec<((WardId, K), V)>) -> BTreeMap<K, V> {
             rows.into_iter()
                 .filter(|((of, _), _)| *of == ward)
@@ -138,12 +135,6 @@ impl Locks {
             papers: of_ward(ward, PAPERS.load(disk)?),
             doubts: Doubts::load(ward, disk)?,
         };
-        for open in locks.open.values() {
-            open.orders().for_each(|order| books.note_stamp(order, ward, open.until));
-        }
-        for (order, stamp) in of_ward(ward, OUTRUN.load(disk)?).into_values() {
-            books.note_stamp(&order, ward, stamp);
-        }
         Ok(locks)
     }
 
@@ -245,7 +236,6 @@ impl Locks {
                 self.keep(reference, || paper.clone(), writes);
             }
             open.until = open.until.max(batch.stamp);
-            books.note_stamp(order, self.ward, batch.stamp);
             self.save(order.payer, open, writes);
         }
         if batch.has_two_phases() {
@@ -295,7 +285,6 @@ impl Locks {
                 } else if is_new {
                     open.batches.resize(open.lock.votes.len(), key);
                     open.until = open.until.max(submission.batch.stamp);
-                    books.note_stamp(order, self.ward, submission.batch.stamp);
                     self.keep(key, || paper.clone(), writes);
                     self.save(payer, open, writes);
                 }
@@ -318,14 +307,6 @@ impl Locks {
         let is_settled = |payer: &MemberId, open: &Open| open.seq < books.account(*payer).next;
         let settled: Vec<_> = self.open.extract_if(.., |payer, open| is_settled(payer, open)).collect();
         for (payer, open) in settled {
-            let is_outrun = |order: &&Order| {
-                books.settling(payer, order.seq).next().is_some_and(|key| key.stamp < open.until)
-            };
-            for order in open.orders().filter(is_outrun) {
-                if let Some((payee, _)) = order.payment() {
-                    OUTRUN.put(writes, &(self.ward, payee), &(*order, books.paid_to(payee).until));
-                }
-            }
             let mut left = core::iter::successors(Some(open), |open| open.after(books));
             match left.find(|open| !is_settled(&payer, open)) {
                 Some(open) => self.save(payer, open, writes),
@@ -455,17 +436,17 @@ impl Locks {
         self.open.values().flat_map(Open::orders)
     }
 
-    /// Whether the payer's open votes come to more than the books now cover.
+    /// Whether the payer's open votes need takings from other wards, of which a peer may have no proof.
     pub fn is_uncovered(&self, payer: MemberId, books: &Books, charter: &Charter) -> bool {
         let voted = self.open.get(&payer).into_iter().flat_map(Open::orders).map(Order::amount);
         let limit = charter.binding_limit(payer, books.account(payer).heeded);
-        voted.sum::<i128>() > books.standing(payer, limit).room + charter.opening_balance(payer)
+        let from_other_wards = books.proven_takings(payer) - books.paid_by(self.ward, payer).sum;
+        voted.sum::<i128>()
+            > books.standing(payer, limit).room - from_other_wards + charter.opening_balance(payer)
     }
 
-    /// The most that the votes at open and bypassed numbers could yet bring `payee`.
-    pub fn voted_to(&self, payee: MemberId, books: &Books) -> i128 {
-        let doubted = self.doubts.pledges().filter_map(Pledge::vote);
-        let payments = self.voted().chain(doubted).chain(books.undecided()).filter_map(Order::payment);
-        payments.filter(|(to, _)| *to == payee).map(|(_, amount)| i128::from(amount)).sum()
+    /// The orders at open and bypassed numbers that it has, or may have, voted for.
+    pub fn unsettled_votes<'a>(&'a self, books: &'a Books) -> impl Iterator<Item = &'a Order> {
+        self.voted().chain(self.doubts.pledges().filter_map(Pledge::vote)).chain(books.undecided())
     }
 }

@@ -1,251 +1,133 @@
-//! When a handset that has started asks for summaries, and when it fetches proof. `freshness.rs` has the rules.
+//! When a purse has its balance checked, and what a check says of the account's own numbers. `checker.rs` has the takings.
 //!
-//! Each wait grows with the ward, so that the load on the witnesses is bounded however many handsets start at once.
+//! A balance is true as of a moment. A handset hears nothing of what a second one with its key does, so it can never know
+//! that its balance is still current.
 
-use alloc::collections::VecDeque;
-use alloc::vec::Vec;
+use harrow_base::Time;
+use harrow_charter::{Address, Urgency};
 
-use harrow_base::{Duration, Time};
-use harrow_charter::{Address, MemberId, SEATS, WardId};
-use rand::Rng;
-
+use super::Purse;
 use super::shared_fence::has_large_market;
-use super::{FENCE_DELAY, Purse};
-use crate::message::{Checksum, Message, Nonce, Summary};
-use crate::papers::Seat;
-use crate::rules::Seq;
-use crate::turn::{Backoff, Turn};
-use crate::wallet::freshness::Freshness;
+use crate::message::{Message, noted_tag, notifying_seats};
+use crate::papers::{Check, Total};
+use crate::parameters::checks::*;
+use crate::rules::VOUCHERS;
+use crate::turn::Turn;
+use crate::wallet::checker::{Demand, Standing};
 
-/// For each member of the ward. Summaries are asked for at a random moment within the sum.
-pub(super) const ASK_SPREAD: Duration = Duration::from_secs(15);
-/// For each member of the ward, times the square of the number of wards: a proof takes a statement from each, and more
-/// of them lie further away. Proof that nothing has prompted is fetched within the sum.
-const SCRUB_SPREAD: Duration = Duration::from_secs(600);
-/// For each member of the ward. While relays are busy, a payment that the disk cannot cover waits for summaries for the sum.
-const FUNDS_WAIT: Duration = Duration::from_secs(30);
-/// At a payment's urgency it asks so often, and after that for statements.
-const URGENT_ASKS: u32 = 5;
-const ASK_AGAIN_URGENTLY: Backoff = Backoff::secs(60, 600);
-/// In a jam an answer takes hours, and no queue merges the repeats, since each says anew how long the till has been unchanged.
-const ASK_AGAIN_IN_JAM: Backoff = Backoff::secs(1800, 4 * 3600);
-/// The least time that a witness is given to answer a question that no payment waits for.
-const ANSWER_WAIT: Duration = Duration::from_secs(1200);
-/// Some relays are never idle, so outside a market the check is put off only so often. That is days in a large ward.
-const PUT_OFFS_MAX: u32 = 30;
-/// A member of a large market with under this share of the usual credit left will need the answer there, where it is
-/// dear. So they ask beforehand unless the relays are queueing, and look again within `NEEDY_SPREAD`.
-const NEEDY_SHARE: f64 = 0.25;
-const NEEDY_SPREAD: Duration = Duration::from_secs(500);
-/// An answer counts if it is to one of the last so many repeats, which is days of them in a large ward.
-const REPEATS_KEPT: usize = 64;
-
-pub(super) struct Check {
-    freshness: Freshness,
-    asked: Option<Asked>,
-    ask_at: Time,
-    scrub_at: Time,
-    put_offs: u32,
-    is_needy: bool,
-    /// How often they have been asked at a payment's urgency.
-    urgent_asks: u32,
-    /// Once a payment has waited for them, when it turns to statements even though the relays are busy.
-    statements_at: Option<Time>,
+#[derive(Default)]
+pub(super) struct AccountCheck {
+    /// No other device had got further with the account at this moment.
+    current_at: Time,
+    /// When the device last signed at its open number.
+    pub signed_at: Time,
+    /// When a handset that may have a rival next asks.
+    pub rival_check_at: Option<Time>,
 }
 
-/// One question, however often it is repeated.
-struct Asked {
-    /// What each ward had paid the member.
-    paid: Vec<Option<Checksum>>,
-    nonce: Nonce,
-    /// What the repeats said of how long the till had been unchanged, the latest first.
-    unchanged_mins: VecDeque<u32>,
-}
-
-pub(in crate::wallet) fn is_idle(turn: &Turn) -> bool {
-    !turn.carrier.is_in_crowd() && turn.are_relays_idle()
-}
-
-pub(super) fn spread(turn: &Turn, ward: WardId, each: Duration) -> Duration {
-    each * turn.charter.ward(ward).members.len() as u32
-}
-
-fn within(turn: &mut Turn, spread: Duration) -> Time {
-    turn.now + FENCE_DELAY + spread.mul_f64(turn.dice.random())
-}
-
-impl Check {
-    pub fn new(turn: &mut Turn, member: MemberId, credit_left: i128) -> Self {
-        let ward = turn.charter.member(member).ward;
-        let (wards, members) = (turn.charter.wards.len(), &turn.charter.ward(ward).members);
-        // A payment beyond the credit that is left needs the answer, so a member with less than most asks sooner.
-        let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
-        let leisure = (credit_left as f64 * members.len() as f64 / limits.max(1) as f64).clamp(0.0, 1.0);
-        // Any five will do, so the nearest are asked first.
-        let (charter, mut turns) = (turn.charter, Vec::from_iter(0..SEATS));
-        let home = charter.handset(charter.member(member).handset).home;
-        let km = |seat: usize| charter.survey.km(home, charter.ward(ward).seats[seat].into());
-        turns.sort_by(|&one, &other| km(one).total_cmp(&km(other)));
-        Self {
-            freshness: Freshness::new(wards, turns),
-            asked: None,
-            ask_at: within(turn, spread(turn, ward, ASK_SPREAD).mul_f64(leisure)),
-            scrub_at: within(turn, spread(turn, ward, SCRUB_SPREAD) * (wards * wards) as u32),
-            put_offs: 0,
-            is_needy: leisure < NEEDY_SHARE && has_large_market(turn, member),
-            urgent_asks: 0,
-            statements_at: None,
-        }
-    }
-
-    pub fn due(&self) -> Time {
-        if self.freshness.has_heard_enough() { self.scrub_at } else { self.ask_at.min(self.scrub_at) }
+impl AccountCheck {
+    /// An order that no other device can have signed is settled.
+    pub fn note_own_order(&mut self) {
+        self.current_at = self.current_at.max(self.signed_at);
     }
 }
 
 impl Purse {
-    pub(super) fn awaits_summaries(&self) -> bool {
-        !self.payer.is_retired()
-            && self.check.as_ref().is_some_and(|check| !check.freshness.has_heard_enough())
+    /// For the member's own handset, after a start.
+    pub(super) fn begin_check(&mut self, turn: &Turn) {
+        let members = &turn.charter.ward(self.ward).members;
+        let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
+        let is_low =
+            (self.credit_left(turn) * members.len() as i128) as f64 <= limits as f64 * LOW_CREDIT_SHARE;
+        let needs_fresh = is_low || self.till.is_known_stale || self.till.has_sales;
+        let checker = &mut self.till.checker;
+        checker.standing = if self.till.is_known_stale { Standing::InDoubt } else { Standing::Unchecked };
+        checker.want(if needs_fresh { Demand::Fresh } else { Demand::FreshIfCheap }, self.listens_until);
     }
 
-    /// The next payment needs more than the disk shows. That is seldom for want of a forgotten taking, and five
-    /// statements for each such payment can jam a market. So it first asks for the summaries. They go at a payment's
-    /// urgency only while the relays are idle, since they cross the valley and would jam a market too, or if the payment
-    /// holds up another that the member's credit covers, and has not [let it pass](Self::spares_summaries).
-    pub(super) fn seek_takings(&mut self, turn: &mut Turn) {
-        let has_cause = self.has_cause();
-        let credit_left = self.credit_left(turn);
-        let holds_up_another = self
-            .payer
-            .payments()
-            .line()
-            .skip(1)
-            .any(|(_, keyed)| i128::from(keyed.purchase.amount) <= credit_left);
-        let Some(check) = self.check.as_mut().filter(|_| !has_cause) else {
-            return self.till.hurry_uncertain(turn);
-        };
-        let is_news = holds_up_another && check.urgent_asks == 0;
-        if check.statements_at.is_some() && turn.now < check.ask_at && !is_news {
+    /// Takings go to the member's own handset, so a guest's balance never is.
+    pub fn is_checked(&self) -> bool {
+        !self.is_guest && !self.payer.is_blank() && !self.payer.is_retired() && !self.is_in_doubt()
+    }
+
+    /// Answers are tagged for the account's present key, so a retired one is never checked, and never waits to be.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.fence_at.is_some() || !self.is_guest && !self.payer.is_retired() && !self.till.is_checked()
+    }
+
+    /// The balance has every payment, in or out, that was final by this reading of the handset's clock.
+    pub(in crate::wallet) fn checked_at(&self) -> Option<Time> {
+        let takings_at = self.till.drawers.iter().map(|drawer| drawer.exact_at()).min()??;
+        self.is_checked().then_some(takings_at.min(self.account_check.current_at.max(self.till.started_at)))
+    }
+
+    pub(in crate::wallet) fn ask_recheck(&mut self, now: Time) {
+        if self.is_checked() {
+            self.till.doubt(now);
+        }
+    }
+
+    pub(in crate::wallet) fn is_checking(&self) -> bool {
+        !self.is_guest && !self.payer.is_retired() && !self.is_checked()
+    }
+
+    /// Whether a payment that waits for a check is to let later ones pass at once. While a large market
+    /// trades, fresh totals may be hours away.
+    pub(super) fn spares_check(&self, turn: &Turn) -> bool {
+        let is_busy = turn.carrier.is_in_crowd() || !turn.are_relays_idle();
+        !self.is_guest
+            && self.till.checker.standing < Standing::InDoubt
+            && is_busy
+            && has_large_market(turn, self.member)
+    }
+
+    pub(super) fn hear_check(&mut self, turn: &mut Turn, check: &Check) {
+        if !self.till.hear_check(turn, check, self.payer.key()) || self.is_guest {
             return;
         }
-        let statements_at =
-            *check.statements_at.get_or_insert(turn.now + spread(turn, self.ward, FUNDS_WAIT));
-        let is_urgent = is_idle(turn) || holds_up_another;
-        let (wait, is_exhausted) = if is_urgent {
-            (
-                turn.allow_for_queues(ASK_AGAIN_URGENTLY.after(check.urgent_asks)),
-                check.urgent_asks >= URGENT_ASKS,
-            )
-        } else {
-            let asks = check.asked.as_ref().map_or(0, |it| it.unchanged_mins.len() as u32);
-            let least = if turn.is_any_jam_on() { ASK_AGAIN_IN_JAM.after(asks) } else { Duration::ZERO };
-            (turn.allow_for_queues(ASK_AGAIN_URGENTLY.longest).max(least), statements_at <= turn.now)
-        };
-        check.ask_at = turn.after_about(wait);
-        if is_exhausted {
-            return self.till.hurry_uncertain(turn);
-        } else if is_urgent {
-            check.urgent_asks += 1;
-        } else {
-            check.ask_at = check.ask_at.min(statements_at);
-        }
-        self.ask_summaries(turn, is_urgent);
-    }
-
-    /// Whether a payment that waits for summaries is to let later ones pass, and not hurry them. Where there is a large
-    /// market, one member's urgent summaries cost the relays as much as several batches, and a few dozen jam it.
-    pub(super) fn spares_summaries(&self, turn: &Turn) -> bool {
-        self.awaits_summaries() && !self.has_cause() && !is_idle(turn) && has_large_market(turn, self.member)
-    }
-
-    /// For thinking that the disk is old.
-    pub(super) fn has_cause(&self) -> bool {
-        self.fence_at.is_some() || !self.till.is_certain()
-    }
-
-    /// For how many minutes the till has been as it is. Totals that a witness has fetched since then will do.
-    pub(super) fn unchanged_min(&self, turn: &Turn) -> u32 {
-        let changed_at = self.till.takings().map(|it| it.received_at).fold(self.till.started_at, Time::max);
-        (turn.now.since(changed_at).as_secs() / 60) as u32
-    }
-
-    fn ask_summaries(&mut self, turn: &mut Turn, is_urgent: bool) {
-        let unchanged_min = self.unchanged_min(turn);
-        let Some(check) = &mut self.check else { return };
-        let paid: Vec<_> = self.till.drawers.iter().map(|it| Some(Checksum::of(it.at_least()))).collect();
-        // An answer to an earlier question may be older than a taking that has come since.
-        check.asked.take_if(|earlier| earlier.paid != paid);
-        let first = || Asked { paid, nonce: Nonce(turn.dice.random()), unchanged_mins: VecDeque::new() };
-        let asked = check.asked.get_or_insert_with(first);
-        asked.unchanged_mins.truncate(REPEATS_KEPT - 1);
-        asked.unchanged_mins.push_front(unchanged_min);
-        let nonce = asked.nonce;
-        let question = Message::AskSummary { member: self.member, nonce, unchanged_min, is_urgent };
-        for seat in check.freshness.next_to_ask() {
-            turn.send(
-                Address::Relay(turn.charter.ward(self.ward).seats[seat]),
-                Summary::urgency(is_urgent),
-                &question,
-            );
-        }
-    }
-
-    pub(super) fn tend_check(&mut self, turn: &mut Turn) {
-        let Some(check) = self.check.as_mut().filter(|check| check.due() <= turn.now) else { return };
-        let is_in_crowd = turn.carrier.is_in_crowd();
-        let (spread, is_busy) = match check.is_needy {
-            true => (NEEDY_SPREAD, is_in_crowd || turn.is_queueing()),
-            false => (spread(turn, self.ward, ASK_SPREAD), !is_idle(turn)),
-        };
-        let is_busy = is_busy || turn.is_any_jam_on();
-        // Summaries are tagged for the account's present key.
-        if self.payer.is_retired() || is_busy && (is_in_crowd || check.put_offs < PUT_OFFS_MAX) {
-            check.put_offs += u32::from(!is_in_crowd);
-            check.ask_at = within(turn, spread);
-            check.scrub_at = check.scrub_at.max(check.ask_at);
-        } else if check.scrub_at <= turn.now {
-            let is_routine = check.freshness.has_heard_enough();
-            let fence_at = if is_routine { &mut self.scrub_fence_at } else { &mut self.fence_at };
-            *fence_at = fence_at.or(self.payer.is_unfenced().then_some(turn.now));
-            self.check = None;
-            self.till.scrub(turn, is_routine);
-        } else {
-            check.ask_at = turn.after_about(ANSWER_WAIT + spread / 4);
-            self.ask_summaries(turn, false);
-        }
-    }
-
-    /// The seat that a summary claims to be from, if its tag shows that that witness has answered one of these questions.
-    pub(super) fn summarys_seat(
-        &self,
-        turn: &Turn,
-        from: Address,
-        (tag, summary): (Nonce, &Summary),
-        mut questions: impl Iterator<Item = (Nonce, u32)>,
-    ) -> Option<Seat> {
-        let (charter, seats) = (turn.charter, turn.charter.ward(self.ward).seats);
-        let seat = seats.iter().position(|&relay| from == Address::Relay(relay))?;
-        let key = Summary::key(self.payer.key(), &charter.relay(seats[seat]).key);
-        questions.any(|question| tag == summary.tag(&key, self.member, question, charter)).then_some(seat)
-    }
-
-    pub(super) fn hear_summary(&mut self, turn: &mut Turn, from: Address, tag: Nonce, summary: &Summary) {
-        let Some(asked) = self.check.as_ref().and_then(|check| check.asked.as_ref()) else { return };
-        let questions = asked.unchanged_mins.iter().map(|&minutes| (asked.nonce, minutes));
-        let (seat, paid) = (self.summarys_seat(turn, from, (tag, summary), questions), asked.paid.clone());
-        let (Some(seat), Some(check)) = (seat, &mut self.check) else { return };
-        let signed = self.payer.chain().count() as Seq;
-        let own = Summary { used: self.payer.account().next.saturating_add(signed), paid };
-        let doubts = check.freshness.weigh(seat, summary, &own);
-        for (ward, drawer) in self.till.drawers.iter_mut().enumerate() {
-            drawer.seems_current |= check.freshness.has_heard_of(WardId::at(ward));
-        }
-        if (doubts.is_account_behind || summary.used > self.payer.account().next) && self.payer.is_unfenced()
+        let (views, next) = (&self.till.checker.views, self.payer.account().next);
+        let (beyond, is_unfenced) = (next + self.payer.chain().count() as u32, self.payer.is_unfenced());
+        if let Some(at) = views.unused_at(next) {
+            self.account_check.current_at = self.account_check.current_at.max(at);
+        } else if is_unfenced
+            && self.account_check.current_at < self.till.started_at
+            && self.till.is_checked()
         {
-            // The order that the witness knows of may be this device's own, or a forgotten payment at the same number.
+            // Even an order at the number that this device has signed at may be a forgotten payment.
             self.fence_at = Some(turn.now);
         }
-        doubts.takings.into_iter().for_each(|ward| self.till.prove(turn, ward));
+        if views.count_using(beyond) >= VOUCHERS {
+            self.fence_at = Some(turn.now);
+        }
+    }
+
+    /// A notice is one witness's word and is not authenticated, so it puts nothing in doubt.
+    pub(super) fn hear_notice(&mut self, turn: &mut Turn, takings: &[Total]) {
+        let drawers = self.till.drawers.iter_mut().zip(takings);
+        if drawers.fold(true, |is_held, (drawer, &total)| drawer.make_up(turn.now, total) && is_held) {
+            let (member, sum) = (self.member, takings.iter().copied().sum());
+            for relay in notifying_seats(member).map(|seat| turn.charter.ward(self.ward).seats[seat]) {
+                let tag = noted_tag(self.payer.key(), &turn.charter.relay(relay).key, sum, turn.charter);
+                turn.send(Address::Relay(relay), Urgency::Errand, &Message::Noted { member, tag });
+            }
+        }
+    }
+
+    /// The witnesses cannot tell two handsets with one key apart, so one that may have a rival asks now and then.
+    pub(super) fn tend_rival_check(&mut self, turn: &mut Turn) {
+        let due = &mut self.account_check.rival_check_at;
+        if !self.payer.may_have_rival() || self.payer.is_retired() || self.is_guest {
+            return *due = None;
+        } else if due.is_some_and(|due| turn.now < due) {
+            return;
+        }
+        let interval = RIVAL_INTERVAL + turn.per_member(self.ward, RIVAL_INTERVAL_PER_MEMBER);
+        let checker = &mut self.till.checker;
+        if due.replace(turn.after_about(interval)).is_none() {
+        } else if !checker.is_pending() {
+            checker.recheck(turn.now, Demand::Any);
+        } else if turn.now.since(checker.ended_at) >= interval * RIVAL_INTERVALS_MAX {
+            checker.standing = checker.standing.max(Standing::Unchecked);
+        }
     }
 }

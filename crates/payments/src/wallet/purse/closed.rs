@@ -83,7 +83,7 @@ impl Purse {
         let known_until = self.payer.account().last.as_ref().map(|last| last.batch.stamp).unwrap_or_default();
         let has_dragged = self.attempt.as_ref().is_some_and(|it| it.tries() >= DRAGGED_TRIES);
         if known_until < Closing::latest_at(turn.date()) || has_dragged && !turn.is_any_jam_on() {
-            self.till.hurry(turn, self.ward);
+            self.ask_where_to_resume(turn);
         }
     }
 
@@ -334,10 +334,11 @@ impl Purse {
             }
             is_in_doubt |= sought.resembles(&order);
         }
-        let Some(unseen) = drawer.unseen().filter(|_| drawer.question.is_none()) else {
-            return self.till.prove(turn, ward);
+        let Some(unseen) = drawer.unseen().filter(|_| self.till.is_checked()) else {
+            self.till.checker.want(crate::wallet::checker::Demand::Fresh, turn.now);
+            return;
         };
-        let is_unpaid = !is_in_doubt && amount > unseen;
+        let is_unpaid = !is_in_doubt && amount > unseen + drawer.held.unlisted() - drawer.forgotten();
         let sure_min = (turn.now.since(self.till.started_at).as_secs() / 60) as u32;
         let tag = sought.tag(challenge, (is_unpaid, sure_min), self.payer.key(), payer, turn.charter);
         turn.send(to, Urgency::Text, &Message::Traced { payer, is_unpaid, sure_min, tag });

@@ -66,7 +66,7 @@ impl Purse {
     pub(in crate::wallet) fn tend_day(&mut self, turn: &mut Turn) {
         let is_unused = self.days.recent.is_empty()
             && self.till.next_tick() == Tick::default()
-            && self.till.drawers.iter().all(|drawer| drawer.statement.is_none());
+            && self.till.drawers.iter().all(|drawer| drawer.at_least() == 0);
         if is_unused || !turn.carrier.knows_date() {
             return;
         }
@@ -123,12 +123,11 @@ impl Purse {
         Day { began_on, first_tick, payments_before, unaccounted: 0 }
     }
 
-    /// The takings that statements count and the till does not hold, and those whose refunds it may have forgotten.
+    /// The takings that the balance counts and the till does not hold, and those whose refunds it may have forgotten.
     fn unaccounted(&self) -> i128 {
         let of_drawer = |drawer: &Drawer| {
             let doubtful = drawer.held.values().filter(|held| held.may_be_refunded);
-            drawer.forgotten(drawer.statement.as_ref())
-                + doubtful.map(|it| i128::from(it.taking.amount)).sum::<i128>()
+            drawer.held.unlisted() + doubtful.map(|it| i128::from(it.taking.amount)).sum::<i128>()
         };
         self.till.drawers.iter().map(of_drawer).sum()
     }

@@ -5,8 +5,6 @@ mod checking;
 mod closed;
 pub(super) mod day;
 mod gaps;
-mod lookout;
-mod recheck;
 pub(super) mod refunds;
 mod refusals;
 pub(super) mod restoring;
@@ -25,10 +23,8 @@ use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 use harrow_ledger::wallet::{Keyed, Payer, Stage};
-use rand::Rng;
 
-use self::checking::Check;
-pub(super) use self::checking::is_idle;
+use self::checking::AccountCheck;
 use self::shared_fence::Appointment;
 use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
@@ -38,8 +34,8 @@ use super::client::{Obstacle, Outcome, PayError, Payment, Purchase, Terms, Waiti
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::till::Till;
-use crate::message::{Message, Nonce};
-use crate::papers::{Bypass, Certificate, Deed, Order, Reason, Record, Statement};
+use crate::message::{Draft, Message, Nonce};
+use crate::papers::{Bypass, Certificate, Deed, Order, Reason, Record};
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
@@ -75,20 +71,14 @@ pub struct Purse {
     pub till: Till,
     days: day::Days,
     obstacles: BTreeMap<RequestId, Obstacle>,
-    /// When to begin a check that the member has asked for.
-    recheck_at: Option<Time>,
     pub(super) evidence: Evidence,
     /// A guest has paid since the till's upper bounds were last forgotten.
     has_guest_paid: bool,
-    /// Until proof that the disk is current has been sent for.
-    check: Option<Check>,
     /// When to claim, if there is cause to think that the disk lacks an order.
     fence_at: Option<Time>,
-    /// The same for a scrub of a disk that summaries have borne out, which puts nothing in doubt.
-    scrub_fence_at: Option<Time>,
     /// The next chance to share one with the neighbours, until the first since the start is made.
     pub(super) appointment: Option<Appointment>,
-    lookout: lookout::Lookout,
+    account_check: AccountCheck,
     /// Another device's order, which this one has had to put forward.
     pub(super) finishing: Option<Order>,
     nudged_at: Option<Time>,
@@ -116,11 +106,7 @@ impl Purse {
         let mut till = Till::load(turn, member, is_guest, disk, is_restart)?;
         // The disk is blank, or was marked as restored, or has met an order that it did not know.
         let is_known_stale = is_restart && !is_guest && payer.account().must_read_first;
-        if is_known_stale {
-            till.prove_all(turn);
-        }
         till.is_known_stale = is_known_stale;
-        let credit_left = payer.credit_left(turn.charter);
         let mut purse = Self {
             member,
             ward,
@@ -134,17 +120,13 @@ impl Purse {
             till,
             days: day::Days::load(member, disk)?,
             obstacles: refusals::load(member, disk)?,
-            recheck_at: None,
             evidence: Evidence::default(),
             payer,
             has_guest_paid: false,
-            check: (is_restart && !is_guest && !is_known_stale)
-                .then(|| Check::new(turn, member, credit_left)),
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
-            scrub_fence_at: None,
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
-            lookout: lookout::Lookout::default(),
+            account_check: AccountCheck::default(),
             finishing: None,
             nudged_at: None,
             shown_for_nudge: None,
@@ -153,8 +135,9 @@ impl Purse {
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
         };
-        // Unused. Without this draw every simulation that a test pins by its seed would take another course.
-        turn.dice.random::<u32>();
+        if is_restart && !is_guest {
+            purse.begin_check(turn);
+        }
         purse.lapse_traced(turn);
         if is_guest {
             purse.release_doubtful_refunds(turn);
@@ -191,7 +174,7 @@ impl Purse {
         }
         self.tend_day(turn);
         if self.is_guest {
-            self.till.forget_ceilings();
+            self.till.forget_ceilings(turn.now);
         }
         self.doubt_takings_if_short(turn, purchase.amount.into());
         if terms == Terms::Current {
@@ -218,19 +201,15 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.tend_day(turn);
-        self.tend_recheck(turn);
         self.tend_traces(turn);
         self.review_hold(turn, bustle);
         if self.payer.is_blank() {
-            if !self.marks_to_seek().is_empty() || self.nudged_at.is_some() {
-                self.till.hurry(turn, self.ward);
-            }
+            self.ask_where_to_resume(turn);
         } else if self.payer.is_open_number_free() && self.hold.is_none() && !self.awaits_payee() {
             self.take_short_cut(turn);
             self.sign_next(turn, bustle);
         }
-        self.tend_check(turn);
-        self.tend_lookout(turn);
+        self.tend_rival_check(turn);
         self.refuse_if_curbed(turn);
         if self.hold.is_none() {
             self.tend_attempt(turn, bustle);
@@ -238,34 +217,26 @@ impl Purse {
         self.telling.handle_timeout(turn, self.payer.account().next, bustle.is_thronged(turn));
         self.deliveries.handle_timeout(turn, &mut self.payer, bustle);
         self.tend_suspicion(turn);
-        self.till.drawers[self.ward.index()].sought = self.marks_to_seek();
-        self.till.handle_timeout(turn, self.payer.key());
+        self.tend_resumption(turn);
+        self.evidence.vouchers.handle_timeout(turn, self.member);
+        self.till.handle_timeout(turn, self.payer.key(), !self.payer.is_retired());
     }
 
     pub fn due(&self) -> Option<Time> {
         let is_free = || self.payer.is_open_number_free() && self.payer.payments().first_in_line().is_none();
         let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
         earliest([
-            self.fence_at.or(self.scrub_fence_at).filter(|_| is_free()),
+            self.fence_at.filter(|_| is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
-            self.check.as_ref().map(Check::due),
-            self.lookout.due,
-            self.recheck_at,
+            self.evidence.vouchers.due(),
+            self.short_cut.asked.map(|(.., query)| query.due),
+            self.account_check.rival_check_at,
             attempt,
             self.trace_due(),
             self.telling.due(),
             self.deliveries.due(),
             self.till.due(),
         ])
-    }
-
-    /// Takings go to the member's own handset, so a guest's balance never is.
-    pub fn is_checked(&self) -> bool {
-        !self.is_guest && !self.payer.is_blank() && !self.payer.is_retired() && !self.is_in_doubt()
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.awaits_summaries() || self.has_cause()
     }
 
     /// A claim that nothing gave cause for is upkeep, and counts only once it has had to be tried again.
@@ -314,14 +285,29 @@ impl Purse {
                 self.hear_bypass(turn, bypass);
             }
             Message::Paper { submission } => return self.hear_paper(turn, submission),
-            Message::Summary { member, tag, summary } if *member == self.member => {
-                self.hear_summary(turn, from, *tag, summary);
-                self.hear_lookouts_summary(turn, from, *tag, summary);
+            Message::Signed { draft: Draft::Check(check), .. } if check.member == self.member => {
+                self.hear_check(turn, check);
             }
-            Message::Remind { ward, payee, payments }
-                if *payee == self.member && !self.is_guest && !payments.is_empty() =>
+            Message::Notice { member, takings, .. }
+                if *member == self.member && !self.is_guest && takings.len() == self.till.drawers.len() =>
             {
-                self.till.hear_reminder(turn, self.payer.key(), from, *ward, payments);
+                self.hear_notice(turn, takings);
+            }
+            Message::Listed { ward, listing } if listing.member == self.member => {
+                self.till.drawers[ward.index()].hear_listing(turn, listing);
+            }
+            Message::Signed { draft: Draft::BroughtForward(paper), .. }
+                if paper.body.member == self.member =>
+            {
+                self.till.drawers[paper.ward.index()].hear_brought_forward(turn, paper);
+            }
+            Message::Page { ward, name, page, bytes } => {
+                if self.till.drawers[ward.index()].hear_page(turn, *name, *page, bytes) {
+                    self.till.review_check(turn);
+                }
+            }
+            Message::Show { record: Record::Voucher(voucher) } => {
+                return self.evidence.hear_voucher(turn, from, &self.till, voucher);
             }
             Message::Lacking { payer, seq } if !matches!(from, Address::Relay(_)) => {
                 self.till.show_to_ward(turn, *payer, *seq)
@@ -341,12 +327,6 @@ impl Purse {
             self.deliveries.note_receipt(turn.now, &self.payer, receipted);
         } else if let Some(order) = self.payer.receipted_unseen(tag, turn.charter) {
             ask_nearby(turn, &order);
-        }
-    }
-
-    fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {
-        if let Some(statement) = self.till.hear_statement(turn, statement) {
-            self.resume_by(turn, statement);
         }
     }
 

@@ -9,7 +9,6 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use harrow_base::Duration;
 use harrow_charter::{Amount, MemberId, WardId};
 
 use super::Purse;
@@ -65,11 +64,10 @@ impl Purse {
     /// The account has made a payment that was keyed in on a handset of the member's own, and is not on this disk.
     /// `payee` is `None` if the device has passed over it unseen. A guest notes it too, since a till may be restored from its disk.
     pub(super) fn note_forgotten_payment(&mut self, turn: &mut Turn, payee: Option<MemberId>) {
-        let questions = self.till.drawers.iter().filter_map(|drawer| drawer.question.as_ref());
-        let asked = questions.filter(|question| question.held.is_some()).map(|question| question.challenge);
-        self.till.suspicion.add(payee, asked.collect(), turn.charter);
+        self.till.suspicion.add(payee, turn.charter);
         self.till.suspicion.save(self.member, turn.writes());
         self.till.drawers.iter_mut().for_each(|drawer| drawer.held.suspect_refunds(turn.writes(), payee));
+        self.till.forget_ceilings(turn.now);
         self.release_doubtful_refunds(turn);
     }
 
@@ -80,14 +78,15 @@ impl Purse {
         }
     }
 
-    /// Asks for the statements that will tell new takings from old. It waits until no more payments are being found,
-    /// since each would need another.
+    /// Has the till checked, which will tell new takings from old. It waits until no more payments are being found.
     pub(super) fn tend_suspicion(&mut self, turn: &mut Turn) {
-        let may_ask = !self.is_guest && !self.is_walking();
-        for (ward, drawer) in (0..).map(WardId).zip(&mut self.till.drawers) {
-            if may_ask && self.till.suspicion.wants_statement(ward, turn.charter) {
-                drawer.doubt(turn, Duration::ZERO);
-            }
+        let mut wards = (0..turn.charter.wards.len()).map(WardId::at);
+        if self.is_guest || !wards.any(|ward| self.till.suspicion.wants_check(ward, turn.charter)) {
+        } else if self.till.is_whole() {
+            self.till.suspicion.clear(turn.charter);
+            self.till.suspicion.save(self.member, turn.writes());
+        } else {
+            self.till.checker.want(crate::wallet::checker::Demand::Fresh, turn.now);
         }
     }
 }

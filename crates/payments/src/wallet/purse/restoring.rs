@@ -13,16 +13,12 @@ use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
 use crate::wallet::sales::TICKS;
 use crate::wallet::suspicion::Suspicion;
-use crate::wallet::till::{RESTORED_STATEMENTS, STATEMENTS};
 
 /// Marks a backup that is being restored, so that its accounts read before they write and its tills are in doubt.
 pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let mut writes = Writes::default();
     for member in restoring::mark_accounts(disk, &mut writes)? {
         Suspicion::of_anyone().save(member, &mut writes);
-    }
-    for (key, _) in STATEMENTS.load::<Vec<_>>(disk)? {
-        RESTORED_STATEMENTS.put(&mut writes, &key, &());
     }
     writes.apply_to(disk);
     Ok(())

@@ -14,22 +14,13 @@ use harrow_base::Duration;
 use harrow_ledger::wallet::{Keyed, Rival};
 
 use super::Purse;
-use super::shared_fence::is_large_with_market;
 use crate::papers::Order;
 use crate::turn::Turn;
-use crate::wallet::sales::SaleOpening;
 
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
 const TAKEOVER_MIN: Duration = Duration::from_secs(900);
 
 impl Purse {
-    pub(in crate::wallet) fn open_sale(&mut self, turn: &mut Turn) -> SaleOpening {
-        let is_at_large_market =
-            turn.carrier.is_in_crowd() && turn.charter.wards.iter().any(is_large_with_market);
-        let spares_marks = is_at_large_market && !self.lookout.is_alert(turn.now);
-        self.till.open_sale(turn, self.payer.may_have_rival(), spares_marks)
-    }
-
     /// Whether a takeover, if the device met one now, would release the request.
     pub(super) fn fears_takeover(&self, turn: &Turn, keyed: &Keyed) -> bool {
         !self.is_guest && !self.payer.was_keyed_in_behind(keyed) && !self.is_recent(turn, keyed)
@@ -43,7 +34,7 @@ impl Purse {
     /// A guest sees no takings, so it always asks again.
     pub(super) fn note_spending_elsewhere(&mut self, turn: &mut Turn, is_by_guest: bool) {
         if self.is_guest {
-            self.till.forget_ceilings();
+            self.till.forget_ceilings(turn.now);
         } else {
             self.has_guest_paid |= is_by_guest;
             self.doubt_takings_if_short(turn, 0);
@@ -56,8 +47,7 @@ impl Purse {
             || self.payer.payments().line().map(|(_, it)| i128::from(it.purchase.amount)).sum::<i128>();
         if self.has_guest_paid && pending() + more > self.credit_left(turn) + self.till.at_least() {
             self.has_guest_paid = false;
-            self.till.forget_ceilings();
-            self.till.prove_all(turn);
+            self.till.doubt(turn.now);
         }
     }
 
@@ -68,9 +58,7 @@ impl Purse {
         if order.is_unique() && was_current {
             self.payer.suspect_rival(&mut turn.context());
             // Payers may have given their certificates to that other handset.
-            self.till.forget_ceilings();
-            self.till.prove_all(turn);
-            self.lookout.note_rival(turn.now);
+            self.till.doubt(turn.now);
         }
 
         let is_overtaken = |keyed: &Keyed| {

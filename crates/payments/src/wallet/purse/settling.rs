@@ -54,8 +54,8 @@ impl Purse {
         if !heard.certificate.certifies(place) {
             self.hear_refusal(turn, heard, place);
         } else if heard.verify(turn).is_some_and(|it| self.payer.hear_claim(&mut turn.context(), it)) {
-            (self.attempt, self.fence_at, self.scrub_fence_at, self.appointment) = (None, None, None, None);
-            self.lookout.note_own_order();
+            (self.attempt, self.fence_at, self.appointment) = (None, None, None);
+            self.account_check.note_own_order();
         }
         true
     }
@@ -79,9 +79,9 @@ impl Purse {
         if is_foreign {
             self.fence_soon(turn);
         } else if is_fresh {
-            self.lookout.note_own_order();
+            self.account_check.note_own_order();
             if order.mark.is_some() {
-                (self.fence_at, self.scrub_fence_at, self.appointment) = (None, None, None);
+                (self.fence_at, self.appointment) = (None, None);
             }
         }
         if let Some((payee, _)) = order.payment() {
@@ -102,6 +102,10 @@ impl Purse {
         }
         self.count_step(turn);
         self.evidence.trust();
+        if is_fresh && turn.carrier.is_in_crowd() {
+            let usual = self.payer.account().spent / i128::from(self.payer.account().next);
+            self.evidence.look_ahead(turn.now, &self.till, self.ward, -self.credit_left(turn), usual);
+        }
         true
     }
 

@@ -9,10 +9,14 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::RequestId;
+use harrow_charter::{Address, SEATS, Urgency};
 use harrow_ledger::wallet::{Keyed, Resumption};
+use rand::Rng;
 
 use super::Purse;
+use crate::message::{Message, Nonce};
 use crate::papers::{Marks, Statement, Verified};
+use crate::query::Query;
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::PaidFor;
@@ -24,6 +28,8 @@ const WALK_MAX: Seq = 6;
 #[derive(Default)]
 pub(super) struct ShortCut {
     walked: Seq,
+    /// The challenge of the statement that is awaited, and the marks that it must cover.
+    pub asked: Option<(u32, Marks, Query)>,
     /// The furthest that any statement has given since the start.
     furthest: Option<Resumption>,
     /// The furthest before which each request is known not to have been ended.
@@ -51,6 +57,39 @@ impl Purse {
             self.unended().flat_map(|(_, keyed)| keyed.marks()).collect()
         } else {
             Marks::default()
+        }
+    }
+
+    pub(super) fn ask_where_to_resume(&mut self, turn: &mut Turn) {
+        let first = (turn.dice.random(), self.marks_to_seek(), Query::at(turn.now));
+        self.short_cut.asked.get_or_insert(first).2.hurry(turn.now);
+    }
+
+    pub(super) fn tend_resumption(&mut self, turn: &mut Turn) {
+        let (ward, member, sought) = (self.ward, self.member, self.marks_to_seek());
+        if let Some((challenge, first_sought, query)) = &mut self.short_cut.asked
+            && let Some(attempt) = query.poll(turn)
+        {
+            let seat = turn.charter.ward(ward).seats[usize::from(attempt.number) % SEATS];
+            let to = if attempt.number == 0 { Address::Ward(ward) } else { Address::Relay(seat) };
+            let (challenge, sought) = (Nonce(*challenge), sought.with(*first_sought));
+            turn.send(
+                to,
+                Urgency::Payment,
+                &Message::AskStatement { ward, member, challenge, is_urgent: true, sought },
+            );
+        }
+    }
+
+    pub(super) fn hear_statement(&mut self, turn: &mut Turn, statement: &Statement) {
+        let is_answer = |&(challenge, sought, _): &(u32, Marks, Query)| {
+            challenge == statement.challenge && statement.sought.covers(sought) && statement.has_quorum()
+        };
+        if self.short_cut.asked.as_ref().is_some_and(is_answer)
+            && let Some(statement) = statement.verify(turn.charter, turn.verifier)
+        {
+            self.short_cut.asked = None;
+            self.resume_by(turn, statement);
         }
     }
 
@@ -95,7 +134,7 @@ impl Purse {
         // It asks again if a request was keyed in while the question was on its way.
         if walked == WALK_MAX || walked > 0 && walked.is_multiple_of(WALK_MAX) && self.resumption().is_none()
         {
-            self.till.hurry(turn, self.ward);
+            self.ask_where_to_resume(turn);
         }
     }
 

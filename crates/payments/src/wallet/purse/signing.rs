@@ -28,26 +28,24 @@ impl Purse {
             self.sign_request(turn);
         } else if self.payer.owes_fence() {
             self.payer.sign_fence(&mut turn.context());
-        } else if self.fence_at.or(self.scrub_fence_at).is_some_and(|at| at <= turn.now)
-            || self.keeps_appointment(turn, bustle)
-        {
+        } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn, bustle) {
             self.payer.claim(&mut turn.context());
         } else if self.can_heed(turn) {
             self.payer.sign_heed(&mut turn.context());
         }
         if !self.payer.is_open_number_free() {
-            self.lookout.signed_at = turn.now;
+            self.account_check.signed_at = turn.now;
         } else if self.payer.is_unlocking() && !was_unlocking {
             self.sign_next(turn, bustle);
         }
     }
 
-    /// A payment may need takings that the witnesses can neither prove nor rule out (`open_votes.rs`), which can last for
+    /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for
     /// good, or that the relays are too busy to be asked about. Or its refusal may wait for a relay's word on the terms.
     /// The next request that can be decided goes before it.
     fn give_way(&mut self, turn: &mut Turn) {
-        let on_disk = || self.spares_summaries(turn).then(|| self.till.at_least());
-        let spendable = self.till.spendable_at_most().or_else(on_disk);
+        let may_pass = self.spares_check(turn) || self.till.checker.has_dragged();
+        let spendable = if may_pass { Some(self.till.at_least()) } else { self.till.at_most() };
         let is_stuck = |keyed: &Keyed| {
             let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
             if keyed.wants_release {
@@ -91,7 +89,7 @@ impl Purse {
                 return false;
             }
             Verdict::AwaitTerms => self.payer.inquiry.want(place),
-            Verdict::AwaitTakings if self.payer.is_open_number_free() => self.seek_takings(turn),
+            Verdict::AwaitTakings if self.payer.is_open_number_free() => self.till.hurry_check(turn.now),
             _ => {}
         }
         let Some(order) = self.payer.sign_request(&mut turn.context(), takings) else { return false };
@@ -114,7 +112,7 @@ impl Purse {
         ]
         .map(|cost| cost - self.credit_left(turn));
         if other > self.till.at_least() {
-            self.till.hurry_uncertain(turn);
+            self.till.hurry_check(turn.now);
         }
         let from_takings = own.max(other).min(self.till.at_least());
         self.evidence.prove(turn, &mut self.till, self.ward, from_takings);

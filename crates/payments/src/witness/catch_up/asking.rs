@@ -58,7 +58,11 @@ impl Witness {
         let mut peers: Vec<_> = self.peers().collect();
         if self.is_awake() {
             peers.retain(|&peer| turn.carrier.price_of(self.seats[peer]).is_some());
-            peers = peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
+            // Any one peer may be the third that lacks a doubted pledge.
+            if !self.core.locks().has_doubts() {
+                peers =
+                    peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
+            }
         }
         self.core.compare_with(peers.iter().copied().collect(), salt);
         self.catch_up.waits = peers.into_iter().map(|it| (it, Wait::default())).collect();

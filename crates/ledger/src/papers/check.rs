@@ -1,0 +1,102 @@
+//! A ward's word to one of its own members on their account.
+//!
+//! Only that member need believe it, so each seat authenticates its own view with a tag under the key that the two share.
+//! The tags are XORed into one, as an aggregate MAC. The seats need not agree, and the handset weighs what each said.
+
+use alloc::collections::BTreeMap;
+use alloc::collections::btree_map::Entry;
+use alloc::vec::Vec;
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::{AgreementKey, PublicKey};
+use harrow_charter::{Charter, MemberId};
+
+use super::{Nonce, Seat, Seats, Total, Wire};
+use crate::rules::Seq;
+use crate::wire_fields;
+
+/// One ward's payments to the member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Credited {
+    pub certified: Total,
+    /// Those that have votes, and may have a certificate that the ward has not seen.
+    pub open: Total,
+}
+wire_fields!(Credited { certified, open });
+
+/// What one seat holds of an account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    pub next: Seq,
+    /// Whether the seat has a lock at that number.
+    pub is_open: bool,
+    /// By ward.
+    pub credited: Vec<Credited>,
+}
+wire_fields!(View { next, is_open, credited });
+
+/// The other wards' totals lack nothing that was final so many seconds before the seat learnt of the question. `None` if
+/// the seat knows of no such moment.
+pub type AgeSecs = Option<u32>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Check {
+    pub member: MemberId,
+    /// The handset's, so that an old answer cannot pass for a new one.
+    pub nonce: Nonce,
+    pub views: BTreeMap<Seat, (View, AgeSecs)>,
+    pub tag: Nonce,
+}
+
+impl Check {
+    pub fn new(member: MemberId, nonce: Nonce) -> Self {
+        Self { member, nonce, views: BTreeMap::new(), tag: Nonce(0) }
+    }
+
+    /// Does nothing if the seat's view is there already.
+    pub fn add(&mut self, seat: Seat, view: (View, AgeSecs), key: &AgreementKey, charter: &Charter) {
+        if let Entry::Vacant(place) = self.views.entry(seat) {
+            place.insert(view);
+            self.tag.0 ^= self.tag_of(seat, key, &charter.member(self.member).key, charter);
+        }
+    }
+
+    pub fn is_unanimous(&self) -> bool {
+        self.views.values().map(|(view, _)| view).is_sorted_by(|one, next| one == next)
+    }
+
+    pub fn is_genuine(&self, members_key: &AgreementKey, charter: &Charter) -> bool {
+        let relays = charter.witnesses(self.member);
+        let tag = |&seat: &Seat| self.tag_of(seat, members_key, &charter.relay(relays[seat]).key, charter);
+        self.views.keys().map(tag).reduce(|sum, tag| sum ^ tag) == Some(self.tag.0)
+    }
+
+    fn tag_of(&self, seat: Seat, secret: &AgreementKey, other: &PublicKey, charter: &Charter) -> u32 {
+        let said = ((self.member, self.nonce), self.views[&seat].clone()).to_bytes(charter);
+        Nonce::tag(&secret.shared_with(other, "harrow 2027 check"), &[&charter.id[..], &said].concat()).0
+    }
+}
+
+/// Seats nearly always agree, so a view is written only where it differs from the one before.
+impl Wire for Check {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        (self.member, (self.nonce, self.tag)).emit(to, charter);
+        Seats::from_iter(self.views.keys().copied()).emit(to, charter);
+        let mut before = None;
+        for (view, age) in self.views.values() {
+            let differs = before.replace(view) != Some(view);
+            (differs.then(|| view.clone()), *age).emit(to, charter);
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let (member, (nonce, tag)) = Wire::parse(from, charter)?;
+        let (mut views, mut before) = (BTreeMap::new(), None);
+        for seat in Seats::parse(from, charter)?.iter() {
+            let (view, age): (Option<View>, _) = Wire::parse(from, charter)?;
+            before = view.or(before).filter(|it| it.credited.len() == charter.wards.len());
+            views.insert(seat, (before.clone().ok_or(Malformed)?, age));
+        }
+        Ok(Self { member, nonce, views, tag })
+    }
+}

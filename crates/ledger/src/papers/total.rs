@@ -1,0 +1,98 @@
+//! A set of payments in a few bytes.
+
+use core::iter::Sum;
+use core::ops::{Add, AddAssign, Sub};
+
+use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::{Amount, Charter, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::{Order, Wire};
+use crate::rules::Seq;
+
+/// What some payments come to, and an additive hash of which they are. Equal sums alone would not show that two nodes
+/// hold the same, since each could lack a different payment of one price. Payments of nothing leave no trace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Total {
+    pub sum: i128,
+    pub digest: u16,
+}
+
+impl Total {
+    pub const ZERO: Self = Self { sum: 0, digest: 0 };
+
+    pub fn of(payer: MemberId, seq: Seq, amount: Amount) -> Self {
+        let number = u64::from(payer.0) << 32 | u64::from(seq);
+        let [high, low, ..] = *blake3::hash(&number.to_be_bytes()).as_bytes();
+        let digest = if amount == Amount::ZERO { 0 } else { u16::from_be_bytes([high, low]) };
+        Self { sum: amount.into(), digest }
+    }
+}
+
+impl Order {
+    /// Its payee, and what it adds to their total.
+    pub fn credit(&self) -> Option<(MemberId, Total)> {
+        self.payment().map(|(payee, amount)| (payee, Total::of(self.payer, self.seq, amount)))
+    }
+}
+
+impl Add for Total {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { sum: self.sum + other.sum, digest: self.digest.wrapping_add(other.digest) }
+    }
+}
+
+impl Sub for Total {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { sum: self.sum - other.sum, digest: self.digest.wrapping_sub(other.digest) }
+    }
+}
+
+impl AddAssign for Total {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Sum for Total {
+    fn sum<I: Iterator<Item = Self>>(totals: I) -> Self {
+        totals.fold(Self::ZERO, Add::add)
+    }
+}
+
+impl Wire for Total {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        to.flag(self.sum != 0);
+        if self.sum != 0 {
+            (self.sum - 1).emit(to, charter);
+            to.fixed(self.digest.into(), u16::BITS);
+        }
+    }
+
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        if !from.flag()? {
+            return Ok(Self::ZERO);
+        }
+        Ok(Self { sum: i128::parse(from, charter)? + 1, digest: from.fixed(u16::BITS)? as u16 })
+    }
+}
+
+const LOW_BITS: u32 = 60;
+
+/// A sum of payments, which is never negative. It can outgrow any one amount, so it has a high and a low part.
+impl Wire for i128 {
+    fn emit(&self, to: &mut Writer, _: &Charter) {
+        to.number((self >> LOW_BITS) as u64, 0);
+        to.number(*self as u64 % (1 << LOW_BITS), 12);
+    }
+
+    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
+        let (high, low): (u32, _) = (from.small(0)?, from.number(12)?);
+        // A low part that ran over into the high one could make a sum that cannot be passed on.
+        (low < 1 << LOW_BITS).then_some((Self::from(high) << LOW_BITS) + Self::from(low)).ok_or(Malformed)
+    }
+}

@@ -1,0 +1,88 @@
+//! Who has been paid what: by this ward's members, and by other wards to this ward's members.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::{Charter, MemberId, WardId};
+use serde::{Deserialize, Serialize};
+
+use super::Books;
+use crate::papers::{Order, Record, Total};
+
+/// By this ward, its member and the ward that paid them.
+pub const CREDITS: Table<(WardId, MemberId, WardId), Credit> = Table::new(0x19);
+
+/// The most that another ward has signed for. It outlives the papers that it came from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    /// By any paper. It counts the same payments as that ward's certificates do, so the two are never added.
+    pub floor: i128,
+    /// By running totals.
+    pub exact: Total,
+}
+
+pub(super) type Credits = BTreeMap<(MemberId, WardId), Credit>;
+
+pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Credits, Damaged> {
+    let rows = CREDITS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, ..), _)| *of == ward);
+    Ok(rows.map(|((_, member, from), credit)| ((member, from), credit)).collect())
+}
+
+impl Books {
+    /// Takes the figures of a voucher or of running totals. Credits only grow, so papers may come in any order.
+    pub(super) fn credit(&mut self, record: &Record, charter: &Charter, writes: &mut Writes) {
+        let at_least = |&(member, floor)| (member, Credit { floor, exact: Total::ZERO });
+        let exactly = |&(member, exact): &(_, Total)| (member, Credit { floor: exact.sum, exact });
+        let (from, lines): (_, Vec<_>) = match record {
+            Record::Voucher(it) => (it.ward, it.body.lines.iter().map(at_least).collect()),
+            Record::Totals(it) => (it.ward, it.body.lines.iter().map(exactly).collect()),
+            _ => return,
+        };
+        for (member, line) in
+            lines.into_iter().filter(|(member, _)| charter.member(*member).ward == self.ward)
+        {
+            let known = self.credits.entry((member, from)).or_default();
+            let raised = Credit { floor: known.floor.max(line.floor), exact: known.exact.max(line.exact) };
+            if core::mem::replace(known, raised) != raised {
+                CREDITS.put(writes, &(self.ward, member, from), &raised);
+            }
+        }
+    }
+
+    /// All that a member of this ward is proven to have been paid.
+    pub fn proven_takings(&self, member: MemberId) -> i128 {
+        let wards = (member, WardId(0))..=(member, WardId(u16::MAX));
+        let certified = self.takings.range(wards.clone()).map(|(_, it)| it.sum);
+        let beyond = |(source, credit): (_, &Credit)| {
+            (credit.floor - self.takings.get(source).map_or(0, |it| it.sum)).max(0)
+        };
+        certified.chain(self.credits.range(wards).map(beyond)).sum()
+    }
+
+    /// What a ward has paid a member: by the certificates if it is this ward, and otherwise by its running totals.
+    pub fn paid_by(&self, ward: WardId, member: MemberId) -> Total {
+        let total = match ward == self.ward {
+            true => self.takings.get(&(member, ward)).copied(),
+            false => self.credits.get(&(member, ward)).map(|it| it.exact),
+        };
+        total.unwrap_or_default()
+    }
+
+    /// The same for all the members of a ward.
+    pub fn paid_between(&self, from: WardId, to: WardId, charter: &Charter) -> Total {
+        charter.ward(to).members.iter().map(|&member| self.paid_by(from, member)).sum()
+    }
+
+    /// This ward's payments whose certificates are at hand, each once, about newest first.
+    pub fn latest_payments(&self) -> impl Iterator<Item = (&Order, MemberId)> {
+        let certificates = self.log.iter().rev().filter_map(|(key, record)| match record {
+            Record::Certificate(it) if it.batch.ward == self.ward => Some((key, it)),
+            _ => None,
+        });
+        let orders = certificates.flat_map(|(key, it)| it.batch.orders.iter().map(move |order| (order, key)));
+        orders
+            .filter(|&(order, key)| self.settled.get(&(order.payer, order.seq)) == Some(&(*order, *key)))
+            .filter_map(|(order, _)| Some((order, order.payment()?.0)))
+    }
+}

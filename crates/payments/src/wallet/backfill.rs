@@ -1,0 +1,170 @@
+//! Fetching the takings that a till lacks from the ward that paid them.
+//!
+//! One seat names the ward's payments to the member, newest first, and the ward reissues those that the till lacks, many
+//! to a certificate. Older ones come as a signed sum, with the cut that says which they are. The names are one seat's
+//! word, so nothing is concluded from them: a check says whether the till is whole, and begins this again if not.
+
+use alloc::collections::BTreeSet;
+
+use harrow_base::Time;
+use harrow_charter::MemberId;
+
+use super::drawer::Drawer;
+use crate::message::{AskListing, Listing, Request};
+use crate::papers::{BroughtForward, Download, Endorsed, Reference, Total, Verified};
+use crate::parameters::backfill::*;
+use crate::query::{Query, ask};
+use crate::rules::Seq;
+use crate::turn::Turn;
+
+pub struct Backfill {
+    /// These are fetched before the next step is taken.
+    wanted: BTreeSet<(MemberId, Seq)>,
+    step: Step,
+    /// The page of names to go on with, if there is one.
+    next_page: Option<u32>,
+    /// What the ward's payments come to, by the last listing.
+    goal: Option<Total>,
+    /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
+    query: Query,
+    silences: u32,
+}
+
+#[expect(clippy::large_enum_variant, reason = "a till has one for each ward")]
+enum Step {
+    Done,
+    List,
+    Base,
+    Cut(Verified<Endorsed<BroughtForward>>, Download),
+}
+
+impl Backfill {
+    pub fn new(now: Time) -> Self {
+        let (wanted, query) = (BTreeSet::new(), Query::at(now));
+        Self { wanted, step: Step::Done, next_page: None, goal: None, query, silences: 0 }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.wanted.is_empty() || !matches!(self.step, Step::Done)
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.is_running().then_some(self.query.due)
+    }
+
+    pub fn begin(&mut self) {
+        if matches!(self.step, Step::Done) {
+            (self.step, self.next_page, self.goal, self.silences) = (Step::List, Some(0), None, 0);
+        }
+    }
+
+    /// The till has stored this payment. Says whether it had been asked for.
+    pub fn note_arrival(&mut self, now: Time, payment: (MemberId, Seq)) -> bool {
+        let was_wanted = self.wanted.remove(&payment);
+        if was_wanted {
+            self.go_on(now);
+        }
+        was_wanted
+    }
+
+    fn go_on(&mut self, now: Time) {
+        self.silences = 0;
+        if self.is_running() {
+            self.query.follow_up(now);
+        }
+    }
+
+    fn leave_base(&mut self) {
+        self.step = if self.next_page.is_some() { Step::List } else { Step::Done };
+    }
+}
+
+impl Drawer {
+    fn holds(&self, total: Total) -> bool {
+        self.held.subsets().has_all_but_run(total)
+    }
+
+    /// Fetches whatever the till lacks of a total that a witness has named. Says whether it lacks nothing.
+    pub fn make_up(&mut self, now: Time, total: Total) -> bool {
+        let is_held = self.holds(total);
+        self.proven = total.sum.min(self.at_least());
+        if !is_held {
+            self.backfill.begin();
+        } else if !self.backfill.is_running() && total == self.held.total() && self.forgotten() == 0 {
+            self.backfill = Backfill::new(now);
+        }
+        is_held
+    }
+
+    pub fn tend_backfill(&mut self, turn: &mut Turn) {
+        if self.backfill.due().is_none_or(|due| turn.now < due) {
+            return;
+        }
+        if self.backfill.silences >= TRIES_MAX || self.backfill.goal.is_some_and(|goal| self.holds(goal)) {
+            (self.backfill.step, self.backfill.goal) = (Step::Done, None);
+            return self.backfill.wanted.clear();
+        }
+        let Backfill { wanted, step, next_page, query, silences, .. } = &mut self.backfill;
+        let Some(attempt) = query.poll(turn) else { return };
+        let member = self.held.payee();
+        let request = match step {
+            _ if !wanted.is_empty() => Request::Reissue(wanted.iter().copied().take(REISSUED_MAX).collect()),
+            Step::Base => Request::BroughtForward(member),
+            Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
+            Step::List | Step::Done => {
+                Request::Listing(AskListing { member, held: self.held.total(), page: next_page.unwrap_or(0) })
+            }
+        };
+        *silences += 1;
+        ask(turn, self.held.ward(), request, attempt);
+    }
+
+    pub fn hear_listing(&mut self, turn: &Turn, listing: &Listing) {
+        let is_held = self.holds(listing.total);
+        let (held, backfill) = (&self.held, &mut self.backfill);
+        if !matches!(backfill.step, Step::List) || backfill.next_page != Some(listing.page) {
+            return;
+        }
+        let is_lacking = |&&(payer, seq): &&(MemberId, Seq)| {
+            !is_held && !held.contains_key(&(payer, seq)) && !held.is_in_base(payer, seq)
+        };
+        backfill.wanted = listing.payments.iter().take(LISTED_MAX).filter(is_lacking).copied().collect();
+        let pages = listing.page.saturating_add(1);
+        (backfill.goal, backfill.next_page) = (Some(listing.total), listing.has_more.then_some(pages));
+        match () {
+            () if is_held => backfill.step = Step::Done,
+            () if pages > PAGES_BEFORE_BASE => backfill.leave_base(),
+            () if pages == PAGES_BEFORE_BASE || !listing.has_more => backfill.step = Step::Base,
+            () => {}
+        }
+        backfill.go_on(turn.now);
+    }
+
+    pub fn hear_brought_forward(&mut self, turn: &Turn, paper: &Endorsed<BroughtForward>) {
+        if matches!(self.backfill.step, Step::Base)
+            && let Some(paper) = paper.verify(turn.charter, turn.verifier)
+        {
+            match self.holds(paper.body.total) {
+                true => self.backfill.leave_base(),
+                false => self.backfill.step = Step::Cut(paper.cloned(), Download::new(paper.body.cut)),
+            }
+            self.backfill.go_on(turn.now);
+        }
+    }
+
+    /// Says whether it was a page of the cut that is being fetched.
+    pub fn hear_page(&mut self, turn: &mut Turn, name: Reference, page: u32, bytes: &[u8]) -> bool {
+        let Step::Cut(paper, download) = &mut self.backfill.step else { return false };
+        if !download.add(name, page, bytes) {
+            return false;
+        }
+        if download.is_whole() {
+            // After a false page, the wait runs out and another seat is asked.
+            let Some(cut) = download.finish() else { return true };
+            self.held.bring_forward(&mut turn.context(), paper.as_ref(), &cut);
+            self.backfill.leave_base();
+        }
+        self.backfill.go_on(turn.now);
+        true
+    }
+}

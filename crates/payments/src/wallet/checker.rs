@@ -1,0 +1,216 @@
+//! Having the member's own ward check the till. A disk may be an old backup, and a device cannot tell.
+//!
+//! With no sign of that, totals of any age will do, and the balance is checked as of then. Totals from after the doubt are
+//! *fresh*. It takes those to refuse a payment, to open a sale that needs no tag, or to clear a doubt that has a cause.
+
+use harrow_base::Time;
+use harrow_charter::keys::AgreementKey;
+use harrow_charter::{Address, QUORUM};
+use harrow_ledger::wallet::Views;
+use rand::Rng;
+
+use super::drawer::Drawer;
+use super::till::Till;
+use crate::message::{AskCheck, Message, Request};
+use crate::papers::Check;
+use crate::parameters::checks::{SPREAD_PER_MEMBER, TRANSIT, TRIES_BEFORE_PASSING};
+use crate::query::{Query, ask};
+use crate::turn::Turn;
+
+/// How far the balance is borne out, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Checked,
+    /// The handset has started, and nothing suggests that its disk is old.
+    Unchecked,
+    InDoubt,
+}
+
+/// Which totals a check is for, from the least demanding.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Demand {
+    /// Whatever the ward holds.
+    Any,
+    FreshIfCheap,
+    Fresh,
+}
+
+pub struct Checker {
+    pub views: Views,
+    pub standing: Standing,
+    pending: Option<(Demand, Query)>,
+    /// The totals that are asked for are from after this: the doubt, or else the last answer that did not end it.
+    since: Time,
+    /// The last answer left some seats unheard, and they may make up a quorum.
+    asks_each_seat: bool,
+    /// When a check last bore the balance out.
+    pub ended_at: Time,
+}
+
+impl Checker {
+    pub fn new(now: Time, standing: Standing) -> Self {
+        Self {
+            views: Views::default(),
+            standing,
+            pending: None,
+            since: now,
+            asks_each_seat: false,
+            ended_at: now,
+        }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.pending.is_some()
+    }
+
+    pub fn has_dragged(&self) -> bool {
+        self.pending.is_some_and(|(_, query)| query.tries() >= TRIES_BEFORE_PASSING)
+    }
+
+    /// Begins a check that puts nothing in doubt, unless one is under way.
+    pub fn recheck(&mut self, now: Time, demand: Demand) {
+        if !self.is_pending() {
+            (self.views, self.since) = (Views::default(), now);
+            self.want(demand, now);
+        }
+    }
+
+    /// Begins a check at this time, unless one is under way.
+    pub fn want(&mut self, demand: Demand, at: Time) -> &mut Query {
+        let (wanted, query) = self.pending.get_or_insert((demand, Query::at(at)));
+        *wanted = demand.max(*wanted);
+        query
+    }
+}
+
+impl Till {
+    /// Takings up to now may have gone to another device. They never go to a guest, whose upper bound is good for one
+    /// request only.
+    pub fn forget_ceilings(&mut self, now: Time) {
+        self.drawers.iter_mut().for_each(|drawer| drawer.doubt(now));
+        self.checker =
+            Checker { ended_at: self.checker.ended_at, ..Checker::new(now, self.checker.standing) };
+    }
+
+    /// The same, and the balance is unchecked until fresh totals have borne it out.
+    pub fn doubt(&mut self, now: Time) {
+        self.forget_ceilings(now);
+        self.checker.standing = Standing::InDoubt;
+        self.checker.want(Demand::Fresh, now);
+    }
+
+    /// A payment waits to learn whether the takings can cover it.
+    pub fn hurry_check(&mut self, now: Time) {
+        if self.at_most() != Some(self.at_least()) {
+            self.checker.want(Demand::Fresh, now).hurry(now);
+        }
+    }
+
+    /// Whether the till holds every payment from before its last doubt, and so can tell a new one from an old.
+    pub fn is_whole(&self) -> bool {
+        self.drawers.iter().all(|drawer| drawer.unseen() == Some(0))
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.checker.standing == Standing::Checked
+            && self.drawers.iter().all(|it| it.forgotten() == 0 || it.is_exact())
+    }
+
+    /// It is not asked again while the last answer is still being made good, unless a payment waits.
+    pub(super) fn check_due(&self) -> Option<Time> {
+        let is_backfilling =
+            self.drawers.iter().any(|it| it.backfill.is_running() && it.is_exact() && it.forgotten() > 0);
+        self.checker
+            .pending
+            .filter(|(_, query)| query.is_urgent() || !is_backfilling || !self.is_checked())
+            .map(|(_, query)| query.due)
+    }
+
+    pub(super) fn tend_check(&mut self, turn: &mut Turn) {
+        if self.check_due().is_none_or(|due| turn.now < due) {
+            return;
+        }
+        let Checker { views, pending: Some((demand, query)), since, asks_each_seat, .. } = &mut self.checker
+        else {
+            return;
+        };
+        let (ward, is_routine) = (turn.charter.member(self.member).ward, *demand < Demand::Fresh);
+        let is_busy = if is_routine { !turn.are_relays_idle() } else { turn.is_queueing() };
+        let attempt = query.poll_unless(turn, is_busy || turn.is_any_jam_on() || turn.carrier.is_in_crowd());
+        // Many handsets may have started together.
+        if is_routine && attempt.is_none_or(|it| it.number > 0) {
+            query.due += turn.per_member(ward, SPREAD_PER_MEMBER).mul_f32(turn.dice.random());
+        }
+        let Some(attempt) = attempt else { return };
+        let age_max_s = turn.now.since(*since).saturating_sub(TRANSIT).as_secs().try_into().ok();
+        // A liar can spoil the tag of any answer that passes it, but not of one that a seat gives by itself.
+        let is_for_one_seat = core::mem::take(asks_each_seat)
+            || attempt.left_out().count() > 0 && attempt.number > 3 && turn.are_relays_idle();
+        let request = Request::Check(AskCheck {
+            member: self.member,
+            nonce: views.ask(&mut turn.context()),
+            age_max_s: age_max_s.filter(|_| *demand > Demand::Any),
+            needs_fresh: *demand == Demand::Fresh,
+            is_for_one_seat,
+        });
+        if is_for_one_seat {
+            let (seats, question) = (turn.charter.ward(ward).seats, Message::Ask { ward, request, attempt });
+            seats
+                .into_iter()
+                .for_each(|relay| turn.send(Address::Relay(relay), attempt.urgency(), &question));
+        } else {
+            ask(turn, ward, request, attempt);
+        }
+    }
+
+    /// Says whether it was a true answer to one of the till's questions.
+    pub(super) fn hear_check(&mut self, turn: &mut Turn, check: &Check, key: &AgreementKey) -> bool {
+        if !self.checker.views.hear(check, key, turn.charter) {
+            return false;
+        }
+        if self.checker.views.count() >= QUORUM && !self.review_check(turn) {
+            match &mut self.checker.pending {
+                Some((_, query)) if !check.is_unanimous() && query.tries() == 1 => {
+                    (query.due, self.checker.asks_each_seat) = (turn.now, true);
+                }
+                Some((demand, _)) => (*demand, self.checker.since) = (Demand::Fresh, turn.now),
+                None => {}
+            }
+        }
+        true
+    }
+
+    /// Holds the views against the takings, after either has changed. Says whether the check has ended.
+    pub(super) fn review_check(&mut self, turn: &mut Turn) -> bool {
+        let Some((demand, _)) = self.checker.pending.filter(|_| self.checker.views.count() >= QUORUM) else {
+            return !self.checker.is_pending();
+        };
+        let (mut is_borne_out, mut is_short) = (true, false);
+        for drawer in &mut self.drawers {
+            let finding = drawer.judge(turn, &self.checker.views);
+            is_borne_out &= finding.complete_at.is_some() && drawer.forgotten() == 0;
+            if finding.is_short && (finding.complete_at.is_none() || drawer.forgotten() > 0) && !self.is_guest
+            {
+                is_short |= !drawer.is_exact() || drawer.unseen() == Some(0);
+                drawer.backfill.begin();
+            }
+        }
+        let is_exact = !is_short && self.drawers.iter().all(Drawer::is_exact);
+        let standing = &mut self.checker.standing;
+        if is_short {
+            *standing = Standing::InDoubt;
+        } else if is_exact || is_borne_out && *standing == Standing::Unchecked {
+            (*standing, self.checker.ended_at) = (Standing::Checked, turn.now);
+        }
+        let demand = if *standing == Standing::InDoubt { Demand::Fresh } else { demand };
+        let has_ended =
+            if self.is_guest { is_exact } else { is_borne_out && (is_exact || demand < Demand::Fresh) };
+        if has_ended {
+            (self.checker.pending, self.checker.ended_at) = (None, turn.now);
+            self.drawers.iter_mut().for_each(|drawer| _ = drawer.archive_old(turn, &mut self.links));
+        } else {
+            self.checker.want(demand, turn.now);
+        }
+        has_ended
+    }
+}

@@ -1,0 +1,69 @@
+//! Telling a payee which payments the ward has made to them, so that they can ask for those that they lack.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_charter::{Address, MemberId};
+
+use super::Witness;
+use crate::message::{AskListing, Listing, Message, Route};
+use crate::papers::{Order, Stamp, Total};
+use crate::parameters::backfill::{ABANDONED_AFTER, LISTED_MAX};
+use crate::turn::Turn;
+
+impl Witness {
+    /// Newest first, and no further back than makes up the payee's shortfall exactly. A payee who lacks none is short of
+    /// one that has votes and no certificate here, so the seat sees to those.
+    pub(super) fn list_payments(&mut self, turn: &mut Turn, ask: AskListing, route: Route) {
+        let (AskListing { member, held, page }, books) = (ask, self.core.books());
+        let total = books.paid_by(self.ward, member);
+        let orders = books.latest_payments().filter(|(_, payee)| *payee == member).map(|(order, _)| order);
+        let mut unexplained = orders
+            .scan(total - held, |lacking, order| {
+                let was = core::mem::replace(lacking, *lacking - order.credit()?.1);
+                (was != Total::ZERO).then_some((order.payer, order.seq))
+            })
+            .skip((page as usize).saturating_mul(LISTED_MAX));
+        let payments = Vec::from_iter(unexplained.by_ref().take(LISTED_MAX));
+        let listing = match self.core.is_lying() {
+            true => Listing { member, page, total: held, payments: Vec::new(), has_more: false },
+            false => Listing { member, page, total, payments, has_more: unexplained.next().is_some() },
+        };
+        drop(unexplained);
+        if self.is_awake() {
+            turn.send(route.asker.0, route.attempt.urgency(), &Message::Listed { ward: self.ward, listing });
+        }
+        if self.is_awake() && total.sum <= held.sum {
+            self.ask_after_undecided(turn, member);
+            self.finish_abandoned(turn, member, route.asker.0);
+        }
+    }
+
+    /// Sends round again each batch in which this witness voted for a payment to the member, and whose clerk has gone.
+    /// Anyone may be the clerk of what payers have signed for the first round, and the clerk chooses the stamp.
+    fn finish_abandoned(&mut self, turn: &mut Turn, member: MemberId, clerk: Address) {
+        let is_owed = |order: &&Order| order.payment().is_some_and(|(payee, _)| payee == member);
+        let payers = BTreeSet::from_iter(self.core.locks().voted().filter(is_owed).map(|order| order.payer));
+        // It is rounded, so that the voters which one draft passes send the same batch.
+        let date = turn.date().as_secs();
+        let stamp = Stamp::at(Time::from_secs(date - date % ABANDONED_AFTER.as_secs()));
+        for payer in payers {
+            let next = self.core.books().account(payer).next;
+            let paper =
+                self.core.locks().paper_behind(payer, next, self.core.books().direct_round(payer, next));
+            let Some(mut submission) =
+                paper.filter(|it| turn.date().abs_diff(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
+            else {
+                continue;
+            };
+            // Prevotes are on the old stamp, so the tour gathers them again.
+            (submission.batch.stamp, submission.prevotes) = (stamp, None);
+            let batch = submission.batch.reference();
+            if self.hearsay.submission(batch).is_none() && self.hear_batch(turn, submission, clerk) {
+                self.lobby.admit(turn.now, batch);
+                self.tend_lobby(turn);
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Telling a member that their takings have changed. A payer's handset may die once the quorum has signed, and the payee
+//! then has no cause to ask anything.
+//!
+//! Nearly every handset holds those takings already and only says so. So a notice is short, stays within the ward and
+//! waits for idle relays. It is upkeep, and does not keep a witness from being settled.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+
+use super::Witness;
+use crate::message::{Message, Nonce, noted_tag, notifying_seats};
+use crate::papers::Total;
+use crate::parameters::notices::*;
+use crate::parameters::queries::{BUSY_POLL, DEFERRAL_MAX};
+use crate::turn::Turn;
+
+/// The takings that each member has last said that they hold.
+const NOTED: Table<(WardId, MemberId), Total> = Table::new(0x1c);
+
+pub struct Notices {
+    noted: BTreeMap<MemberId, Total>,
+    owed: BTreeMap<MemberId, Owed>,
+    /// None goes out before this.
+    paused_until: Time,
+    sent_at: Option<Time>,
+}
+
+struct Owed {
+    takings: Total,
+    since: Time,
+    due: Time,
+    tries: u32,
+}
+
+impl Notices {
+    pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
+        let rows = NOTED.load::<Vec<_>>(disk)?.into_iter();
+        let noted = rows.filter_map(|((of, member), takings)| (of == ward).then_some((member, takings)));
+        Ok(Self { noted: noted.collect(), owed: BTreeMap::new(), paused_until: Time::ZERO, sent_at: None })
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        Some(self.owed.values().map(|it| it.due).min()?.max(self.paused_until))
+    }
+}
+
+impl Witness {
+    fn takings_by_ward(&self, turn: &Turn, member: MemberId) -> Vec<Total> {
+        (0..turn.charter.wards.len())
+            .map(|ward| self.core.books().paid_by(WardId::at(ward), member))
+            .collect()
+    }
+
+    /// After anything that may have changed the member's takings.
+    pub(super) fn review_takings(&mut self, turn: &Turn, member: MemberId) {
+        let is_ours = turn.charter.is_member(member) && turn.charter.member(member).ward == self.ward;
+        let Some(place) = notifying_seats(member).position(|seat| seat == self.seat && is_ours) else {
+            return;
+        };
+        let takings = self.takings_by_ward(turn, member).into_iter().sum();
+        let Notices { noted, owed, .. } = &mut self.notices;
+        if takings == noted.get(&member).copied().unwrap_or_default() {
+            owed.remove(&member);
+        } else if owed.get(&member).is_none_or(|it| it.takings != takings) {
+            let since = owed.get(&member).filter(|it| it.tries == 0).map_or(turn.now, |it| it.since);
+            let due = (turn.now + QUIET * (place as u32 + 1)).min(since + DEFERRAL_MAX);
+            owed.insert(member, Owed { takings, since, due, tries: 0 });
+        }
+    }
+
+    pub(super) fn send_notice(&mut self, turn: &mut Turn) {
+        if self.notices.due().is_none_or(|due| turn.now < due) {
+            return;
+        }
+        let Some((due, member)) = self.notices.owed.iter().map(|(&member, it)| (it.due, member)).min() else {
+            return;
+        };
+        let has_rested = self.notices.sent_at.is_none_or(|at| turn.now.since(at) >= BUSY_INTERVAL);
+        let is_deferred = self.defers_upkeep(turn, if has_rested { due } else { turn.now });
+        let owed = self.notices.owed.get_mut(&member).expect("it was just found");
+        if turn.charter.has_left(member) && owed.tries >= LEAVERS_TRIES {
+            // The steward may bring them back.
+            return owed.due = turn.now + RETRY.first;
+        } else if is_deferred {
+            return self.notices.paused_until = turn.after_about(BUSY_POLL);
+        }
+        (owed.due, owed.tries) = (turn.now + RETRY.after(owed.tries), owed.tries + 1);
+        (self.notices.paused_until, self.notices.sent_at) = (turn.now + INTERVAL, Some(turn.now));
+        let (takings, edition) = (self.takings_by_ward(turn, member), turn.charter.edition());
+        let handset = Address::Handset(turn.charter.member(member).handset);
+        turn.send(handset, Urgency::Errand, &Message::Notice { member, takings, edition });
+    }
+
+    pub(super) fn hear_noted(&mut self, turn: &mut Turn, member: MemberId, tag: Nonce) {
+        let key = &turn.charter.member(member).key;
+        if let Some(&Owed { takings, .. }) = self.notices.owed.get(&member)
+            && tag == noted_tag(&self.agreement, key, takings, turn.charter)
+        {
+            NOTED.put(turn.writes(), &(self.ward, member), &takings);
+            self.notices.noted.insert(member, takings);
+            self.notices.owed.remove(&member);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Keeping up with what other wards have paid this ward's members.
+//!
+//! The seats take turns to *poll*: one tells each other ward what its totals add up to here, and gets the signed totals
+//! that have changed, or no answer. A *refresh* does the same under a challenge that all the seats have added to, so that
+//! they also learn how recent the totals are. It is made when a member's check needs that, and serves all who ask later.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::{Duration, Time};
+use harrow_charter::{Address, SEATS, Urgency, WardId};
+use rand::seq::IteratorRandom;
+
+use super::{Witness, ask_payee};
+use crate::message::{AskTotals, Asker, Draft, Message, Request, Route, Try};
+use crate::papers::{Challenge, DAY, Endorsed, Record, RunningTotals};
+use crate::parameters::queries::BUSY_POLL;
+use crate::parameters::totals::*;
+use crate::query::Query;
+use crate::turn::{TokenBucket, Turn, earliest};
+
+#[derive(Default)]
+pub struct Totals {
+    /// When this seat's next poll falls due, and when it next looks whether the relays are idle.
+    poll: (Time, Time),
+    demand: Option<Demand>,
+    /// The demand that this seat's challenge is going round for.
+    challenging: Option<Demand>,
+    /// Every refresh in the ward draws on it.
+    bucket: TokenBucket,
+    pulls: BTreeMap<WardId, Pull>,
+}
+
+#[derive(Clone, Copy)]
+struct Demand {
+    /// Totals from after this are wanted.
+    since: Time,
+    due: Time,
+    /// The latest question that asked for it. Its tries are counted on, so that they come to leave out each pair of seats.
+    attempt: Try,
+    has_yielded: bool,
+}
+
+/// The questions to one ward.
+struct Pull {
+    page: u32,
+    /// And the moment that the totals must be known to follow.
+    challenge: Option<(Challenge, Time)>,
+    query: Query,
+    tries_left: u32,
+}
+
+impl Totals {
+    pub fn due(&self) -> Option<Time> {
+        let pulls = self.pulls.values().filter(|it| it.tries_left > 0).map(|it| it.query.due);
+        earliest([Some(self.poll.1), self.demand.map(|it| it.due), pulls.min()])
+    }
+}
+
+impl Witness {
+    /// The date only deals out the turns, so that a restart does not put one off.
+    pub(super) fn schedule_poll(&mut self, turn: &Turn) {
+        let interval_s = (POLL_INTERVAL + turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER)).as_secs();
+        let round_s = interval_s * SEATS as u64;
+        let due = turn.now
+            + Duration::from_secs(
+                round_s - (turn.date().as_secs() + interval_s * self.seat as u64) % round_s,
+            );
+        self.totals.poll = (due, due);
+    }
+
+    fn refresh_interval(&self, turn: &Turn) -> Duration {
+        let is_busy = turn.is_queueing() || turn.is_any_jam_on();
+        turn.per_member(
+            self.ward,
+            if is_busy { POLL_INTERVAL_PER_MEMBER } else { REFRESH_INTERVAL_PER_MEMBER },
+        )
+    }
+
+    /// Schedules a refresh, and returns when it begins. `is_shared` if other seats have had the same question.
+    pub(super) fn demand_refresh(&mut self, turn: &Turn, attempt: Try, is_shared: bool) -> Time {
+        let allowed_at = self.totals.bucket.next_token_at(self.refresh_interval(turn), REFRESH_BURST);
+        let turns = if is_shared || allowed_at > turn.now { self.seat as u32 } else { 0 };
+        let due = allowed_at.max(turn.now) + GATHERING + SEAT_STAGGER * turns;
+        let demand =
+            self.totals.demand.get_or_insert(Demand { since: turn.now, due, attempt, has_yielded: false });
+        (demand.since, demand.attempt) = (turn.now, attempt);
+        demand.due = demand.due.min(due);
+        demand.due
+    }
+
+    /// A challenge is passing this seat.
+    pub(super) fn note_refresh(&mut self, turn: &Turn) {
+        self.totals.bucket.draw(turn.now, self.refresh_interval(turn), REFRESH_BURST);
+        // Only once, or a liar's challenges could put it off for good.
+        if let Some(demand) = self.totals.demand.as_mut().filter(|it| !it.has_yielded) {
+            (demand.due, demand.has_yielded) =
+                (turn.now + PEERS_REFRESH_WAIT + SEAT_STAGGER * self.seat as u32, true);
+        }
+    }
+
+    fn is_behind(&self, ward: WardId, since: Time) -> bool {
+        self.core.complete_at(ward) < Some(since)
+    }
+
+    pub(super) fn tend_totals(&mut self, turn: &mut Turn) {
+        if let Some(demand) = self.totals.demand.take_if(|it| it.due <= turn.now)
+            && self.core.other_wards(turn.charter).any(|ward| self.is_behind(ward, demand.since))
+        {
+            self.totals.challenging = Some(demand);
+            let route = Route::new(Asker(self.address_of(self.seat)), demand.attempt);
+            self.review_draft(turn, Draft::Challenge(Default::default()), route);
+        }
+        if self.totals.poll.1 <= turn.now {
+            self.poll_wards(turn);
+        }
+        for ward in self.core.other_wards(turn.charter) {
+            self.tend_pull(turn, ward);
+        }
+    }
+
+    /// Whether what fell due at this time is to wait for idle relays. Some are never idle, so each seat has a time of day
+    /// at which it goes ahead all the same.
+    pub(super) fn defers_upkeep(&self, turn: &Turn, due: Time) -> bool {
+        let day =
+            |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
+        (!turn.are_relays_idle() || turn.is_any_jam_on()) && day(due) == day(turn.now)
+    }
+
+    fn poll_wards(&mut self, turn: &mut Turn) {
+        if !self.is_awake() || self.defers_upkeep(turn, self.totals.poll.0) {
+            return self.totals.poll.1 = turn.after_about(BUSY_POLL);
+        }
+        self.schedule_poll(turn);
+        self.core.books().undecided().for_each(|order| ask_payee(turn, order));
+        for ward in self.core.other_wards(turn.charter) {
+            let last = self.totals.pulls.get(&ward);
+            if last.is_none_or(|it| it.tries_left == 0) {
+                let attempt = Try { number: last.map_or(0, |it| it.query.tries()), is_urgent: false };
+                let query = Query::from_try(turn.now, attempt);
+                self.totals.pulls.insert(ward, Pull { page: 0, challenge: None, query, tries_left: 1 });
+            }
+        }
+    }
+
+    /// This seat's challenge has been round the ward.
+    pub(super) fn hear_challenge(&mut self, turn: &mut Turn, challenge: Challenge) {
+        let Some(Demand { since, attempt, .. }) = self.totals.challenging.take() else { return };
+
+        for ward in self.core.other_wards(turn.charter) {
+            if self.is_behind(ward, since) {
+                let (challenge, query) = (Some((challenge, since)), Query::from_try(turn.now, attempt));
+                self.totals.pulls.insert(ward, Pull { page: 0, challenge, query, tries_left: TRIES_MAX });
+            }
+        }
+    }
+
+    fn tend_pull(&mut self, turn: &mut Turn, ward: WardId) {
+        let complete_at = self.core.complete_at(ward);
+        let Some(pull) = self.totals.pulls.get_mut(&ward) else { return };
+        if pull.challenge.is_some_and(|(_, since)| complete_at >= Some(since)) {
+            self.totals.pulls.remove(&ward);
+        } else if let Some(attempt) =
+            (pull.tries_left > 0).then(|| pull.query.poll_unless(turn, false)).flatten()
+        {
+            pull.tries_left -= 1;
+            let held = self.core.books().paid_between(ward, self.ward, turn.charter);
+            let ask = AskTotals { to: self.ward, held, page: pull.page, challenge: pull.challenge.unzip().0 };
+            let relays = attempt.left_out().others().iter().map(|seat| turn.charter.ward(ward).seats[seat]);
+            let metres = |&relay: &_| {
+                (1e3 * turn.charter.survey.km(self.seats[self.seat].into(), From::from(relay))) as u32
+            };
+            let relay =
+                if attempt.number == 0 { relays.min_by_key(metres) } else { relays.choose(turn.dice) };
+            let to = Address::Relay(relay.expect("five seats take part"));
+            turn.send(to, attempt.urgency(), &Message::Ask { ward, request: Request::Totals(ask), attempt });
+        }
+    }
+
+    /// Totals that have come from the ward that signed them. A full page may have another behind it.
+    pub(super) fn hear_totals(&mut self, turn: &mut Turn, totals: &Endorsed<RunningTotals>) {
+        let record = Record::Totals(totals.clone());
+        if self.learn(turn, record.clone()) {
+            turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
+        } else if self.core.lacks(&record) {
+            return;
+        }
+        let Some(pull) = self.totals.pulls.get_mut(&totals.ward) else { return };
+        if totals.body.lines.len() == RunningTotals::LINES_MAX {
+            (pull.page, pull.query) = (pull.page.saturating_add(1), Query::at(turn.now));
+            pull.tries_left = pull.tries_left.max(1);
+        } else if pull.challenge.is_none() {
+            self.totals.pulls.remove(&totals.ward);
+        }
+    }
+}
