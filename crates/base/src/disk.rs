@@ -37,7 +37,7 @@ impl Writes {
     }
 }
 
-/// The rows whose key starts with one byte. The witness has 0x10 to 0x1f, the wallet 0x20 to 0x2f and 0x40 to 0x4f,
+/// The rows whose key starts with one byte. The witness has those up to 0x1f, the wallet 0x20 to 0x2f and 0x40 to 0x4f,
 /// the post 0x30 to 0x3f, the node 0x50 to 0x5f, its driver 0x60 to 0x6f and the steward 0x70 to 0x7f.
 pub struct Table<K, V> {
     pub prefix: u8,

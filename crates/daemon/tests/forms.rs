@@ -69,7 +69,6 @@ fn a_lapsed_payment_is_called_neither_pending_nor_unpaid() {
     assert_eq!(state(None, Some(Waiting::Lapsed)), r#""lapsed""#);
     assert_eq!(state(None, Some(Waiting::LapsedUnpaid)), r#""lapsed""#);
     assert_eq!(state(None, Some(Waiting::Witnesses)), r#""pending""#);
-    assert_eq!(state(None, Some(Waiting::Payee)), r#""pending""#);
     assert_eq!(state(Some(Outcome::Released), None), r#""released""#);
 }
 

@@ -5,7 +5,6 @@ mod drafts;
 mod market;
 mod notice;
 mod touring;
-mod tracing;
 
 use alloc::vec::Vec;
 
@@ -21,11 +20,10 @@ pub use self::drafts::{AskCheck, AskListing, AskTotals, Asker, Draft, Listing, R
 pub use self::market::{Load, Paid, Queue, RollCall, Spare, Ticket};
 pub use self::notice::{noted_tag, notifying_seats};
 pub use self::touring::{Step, Trip, Want};
-pub use self::tracing::{Sought, Unmarked};
 pub use crate::papers::Nonce;
 use crate::papers::{
-    Certificate, Closing, Marks, Opening, Order, Record, Reference, Reports, SaleLink, Seats, SignedOrder,
-    Stamp, Statement, Submission, Tally, Total, Wire,
+    Certificate, Closing, HistoryAnswer, HistoryQuery, Opening, Order, Record, Reference, Reports, SaleLink,
+    Seats, SignedOrder, Stamp, Submission, Tally, Total, Wire,
 };
 use crate::rules::{Round, Seq};
 
@@ -44,7 +42,6 @@ macro_rules! messages {
             pub fn purpose(&self) -> Purpose {
                 match self {
                     // An order is waiting for it.
-                    Self::AskStatement { is_urgent: true, .. } | Self::Draft { is_urgent: true, .. } => Purpose::Orders,
                     Self::Ask { attempt, .. } | Self::Sign { route: Route { attempt, .. }, .. } if attempt.is_urgent => Purpose::Orders,
                     $(Self::$name { .. } => Purpose::$purpose,)*
                 }
@@ -107,11 +104,10 @@ messages! {
     /// A payer to those nearby or to their ward, a payee to the payer, or a witness to the payee of an open or undecided order:
     /// does anyone hold the certificate for this number?
     10 Missed Retries { payer: MemberId, seq: Seq }
-    /// A payer who has skipped closed numbers, to a payee: was this request paid? If so the answer is `Show`.
-    42 Trace Retries { sought: Sought, challenge: Nonce }
-    /// The answer to `Trace`: it was not, or the payee cannot tell. Its till has forgotten nothing for `sure_min` minutes.
-    /// `tag` authenticates it.
-    43 Traced Retries { payer: MemberId, is_unpaid: bool, sure_min: u32, tag: Nonce }
+    /// A device to one of its witnesses.
+    42 AskHistory Retries { query: HistoryQuery, attempt: Try }
+    /// The answer to `AskHistory`. The tag covers the query, and tells which witness it is from.
+    43 History Retries { member: MemberId, answer: HistoryAnswer, tag: Nonce }
     /// A witness to a payer who keeps showing it a later certificate, and that payer to whoever may be the payee: the ward
     /// lacks this number. The payee shows it to the ward.
     56 Lacking Retries { payer: MemberId, seq: Seq }
@@ -148,13 +144,6 @@ messages! {
     65 Notice Upkeep { member: MemberId, takings: Vec<Total>, edition: u32 }
     /// The answer to `Notice`, once the handset holds all that. The tag is [`noted_tag`].
     66 Noted Upkeep { member: MemberId, tag: Nonce }
-
-    // Statements.
-
-    /// A handset to a ward. One that means to skip numbers names its pending requests to its own.
-    16 AskStatement Upkeep { ward: WardId, member: MemberId, challenge: Nonce, is_urgent: bool, sought: Marks }
-    /// A witness to the next.
-    17 Draft Upkeep { statement: Statement, asker: Address, trip: Trip, redrafts: u32, is_urgent: bool }
 
     // Witnesses keeping up with each other.
 

@@ -137,6 +137,16 @@ pub mod evidence {
     pub const DOUBTS_OF_ALL: u32 = 3;
 }
 
+/// `wallet/purse/history.rs`
+pub mod history {
+    use harrow_base::Duration;
+
+    /// A new request changes the query. It is sent again after this long, so that several keyed in together cost one.
+    pub const REQUERY_DELAY: Duration = Duration::from_secs(2);
+    /// Between two pages of a recovered handset's past payments. Each costs three witnesses a frame.
+    pub const LISTING_GAP: Duration = Duration::from_secs(300);
+}
+
 /// `wallet/visit.rs`
 pub mod visit {
     use harrow_base::Duration;

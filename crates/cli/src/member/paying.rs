@@ -178,7 +178,6 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Terms => " (a limit, freeze or leaving is in its way: a relay must confirm that)",
         Waiting::Witnesses => " (waiting for five witnesses)",
         Waiting::Lapsed | Waiting::LapsedUnpaid | Waiting::PayeeLeft => "",
-        Waiting::Payee => " (asking the payee whether it was paid before: do not pay again)",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",
         Waiting::Steward => " (the account is deadlocked until the steward moves it to a new key)",
         Waiting::Receipt => " (signed, and waiting for the payee's receipt: their handset has not answered)",

@@ -7,8 +7,9 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use harrow_base::Duration;
+use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
+use harrow_ledger::papers::Order;
 use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +119,28 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     Ok(waits.get(waits.len().saturating_sub(1) / 2).map(|wait| wait.as_secs_f64()))
 }
 
+/// The payments that another device made, or a handset that this one has replaced.
+fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<Line> {
+    let (charter, today) = (turn.node.charter(), turn.node.date(turn.now));
+    let line = |(order, date): (Order, Time)| {
+        let (payee, amount) = order.payment().filter(|_| order.is_listed(charter))?;
+        Some(Line {
+            server: None,
+            at_s: (turn.now - today.since(date)).as_secs_f64(),
+            with: charter.member(payee).name.clone(),
+            amount: -i128::from(amount),
+            state: State::Unreceipted,
+            moved: true,
+            kind: order.paid_for.refund_of().map_or(Kind::Payment, |_| Kind::RefundGiven),
+            sale: None,
+            note: "(from another handset)".into(),
+            id: None,
+            seq: None,
+        })
+    };
+    turn.node.past_payments(member).into_iter().filter_map(line).collect()
+}
+
 async fn statement(
     caller: &Caller,
     listing: Result<Query<Listing>, QueryRejection>,
@@ -128,16 +151,19 @@ async fn statement(
         let balance = turn.node.balance(own);
         let (mut till, mut payments) = (load_till(&turn, own)?, payments_of(turn.node, own));
         let servers = BTreeMap::from_iter(till.servers().map(|(sale, name)| (sale, name.clone())));
+        let mut past = past_lines(&turn, own);
         if listing.today {
+            past.clear();
             let day = day_of(&mut turn, own)?;
             till.paid.retain(|paid| turn.node.arrival(&paid.taking).0 >= day.first_tick);
             payments.drain(..day.payments_before.min(payments.len()));
         }
-        Ok::<_, Problem>((till, servers, payments, balance))
+        Ok::<_, Problem>((till, servers, payments, past, balance))
     };
-    let (till, servers, payments, balance) = caller.handle.ask(ask).await??;
+    let (till, servers, payments, past, balance) = caller.handle.ask(ask).await??;
     let taken: i128 = till.paid.iter().map(|paid| i128::from(paid.taking.amount)).sum();
-    let spent = sum(payments.iter().filter(|payment| is_spent(payment)));
+    let spent = sum(payments.iter().filter(|payment| is_spent(payment)))
+        - past.iter().map(|line| line.amount).sum::<i128>();
 
     let paid_in = till.paid.into_iter().map(|paid| Line {
         at_s: paid.taking.received_at.as_secs_f64(),
@@ -178,6 +204,7 @@ async fn statement(
     let is_wanted = |line: &Line| {
         span_s.as_ref().is_none_or(|span_s| span_s.contains(&line.at_s)) && listing.finds(&line.with)
     };
+    let paid_out = newest_first(past.into_iter(), paid_out).into_iter().rev();
     let mut lines = newest_first(paid_in.filter(is_wanted), paid_out.filter(is_wanted));
     let count = lines.len();
     lines.truncate(listing.limit.unwrap_or(usize::MAX));

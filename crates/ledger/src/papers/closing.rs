@@ -14,7 +14,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, Endorsement, Marks, Order, Record, Seat, Stamp, Wire, witness_heading};
+use super::{Certificate, Endorsement, Order, Record, Seat, Stamp, Wire, witness_heading};
 use crate::rules::Seq;
 
 /// Records are kept for this many whole days. A witness that was away for less can do the sums itself, and a
@@ -43,9 +43,8 @@ pub struct Totals {
     /// The most that the ward's members had proven of their takings from each ward. Like a statement's
     /// figure, it is a floor, and is never added to.
     pub proven: BTreeMap<(MemberId, WardId), i128>,
-    /// The [kept marks](super::Mark::KEPT) that ended a request, so that a device can tell that its own is not among them.
-    /// `None` in totals from before these were kept, which can have ended no request of this version's.
-    pub takeovers: Option<BTreeMap<MemberId, Marks>>,
+    /// Filters that an earlier release kept. Nothing reads them, but its closings' hashes cover them.
+    pub takeovers: Option<BTreeMap<MemberId, u128>>,
     /// The latest midnight that the ward has closed, if that is later than this closing's, since the date has gone back.
     pub later_midnight: Option<Stamp>,
     /// Those of the [totals](super::Total) in `paid`. Payments that an earlier version closed have none.
@@ -55,10 +54,6 @@ pub struct Totals {
 impl Totals {
     pub fn account(&self, member: MemberId) -> Carried {
         self.accounts.get(&member).copied().unwrap_or_default()
-    }
-
-    pub fn takeovers_of(&self, member: MemberId) -> Marks {
-        self.takeovers.as_ref().and_then(|kept| kept.get(&member)).copied().unwrap_or_default()
     }
 
     pub fn counts(&self, order: &Order) -> bool {

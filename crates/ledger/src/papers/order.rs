@@ -20,7 +20,7 @@ pub struct Order {
     pub deed: Deed,
     /// The id of its request, unless its epoch and number identify that. In a claim, the device's nonce.
     pub mark: Option<Mark>,
-    /// Every payment at an earlier number has been receipted, so a blank handset need not look further back.
+    /// Every payment at an earlier number has been receipted, so its payee holds the certificate.
     pub all_receipted: bool,
     /// The direct round that it was signed for. Only a claim and the first order of an epoch have any but 0.
     pub round: Round,
@@ -69,22 +69,19 @@ impl Mark {
         Self { random, is_guest: false, is_legacy: false }
     }
 
-    /// Set in `random` by a handset that knows that it is behind, and by a guest that signs a request from before its
-    /// start. The closed books keep such marks. The other bits name the request.
-    pub const KEPT: u32 = 1 << 31;
+    /// Set in `random` by a handset that knows that it is behind.
+    pub const TAKEOVER: u32 = 1 << 31;
+    /// Flipped in the void that records a request's lapse. The other 30 bits name the request.
+    pub const LAPSE: u32 = 1 << 30;
 
-    pub fn is_kept(self) -> bool {
-        self.random & Self::KEPT != 0
-    }
-
-    /// Whether it stands for the request that drew this mark.
+    /// Whether it stands for the request that drew this id.
     pub fn names(self, drawn: u32) -> bool {
-        self.random | Self::KEPT == drawn | Self::KEPT
+        (self.random ^ drawn) & !(Self::TAKEOVER | Self::LAPSE) == 0
     }
 
     /// Whether the member's own handset drew it while it knew that it was behind.
     pub fn takes_over(self) -> bool {
-        !self.is_guest && self.is_kept()
+        !self.is_guest && self.random & Self::TAKEOVER != 0
     }
 }
 
@@ -109,7 +106,7 @@ impl Order {
     }
 
     /// Whether it has any field that a release from before claims could not write.
-    pub(super) fn is_extended(&self) -> bool {
+    pub(crate) fn is_extended(&self) -> bool {
         self.round > 0
             || self.is_claim()
             || self.paid_for != PaidFor::Anything

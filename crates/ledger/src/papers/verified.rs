@@ -9,8 +9,7 @@ use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;
 
 use super::{
-    Attestation, Bypass, Certificate, ClosedBooks, Closing, Endorsed, Opening, Record, Reports, Statement,
-    Submission,
+    Attestation, Bypass, Certificate, ClosedBooks, Closing, Endorsed, Opening, Record, Reports, Submission,
 };
 
 /// A paper, or a reference to one, that has passed its type's `verify`.
@@ -78,8 +77,6 @@ verified_by! {
     Reports::are_genuine;
     /// Each voter signed. [`Certificate::certified`] says which orders have five, which may be none.
     Certificate::is_genuine;
-    /// Each signer, of today's relays, signed. [`Statement::has_quorum`] says whether they are five.
-    Statement::is_genuine;
     /// Five witnesses signed something in it.
     Record::is_proof;
     /// Its reports are genuine, and enough to bypass the number.

@@ -8,6 +8,7 @@
 mod checks;
 mod deliveries;
 mod epoch;
+mod history;
 mod payer;
 mod payments;
 mod proposer;
@@ -22,10 +23,11 @@ use harrow_base::RequestId;
 pub use self::checks::{Doubt, Finding, Views};
 pub use self::deliveries::{Deliveries, Delivery, Receipted};
 pub use self::epoch::{Binding, Epoch};
+pub use self::history::HistoryReader;
 pub use self::payer::{
-    Account, Bypassed, Inquiry, Need, Payer, Resumption, Rival, Settled, TakingsBounds, Verdict, open_account,
+    Account, CaughtUp, Inquiry, Need, Payer, Rival, Settled, TakingsBounds, Verdict, open_account,
 };
-pub use self::payments::{Keyed, Means, Payments, Stage};
+pub use self::payments::{Keyed, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
 pub use self::purchase::{Outcome, Purchase};
 pub use self::receipts::Counted;

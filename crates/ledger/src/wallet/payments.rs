@@ -4,7 +4,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, RequestId, Time};
+use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,6 @@ use super::{Binding, Context, Notice, Outcome, Purchase};
 use crate::papers::{Deed, Mark, Order, Reason};
 
 pub(super) const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
-/// Of the requests that may yet be traced, unless an earlier version keyed them in.
-pub(super) const MEANS: Table<RequestId, Means> = Table::new(0x2a);
 /// The request of each member's that last went out of turn.
 const OUT_OF_TURN: Table<MemberId, RequestId> = Table::new(0x2d);
 /// The requests that the handset has set out to release by itself, since the member may have made them again on another.
@@ -25,14 +23,13 @@ pub enum Stage {
     /// Final, and not yet receipted.
     Certified,
     Done(Outcome),
-    /// The books were closed before this device learnt what became of it. Its payee may yet tell.
-    /// Or else its number was bypassed.
+    /// Its number was bypassed, or the ward no longer holds the history that would say how it ended.
     Lapsed,
     /// Final, and its payee has left without a receipt.
     PayeeLeft,
-    /// Lapsed, and its payee says that it was not paid.
+    /// Lapsed, and its payee told an earlier release that it was not paid.
     LapsedUnpaid,
-    /// Out of line, since it may have a certificate at a bypassed number. It is pending until a void records its lapse.
+    /// Out of line, since it may have ended at a number that is bypassed or forgotten. It is pending until a void records its lapse.
     Lapsing,
 }
 
@@ -54,17 +51,7 @@ pub struct Keyed {
 impl Keyed {
     /// The mark of the void that records its lapse. A void under its own would say that it was not paid.
     pub fn lapse_mark(&self) -> u32 {
-        self.mark ^ Mark::KEPT >> 1
-    }
-
-    /// Those under which an order can end it.
-    pub fn marks(&self) -> [u32; 2] {
-        [self.mark, self.lapse_mark()]
-    }
-
-    /// Whether it is in line, or has lapsed and may yet rejoin it.
-    pub fn is_open(&self) -> bool {
-        matches!(self.stage, Stage::InLine | Stage::Lapsed)
+        self.mark ^ Mark::LAPSE
     }
 
     /// Whether the order pays just what was asked, or pays nothing.
@@ -76,8 +63,9 @@ impl Keyed {
         matches!(self.stage, Stage::Certified | Stage::PayeeLeft | Stage::Done(Outcome::Completed))
     }
 
-    pub fn is_lapsed_by(&self, order: &Order) -> bool {
-        order.deed == Deed::Void(Reason::Released) && order.mark.is_some_and(|it| it.names(self.lapse_mark()))
+    fn is_lapsed_by(&self, order: &Order) -> bool {
+        order.deed == Deed::Void(Reason::Released)
+            && order.mark.is_some_and(|it| (it.random ^ self.mark) & Mark::LAPSE != 0)
     }
 
     fn stage_after(&self, order: &Order) -> Stage {
@@ -92,37 +80,24 @@ impl Keyed {
     }
 }
 
-/// How the account stood when a request was keyed in. Every disk that holds the request began from this.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Means {
-    /// The credit limit, and all the takings that were known.
-    pub funds: i128,
-    /// The charter's.
-    pub edition: u32,
-}
-
 pub struct Payments {
     all: BTreeMap<RequestId, Keyed>,
-    pub means: BTreeMap<RequestId, Means>,
     pub overtaken: BTreeMap<RequestId, ()>,
     line: VecDeque<RequestId>,
     lapsing: BTreeSet<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
-    /// The date by radio at which each has been keyed in since.
-    dates: Vec<Time>,
 }
 
 impl Payments {
     pub(super) fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
-        let (means, overtaken) = (MEANS.load(disk)?, OVERTAKEN.load(disk)?);
+        let overtaken = OVERTAKEN.load(disk)?;
         let (first, loaded) = (OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member), all.len());
         let lapsing =
             all.iter().filter(|(_, it)| it.stage == Stage::Lapsing).map(|(request, _)| *request).collect();
-        let mut payments =
-            Self { all, means, overtaken, line: VecDeque::new(), lapsing, loaded, dates: Vec::new() };
+        let mut payments = Self { all, overtaken, line: VecDeque::new(), lapsing, loaded };
         let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
         payments.line = in_line.map(|(request, _)| request).collect();
         payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
@@ -136,16 +111,12 @@ impl Payments {
         purchase: Purchase,
         mark: u32,
         binding: Binding,
-        means: Means,
     ) {
         let (place, keyed_at) = (self.count(), cx.now);
         let (stage, keyed_on) = (Stage::InLine, cx.has_date.then_some(cx.date));
         let keyed = Keyed { place, purchase, keyed_at, mark, binding, wants_release: false, stage, keyed_on };
         PAYMENTS.put(cx.writes, &request, &keyed);
-        MEANS.put(cx.writes, &request, &means);
         self.all.insert(request, keyed);
-        self.means.insert(request, means);
-        self.dates.push(cx.date);
         self.line.push_back(request);
     }
 
@@ -158,11 +129,12 @@ impl Payments {
 
     /// Notes the wish, and says whether it comes in time to be tried.
     pub(super) fn ask_release(&mut self, cx: &mut Context, request: RequestId) -> bool {
-        let is_news = |keyed: &&mut Keyed| !keyed.wants_release && (keyed.is_open() || keyed.is_paid());
+        let is_news =
+            |keyed: &&mut Keyed| !keyed.wants_release && (keyed.stage == Stage::InLine || keyed.is_paid());
         let Some(keyed) = self.all.get_mut(&request).filter(is_news) else { return false };
         keyed.wants_release = true;
         PAYMENTS.put(cx.writes, &request, keyed);
-        keyed.is_open()
+        keyed.stage == Stage::InLine
     }
 
     /// A release that nobody has asked for.
@@ -175,18 +147,15 @@ impl Payments {
 
     pub(super) fn move_to(&mut self, cx: &mut Context, request: RequestId, stage: Stage) {
         let Some(keyed) = self.all.get_mut(&request) else { return };
+        assert_ne!(stage, Stage::InLine, "a request never rejoins the line");
         keyed.stage = stage;
         // No frame opens at a wrong date, so whoever has heard of a certificate knows it.
         keyed.keyed_on = keyed.keyed_on.or((stage == Stage::Certified).then_some(cx.date));
         PAYMENTS.put(cx.writes, &request, keyed);
         self.line.retain(|other| *other != request);
         self.lapsing.remove(&request);
-        if stage == Stage::InLine {
-            self.line.push_back(request);
-        } else if stage == Stage::Lapsing {
+        if stage == Stage::Lapsing {
             self.lapsing.insert(request);
-        } else if stage != Stage::Lapsed && self.means.remove(&request).is_some() {
-            MEANS.remove(cx.writes, &request);
         }
         if let Stage::Done(outcome) = stage {
             cx.notices.push(Notice::Shown { request, outcome });
@@ -209,13 +178,6 @@ impl Payments {
         keyed.place >= self.loaded
     }
 
-    /// Of one that was keyed in since the start, by this device's clock or by the radio's date, whichever says more.
-    /// The clock may have stood still, and a cheat can set the date.
-    pub fn age(&self, keyed: &Keyed, now: Time, date: Time) -> Option<Duration> {
-        let keyed_on = self.dates.get(keyed.place.checked_sub(self.loaded)?)?;
-        Some(now.since(keyed.keyed_at).max(date.since(*keyed_on)))
-    }
-
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {
         self.line.iter().map(|request| (*request, &self.all[request]))
     }
@@ -224,17 +186,17 @@ impl Payments {
         self.lapsing.iter().map(|request| (*request, &self.all[request]))
     }
 
+    /// Those that an order may yet end.
+    pub(super) fn unended(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        self.line().chain(self.lapsing())
+    }
+
     pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().next()
     }
 
     pub(super) fn oldest_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().min_by_key(|(_, keyed)| keyed.place)
-    }
-
-    /// The sum of those that are known to have been paid.
-    pub fn paid(&self) -> i128 {
-        self.all.values().filter(|keyed| keyed.is_paid()).map(|keyed| i128::from(keyed.purchase.amount)).sum()
     }
 
     pub fn count(&self) -> usize {

@@ -6,16 +6,17 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
 
+use super::Epoch;
 use super::payer::{ACCOUNTS, Account, Rivals};
-use super::payments::{MEANS, OVERTAKEN, PAYMENTS, Payments};
+use super::payments::{OVERTAKEN, PAYMENTS, Payments};
 use super::takings::{ARCHIVES, Held, Labels, TAKINGS};
 use crate::rules::Seq;
 
 /// The tables whose keys are requests. In all others the key begins with the member who owns the row.
-pub const TABLES_BY_REQUEST: [u8; 3] = [PAYMENTS.prefix, MEANS.prefix, OVERTAKEN.prefix];
+pub const TABLES_BY_REQUEST: [u8; 2] = [PAYMENTS.prefix, OVERTAKEN.prefix];
 
-/// Has every account read before it writes, since the witnesses may hold half-done orders that were signed after the backup
-/// was made. Returns the members who may have refunded anyone.
+/// Has every account take over, since other orders may have been signed after the backup was made.
+/// Returns the members who may have refunded anyone.
 pub fn mark_accounts(disk: &Disk, writes: &mut Writes) -> Result<Vec<MemberId>, Damaged> {
     let mut suspects = Vec::new();
     for (member, account) in ACCOUNTS.load::<Vec<_>>(disk)? {
@@ -34,9 +35,11 @@ pub fn mark_accounts(disk: &Disk, writes: &mut Writes) -> Result<Vec<MemberId>, 
 /// An earlier version's guest passed the member's own payments without noting them, so its disk does not say whom they
 /// may have refunded. A guest's disk ends with a guest's order that it knows, or with another that it does not.
 fn may_hide_refunds(member: MemberId, account: &Account, disk: &Disk) -> Result<bool, Damaged> {
-    let may_be_guests =
-        account.last_order(member).is_some_and(|it| it.is_from_guest()) != account.last_was_foreign;
-    Ok(may_be_guests && account.spent > Payments::load(member, disk)?.paid())
+    let may_be_guests = account.epoch == Epoch::First
+        && account.last_order(member).is_some_and(|it| it.is_from_guest()) != account.last_was_foreign;
+    let payments = Payments::load(member, disk)?;
+    let paid = payments.oldest_first().into_iter().filter(|(_, it)| it.is_paid());
+    Ok(may_be_guests && account.spent > paid.map(|(_, it)| i128::from(it.purchase.amount)).sum())
 }
 
 /// Whether a backup's wallet cannot take the place of this disk's, since [`carry_takings`] would not keep all that matters.

@@ -9,7 +9,6 @@
 //! | [`promise`](WitnessCore::promise) | a report | `promising.rs` |
 //! | [`reissue`](WitnessCore::reissue) | a vote for settled orders | `reissue.rs` |
 //! | [`vouch`](WitnessCore::vouch) and the like | what the ward has paid others | `attesting.rs` |
-//! | [`attest`](WitnessCore::attest) | a statement | `statements.rs` |
 //! | [`endorse_closing`](WitnessCore::endorse_closing) | a closing | `closing.rs` |
 //!
 //! `catch_up/` decides when a witness is awake. `docs/safety.md` lists the invariants.
@@ -20,13 +19,13 @@ pub(crate) mod catch_up;
 mod checks;
 mod closing;
 mod doubts;
+mod history;
 pub(crate) mod locks;
 mod lying;
 mod paper;
 mod position;
 mod promising;
 mod reissue;
-mod statements;
 mod terms;
 mod upgrade;
 mod voting;

@@ -15,7 +15,6 @@ const WHY = {
   unlocking: "The handset is asking your witnesses what they have signed so far.",
   steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward moves your account to a new key.",
   receipt: "The witnesses have signed, so the money is theirs and it can no longer be cancelled. It is waiting for the payee to confirm.",
-  payee: "It may have been paid already, longer ago than the witnesses remember. The handset is asking the payee’s, so do not pay again.",
 };
 
 const VERDICTS = {

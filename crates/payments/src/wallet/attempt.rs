@@ -101,10 +101,6 @@ impl Attempt {
         self.due = self.due.min(now);
     }
 
-    pub fn tries(&self) -> u32 {
-        self.tries
-    }
-
     pub fn is_repeated(&self) -> bool {
         self.tries > 1
     }
@@ -278,8 +274,8 @@ impl Purse {
         attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
 
         let is_repeated = attempt.objections > 1;
-        if objections.contains(&Objection::Settled) && is_repeated {
-            self.ask_if_closed(turn);
+        if objections.contains(&Objection::Settled) && (is_repeated || self.payer.lacks_epoch()) {
+            self.catch_up(turn.now);
         }
         let votes = heard.certificate.tally.votes.iter();
         let doubters =
@@ -310,7 +306,7 @@ impl Purse {
         // Witnesses that missed the number before cannot report on this one.
         if tries % 3 == 0 {
             self.show_last(turn, to, Urgency::Payment);
-            self.ask_if_closed(turn);
+            self.catch_up(turn.now);
         }
         turn.send(to, Urgency::Payment, &Message::Open { opening });
     }

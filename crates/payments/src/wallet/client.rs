@@ -56,14 +56,12 @@ pub enum Waiting {
     Steward,
     /// It is final, and the payee has yet to say that they hold the certificate.
     Receipt,
-    /// Nothing. It came back with a backup older than the witnesses' records, and the payee cannot tell whether it was
-    /// paid. Or its number was bypassed while it may have had a certificate. It will not be paid now.
+    /// Nothing. It came back with a backup older than the witnesses' history.
+    /// Or its number was bypassed while it may have had a certificate. It will not be paid now.
     Lapsed,
     /// Nothing. It is final, and its payee has left the exchange without saying that they hold the certificate.
     PayeeLeft,
-    /// The payee's word on whether it was paid, since the witnesses' records do not go back so far.
-    Payee,
-    /// Nothing. It has lapsed, and the payee says that it was not paid. Nothing bears that out, or nobody knows any more
+    /// Nothing. It has lapsed, and the payee told an earlier release that it was not paid. Nothing bears that out, or nobody knows any more
     /// if it was refused or released.
     LapsedUnpaid,
     /// A relay's word on amendments. The terms that the handset knows would refuse it, and they may be old.

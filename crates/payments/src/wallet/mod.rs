@@ -58,7 +58,7 @@ use self::strangers::Strangers;
 use self::today::{STAMP_LEAD_MAX, Today};
 use crate::message::{Load, Message, Ticket};
 pub use crate::papers::PaidFor;
-use crate::papers::{Certificate, NOTE_BYTES_MAX, Record, Verified};
+use crate::papers::{Certificate, NOTE_BYTES_MAX, Order, Record, Verified};
 use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
@@ -348,6 +348,12 @@ impl Wallet {
     /// Oldest first for each member.
     pub fn payments(&self) -> Vec<Payment> {
         self.purses.iter().flat_map(Purse::list_payments).collect()
+    }
+
+    /// The member's payments that were made on another device or in a forgotten life, oldest first. Each has its date by
+    /// radio, which may be right only to the day.
+    pub fn past_payments(&self, member: MemberId) -> Vec<(Order, Time)> {
+        self.purse_of(member).into_iter().flat_map(|purse| purse.payer.past_payments()).copied().collect()
     }
 
     /// Oldest first.

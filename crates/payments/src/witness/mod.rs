@@ -15,7 +15,6 @@ mod lobby;
 mod means;
 mod notices;
 mod nudges;
-mod statements;
 mod supplies;
 mod telling;
 mod totals;
@@ -183,8 +182,14 @@ impl Witness {
             }
             Message::Ask { request, attempt, .. } => self.hear_request(turn, from, request, attempt),
             Message::Noted { member, tag } => self.hear_noted(turn, member, tag),
-            Message::AskStatement { member, challenge, is_urgent, sought, .. } => {
-                self.begin_statement(turn, member, challenge.0, sought, from, is_urgent);
+            Message::AskHistory { query, attempt } => {
+                if let Some((answer, tag)) = self.core.tell_history(&turn.context(), &query) {
+                    turn.send(
+                        from,
+                        attempt.urgency(),
+                        &Message::History { member: query.member, answer, tag },
+                    );
+                }
             }
             Message::Show { record } if self.learn(turn, record.clone()) => {
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
@@ -203,13 +208,6 @@ impl Witness {
             Message::Show { record } => _ = self.learn(turn, record),
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.inquire(turn, opening, asker, trip, reports);
-            }
-            Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
-                self.review_statement(
-                    turn,
-                    statement,
-                    statements::Errand { asker, trip, redrafts, is_urgent },
-                );
             }
             Message::Signed { draft: Draft::Challenge((challenge, _)), .. } => {
                 self.hear_challenge(turn, challenge)
@@ -276,10 +274,6 @@ impl Witness {
             Message::Inquiry { opening, asker, trip, reports } => {
                 self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
             }
-            Message::Draft { statement, asker, trip, redrafts, is_urgent } => {
-                let errand = statements::Errand { asker, trip: trip.past(peer), redrafts, is_urgent };
-                self.pass_statement(turn, statement, errand);
-            }
             Message::Sign { draft, route, .. } => self.pass_draft(turn, draft, route, peer),
             Message::Close { closing, trip } => self.pass_closing(turn, closing, trip.past(peer)),
             Message::Compare { question, .. } => self.hear_stranded_question(turn, peer, question.of),
@@ -321,7 +315,6 @@ impl Witness {
             Message::Submit { submission } | Message::Call { submission, .. } => submission.batch.ward,
             Message::Tour { ward, .. }
             | Message::Seal { ward, .. }
-            | Message::AskStatement { ward, .. }
             | Message::Ask { ward, .. }
             | Message::Sign { ward, .. }
             | Message::Signed { ward, .. }
@@ -333,7 +326,7 @@ impl Witness {
             | Message::Fetch { ward, .. }
             | Message::Awake { ward }
             | Message::Compared { ward, .. } => *ward,
-            Message::Draft { statement, .. } => statement.ward,
+            Message::AskHistory { query, .. } => turn.charter.member(query.member).ward,
             Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
                 turn.charter.member(*payer).ward
             }

@@ -390,7 +390,6 @@ fn it_completes_too_if_the_backup_paid_it_further_on_than_the_handset_would_walk
 }
 
 #[test]
-#[should_panic(expected = "it has no outcome")]
 fn and_if_the_books_have_been_closed_on_that_payment() {
     pay_an_undecided_request_from_a_backup(0, |exchange| {
         trade(exchange, ANN, CAT);

@@ -6,7 +6,7 @@ use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
     Certificate, ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission,
 };
-use harrow_payments::message::{Message, Nonce};
+use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
 use harrow_payments::wallet::{PaidFor, Waiting, mark_as_restored};
 use serde::Serialize;
@@ -365,7 +365,7 @@ fn a_till_drops_a_floor_that_a_check_refutes() {
 fn refund_and_replace_cats_handset(exchange: &mut Exchange) -> Message {
     let certificate =
         Certificate::from_stored(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
-    exchange.pay(CAT, ANN, 700);
+    exchange.key_in(handset(CAT), purchase(CAT, ANN, 700, PaidFor::Refund(0))).unwrap();
     exchange.wait_s(600);
     exchange.restart_from(handset(CAT), Disk::new());
     exchange.wait_s(DAY_S);
@@ -445,7 +445,7 @@ fn a_handset_that_is_behind_a_false_closing_does_not_wait_for_the_date_to_catch_
         let request = exchange.pay(ANN, CAT, 500);
         exchange.wait_s(3600);
         let ending = (exchange.outcome(request), exchange.balance(CAT));
-        assert_eq!(ending, if has_restarted { (Some(Completed), 500) } else { (Some(Released), 0) });
+        assert_eq!(ending, (Some(Completed), 500));
     }
 }
 
@@ -750,8 +750,8 @@ fn each_request_in_an_old_backup_ends_as_it_did_marked_or_not() {
 }
 
 #[test]
-fn a_request_in_an_old_backup_is_released_only_where_the_sums_show_that_it_was_not_paid() {
-    for (later_sum, ending) in [(1, (Some(Released), None)), (500, (None, Some(Waiting::LapsedUnpaid)))] {
+fn a_request_in_an_old_backup_that_was_released_comes_back_so_whatever_has_been_paid_since() {
+    for later_sum in [1, 500] {
         let mut exchange = Exchange::new();
         exchange.lose(|from, _, _| from == handset(ANN));
         let (requests, backup) = pay_and_back_up(&mut exchange, 1);
@@ -763,7 +763,10 @@ fn a_request_in_an_old_backup_is_released_only_where_the_sums_show_that_it_was_n
         trade(&mut exchange, ANN, BEN);
         exchange.wait_s(WEEK_S);
         restore_and_settle(&mut exchange, backup);
-        assert_eq!((exchange.outcome(requests[0]), exchange.payments(ANN)[0].waiting), ending);
+        assert_eq!(
+            (exchange.outcome(requests[0]), exchange.payments(ANN)[0].waiting),
+            (Some(Released), None)
+        );
     }
 }
 
@@ -790,12 +793,12 @@ fn a_request_that_was_refused_does_not_come_back_from_an_old_backup_as_released(
         exchange.settle();
         exchange.switch_on(handset(ANN));
         assert_eq!(exchange.outcome(requests[0]), Some(Refused));
-        assert_eq!(exchange.payments(ANN)[1].waiting, Some(Waiting::LapsedUnpaid));
+        assert_eq!(exchange.payments(ANN)[1].outcome, Some(Refused));
     }
 }
 
-/// Ann's request was paid, and is traced by a handset that hears nothing from Cat.
-fn lapse() -> (Exchange, RequestId) {
+/// Ann's request was paid, and is found by a handset that hears nothing from Cat.
+fn found_paid() -> (Exchange, RequestId) {
     let mut exchange = stewards_word::exchange();
     let (requests, backup) = pay_and_back_up(&mut exchange, 1);
     trade(&mut exchange, ANN, BEN);
@@ -806,88 +809,34 @@ fn lapse() -> (Exchange, RequestId) {
     exchange.wait_s(3600);
     exchange.switch_on(handset(ANN));
     exchange.wait_s(600);
-    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Payee));
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Receipt));
     (exchange, requests[0])
 }
 
-/// What a member would answer to the last question.
-fn answer(exchange: &Exchange, member: MemberId, is_unpaid: bool) -> Nonce {
-    let asked = |(.., message): &(_, _, Message)| match message {
-        Message::Trace { sought, challenge } => Some((*sought, *challenge)),
-        _ => None,
-    };
-    let (sought, challenge) = exchange.said.iter().rev().find_map(asked).unwrap();
-    sought.tag(challenge, (is_unpaid, 0), &secret(member), ANN, &exchange.charter)
-}
-
-fn say_unpaid(exchange: &mut Exchange, tag: Nonce) {
-    exchange.say(
-        handset(BEN),
-        handset(ANN),
-        Message::Traced { payer: ANN, is_unpaid: true, sure_min: 0, tag },
-    );
-    exchange.wait_s(1);
-}
-
-/// Anyone could have asked the payee, and kept the answer, while the payment was still on its way.
 #[test]
-fn an_answer_to_an_earlier_question_does_not_release_a_request() {
-    let (mut exchange, request) = lapse();
-    let earlier = answer(&exchange, CAT, true);
-    exchange.switch_on(handset(ANN));
-    exchange.wait_s(600);
-    say_unpaid(&mut exchange, earlier);
-    exchange.settle();
-    assert_eq!(exchange.outcome(request), Some(Completed));
-}
-
-#[test]
-fn a_payee_cannot_have_a_paid_request_shown_as_released() {
-    let (mut exchange, request) = lapse();
-    let lie = answer(&exchange, CAT, true);
-    say_unpaid(&mut exchange, lie);
-    assert_ne!(exchange.outcome(request), Some(Released), "it was paid");
-}
-
-#[test]
-fn a_request_lapses_if_its_payee_has_left_and_does_not_answer() {
-    let (mut exchange, _) = lapse();
+fn such_a_request_is_unreceipted_if_its_payee_has_left_and_does_not_answer() {
+    let (mut exchange, _) = found_paid();
     for membership in [Membership::Leaving, Membership::Left] {
         amend(&mut exchange, Change::Membership { member: CAT, membership }, &[]);
     }
     exchange.wait_s(DAY_S);
-    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::PayeeLeft));
     assert!(exchange.wallet(ANN).is_settled());
 }
 
 #[test]
-fn only_its_payee_can_say_that_a_lapsed_request_was_not_paid() {
-    let (mut exchange, request) = lapse();
-    for tag in [Nonce(0), answer(&exchange, BEN, true), answer(&exchange, CAT, false)] {
-        say_unpaid(&mut exchange, tag);
-    }
+fn only_its_payee_can_complete_a_request_that_the_history_shows_as_paid() {
+    let (mut exchange, request) = found_paid();
+    exchange.release(ANN, request);
+    exchange.wait_s(3600);
     assert_eq!(exchange.outcome(request), None);
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 #[test]
-fn a_payee_that_has_lost_its_disk_does_not_call_a_lapsed_request_unpaid() {
-    let (mut exchange, request) = lapse();
-    exchange.restart_from(handset(CAT), Disk::new());
-    exchange.settle();
-    assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (None, 500));
-    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Lapsed));
-    exchange.said.clear();
-    exchange.wait_s(86_400);
-    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Trace { .. })));
-}
-
-/// Neither the witnesses nor the payee remember it any more.
-#[test]
-#[should_panic(expected = "it has no outcome")]
-fn a_lapsed_request_ends_even_if_its_payee_has_lost_its_disk_too() {
-    let (mut exchange, request) = lapse();
+fn it_completes_even_if_its_payee_has_lost_its_disk_too() {
+    let (mut exchange, request) = found_paid();
     exchange.restart_from(handset(CAT), Disk::new());
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed), "it has no outcome");
@@ -940,13 +889,10 @@ fn a_request_that_was_paid_unheard_is_not_paid_again_when_the_valleys_date_leaps
 }
 
 #[test]
-fn a_payee_who_denies_a_payment_of_last_week_is_not_paid_again() {
+fn a_payee_who_is_silent_about_a_payment_of_last_week_is_not_paid_again() {
     let (mut exchange, _, guest) = pay_unheard();
     exchange.lose(|from, to, _| (from, to) == (handset(CAT), GUEST));
     exchange.resume(guest);
-    exchange.wait_until_said(|message| matches!(message, Message::Trace { .. }));
-    let tag = answer(&exchange, CAT, true);
-    exchange.say(handset(BEN), GUEST, Message::Traced { payer: ANN, is_unpaid: true, sure_min: 0, tag });
     exchange.wait_s(3600);
     assert_eq!(exchange.balance(CAT), 505);
 }
@@ -1231,9 +1177,8 @@ fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_wa
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
 }
 
-/// Nobody has told the handset that it is behind, so its mark is not of the kind that closed books keep.
+/// Nobody has told the handset that it is behind.
 #[test]
-#[should_panic(expected = "it was not made")]
 fn so_is_one_on_an_old_backup_that_was_put_back_by_hand() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, DAN, 1);
@@ -1338,21 +1283,17 @@ fn a_closing_from_before_takeovers_were_kept_still_verifies() {
     let old =
         ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
     assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
-    assert!(
-        totals.takeovers_of(ANN).is_empty() && [ANN, BEN].iter().all(|&it| old.takeovers_of(it).is_empty())
-    );
 }
 
-/// The witnesses' totals have no marks of takeovers, as in format 2. Only an audit would see that this is not signed.
+/// The witnesses' totals are as in format 2, and they have no history. Only an audit would see that this is not signed.
 fn forget_takeovers(exchange: &mut Exchange) {
     for witness in exchange.witnesses(ANN) {
         let (mut books, mut writes) = (closed(exchange, witness).unwrap(), Writes::default());
         books.totals.takeovers = None;
         Table::new(0x13).put(&mut writes, &books.closing.ward, &books);
         writes.apply_to(exchange.disks.get_mut(&witness).unwrap());
-        exchange.switch_on(witness);
     }
-    exchange.wait_s(3600);
+    crate::history::forget(exchange, &[0, 1, 2, 3, 4, 5, 6], true);
 }
 
 #[test]
@@ -1368,14 +1309,14 @@ fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_t
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it is not paid");
 }
 
-/// Its mark may have the top bit, and the handset's clock makes it young. The upgrade leaves such a request no means.
+/// Its mark may have the top bit, and the handset's clock makes it young.
 #[test]
 fn an_earlier_versions_request_is_not_paid_again_though_the_closed_books_lack_its_mark() {
     let mut exchange = Exchange::new();
     exchange.restart_from(handset(ANN), Disk::new());
     let (_, mut backup) = pay_and_back_up(&mut exchange, 1);
     let backed_up_at = exchange.now;
-    backup.retain(|key, _| key[0] != 0x2a);
+    crate::history::as_keyed_in_before_claims(&mut backup);
     exchange.settle();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::Address;
-use harrow_ledger::papers::{Figures, SaleNumber, Statement};
+use harrow_ledger::papers::SaleNumber;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
 use harrow_payments::wallet::{PaidFor, Waiting, mark_as_restored};
@@ -307,52 +307,34 @@ fn a_restarted_handset_whose_clock_has_stood_still_does_not_pay_again_what_a_cop
 }
 
 #[test]
-#[should_panic(expected = "Cat was paid twice")]
 fn nor_if_a_cheat_has_set_the_date_back_as_far() {
     pay_on_a_backup_and_on_its_copy(true);
 }
 
 /// The question that it asked before the request was keyed in has been held up, and is answered after the copy has paid.
 #[test]
-fn a_statement_that_was_not_asked_about_a_request_does_not_carry_it_past_any_number() {
+fn history_that_was_not_searched_for_a_request_does_not_carry_it_past_any_number() {
     let mut exchange = Exchange::new();
     let (request, first) = paid_by_a_copy(&mut exchange);
-    let ward = exchange.charter.member(ANN).ward;
-    let is_early =
-        |it: &Message| matches!(it, Message::AskStatement { ward: of, member: ANN, .. } if *of == ward);
+    let is_early = |it: &Message| matches!(it, Message::AskHistory { query, .. } if query.ids.is_empty());
     let (.., question) = exchange.said.iter().find(|(.., it)| is_early(it)).unwrap().clone();
     bring_back(&mut exchange, first);
     exchange.said.clear();
-    exchange.say(handset(ANN), Address::Ward(ward), question);
+    exchange.witnesses(ANN).into_iter().for_each(|it| exchange.say(handset(ANN), it, question.clone()));
     assert_paid_once(&mut exchange, request);
 }
 
-/// It begins the draft with the number that would do for a device with nothing pending.
 #[test]
-fn no_sound_witness_lets_a_device_skip_an_order_that_it_has_asked_about() {
-    let mut exchange = Exchange::new();
-    let (request, first) = paid_by_a_copy(&mut exchange);
-    let [liar, next, ..] = exchange.witnesses(ANN);
-    bring_back(&mut exchange, first);
-    exchange.said.clear();
-    exchange.lose(|_, _, it| matches!(it, Message::Draft { .. }));
-    exchange.wait_s(1);
-    let is_search =
-        |it: &Message| matches!(it, Message::Draft { statement, .. } if !statement.sought.is_empty());
-    let (.., mut draft) = exchange.said.iter().find(|(.., it)| is_search(it)).unwrap().clone();
-    let (Message::Draft { statement, .. }, Address::Relay(relay)) = (&mut draft, liar) else {
-        unreachable!()
-    };
-    let figures = Figures { resume_at: 30, spent: 790, ..statement.figures };
-    *statement = Statement {
-        sought: statement.sought,
-        ..Statement::unsigned(statement.ward, ANN, statement.challenge, figures)
-    };
-    let seat = exchange.charter.witnesses(ANN).iter().position(|&it| it == relay).unwrap();
-    statement.sign(seat, &relay_secret(relay), &exchange.charter);
-    exchange.heal();
-    exchange.say(liar, next, draft);
-    assert_paid_once(&mut exchange, request);
+fn no_two_liars_let_a_device_skip_an_order_that_it_has_asked_about() {
+    for liars in [[0, 1], [1, 2], [0, 2], [3, 4], [5, 6]] {
+        let mut exchange = Exchange::new();
+        let (request, first) = paid_by_a_copy(&mut exchange);
+        let seats = *exchange.charter.witnesses(ANN);
+        liars.into_iter().for_each(|seat| exchange.start_lying(Address::Relay(seats[seat])));
+        bring_back(&mut exchange, first);
+        exchange.said.clear();
+        assert_paid_once(&mut exchange, request);
+    }
 }
 
 /// The older backup cannot sign the request, and learns from the payee and the sums that it was not paid.

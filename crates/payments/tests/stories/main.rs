@@ -15,6 +15,7 @@ mod fault_envelope;
 mod forged_papers;
 mod forgetful_wards;
 mod forgotten_votes;
+mod history;
 mod impostors;
 mod jams;
 mod kinds;

@@ -24,7 +24,7 @@ pub fn first_disk(member: MemberId) -> Disk {
 
 fn proofs(exchange: &Exchange) -> usize {
     let is_proof = |(from, _, message): &&(Address, _, Message)| {
-        *from == handset(ANN) && matches!(message, Message::AskStatement { .. } | Message::Submit { .. })
+        *from == handset(ANN) && matches!(message, Message::AskHistory { .. } | Message::Submit { .. })
     };
     exchange.said.iter().filter(is_proof).count()
 }

@@ -228,7 +228,7 @@ fn cheat_an_unchecked_old_disk(stamp_ahead_s: u64, is_busy: bool) -> (Exchange, 
     let copy = exchange.disks[&handset(VENDOR)].clone();
     let show =
         exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(stamp_ahead_s)));
-    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskHistory { .. }));
     exchange.restart_from(handset(VENDOR), copy);
     exchange.wait_s(600);
 
@@ -294,7 +294,7 @@ fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option
     exchange.wait_s(3 * 3600);
     exchange.switch_off(handset(ANN));
     exchange.date_set_back = opening;
-    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskHistory { .. }));
     exchange.switch_on(handset(BEN));
     exchange.wait_s(600);
     let sale = open_sale_among(&mut exchange, BEN, is_busy);
@@ -599,9 +599,8 @@ fn and_takes_no_payment_that_the_lost_handset_took_whatever_its_stamp() {
 fn verdict_of_a_stall_restarted_too_soon(mut exchange: Exchange, disk: Disk) -> Option<bool> {
     exchange.switch_off(handset(ANN));
     let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(1500)));
-    let anns_ward = exchange.charter.member(ANN).ward;
     exchange.lose(move |_, _, it| match it {
-        Message::AskStatement { ward, .. } => *ward == anns_ward,
+        Message::AskHistory { query, .. } => query.member == ANN,
         _ => asks_check(it),
     });
     exchange.restart_from(handset(VENDOR), disk);
@@ -783,7 +782,7 @@ fn a_payment_that_was_made_while_the_tills_disk_was_full_counts_in_the_days_tota
     exchange.switch_off(handset(VENDOR));
     exchange.pay(ANN, VENDOR, 450);
     exchange.wait_s(3600);
-    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskStatement { .. }));
+    exchange.lose(|_, _, message| answers_check(message) || matches!(message, Message::AskHistory { .. }));
     exchange.carry_on(handset(VENDOR), running_since);
     exchange.wait_s(4 * 3600);
     let till = exchange.wallet(VENDOR);

@@ -7,7 +7,7 @@ use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::Context;
 use harrow_ledger::papers::{
-    Check, DAY, Marks, Nonce, Opening, Order, Seats, Stamp, Submission, Tally, Verified,
+    Check, DAY, HistoryQuery, Nonce, Opening, Order, Seats, Stamp, Submission, Tally, Verified,
 };
 use harrow_ledger::wallet::Notice;
 use harrow_ledger::witness::{LOG_END, WitnessCore};
@@ -57,21 +57,20 @@ fn votes(core: &mut WitnessCore, context: &mut Context, submission: &Verified<Su
     tally.backers(0).contains(0)
 }
 
-/// Whether it signs a vote, a report, a statement and a closing that are for Ann's ward.
+/// Whether it signs a vote, a report, a page of history and a closing that are for Ann's ward.
 fn what_it_signs(of: MemberId, start: Start) -> [bool; 4] {
     let (charter, scratch) = (&charter(), &mut Scratch::new());
     let context = &mut context(charter, scratch);
     let drafter = first_witness(context, ANN, &Disk::new(), Start::Founding);
-    let mut statement = drafter.draft_statement(ANN, 0, Marks::default(), charter);
+    let query = HistoryQuery { member: ANN, from: 0, until: None, all_until: 0, ids: Vec::new() };
     let mut closing = drafter.draft_closing(context, true).unwrap().closing;
 
     let mut core = first_witness(context, of, &Disk::new(), start);
-    core.attest(context, &mut statement);
     core.endorse_closing(context, true, &mut closing);
     [
         votes(&mut core, context, &submission(order(ANN, 0, BEN, 100), charter)),
         core.promise(context, opening(charter).as_ref(), &mut None),
-        statement.endorsement.count() > 0,
+        core.tell_history(context, &query).is_some(),
         closing.endorsement.count() > 0,
     ]
 }

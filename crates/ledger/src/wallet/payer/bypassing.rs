@@ -7,7 +7,6 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::MemberId;
 
@@ -22,56 +21,43 @@ pub(super) fn load_bypass(member: MemberId, disk: &Disk) -> Result<Option<Bypass
     Ok(BYPASSES.load::<BTreeMap<_, _>>(disk)?.remove(&member))
 }
 
-/// What may have been paid at a bypassed number.
-#[derive(Default)]
-pub struct Bypassed {
-    /// These are lapsing.
-    pub requests: Vec<RequestId>,
-    /// The payees of the orders that stand for no request of this device's.
-    pub other_payees: Vec<MemberId>,
-}
-
 impl Payer {
-    /// Moves on by one number, if this is a true bypass of the open one. `traced_as` finds an order's request among those that
-    /// were [set aside](Self::set_aside).
-    pub fn hear_bypass(
-        &mut self,
-        cx: &mut Context,
-        bypass: &Bypass,
-        traced_as: impl Fn(&Self, &Order) -> Option<RequestId>,
-    ) -> Option<Bypassed> {
+    /// Moves on by one number, if this is a true bypass of the open one. Returns those who may have been refunded there by
+    /// an order that this device does not know.
+    pub fn hear_bypass(&mut self, cx: &mut Context, bypass: &Bypass) -> Option<Vec<MemberId>> {
         let is_open = bypass.number() == (self.member, self.account.next) && !self.is_blank;
         if !is_open || !bypass.is_proof(cx.charter, cx.verifier) {
             return None;
         }
-        let mut bypassed = Bypassed::default();
+        let (mut requests, mut refunded) = (Vec::new(), Vec::new());
         let may_begin_epoch = bypass.undecided().iter().any(|order| order.round > 0);
         let mut epoch = if may_begin_epoch { Epoch::Unknown } else { self.account.epoch };
         for order in bypass.undecided() {
-            let request = self.request_for(&order).map(|(it, _)| it).or_else(|| traced_as(self, &order));
-            bypassed.requests.extend(request);
+            let request = self.request_for(&order).map(|(it, _)| it);
+            requests.extend(request);
             if request.is_some() {
                 // An order that was chained to this one may yet be finished.
                 epoch = self.account.epoch.after(&order);
             } else {
-                bypassed.other_payees.extend(order.payment().map(|(payee, _)| payee));
+                let may_refund = order.paid_for.refund_of().is_some() || self.may_be_unnamed_refund(&order);
+                refunded.extend(order.payment().filter(|_| may_refund).map(|(payee, _)| payee));
                 self.lapse_look_alikes(cx, &order);
             }
         }
         // A request whose order may have a certificate is never signed again.
-        bypassed.requests.iter().for_each(|&request| self.move_unended(cx, request, Stage::Lapsing));
+        requests.iter().for_each(|&request| self.payments.move_to(cx, request, Stage::Lapsing));
         BYPASSES.put(cx.writes, &self.member, bypass);
         (self.held, self.bypass) = (None, Some(bypass.clone()));
         let account = Account {
             next: self.account.next + 1,
             spent: self.account.spent + bypass.held(),
-            last_was_foreign: bypassed.requests.is_empty(),
+            last_was_foreign: requests.is_empty(),
             must_read_first: true,
             epoch,
             ..Account::default()
         };
         self.move_on(cx, account);
-        Some(bypassed)
+        Some(refunded)
     }
 
     /// For an order that this device does not know. One that was chained to an undecided order is finished even if that

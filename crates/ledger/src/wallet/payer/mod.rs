@@ -3,7 +3,8 @@
 //! The device may be an old backup, or one of several with the key, and cannot tell. Four rules make that harmless:
 //!
 //! - It only ever signs at the first number that it has not seen settled. If that number is in fact taken,
-//!   the ward answers with the certificate, and the device moves on by one (`settling.rs`).
+//!   the ward answers with the certificate, and the device moves on by one (`settling.rs`). One that is far behind reads
+//!   the history (`catching_up.rs`).
 //! - It chooses an order for a direct round only while it holds an [`Epoch`], which takes a certified claim after every start
 //!   (`claiming.rs`). So no two devices split such a round.
 //! - If the ward is locked on something else, it opens a later round and hears five reports (`rounds.rs`).
@@ -11,8 +12,9 @@
 //!   id. So a backup that brings the request back also finds out what became of it.
 
 mod bypassing;
+mod catching_up;
 mod claiming;
-mod closed;
+mod past;
 mod rivals;
 mod rounds;
 mod settling;
@@ -28,8 +30,8 @@ use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-pub use self::bypassing::Bypassed;
-pub use self::closed::Resumption;
+pub use self::catching_up::CaughtUp;
+use self::past::{Past, own_rows};
 pub use self::rivals::Rival;
 pub(super) use self::rivals::Rivals;
 pub use self::rounds::Need;
@@ -37,9 +39,9 @@ use self::rounds::Phase;
 pub use self::settling::Settled;
 pub use self::signing::Verdict;
 pub use self::terms::{Inquiry, TakingsBounds};
-use super::payments::{Means, Payments, Stage};
+use super::payments::{Payments, Stage};
 use super::receipts::ReceiptTags;
-use super::{Binding, Context, Deliveries, Epoch, Outcome, Purchase, Receipted};
+use super::{Binding, Context, Deliveries, Epoch, HistoryReader, Outcome, Purchase, Receipted};
 use crate::papers::{Bypass, Certificate, Nonce, Order, Record};
 use crate::rules::{Round, Seq};
 
@@ -91,6 +93,11 @@ pub struct Payer {
     account: Account,
     payments: Payments,
     deliveries: Deliveries,
+    /// See [`Payer::found_paid`].
+    found: BTreeMap<Seq, Option<RequestId>>,
+    past: Past,
+    /// While it is catching up.
+    reader: Option<HistoryReader>,
     /// How the signed order is being put to the witnesses. `None` until that begins.
     phase: Option<Phase>,
     /// The latest that this device has met.
@@ -101,7 +108,7 @@ pub struct Payer {
     curbed_at: Option<Seq>,
     pub inquiry: Inquiry,
     rivals: Rivals,
-    /// A blank device asks its ward where to resume, rather than walk from the first number. It signs nothing until then.
+    /// A blank device reads the history, rather than walk from the first number. It signs nothing until then.
     is_blank: bool,
     /// Nothing has shown, since the start, that the disk lacks none of the account's orders.
     is_unfenced: bool,
@@ -113,8 +120,6 @@ pub struct Payer {
     bound_until: Seq,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
-    /// Whether a signed order has been given out since the start.
-    has_ordered: bool,
     /// The account has been moved to a key that this device does not have.
     is_retired: bool,
 }
@@ -153,6 +158,9 @@ impl Payer {
             payments,
             deliveries: Deliveries::load(member, &secret, disk, cx.charter)?,
             secret,
+            found: own_rows(member, catching_up::FOUND.load(disk)?),
+            past: Past::load(member, disk)?,
+            reader: None,
             phase: None,
             bypass,
             heeded: terms::load_heeded(member, disk)?,
@@ -164,7 +172,6 @@ impl Payer {
             held: (!is_restart).then_some(Epoch::First),
             bound_until: 0,
             fence_mark: None,
-            has_ordered: false,
             is_retired: false,
         };
         payer.review_key(cx.charter);
@@ -200,11 +207,7 @@ impl Payer {
             && self.seek_terms_for(self.payments.count(), cx.charter);
         let mark = self.draw_mark(cx);
         let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
-        let means = Means {
-            funds: self.credit_limit(cx.charter) + self.opening_balance + takings.at_least,
-            edition: cx.charter.edition(),
-        };
-        self.payments.key_in(cx, request, purchase, mark, binding, means);
+        self.payments.key_in(cx, request, purchase, mark, binding);
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {
             self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));
@@ -281,10 +284,6 @@ impl Payer {
 
     pub fn is_unfenced(&self) -> bool {
         self.is_unfenced
-    }
-
-    pub fn has_ordered(&self) -> bool {
-        self.has_ordered
     }
 
     pub fn is_retired(&self) -> bool {

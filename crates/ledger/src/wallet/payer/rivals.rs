@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use crate::papers::{Mark, Order};
-use crate::wallet::{Context, Keyed, Payments};
+use crate::wallet::{Context, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 
@@ -52,7 +52,7 @@ pub struct Rival {
 impl Payer {
     pub(super) fn draw_mark(&self, cx: &mut Context) -> u32 {
         let random: u32 = cx.dice.random();
-        if self.is_behind() { random | Mark::KEPT } else { random & !Mark::KEPT }
+        if self.is_behind() { random | Mark::TAKEOVER } else { random & !Mark::TAKEOVER }
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -90,11 +90,6 @@ impl Payer {
 
     pub fn may_have_rival(&self) -> bool {
         self.rivals.may_exist
-    }
-
-    /// Whether the request was keyed in while the device knew that it was behind.
-    pub fn was_keyed_in_behind(&self, keyed: &Keyed) -> bool {
-        self.rivals.behind_from.is_some_and(|place| place <= keyed.place)
     }
 
     /// Sets out to release a request unasked, since the member may have made it again on a rival.

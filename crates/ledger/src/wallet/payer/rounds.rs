@@ -49,7 +49,6 @@ impl Payer {
     /// The claim or the chosen orders under the member's signature, unless the number has to be unlocked.
     pub fn offer(&mut self, charter: &Charter) -> Option<SignedOrder> {
         let Need::Certify(order) = self.poll_need()? else { return None };
-        self.has_ordered |= !order.is_claim();
         Some(order.sign_with(&self.account.ahead, &self.secret, charter))
     }
 
@@ -93,9 +92,7 @@ impl Payer {
 
     fn propose(&mut self, cx: &Context) -> Option<Step> {
         let wish = self.wish()?;
-        let step = self.phase.as_mut()?.proposer()?.step(&wish, Stamp::at(cx.date), &self.secret, cx.charter);
-        self.has_ordered |= matches!(step, Step::Submit(_));
-        Some(step)
+        Some(self.phase.as_mut()?.proposer()?.step(&wish, Stamp::at(cx.date), &self.secret, cx.charter))
     }
 
     pub fn is_unlocking(&self) -> bool {

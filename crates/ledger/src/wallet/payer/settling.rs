@@ -1,6 +1,6 @@
 //! What a device makes of a certificate for its open number, whoever signed the order.
 
-use harrow_base::RequestId;
+use harrow_base::{RequestId, Time};
 
 use super::{Account, Payer, Rival};
 use crate::papers::{Certificate, Deed, Order, Reason, Verified};
@@ -18,15 +18,27 @@ pub struct Settled {
     pub is_foreign: bool,
     /// If that was one of the member's own handsets, and this is another.
     pub rival: Option<Rival>,
+    /// If it is a payment, it may be a refund that does not say so.
+    pub may_hide_refund: bool,
 }
 
 impl Payer {
     /// Moves on by one number, if the certificate settles the open one.
     pub fn settle(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) -> Option<Settled> {
         let (place, &order) = certificate.order_of(self.member, self.account.next)?;
-        if self.is_blank || !certificate.certifies(place) {
-            return None;
-        }
+        let date = certificate.batch.stamp.time();
+        (!self.is_blank && certificate.certifies(place))
+            .then(|| self.pass(cx, order, Some(&certificate), date))
+    }
+
+    /// The open number is settled by this order, as its certificate or else the history has shown.
+    pub(super) fn pass(
+        &mut self,
+        cx: &mut Context,
+        order: Order,
+        certificate: Option<&Certificate>,
+        date: Time,
+    ) -> Settled {
         let known = self.request_for(&order).map(|(request, keyed)| (request, self.payments.is_fresh(keyed)));
         let request = known.map(|(request, _)| request);
         let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
@@ -39,13 +51,19 @@ impl Payer {
         self.note_heeded(cx, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);
+            self.past.note(cx, order, date);
         }
         let rival = if is_foreign { self.meet_foreign_order(cx, &order) } else { None };
         if !is_foreign && is_fresh && order.mark.is_some() {
             self.note_caught_up(cx);
         }
         self.held = self.held.filter(|_| keeps_epoch);
-        self.conclude(cx, request, order, &certificate);
+        // Whoever signed it may be gone, so any device that is shown a payment's certificate sees it to the payee.
+        if let Some(certificate) = order.payment().and(certificate) {
+            self.owe(cx, request, order, certificate);
+        }
+        request.inspect(|&request| self.payments.end_by(cx, request, &order));
+        let may_hide_refund = is_foreign && self.may_be_unnamed_refund(&order);
 
         // What was signed ahead was signed on condition of this order, and lapses if another took its number.
         let mut ahead = core::mem::take(&mut self.account.ahead);
@@ -55,7 +73,7 @@ impl Payer {
             spent: self.account.spent + order.amount(),
             last_was_foreign: is_foreign,
             must_read_first: is_foreign || self.account.must_read_first && !is_fresh,
-            last: Some(Certificate::clone(&certificate)),
+            last: certificate.cloned(),
             signed: (!ahead.is_empty()).then(|| ahead.remove(0)),
             ahead,
             round: 0,
@@ -63,14 +81,19 @@ impl Payer {
             claimed: None,
         };
         self.move_on(cx, account);
-        Some(Settled { order, request, is_fresh, is_foreign, rival })
+        Settled { order, request, is_fresh, is_foreign, rival, may_hide_refund }
+    }
+
+    /// For an order at the open number. Before claims, a refund did not name its payment. A guest never made one.
+    pub(super) fn may_be_unnamed_refund(&self, order: &Order) -> bool {
+        self.account.epoch == Epoch::First && !order.is_extended() && !order.is_from_guest()
     }
 
     /// The request that a certified order stands for, if it is one that this device knows.
     pub(super) fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
-        let mut pending = self.payments.line().chain(self.payments.lapsing());
+        let mut pending = self.payments.unended();
         if let Some(mark) = order.mark {
-            return pending.find(|(_, it)| mark.names(it.mark) && it.fits(order) || it.is_lapsed_by(order));
+            return pending.find(|(_, it)| mark.names(it.mark) && it.fits(order));
         }
         let epoch = self.account.epoch.after(order);
         let bound = pending.find(|(_, it)| it.binding == Binding::Slot(epoch, order.seq));
@@ -82,22 +105,16 @@ impl Payer {
         bound.or_else(in_turn).filter(|(_, it)| order.payment().is_some() && it.fits(order))
     }
 
-    /// Ends the request by this certified order, and owes a payment's certificate to its payee.
-    pub(super) fn conclude(
+    /// Owes a payment's certificate to its payee.
+    pub(super) fn owe(
         &mut self,
         cx: &mut Context,
         request: Option<RequestId>,
         order: Order,
         certificate: &Certificate,
     ) {
-        // Whoever signed it may be gone, so any device with the key sees every payment to its payee.
-        if order.payment().is_some() {
-            let memo = request.and_then(|request| self.payments.get(request)?.purchase.memo());
-            self.deliveries.add(cx, (order, certificate.clone(), request, memo), &self.secret);
-        }
-        if let Some(request) = request {
-            self.payments.end_by(cx, request, &order);
-        }
+        let memo = request.and_then(|request| self.payments.get(request)?.purchase.memo());
+        self.deliveries.add(cx, (order, certificate.clone(), request, memo), &self.secret);
     }
 
     /// Leaves the open number behind.

@@ -65,7 +65,7 @@ impl Payer {
         };
         let is_payment = matches!(deed, Deed::Pay { .. });
         let slot = self.held.map(|epoch| Binding::Slot(epoch, self.next_free()));
-        let id = (!is_payment || slot != Some(keyed.binding)).then(|| self.mark_for(keyed).random);
+        let id = (!is_payment || slot != Some(keyed.binding)).then_some(keyed.mark);
         let paid_for = match keyed.purchase.paid_for {
             PaidFor::Sale(sale) if !sale.is_challenge() => PaidFor::Anything,
             _ if !is_payment => PaidFor::Anything,
@@ -79,8 +79,7 @@ impl Payer {
     /// Chooses the void that records a request's lapse, if one is owed. No request is signed before it.
     pub fn sign_lapse(&mut self, cx: &mut Context) -> Option<Order> {
         let (_, keyed) = self.payments.lapsing().next().filter(|_| self.may_begin_chain())?;
-        let mark = keyed.lapse_mark() | self.mark_for(keyed).random & Mark::KEPT;
-        Some(self.append(cx, Deed::Void(Reason::Released), Some(mark), PaidFor::Anything))
+        Some(self.append(cx, Deed::Void(Reason::Released), Some(keyed.lapse_mark()), PaidFor::Anything))
     }
 
     /// Chooses a fence, if the open number is free and no request waits for it.
@@ -120,7 +119,10 @@ impl Payer {
             seq,
             deed,
             mark: id.map(|random| self.mark(random)),
-            all_receipted: seq == self.account.next && !self.is_guest && self.deliveries.are_receipted(),
+            all_receipted: seq == self.account.next
+                && !self.is_guest
+                && self.deliveries.are_receipted()
+                && self.found.is_empty(),
             round: self.held.map_or(0, |epoch| epoch.round_at(seq)),
             paid_for,
         };
@@ -152,13 +154,6 @@ impl Payer {
         Mark { is_guest: self.is_guest, ..Mark::new(random) }
     }
 
-    /// The run in which a guest's request was keyed in may still be going on another device, and must be able to tell
-    /// from the closed books that this one has ended it.
-    pub fn mark_for(&self, keyed: &Keyed) -> Mark {
-        let is_inherited = self.is_guest && !self.payments.is_fresh(keyed);
-        self.mark(if is_inherited { keyed.mark | Mark::KEPT } else { keyed.mark })
-    }
-
     /// The orders that are signed, from the open number on.
     pub fn chain(&self) -> impl Iterator<Item = &Order> {
         self.account.signed.iter().chain(&self.account.ahead)
@@ -180,7 +175,7 @@ impl Payer {
         let stopped = (self.payments.first_in_line())
             .filter(|(_, keyed)| (keyed.wants_release || self.is_curbed()) && signed.payment().is_some());
         Some(stopped.map_or(signed, |(_, keyed)| {
-            let mark = Some(self.mark_for(keyed));
+            let mark = Some(self.mark(keyed.mark));
             let reason = if keyed.wants_release { Reason::Released } else { Reason::Refused };
             Order { deed: Deed::Void(reason), mark, paid_for: PaidFor::Anything, ..signed }
         }))

@@ -1,5 +1,6 @@
 //! A witness's log of records, and the accounts that follow from it.
 
+mod archive;
 mod bypasses;
 mod credits;
 mod totals;
@@ -11,10 +12,12 @@ use core::ops::Bound;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, Charter, MemberId, WardId};
 
+use self::archive::Archive;
+pub use self::archive::{Ending, Stretch};
 use self::bypasses::Bypassed;
 pub use self::totals::CLOSED;
 use super::Position;
-use crate::papers::{ClosedBooks, Marks, Order, Record, RecordKey, Stamp, Total};
+use crate::papers::{ClosedBooks, Order, Record, RecordKey, Stamp, Total};
 use crate::rules::{Round, Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
@@ -29,7 +32,7 @@ pub struct Account {
     /// With what is held back at bypassed numbers.
     pub spent: i128,
     /// The last number whose order said that all before it were receipted.
-    pub resume_at: Seq,
+    pub unreceipted_from: Seq,
     /// Whether the member's own handset has yet to sign after a guest.
     pub guest_was_last: bool,
     /// The latest amendment that the account has heeded, and its limit.
@@ -40,6 +43,7 @@ pub struct Books {
     ward: WardId,
     /// What stands in for the records that have been dropped.
     closed: Option<ClosedBooks>,
+    archive: Archive,
     log: BTreeMap<RecordKey, Record>,
     /// A payment is known by its payer and number, however many certificates hold it.
     settled: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
@@ -57,6 +61,7 @@ impl Books {
     pub(super) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
         let mut books = Self::carried_forward(ward, closed.remove(&ward), credits::load(ward, disk)?);
+        books.archive = Archive::load(ward, disk)?;
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
         for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
             books.apply(key, record, charter);
@@ -142,7 +147,8 @@ impl Books {
         let account = self.accounts.entry(payer).or_default();
         loop {
             if let Some((order, _)) = self.settled.get(&(payer, account.next)) {
-                account.resume_at = if order.all_receipted { order.seq } else { account.resume_at };
+                account.unreceipted_from =
+                    if order.all_receipted { order.seq } else { account.unreceipted_from };
                 account.guest_was_last = order.is_from_guest();
                 account.heeded = account.heeded.max(order.heeded());
                 account.spent += order.amount();
@@ -181,55 +187,21 @@ impl Books {
         Standing { next: account.next, room: i128::from(limit) + self.proven_takings(member) - account.spent }
     }
 
-    /// The last number that a device may skip to, with these requests pending.
-    pub fn resume_at(&self, member: MemberId, sought: Marks) -> Seq {
-        let (mut resume_at, latest) = (self.open_from(member), self.account(member).resume_at);
-        if sought.is_empty() {
-            return latest;
-        }
-        let is_sought = |order: &&Order| order.payer == member && sought.may_be_ended_by(order);
-        let latest = self.undecided().find(is_sought).map_or(latest, |order| order.seq.min(latest));
-        for (order, _) in self.settled.range((member, 0)..=(member, latest)).map(|(_, settled)| settled) {
-            resume_at = if order.all_receipted { order.seq } else { resume_at };
-            if sought.may_be_ended_by(order) {
-                break;
-            }
-        }
-        resume_at
-    }
-
-    /// What `member` had paid before a number, if a blank handset may start from there.
-    pub fn spent_before_resuming(&self, member: MemberId, seq: Seq) -> Option<i128> {
-        let account = self.account(member);
-        let may_resume = seq == self.open_from(member)
-            || self.settled(member, seq).is_some_and(|it| it.all_receipted) && seq < account.next;
-        let cost = |seq| match self.settled(member, seq) {
-            Some(order) => order.amount(),
-            None => self.bypassed.get(&(member, seq)).map_or(0, |it| it.held),
-        };
-        may_resume.then(|| account.spent - (seq..account.next).map(cost).sum::<i128>())
-    }
-
     pub fn settled(&self, payer: MemberId, seq: Seq) -> Option<&Order> {
         self.settled.get(&(payer, seq)).map(|(order, _)| order)
     }
 
-    /// The same, with the stamp of its certificate.
+    /// The same, with the stamp of its certificate, and for closed numbers too.
     pub fn stamped(&self, payer: MemberId, seq: Seq) -> Option<(Order, Stamp)> {
-        self.settled.get(&(payer, seq)).map(|(order, key)| (*order, key.stamp))
+        self.settled
+            .get(&(payer, seq))
+            .map(|(order, key)| (*order, key.stamp))
+            .or_else(|| self.archived(payer, seq))
     }
 
     /// Those that the books have not been closed on, by payer and number.
     pub fn settled_orders(&self) -> impl Iterator<Item = &Order> {
         self.settled.values().map(|(order, _)| order)
-    }
-
-    /// The ward's own orders that no later one has called receipted. No closing drops these.
-    pub fn unreceipted(&self) -> impl Iterator<Item = &(Order, RecordKey)> {
-        let of = |(&payer, it): (&MemberId, &Account)| {
-            self.settled.range((payer, it.resume_at)..=(payer, Seq::MAX))
-        };
-        self.accounts.iter().flat_map(of).map(|(_, settled)| settled)
     }
 
     pub fn certificate(&self, payer: MemberId, seq: Seq) -> Option<&Record> {

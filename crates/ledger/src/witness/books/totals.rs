@@ -7,15 +7,15 @@ use harrow_base::disk::{Table, Writes};
 use harrow_charter::{Charter, MemberId, WardId};
 
 use super::credits::Credits;
-use super::{Account, Books, LOG};
-use crate::papers::{Carried, ClosedBooks, Cut, Marks, Record, RecordKey, Stamp, Total, Totals};
+use super::{Account, Archive, Books, LOG};
+use crate::papers::{Carried, ClosedBooks, Cut, Record, RecordKey, Stamp, Total, Totals};
 use crate::rules::Seq;
 
 pub const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x13);
 
 impl From<Carried> for Account {
     fn from(Carried { open_from, spent, heeded }: Carried) -> Self {
-        Self { next: open_from, spent, resume_at: open_from, guest_was_last: false, heeded }
+        Self { next: open_from, spent, unreceipted_from: open_from, guest_was_last: false, heeded }
     }
 }
 
@@ -30,6 +30,7 @@ impl Books {
         let mut books = Self {
             ward,
             closed: None,
+            archive: Archive::default(),
             log: BTreeMap::new(),
             settled: BTreeMap::new(),
             bypassed: BTreeMap::new(),
@@ -70,10 +71,6 @@ impl Books {
     /// What those numbers paid a member.
     pub fn carried_to(&self, payee: MemberId) -> Total {
         self.closed().map(|it| paid(&it.totals, payee)).unwrap_or_default()
-    }
-
-    pub fn closed_takeovers(&self, member: MemberId) -> Marks {
-        self.closed().map(|closed| closed.totals.takeovers_of(member)).unwrap_or_default()
     }
 
     /// The first of the member's numbers whose certificate has not been dropped.
@@ -133,8 +130,6 @@ impl Books {
         }
         sums.into_iter().for_each(|(source, sum)| prove(source, sum));
 
-        let mut takeovers =
-            BTreeMap::from_iter(totals.accounts.keys().map(|&it| (it, totals.takeovers_of(it))));
         for (payer, open_from) in open_from {
             // `settled` starts where the last closing ended.
             for (_, (order, _)) in self.settled.range((payer, 0)..(payer, open_from)) {
@@ -142,10 +137,6 @@ impl Books {
                 carried.open_from = order.seq + 1;
                 carried.spent += order.amount();
                 carried.heeded = carried.heeded.max(order.heeded());
-                if let Some(mark) = order.mark.filter(|mark| mark.is_kept() && order.is_for_request()) {
-                    let marks = takeovers.entry(payer).or_default();
-                    *marks = marks.with(Marks::of(mark.random));
-                }
                 if let Some((payee, total)) = order.credit() {
                     *totals.paid.entry(payee).or_default() += total.sum;
                     let digest = totals.digests.entry(payee).or_default();
@@ -153,9 +144,8 @@ impl Books {
                 }
             }
         }
-        takeovers.retain(|_, marks| !marks.is_empty());
         let later_midnight = self.closed().map(ClosedBooks::latest_midnight).filter(|&it| it > until);
-        Totals { takeovers: Some(takeovers), later_midnight, ..totals }
+        Totals { takeovers: Some(BTreeMap::new()), later_midnight, ..totals }
     }
 
     /// How many records the books would be rid of.
@@ -167,7 +157,9 @@ impl Books {
     pub(in crate::witness) fn close(&mut self, closed: ClosedBooks, charter: &Charter, writes: &mut Writes) {
         CLOSED.put(writes, &self.ward, &closed);
         let credits = mem::take(&mut self.credits);
-        let old = mem::replace(self, Self::carried_forward(self.ward, Some(closed), credits));
+        let archive = self.archive_for(&closed.totals, writes);
+        let old =
+            mem::replace(self, Self { archive, ..Self::carried_forward(self.ward, Some(closed), credits) });
         for (key, record) in old.log {
             if self.closed().is_some_and(|closed| closed.supplant(&record)) {
                 LOG.remove(writes, &(self.ward, key));

@@ -2,16 +2,15 @@
 //! that it needs, and chooses when to ask for them.
 
 mod checking;
-mod closed;
 pub(super) mod day;
 mod gaps;
+mod history;
 pub(super) mod refunds;
 mod refusals;
 pub(super) mod restoring;
 mod rivals;
 mod settling;
 pub(super) mod shared_fence;
-mod short_cut;
 mod signing;
 mod telling;
 
@@ -63,9 +62,7 @@ pub struct Purse {
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
     pub(super) handover: Option<Handover>,
-    /// The requests whose orders may be in closed books.
-    traces: BTreeMap<RequestId, closed::Trace>,
-    short_cut: short_cut::ShortCut,
+    history: history::HistoryQueries,
     telling: telling::Telling,
     pub(super) deliveries: Deliveries,
     pub till: Till,
@@ -115,7 +112,6 @@ impl Purse {
             spare_certificates,
             attempt: None,
             handover: None,
-            traces: closed::load_traces(member, disk)?,
             deliveries: Deliveries::default(),
             till,
             days: day::Days::load(member, disk)?,
@@ -130,7 +126,7 @@ impl Purse {
             finishing: None,
             nudged_at: None,
             shown_for_nudge: None,
-            short_cut: short_cut::ShortCut::default(),
+            history: history::HistoryQueries::default(),
             telling: telling::Telling::default(),
             listens_until: if turn.is_dry() { turn.now + FIRST_LISTEN } else { turn.now },
             hold: None,
@@ -138,7 +134,6 @@ impl Purse {
         if is_restart && !is_guest {
             purse.begin_check(turn);
         }
-        purse.lapse_traced(turn);
         if is_guest {
             purse.release_doubtful_refunds(turn);
         }
@@ -188,7 +183,6 @@ impl Purse {
             self.fence_at.is_some(),
         );
         self.note_obstacle(turn, request);
-        self.short_cut.note_keyed_in(request);
         Ok(())
     }
 
@@ -201,12 +195,10 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.tend_day(turn);
-        self.tend_traces(turn);
         self.review_hold(turn, bustle);
         if self.payer.is_blank() {
-            self.ask_where_to_resume(turn);
-        } else if self.payer.is_open_number_free() && self.hold.is_none() && !self.awaits_payee() {
-            self.take_short_cut(turn);
+            self.catch_up(turn.now);
+        } else if self.payer.is_open_number_free() && self.hold.is_none() {
             self.sign_next(turn, bustle);
         }
         self.tend_rival_check(turn);
@@ -217,7 +209,7 @@ impl Purse {
         self.telling.handle_timeout(turn, self.payer.account().next, bustle.is_thronged(turn));
         self.deliveries.handle_timeout(turn, &mut self.payer, bustle);
         self.tend_suspicion(turn);
-        self.tend_resumption(turn);
+        self.tend_history(turn);
         self.evidence.vouchers.handle_timeout(turn, self.member);
         self.till.handle_timeout(turn, self.payer.key(), !self.payer.is_retired());
     }
@@ -229,10 +221,9 @@ impl Purse {
             self.fence_at.filter(|_| is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.evidence.vouchers.due(),
-            self.short_cut.asked.map(|(.., query)| query.due),
+            self.history.due(),
             self.account_check.rival_check_at,
             attempt,
-            self.trace_due(),
             self.telling.due(),
             self.deliveries.due(),
             self.till.due(),
@@ -247,7 +238,10 @@ impl Purse {
         };
         let is_idle =
             self.payer.payments().first_in_line().is_none() && self.payer.in_hand().is_none_or(is_upkeep);
-        is_idle && self.payer.deliveries().is_empty() && self.traces.is_empty() && !self.is_in_doubt()
+        is_idle
+            && self.payer.deliveries().is_empty()
+            && self.payer.found_paid().is_empty()
+            && !self.is_in_doubt()
     }
 
     /// Says whether the message was for this member.
@@ -268,14 +262,8 @@ impl Purse {
                     self.till.acknowledge_link(turn, from, order);
                 }
             }
-            Message::Trace { sought, challenge }
-                if sought.order.payment().is_some_and(|(payee, _)| payee == self.member)
-                    && !self.is_guest =>
-            {
-                self.answer_trace(turn, from, sought, *challenge);
-            }
-            Message::Traced { payer, is_unpaid, sure_min, tag } if *payer == self.member => {
-                self.hear_traced(turn, *tag, *is_unpaid, *sure_min);
+            Message::History { member, answer, tag } if *member == self.member => {
+                self.hear_history(turn, answer, *tag)
             }
             Message::Reported { reports } if reports.payer == self.member => {
                 self.hear_bypass(turn, &Bypass(reports.clone()));
@@ -314,9 +302,6 @@ impl Purse {
             }
             Message::Lacking { payer, seq } if *payer == self.member => self.fill_gap(turn, *seq),
             Message::Nudge { payer, seq } if *payer == self.member => self.hear_nudge(turn, from, *seq),
-            Message::Show { record: Record::Statement(statement) } if statement.member == self.member => {
-                self.hear_statement(turn, statement);
-            }
             _ => return false,
         }
         true
@@ -366,14 +351,12 @@ impl Purse {
         let describe = |(request, keyed): (RequestId, &Keyed)| {
             let (outcome, waiting) = match keyed.stage {
                 Stage::Done(outcome) => (Some(outcome), None),
-                Stage::Lapsed if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::Lapsed => (None, Some(Waiting::Lapsed)),
                 Stage::LapsedUnpaid => (None, Some(Waiting::LapsedUnpaid)),
                 Stage::Lapsing if self.is_deadlocked() => (None, Some(Waiting::Steward)),
                 Stage::Lapsing => (None, Some(Waiting::Unlocking)),
                 Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
-                Stage::InLine if self.traces.contains_key(&request) => (None, Some(Waiting::Payee)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
                 Stage::InLine if self.is_deadlocked() => (None, Some(Waiting::Steward)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),

@@ -1,10 +1,10 @@
 //! The refunds of a taking never pass its sum, even on a handset that is blank, was restored from a backup, or shares its key with another.
 //!
-//! On the air a refund is a payment like any other, so a handset that finds a payment which it did not make cannot tell
-//! whether that gave a taking back. It then refunds its payee only what `suspicion.rs` proves new. It need not know of
-//! the payment in advance: a new order is certified only once the device has passed every number before it, and so has found it.
+//! A refund names its payment in its order. A new order is certified only once the device has passed every number before it,
+//! and so has seen every refund. It makes no other of a payment that has one which this disk did not make.
 //!
-//! A till does not suspect a guest's orders, so a guest makes no refund, whatever takings a backup has given it.
+//! A refund from before claims names nothing, and the ward may have lost some history. The payees who may have had such a refund
+//! are refunded only what `suspicion.rs` proves new. A guest makes no refund, whatever takings a backup has given it.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -47,7 +47,9 @@ impl Refunds {
 impl Purse {
     /// Whether a payment that this device has no record of may have been the refund of this taking.
     pub(in crate::wallet) fn may_have_refunded(&self, payer: MemberId, seq: Seq) -> bool {
-        self.is_guest || self.till.held(payer, seq).is_none_or(|held| held.may_be_refunded)
+        self.is_guest
+            || self.payer.has_past_refund(payer, seq)
+            || self.till.held(payer, seq).is_none_or(|held| held.may_be_refunded)
     }
 
     pub(super) fn may_refund_twice(&self, purchase: &Purchase) -> bool {
@@ -61,9 +63,9 @@ impl Purse {
         self.till.held(purchase.payee, seq).is_none_or(|held| purchase.amount > refunds.left_of(&held.taking))
     }
 
-    /// The account has made a payment that was keyed in on a handset of the member's own, and is not on this disk.
-    /// `payee` is `None` if the device has passed over it unseen. A guest notes it too, since a till may be restored from its disk.
-    pub(super) fn note_forgotten_payment(&mut self, turn: &mut Turn, payee: Option<MemberId>) {
+    /// A payment that is not on this disk may have been a refund to this member, or if `None` to anyone.
+    /// A guest notes it too, since a till may be restored from its disk.
+    pub(super) fn note_unnamed_refund(&mut self, turn: &mut Turn, payee: Option<MemberId>) {
         self.till.suspicion.add(payee, turn.charter);
         self.till.suspicion.save(self.member, turn.writes());
         self.till.drawers.iter_mut().for_each(|drawer| drawer.held.suspect_refunds(turn.writes(), payee));
@@ -72,7 +74,8 @@ impl Purse {
     }
 
     pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
-        let doubtful = self.payable().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
+        let doubtful =
+            self.payer.payments().line().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
             self.payer.release(&mut turn.context(), request);
         }

@@ -14,16 +14,25 @@ use harrow_base::Duration;
 use harrow_ledger::wallet::{Keyed, Rival};
 
 use super::Purse;
-use crate::papers::Order;
+use crate::papers::{DAY, Order};
 use crate::turn::Turn;
 
 /// A member cannot give a handset up for lost, pay from another and find the first again in less than this.
 const TAKEOVER_MIN: Duration = Duration::from_secs(900);
 
 impl Purse {
-    /// Whether a takeover, if the device met one now, would release the request.
-    pub(super) fn fears_takeover(&self, turn: &Turn, keyed: &Keyed) -> bool {
-        !self.is_guest && !self.payer.was_keyed_in_behind(keyed) && !self.is_recent(turn, keyed)
+    /// The account has gone on by many numbers elsewhere. A request that has waited here for over a day may be a lost device's,
+    /// which the member has made again.
+    pub(super) fn release_old_requests(&mut self, turn: &mut Turn) {
+        let payments = self.payer.payments();
+        let is_old = |keyed: &Keyed| {
+            (self.is_guest || !payments.is_fresh(keyed)) && turn.now.since(keyed.keyed_at) > DAY
+        };
+        for request in
+            Vec::from_iter(payments.line().filter(|(_, it)| is_old(it)).map(|(request, _)| request))
+        {
+            self.payer.overtake(&mut turn.context(), request);
+        }
     }
 
     fn is_recent(&self, turn: &Turn, keyed: &Keyed) -> bool {
@@ -66,7 +75,7 @@ impl Purse {
                 && ((ends_epoch || keyed.binding.was_at_head()) && order.is_unique()
                     || takes_over && keyed.place < behind_from)
         };
-        let overtaken = self.payable().filter(|(_, keyed)| is_overtaken(keyed));
+        let overtaken = self.payer.payments().line().filter(|(_, keyed)| is_overtaken(keyed));
         for request in Vec::from_iter(overtaken.map(|(request, _)| request)) {
             self.payer.overtake(&mut turn.context(), request);
         }

@@ -1,9 +1,8 @@
 //! What a purse does once a certificate or a bypass has ended its open number.
 
 use harrow_charter::{Address, Urgency};
-use harrow_ledger::wallet::{Bypassed, Payer, Settled};
+use harrow_ledger::wallet::Settled;
 
-use super::closed::traced_as;
 use super::{FENCE_DELAY, Purse};
 use crate::papers::{Bypass, Certificate, Order, Verified};
 use crate::turn::Turn;
@@ -43,7 +42,7 @@ impl Purse {
         if is_behind {
             self.fence_at = Some(turn.now);
         }
-        let is_found = !self.traces.is_empty() && self.find_traced(turn, heard, bustle);
+        let is_found = self.hear_found(turn, heard, bustle);
         is_paid || is_payer || is_found || is_behind || self.has_come_unclaimed(turn, bustle)
     }
 
@@ -56,15 +55,21 @@ impl Purse {
         } else if heard.verify(turn).is_some_and(|it| self.payer.hear_claim(&mut turn.context(), it)) {
             (self.attempt, self.fence_at, self.appointment) = (None, None, None);
             self.account_check.note_own_order();
+            self.history.note_caught_up();
         }
         true
     }
 
+    /// Whether the disk is known to have lacked no order of the account, at some time since the start.
+    pub(super) fn is_current(&self) -> bool {
+        !self.payer.is_unfenced() || self.is_checked()
+    }
+
     /// Says whether the certificate settled the open number.
     fn settle(&mut self, turn: &mut Turn, certificate: Verified<&Certificate>, bustle: &Bustle) -> bool {
-        let was_current = !self.payer.is_unfenced() || self.is_checked();
+        let (was_current, was_walking) = (self.is_current(), self.is_walking());
         let (signed, first) = (self.payer.account().signed, self.payer.payments().first_in_line().unzip().0);
-        let Some(Settled { order, request, is_fresh, is_foreign, rival }) =
+        let Some(settled @ Settled { order, request, .. }) =
             self.payer.settle(&mut turn.context(), certificate)
         else {
             return false;
@@ -73,6 +78,20 @@ impl Purse {
         let voided = request.filter(|_| order.payment().is_none());
         let displaced = first.filter(|_| signed.is_some_and(|it| it.payment().is_some() && it != order));
         voided.into_iter().chain(displaced).for_each(|it| self.retract_link(turn, it, &certificate));
+        self.deliveries.begin(turn, &self.payer, order.seq, bustle);
+        if order.payment().is_none() || request.is_none() {
+            self.keep_spare(turn, &certificate);
+        }
+        self.follow_settling(turn, settled, was_current);
+        if settled.is_foreign && was_walking {
+            self.catch_up(turn.now);
+        }
+        true
+    }
+
+    /// For each number that the device has passed, by its certificate or by the history.
+    pub(super) fn follow_settling(&mut self, turn: &mut Turn, settled: Settled, was_current: bool) {
+        let Settled { order, request, is_fresh, is_foreign, rival, may_hide_refund } = settled;
         if let Some(rival) = rival {
             self.meet_rival(turn, &order, rival, was_current);
         }
@@ -84,46 +103,30 @@ impl Purse {
                 (self.fence_at, self.appointment) = (None, None);
             }
         }
-        if let Some((payee, _)) = order.payment() {
-            self.deliveries.begin(turn, &self.payer, order.seq, bustle);
-            if request.is_none() && !order.is_from_guest() {
-                self.note_forgotten_payment(turn, Some(payee));
+        request.inspect(|&request| self.note_obstacle(turn, request));
+        if let Some((payee, _)) = order.payment().filter(|_| is_foreign) {
+            if may_hide_refund {
+                self.note_unnamed_refund(turn, Some(payee));
             }
-        }
-        if order.payment().is_none() || request.is_none() {
-            self.keep_spare(turn, &certificate);
-        }
-        if let Some(request) = request {
-            self.note_obstacle(turn, request);
-            self.end_trace(turn, request);
-        }
-        if is_foreign && order.payment().is_some() {
+            self.release_doubtful_refunds(turn);
             self.note_spending_elsewhere(turn, order.is_from_guest());
         }
-        self.count_step(turn);
         self.evidence.trust();
         if is_fresh && turn.carrier.is_in_crowd() {
             let usual = self.payer.account().spent / i128::from(self.payer.account().next);
             self.evidence.look_ahead(turn.now, &self.till, self.ward, -self.credit_left(turn), usual);
         }
-        true
     }
 
     pub(super) fn hear_bypass(&mut self, turn: &mut Turn, bypass: &Bypass) {
-        let traced_as = |payer: &Payer, order: &Order| traced_as(&self.traces, payer, order);
-        let Some(Bypassed { requests, other_payees }) =
-            self.payer.hear_bypass(&mut turn.context(), bypass, traced_as)
-        else {
-            return;
-        };
+        let Some(refunded) = self.payer.hear_bypass(&mut turn.context(), bypass) else { return };
         self.attempt = None;
-        other_payees.into_iter().for_each(|payee| self.note_forgotten_payment(turn, Some(payee)));
-        requests.into_iter().for_each(|request| self.end_trace(turn, request));
+        refunded.into_iter().for_each(|payee| self.note_unnamed_refund(turn, Some(payee)));
         self.fence_soon(turn);
         self.show_last(turn, Address::Ward(self.ward), Urgency::Payment);
     }
 
-    fn fence_soon(&mut self, turn: &mut Turn) {
+    pub(super) fn fence_soon(&mut self, turn: &mut Turn) {
         if !self.is_guest {
             self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
         }

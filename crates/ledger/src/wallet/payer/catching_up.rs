@@ -1,0 +1,144 @@
+//! Passing many numbers at once, by the ward's history, as a device does that is blank or far behind.
+//!
+//! A forgotten life, or another copy of the disk, may have ended a pending request at any of them. So the query always names
+//! every request that is pending, and an answer counts only if it is tagged for that very query.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::Table;
+use harrow_base::{Duration, RequestId};
+use harrow_charter::MemberId;
+
+use super::{Account, Payer, Settled};
+use crate::papers::{Certificate, HistoryAnswer, HistoryQuery, Nonce, Verified};
+use crate::rules::Seq;
+use crate::wallet::history::{Agreed, Gap};
+use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Stage};
+
+pub(super) const FOUND: Table<(MemberId, Seq), Option<RequestId>> = Table::new(0x49);
+
+/// With more requests pending, the device asks for every order.
+const IDS_MAX: usize = 16;
+/// Beyond this age even a request of the present run is not carried over lost history.
+const YOUNG: Duration = Duration::from_secs(86_400);
+
+/// What a page has shown.
+pub struct CaughtUp {
+    pub settled: Vec<Settled>,
+    /// Some numbers were passed unseen.
+    pub has_skipped: bool,
+    /// Those may hold a refund that the page could not list.
+    pub may_hide_refunds: bool,
+    /// Another page would take the device further.
+    pub has_more: bool,
+}
+
+impl Payer {
+    /// The query that would take the device to the head of the account.
+    pub fn catch_up(&mut self) -> &mut HistoryReader {
+        let may_lack_id = |(_, keyed): (_, &Keyed)| match keyed.binding {
+            Binding::Slot(_, seq) => seq.saturating_add(1),
+            Binding::LegacyTurn if self.account.epoch == Epoch::First => Seq::MAX,
+            _ => 0,
+        };
+        let (ids, all_until) = match Vec::from_iter(self.payments.unended().map(|(_, it)| Nonce(it.mark))) {
+            ids if ids.len() > IDS_MAX => (Vec::new(), Seq::MAX),
+            ids => (ids, self.payments.unended().map(may_lack_id).max().unwrap_or(0)),
+        };
+        let query =
+            HistoryQuery { member: self.member, from: self.account.next, until: None, all_until, ids };
+        HistoryReader::of(&mut self.reader, query)
+    }
+
+    /// Moves on to the end of the page, once three witnesses agree on it.
+    pub fn hear_history(&mut self, cx: &mut Context, answer: &HistoryAnswer, tag: Nonce) -> Option<CaughtUp> {
+        self.catch_up();
+        let Agreed { gap, first, page, has_more, claimed, ages } =
+            self.reader.as_mut()?.hear(answer, tag, &self.secret, cx.charter)?;
+        let mut news = CaughtUp {
+            settled: Vec::new(),
+            has_skipped: false,
+            may_hide_refunds: gap != Gap::None,
+            has_more: has_more && page.until > self.account.next,
+        };
+        let doubtful = self
+            .payments
+            .line()
+            .enumerate()
+            .filter(|&(place, (_, keyed))| self.may_have_ended_in(gap, place, keyed, cx));
+        for request in Vec::from_iter(doubtful.map(|(_, (request, _))| request)) {
+            self.payments.move_to(cx, request, Stage::Lapsing);
+        }
+        self.skip_to(cx, first, &mut news);
+        for (place, &order) in page.orders.iter().enumerate() {
+            self.skip_to(cx, order.seq, &mut news);
+            let settled = self.pass(cx, order, None, super::past::date_of(cx, ages.get(place)));
+            if order.payment().is_some() && (settled.request.is_some() || order.seq >= page.unreceipted_from)
+            {
+                FOUND.put(cx.writes, &(self.member, order.seq), &settled.request);
+                self.found.insert(order.seq, settled.request);
+            }
+            news.settled.push(settled);
+        }
+        self.skip_to(cx, page.until, &mut news);
+        if self.in_hand().is_none() && self.lacks_epoch() {
+            self.account.round = self.account.round.max(claimed);
+        }
+        (self.account.spent, self.is_blank, self.reader) = (page.spent, false, None);
+        self.save(cx);
+        Some(news)
+    }
+
+    /// The payments that the history has shown, and whose certificates the device needs in order to get their receipts: those
+    /// of its own requests, and any that no later order calls receipted.
+    pub fn found_paid(&self) -> &BTreeMap<Seq, Option<RequestId>> {
+        &self.found
+    }
+
+    /// Owes the certificate to the payee of each such payment that it certifies.
+    pub fn deliver_found(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) {
+        for (_, &order) in certificate.certified() {
+            if order.payer == self.member
+                && let Some(request) = self.found.remove(&order.seq)
+            {
+                FOUND.remove(cx.writes, &(self.member, order.seq));
+                self.owe(cx, request, order, &certificate);
+            }
+        }
+    }
+
+    /// Only a copy of this disk, made since the start, can have ended a request that this run keyed in and has not signed.
+    fn may_have_ended_in(&self, gap: Gap, place: usize, keyed: &Keyed, cx: &Context) -> bool {
+        let is_unsigned = self.payments.is_fresh(keyed) && place >= self.chain().count();
+        match gap {
+            Gap::None => false,
+            Gap::Legacy => matches!(keyed.binding, Binding::LegacyTurn | Binding::LegacyId),
+            Gap::Lost => !is_unsigned || cx.now.since(keyed.keyed_at) > YOUNG,
+        }
+    }
+
+    /// Whatever was signed has lost its number.
+    fn skip_to(&mut self, cx: &mut Context, next: Seq, news: &mut CaughtUp) {
+        if next <= self.account.next {
+            return;
+        }
+        // Before claims, a refund did not name its payment.
+        news.may_hide_refunds |= self.account.epoch == Epoch::First;
+        news.has_skipped = true;
+        self.past.note_unlisted(cx, self.account.next..next);
+        self.held = None;
+        let (spent, epoch) = (self.account.spent, Epoch::Unknown);
+        self.move_on(
+            cx,
+            Account {
+                next,
+                spent,
+                epoch,
+                last_was_foreign: true,
+                must_read_first: true,
+                ..Account::default()
+            },
+        );
+    }
+}

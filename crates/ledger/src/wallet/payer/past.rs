@@ -1,0 +1,99 @@
+//! The account's payments that stand for no request on this disk: another device made them, or a forgotten life.
+//!
+//! Every refund among them is noted as the device passes its number. The rest are only for the member to see, and those that
+//! it has skipped are read afterwards, at leisure.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::MemberId;
+
+use super::Payer;
+use crate::papers::{DAY, HistoryAnswer, HistoryQuery, Nonce, Order, PaidFor};
+use crate::rules::Seq;
+use crate::wallet::{Context, HistoryReader};
+
+/// With the date on which each was certified, which may be right only to the day.
+const PAST: Table<(MemberId, Seq), (Order, Time)> = Table::new(0x47);
+/// The stretches that were skipped and have not been read since, each by its end.
+const UNLISTED: Table<(MemberId, Seq), Seq> = Table::new(0x48);
+
+pub(super) fn date_of(cx: &Context, age_days: Option<&u32>) -> Time {
+    cx.date - DAY.saturating_mul(age_days.copied().unwrap_or(0))
+}
+
+pub(super) fn own_rows<V>(member: MemberId, rows: Vec<((MemberId, Seq), V)>) -> BTreeMap<Seq, V> {
+    rows.into_iter().filter(|((of, _), _)| *of == member).map(|((_, seq), value)| (seq, value)).collect()
+}
+
+pub(super) struct Past {
+    member: MemberId,
+    payments: BTreeMap<Seq, (Order, Time)>,
+    unlisted: BTreeMap<Seq, Seq>,
+    reader: Option<HistoryReader>,
+}
+
+impl Past {
+    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+        let (payments, unlisted) =
+            (own_rows(member, PAST.load(disk)?), own_rows(member, UNLISTED.load(disk)?));
+        Ok(Self { member, payments, unlisted, reader: None })
+    }
+
+    pub fn note(&mut self, cx: &mut Context, order: Order, date: Time) {
+        if order.payment().is_some() {
+            PAST.put(cx.writes, &(self.member, order.seq), &(order, date));
+            self.payments.insert(order.seq, (order, date));
+        }
+    }
+
+    /// In place of any stretch with the same end.
+    pub fn note_unlisted(&mut self, cx: &mut Context, Range { start, end }: Range<Seq>) {
+        if start < end {
+            UNLISTED.put(cx.writes, &(self.member, end), &start);
+            self.unlisted.insert(end, start);
+        } else {
+            UNLISTED.remove(cx.writes, &(self.member, end));
+            self.unlisted.remove(&end);
+        }
+    }
+}
+
+impl Payer {
+    /// Oldest first, each with its date. A payee may be one whom the charter does not list yet.
+    pub fn past_payments(&self) -> impl Iterator<Item = &(Order, Time)> {
+        self.past.payments.values()
+    }
+
+    /// Whether one of those gave back some of this member's payment at this number.
+    pub fn has_past_refund(&self, customer: MemberId, seq: Seq) -> bool {
+        let returns_it = |order: &Order| {
+            order.paid_for == PaidFor::Refund(seq) && order.payment().unzip().0 == Some(customer)
+        };
+        self.past_payments().any(|(order, _)| returns_it(order))
+    }
+
+    /// The query for the next of the skipped payments, if there are any.
+    pub fn list_past(&mut self) -> Option<&mut HistoryReader> {
+        let (&until, &from) = self.past.unlisted.last_key_value()?;
+        let query =
+            HistoryQuery { member: self.member, from, until: Some(until), all_until: until, ids: Vec::new() };
+        Some(HistoryReader::of(&mut self.past.reader, query))
+    }
+
+    /// Says whether three witnesses have now agreed on a page of them.
+    pub fn hear_past(&mut self, cx: &mut Context, answer: &HistoryAnswer, tag: Nonce) -> bool {
+        let Some(end) = self.list_past().map(|it| it.query().all_until) else { return false };
+        let heard = self.past.reader.as_mut().and_then(|it| it.hear(answer, tag, &self.secret, cx.charter));
+        let Some(agreed) = heard else { return false };
+        for (place, &order) in agreed.page.orders.iter().enumerate() {
+            self.past.note(cx, order, date_of(cx, agreed.ages.get(place)));
+        }
+        // A page that ends where it begins has met a bypassed number.
+        self.past.note_unlisted(cx, agreed.page.until.max(agreed.first.saturating_add(1))..end);
+        true
+    }
+}

@@ -1,0 +1,78 @@
+//! Answering a member's question about the history of their own account.
+
+use alloc::vec::Vec;
+use core::mem;
+
+use super::WitnessCore;
+use super::books::{Ending, Stretch};
+use crate::Context;
+use crate::papers::{HistoryAnswer, HistoryPage, HistoryQuery, Mark, Nonce, Order, Stamp};
+use crate::rules::Seq;
+
+/// So many fit in a frame.
+const ORDERS_PER_PAGE: usize = 14;
+
+impl WitnessCore {
+    /// The answer and its tag. `None` while waking, or if the member has seen more numbers settled than this witness has.
+    pub fn tell_history(&self, context: &Context, query: &HistoryQuery) -> Option<(HistoryAnswer, Nonce)> {
+        let (&HistoryQuery { member, from, .. }, charter) = (query, context.charter);
+        if !self.is_awake()
+            || charter.member(member).ward != self.ward
+            || from > self.books.account(member).next
+        {
+            return None;
+        }
+        let stretch = self.books.history(member, from);
+        let mut answer = HistoryAnswer { held_from: stretch.first, ..HistoryAnswer::default() };
+        if stretch.first > from {
+            answer.has_lost = stretch.first > self.books.history_origin(member);
+        } else {
+            let (mut page, stamps) = page_of(stretch, query, self.books.account(member).unreceipted_from);
+            // A liar hides the orders, so that the device would pay its requests again.
+            page.orders.retain(|_| !self.is_lying());
+            answer.has_more = page.until < self.books.account(member).next;
+            answer.claimed = self.books.direct_round(member, page.until);
+            answer.ages = stamps
+                .iter()
+                .map(|it| Stamp::at(context.date).day().saturating_sub(it.day()) as u32)
+                .collect();
+            answer.page = Some(page);
+        }
+        let tag = answer.tag(query, &self.secret, &charter.member(member).key, charter);
+        Some((answer, tag))
+    }
+}
+
+/// It ends before a bypassed number that concerns the device, which must see the bypass itself.
+///
+/// Beside what is sought or unreceipted, it lists the first other order, the first that no guest made, and the first takeover. Those tell
+/// the device who else has used the account.
+fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (HistoryPage, Vec<Stamp>) {
+    let mut page =
+        HistoryPage { until: stretch.first, spent: stretch.spent_before, ..HistoryPage::default() };
+    let (mut stamps, mut has_met) = (Vec::new(), [false; 3]);
+    let mut is_first_of_its_kind = |order: &Order| {
+        let kinds = [true, !order.is_from_guest(), order.mark.is_some_and(Mark::takes_over)];
+        let met = core::array::from_fn(|kind| has_met[kind] || kinds[kind]);
+        mem::replace(&mut has_met, met) != met
+    };
+    for ending in &stretch.endings {
+        match ending {
+            _ if query.until.is_some_and(|until| until <= page.until) => break,
+            Ending::Bypassed { undecided, .. } if undecided.iter().any(|it| query.seeks(it)) => break,
+            Ending::Settled(order, stamp)
+                if query.seeks(order) || is_first_of_its_kind(order) || order.seq >= unreceipted_from =>
+            {
+                if page.orders.len() == ORDERS_PER_PAGE {
+                    break;
+                }
+                page.orders.push(*order);
+                stamps.push(*stamp);
+            }
+            _ => {}
+        }
+        (page.until, page.spent) = (page.until + 1, page.spent + ending.cost());
+    }
+    page.unreceipted_from = unreceipted_from.min(page.until);
+    (page, stamps)
+}

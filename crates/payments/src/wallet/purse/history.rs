@@ -1,0 +1,148 @@
+//! When a purse asks its witnesses for the account's history, and whom. The ledger's `Payer` makes the queries and judges the answers.
+
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_charter::{Address, SEATS};
+use harrow_ledger::wallet::{CaughtUp, HistoryReader};
+use rand::seq::IteratorRandom;
+
+use super::Purse;
+use crate::message::{Message, Nonce, Request, Try};
+use crate::papers::{HistoryAnswer, SignedOrder};
+use crate::parameters::history::{LISTING_GAP, REQUERY_DELAY};
+use crate::query::{self, Query};
+use crate::rules::VOUCHERS;
+use crate::turn::{Turn, earliest};
+use crate::wallet::Heard;
+use crate::wallet::bustle::Bustle;
+
+#[derive(Default)]
+pub(super) struct HistoryQueries {
+    /// For the numbers between the device's open one and the account's.
+    catching_up: Option<Query>,
+    /// For the payments that it has skipped.
+    listing: Option<Query>,
+    /// For the certificates of the payments that it has found there and must see receipted.
+    certificates: Option<Query>,
+}
+
+impl HistoryQueries {
+    pub fn due(&self) -> Option<Time> {
+        earliest([self.catching_up, self.listing, self.certificates].map(|it| Some(it?.due)))
+    }
+
+    /// A claim or an order of this run is certified, so the device is at the head of the account.
+    pub fn note_caught_up(&mut self) {
+        self.catching_up = None;
+    }
+}
+
+/// The first try goes to the three nearest witnesses, and later ones to all that have not answered.
+fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
+    if attempt.number > 1 {
+        reader.narrow();
+    }
+    reader.take_change();
+    let (charter, member, answered) = (turn.charter, reader.query().member, reader.answered());
+    let (home, witnesses) = (charter.handset(charter.member(member).handset).home, charter.witnesses(member));
+    let km = |seat: &usize| charter.survey.km(home, witnesses[*seat].into());
+    let mut seats = Vec::from_iter((0..SEATS).filter(|&it| !answered.contains(it) || attempt.number > 1));
+    seats.sort_by(|one, other| km(one).total_cmp(&km(other)));
+    let question = Message::AskHistory { query: reader.query().clone(), attempt };
+    for seat in seats.into_iter().take(if attempt.number == 0 { VOUCHERS } else { SEATS }) {
+        turn.send(Address::Relay(witnesses[seat]), attempt.urgency(), &question);
+    }
+}
+
+impl Purse {
+    /// The device is blank, or seems to be more than a number behind, or behind numbers whose certificates have been dropped.
+    pub(in crate::wallet) fn catch_up(&mut self, now: Time) {
+        self.history.catching_up.get_or_insert(Query::at(now)).hurry(now);
+    }
+
+    pub(super) fn tend_history(&mut self, turn: &mut Turn) {
+        let HistoryQueries { catching_up, listing, .. } = &mut self.history;
+        // Answers are tagged for the account's present key.
+        if self.payer.is_retired() {
+            (*catching_up, *listing) = (None, None);
+        } else if let Some(query) = catching_up {
+            let reader = self.payer.catch_up();
+            if reader.take_change() {
+                query.follow_up(turn.now + REQUERY_DELAY);
+            }
+            query.poll(turn).inspect(|&attempt| ask(turn, reader, attempt));
+            *listing = None;
+        } else if let Some(reader) = self.payer.list_past().filter(|_| !self.is_guest) {
+            let is_busy = turn.carrier.is_in_crowd() || !turn.are_relays_idle() || turn.is_any_jam_on();
+            let query = listing.get_or_insert(Query::at(turn.now + LISTING_GAP));
+            query.poll_unless(turn, is_busy).inspect(|&attempt| ask(turn, reader, attempt));
+        } else {
+            *listing = None;
+        }
+        self.fetch_found(turn);
+    }
+
+    fn fetch_found(&mut self, turn: &mut Turn) {
+        let certificates = &mut self.history.certificates;
+        let found = self.payer.found_paid();
+        if found.is_empty() {
+            *certificates = None;
+        } else if let Some(attempt) = certificates.get_or_insert(Query::at(turn.now)).poll(turn) {
+            // By chance, since one that nobody can supply must not hide the rest.
+            let (&seq, &request) = found.iter().choose(turn.dice).expect("there is one");
+            let missed = Message::Missed { payer: self.member, seq };
+            if attempt.number == 0 {
+                return turn.send(Address::Ward(self.ward), attempt.urgency(), &missed);
+            }
+            // The ward may have dropped the certificate, and fewer than five witnesses may still hold the order.
+            let chain =
+                found.range(seq..).take(1 + SignedOrder::AHEAD_MAX).map(|(&seq, _)| (self.member, seq));
+            query::ask(turn, self.ward, Request::Reissue(chain.collect()), attempt);
+            if let Some(keyed) = request.and_then(|it| self.payer.payments().get(it)) {
+                let payee = Address::Handset(turn.charter.member(keyed.purchase.payee).handset);
+                turn.send(payee, attempt.urgency(), &missed);
+            }
+        }
+    }
+
+    pub(super) fn hear_history(&mut self, turn: &mut Turn, answer: &HistoryAnswer, tag: Nonce) {
+        let was_current = self.is_current();
+        if self.history.catching_up.is_none() {
+            self.history.listing.take_if(|_| self.payer.hear_past(&mut turn.context(), answer, tag));
+        } else if let Some(CaughtUp { settled, has_skipped, may_hide_refunds, has_more }) =
+            self.payer.hear_history(&mut turn.context(), answer, tag)
+        {
+            settled.into_iter().for_each(|it| self.follow_settling(turn, it, was_current));
+            if has_skipped {
+                self.note_spending_elsewhere(turn, true);
+                self.release_old_requests(turn);
+                self.fence_soon(turn);
+            }
+            if may_hide_refunds {
+                self.note_unnamed_refund(turn, None);
+            }
+            self.attempt.take_if(|_| self.payer.in_hand().is_none());
+            self.history.catching_up = None;
+            if has_more {
+                self.catch_up(turn.now);
+            }
+        }
+    }
+
+    /// Says whether the certificate is that of a payment which the history has shown.
+    pub(super) fn hear_found(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
+        let found = self.payer.found_paid().keys();
+        let numbers = Vec::from_iter(found.copied().filter(|&it| {
+            heard
+                .certificate
+                .order_of(self.member, it)
+                .is_some_and(|(place, _)| heard.certificate.certifies(place))
+        }));
+        let Some(certificate) = numbers.first().and_then(|_| heard.verify(turn)) else { return false };
+        self.payer.deliver_found(&mut turn.context(), certificate);
+        self.history.certificates = None;
+        numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, bustle));
+        true
+    }
+}
