@@ -39,9 +39,12 @@ pub mod totals {
     /// Between routine polls of each other ward: 4.5 hours in a ward of 1,000.
     pub const POLL_INTERVAL: Duration = Duration::from_secs(1200);
     pub const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);
-    /// The token bucket for refreshes, each of which costs about a batch for every other ward.
+    /// The token bucket for refreshes, each of which costs about a batch for every other ward. It earns one in 100
+    /// minutes in an exchange of 4,000.
     pub const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1500);
-    pub const REFRESH_BURST: u32 = 2;
+    pub const REFRESH_BURST: u32 = 3;
+    /// A ward takes its market to be on for this long after one of its batches.
+    pub const MARKET_MEMORY: Duration = Duration::from_secs(1200);
     /// A refresh waits this long for further questions, such as a household's.
     pub const GATHERING: Duration = Duration::from_secs(1);
     /// Seats that may all want a refresh take turns, this far apart. It is time for a challenge to go round.
@@ -63,7 +66,7 @@ pub mod checks {
     /// Allowed for new totals to reach the other seats, before a question that they answer goes round.
     pub const SPREADING: Duration = Duration::from_secs(2);
     /// The token bucket for the checks that a seat begins while no payment waits. Each costs the ward half a second.
-    pub const INTERVAL: Duration = Duration::from_secs(30);
+    pub const INTERVAL: Duration = Duration::from_secs(60);
     pub const BURST: u32 = 16;
     /// A routine check that was deferred or shed is tried again within this for each member of the ward.
     pub const SPREAD_PER_MEMBER: Duration = Duration::from_secs(10);
@@ -125,11 +128,6 @@ pub mod evidence {
     pub const CERTIFICATES_MAX: usize = 4;
     /// A ward that has been asked for a voucher so often in vain may be down. Its certificates are then shown after all.
     pub const VAIN_TRIES: u16 = 6;
-    /// A voucher is fetched ahead of need once the proven takings would cover fewer than so many more payments of the
-    /// member's usual size,
-    pub const RESERVE_PAYMENTS: i128 = 4;
-    /// if it would cover at least so many.
-    pub const WORTHWHILE_PAYMENTS: i128 = 8;
     /// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
     /// again for this long.
     pub const IN_TRANSIT: Backoff = Backoff::secs(30, 240);

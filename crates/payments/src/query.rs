@@ -26,6 +26,11 @@ impl Query {
         Self { due, deferred_since: None, next, waits: 0 }
     }
 
+    /// From the first try, and as urgent as it was.
+    pub fn anew(self, due: Time) -> Self {
+        Self::from_try(due, Try { number: 0, ..self.next })
+    }
+
     pub fn tries(&self) -> u16 {
         self.next.number
     }

@@ -160,6 +160,11 @@ impl Turn<'_> {
         self.carrier.is_jammed() || self.carrier.are_texts_jammed()
     }
 
+    /// A routine check waits for idle relays. One that needs fresh totals only stays out of their queues.
+    pub(crate) fn is_too_busy_for_check(&self, needs_fresh: bool) -> bool {
+        self.is_any_jam_on() || if needs_fresh { self.is_queueing() } else { !self.are_relays_idle() }
+    }
+
     /// Whether this node has too little airtime in hand to send a full frame, as after a start.
     pub fn is_dry(&self) -> bool {
         self.carrier.reserve() < FULL_FRAME

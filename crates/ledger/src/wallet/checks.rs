@@ -86,6 +86,11 @@ impl Views {
         nth_greatest(QUORUM, unused.map(|it| it.asked_at))
     }
 
+    /// As of when an honest seat had the other wards' totals.
+    pub fn totals_at(&self) -> Option<Time> {
+        nth_greatest(VOUCHERS, self.by_seat.values().filter_map(|it| it.totals_at))
+    }
+
     /// How many seats know of an order at this number or beyond.
     pub fn count_using(&self, seq: Seq) -> usize {
         self.by_seat.values().filter(|it| (it.view.next, it.view.is_open) > (seq, false)).count()

@@ -58,7 +58,11 @@ impl Witness {
         } else if self.has_totals_for(turn, &question) || !self.is_awake() || self.core.is_lying() {
             return self.answer_check(turn, &question);
         }
-        let refresh_at = self.demand_refresh(turn, route.attempt, ask.is_for_one_seat);
+        let allowed_at = self.refresh_allowed_at(turn, ask.needs_fresh, route.attempt.is_urgent);
+        if !ask.needs_fresh && allowed_at > turn.now {
+            return self.answer_check(turn, &question);
+        }
+        let refresh_at = self.demand_refresh(turn, allowed_at, route.attempt, ask.is_for_one_seat);
         let held = &mut self.held_checks.questions;
         held.retain(|it| (it.ask.member, it.route.asker) != (ask.member, route.asker));
         if refresh_at < question.deadline() && held.len() < HELD_MAX {
@@ -88,10 +92,12 @@ impl Witness {
     fn answer_check(&mut self, turn: &mut Turn, &Question { ask, route, .. }: &Question) {
         let mut check = Check::new(ask.member, ask.nonce);
         let bucket = &mut self.held_checks.bucket;
-        if !route.attempt.is_urgent && turn.now < bucket.next_token_at(INTERVAL, BURST) {
+        // Among busy relays a check takes the whole bucket.
+        let tokens = if turn.are_relays_idle() { 1 } else { BURST };
+        if !route.attempt.is_urgent && turn.now < bucket.next_token_at(INTERVAL, 1 + BURST - tokens) {
             return;
         }
-        bucket.draw(turn.now, INTERVAL, BURST);
+        (0..tokens).for_each(|_| bucket.draw(turn.now, INTERVAL, BURST));
         if !ask.is_for_one_seat {
             self.begin_draft(turn, Draft::Check(check), route);
         } else if self.core.add_view(&turn.context(), &mut check) {

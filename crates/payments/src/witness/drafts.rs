@@ -31,6 +31,15 @@ impl PassedDrafts {
     }
 }
 
+/// Totals can be signed only until the next batch changes them, and an answer that stood in a queue would be asked for again.
+fn urgency_of(draft: &Draft, route: Route) -> Urgency {
+    if matches!(draft, Draft::Totals(_) | Draft::Challenge(_)) {
+        Urgency::Payment
+    } else {
+        route.attempt.urgency()
+    }
+}
+
 impl Witness {
     /// From a member's device.
     pub(super) fn hear_request(&mut self, turn: &mut Turn, from: Address, request: Request, attempt: Try) {
@@ -155,9 +164,7 @@ impl Witness {
         } else if stops > self.stops_left(turn, route.visited) {
             self.redraft_totals(turn, draft, route);
         } else if let Some(&next) = self.next_stops(turn, route.visited, stops).first() {
-            // Totals can be signed only until the next batch changes them.
-            let is_perishable = matches!(draft, Draft::Totals(_) | Draft::Challenge(_));
-            let urgency = if is_perishable { Urgency::Payment } else { route.attempt.urgency() };
+            let urgency = urgency_of(&draft, route);
             turn.send(self.address_of(next), urgency, &Message::Sign { ward: self.ward, draft, route });
         }
     }
@@ -174,6 +181,7 @@ impl Witness {
     }
 
     pub(super) fn deliver_draft(&mut self, turn: &mut Turn, draft: Draft, route: Route) {
+        let urgency = urgency_of(&draft, route);
         let message = match draft {
             Draft::Reissue(it) => Message::Show { record: Record::Certificate(it) },
             Draft::Voucher(it) => Message::Show { record: Record::Voucher(it) },
@@ -183,6 +191,6 @@ impl Witness {
             }
             draft => Message::Signed { ward: self.ward, draft },
         };
-        turn.send(route.asker.0, route.attempt.urgency(), &message);
+        turn.send(route.asker.0, urgency, &message);
     }
 }

@@ -355,6 +355,9 @@ impl Witness {
                 bypass.undecided().iter().for_each(|order| ask_payee(turn, order));
             }
             Record::Certificate(Certificate { batch, .. }) if batch.ward == self.ward => {
+                if batch.is_from_market() {
+                    self.totals.note_markets_batch(turn.now);
+                }
                 self.lobby.hear_end(batch.reference());
                 self.hearsay.note_sealed(turn.now, batch.reference(), record.key());
                 batch.orders.iter().for_each(|order| self.watch(turn, order.payer));

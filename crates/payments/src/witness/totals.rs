@@ -27,6 +27,8 @@ pub struct Totals {
     challenging: Option<Demand>,
     /// Every refresh in the ward draws on it.
     bucket: TokenBucket,
+    /// A market changes totals faster than five seats can sign them, and needs the airtime. Nothing is asked before this.
+    market_until: Time,
     pulls: BTreeMap<WardId, Pull>,
 }
 
@@ -50,10 +52,21 @@ struct Pull {
 }
 
 impl Totals {
+    pub fn note_markets_batch(&mut self, now: Time) {
+        self.market_until = now + MARKET_MEMORY;
+        self.demand = None;
+        self.pulls.clear();
+    }
+
     pub fn due(&self) -> Option<Time> {
         let pulls = self.pulls.values().filter(|it| it.tries_left > 0).map(|it| it.query.due);
         earliest([Some(self.poll.1), self.demand.map(|it| it.due), pulls.min()])
     }
+}
+
+/// Every ward's refreshes cross the same relays, so it goes by the size of the whole exchange.
+fn refresh_interval(turn: &Turn) -> Duration {
+    REFRESH_INTERVAL_PER_MEMBER * turn.charter.members.len() as u32
 }
 
 impl Witness {
@@ -68,17 +81,23 @@ impl Witness {
         self.totals.poll = (due, due);
     }
 
-    fn refresh_interval(&self, turn: &Turn) -> Duration {
-        let is_busy = turn.is_queueing() || turn.is_any_jam_on();
-        turn.per_member(
-            self.ward,
-            if is_busy { POLL_INTERVAL_PER_MEMBER } else { REFRESH_INTERVAL_PER_MEMBER },
-        )
+    /// When the next refresh may begin. The bucket's reserve is for urgent checks, and any other waits while relays are busy.
+    pub(super) fn refresh_allowed_at(&self, turn: &Turn, needs_fresh: bool, is_urgent: bool) -> Time {
+        let is_busy = turn.is_too_busy_for_check(needs_fresh);
+        let burst = if is_urgent && !is_busy { REFRESH_BURST } else { 1 };
+        let wait = turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER) * u32::from(is_busy && !is_urgent);
+        let token_at = self.totals.bucket.next_token_at(refresh_interval(turn), burst);
+        token_at.max(turn.now + wait).max(self.totals.market_until)
     }
 
     /// Schedules a refresh, and returns when it begins. `is_shared` if other seats have had the same question.
-    pub(super) fn demand_refresh(&mut self, turn: &Turn, attempt: Try, is_shared: bool) -> Time {
-        let allowed_at = self.totals.bucket.next_token_at(self.refresh_interval(turn), REFRESH_BURST);
+    pub(super) fn demand_refresh(
+        &mut self,
+        turn: &Turn,
+        allowed_at: Time,
+        attempt: Try,
+        is_shared: bool,
+    ) -> Time {
         let turns = if is_shared || allowed_at > turn.now { self.seat as u32 } else { 0 };
         let due = allowed_at.max(turn.now) + GATHERING + SEAT_STAGGER * turns;
         let demand =
@@ -90,7 +109,7 @@ impl Witness {
 
     /// A challenge is passing this seat.
     pub(super) fn note_refresh(&mut self, turn: &Turn) {
-        self.totals.bucket.draw(turn.now, self.refresh_interval(turn), REFRESH_BURST);
+        self.totals.bucket.draw(turn.now, refresh_interval(turn), REFRESH_BURST);
         // Only once, or a liar's challenges could put it off for good.
         if let Some(demand) = self.totals.demand.as_mut().filter(|it| !it.has_yielded) {
             (demand.due, demand.has_yielded) =
@@ -123,7 +142,8 @@ impl Witness {
     pub(super) fn defers_upkeep(&self, turn: &Turn, due: Time) -> bool {
         let day =
             |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
-        (!turn.are_relays_idle() || turn.is_any_jam_on()) && day(due) == day(turn.now)
+        (!turn.are_relays_idle() || turn.is_any_jam_on() || turn.now < self.totals.market_until)
+            && day(due) == day(turn.now)
     }
 
     fn poll_wards(&mut self, turn: &mut Turn) {
@@ -172,7 +192,7 @@ impl Witness {
             let relay =
                 if attempt.number == 0 { relays.min_by_key(metres) } else { relays.choose(turn.dice) };
             let to = Address::Relay(relay.expect("five seats take part"));
-            turn.send(to, attempt.urgency(), &Message::Ask { ward, request: Request::Totals(ask), attempt });
+            turn.send(to, Urgency::Payment, &Message::Ask { ward, request: Request::Totals(ask), attempt });
         }
     }
 

@@ -1,5 +1,5 @@
 //! What the three kinds of round trip through the ward have in common: a batch's tour, an inquiry and a
-//! draft statement. Each goes from seat to seat, and each costs every witness on the way a frame.
+//! draft. Each goes from seat to seat, and each costs every witness on the way a frame.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;

@@ -643,3 +643,24 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
     exchange.wait_s(2 * CHECK_S);
     assert_eq!(checked_balance(&mut exchange), Some(700));
 }
+
+/// The check comes before the history, which has the till ask again. That question is lost, and so is the backfill.
+#[test]
+fn a_new_taking_does_not_hide_a_smaller_one_that_a_blank_till_has_yet_to_fetch() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 300);
+    exchange.pay(CAT, DAN, 10);
+    exchange.settle();
+    let is_backfill = |it: &Message| matches!(it, Message::Listed { .. });
+    exchange.lose(move |_, _, it| is_backfill(it) || matches!(it, Message::History { .. }));
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(20);
+    exchange.lose(|_, _, it| matches!(it, Message::Ask { .. }));
+    exchange.wait_s(600);
+    exchange.pay(BEN, CAT, 500);
+    exchange.wait_s(60);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (490, false));
+    exchange.heal();
+    exchange.settle();
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (790, true));
+}

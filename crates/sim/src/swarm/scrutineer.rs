@@ -139,11 +139,15 @@ impl<'a> Scrutineer<'a> {
                 *latest = claim.round.max(*latest);
             }
             for (place, &order) in certificate.certified() {
+                // A backer that held the order's certificate already is reissuing it, and casts no vote in any round.
+                let backers = tally
+                    .backers(place)
+                    .iter()
+                    .map(|seat| self.scenario.charter.ward(batch.ward).seats[seat]);
+                let voters = Vec::from_iter(backers.filter(|&it| !self.holders.contains(&(it, order))));
                 self.holders.insert((relay, order));
                 self.certified.insert(order);
-                for voter in
-                    tally.backers(place).iter().map(|seat| self.scenario.charter.ward(batch.ward).seats[seat])
-                {
+                for voter in voters {
                     let was_on_disk = !self.count(voter, batch.round_of(&order), order)
                         || self.holders.contains(&(voter, order))
                         || (batch.round == 0 && self.chained.contains(&(voter, order)));

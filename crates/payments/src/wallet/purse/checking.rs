@@ -42,7 +42,12 @@ impl Purse {
         let needs_fresh = is_low || self.till.is_known_stale || self.till.has_sales;
         let checker = &mut self.till.checker;
         checker.standing = if self.till.is_known_stale { Standing::InDoubt } else { Standing::Unchecked };
-        checker.want(if needs_fresh { Demand::Fresh } else { Demand::FreshIfCheap }, self.listens_until);
+        let query =
+            checker.want(if needs_fresh { Demand::Fresh } else { Demand::FreshIfCheap }, self.listens_until);
+        // The member has just recovered the account, and its balance is wrong until the answer comes.
+        if self.till.is_known_stale {
+            query.hurry(self.listens_until);
+        }
     }
 
     /// Takings go to the member's own handset, so a guest's balance never is.

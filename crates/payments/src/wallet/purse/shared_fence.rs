@@ -14,7 +14,7 @@ use crate::wallet::bustle::Bustle;
 
 /// Each spot has one appointment in this long. The spots' appointments are spread over it.
 const PERIOD: Duration = Duration::from_secs(3600);
-/// A claim saves a market more than it costs, so it is signed among busier relays than a summary is asked of.
+/// A claim saves a market more than it costs, so it is signed among busier relays than a routine check is asked of.
 const SCARCITY_MAX: f32 = 0.65;
 /// The batch leaves this long after the appointment. Claims are offered in the first part of that, and the rest allows
 /// for clocks that differ.
