@@ -274,6 +274,10 @@ pub mod pacing {
     pub const SLOW_ROUND_TRIP: f32 = 1.3;
     /// A far ward's batches are the dearest, so its deadline does not make them more frequent than this.
     pub const INTERVAL_MIN: Duration = Duration::from_secs(55);
+    /// With airtime to spare a batch is gathered for only this share of that time,
+    pub const IDLE_SHARE: f32 = 0.4;
+    /// and for all of it once a witness has drawn its savings down by so much. The rest of them is for a rush.
+    pub const SPENT_ON_HASTE: Duration = Duration::from_secs(3);
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
     /// The longest that a batch is gathered for, and that a silent ward goes untried.

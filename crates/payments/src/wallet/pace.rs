@@ -9,9 +9,14 @@ use harrow_charter::WardId;
 
 use super::bustle::Bustle;
 use super::narrow;
-use crate::message::Queue;
+use crate::message::{Queue, Spare};
 use crate::parameters::pacing::*;
 use crate::turn::Turn;
+
+/// From 0 for idle relays in earshot to 1 for busy ones.
+fn relays_load(turn: &Turn) -> f32 {
+    libm::powf(turn.carrier.scarcity() / BUSY_SCARCITY, 3.0).min(1.0)
+}
 
 impl Bustle {
     /// When a batch that is begun now is to leave. `None` if an order can leave at once.
@@ -22,19 +27,21 @@ impl Bustle {
             return Some(turn.now + interval);
         }
         let by_trade = self.payments(turn.now) / BUSY_PAYMENTS;
-        let by_relays = libm::powf(turn.carrier.scarcity() / BUSY_SCARCITY, 3.0).min(1.0);
         let by_witnesses = self.lane(ward).congestion(turn.now);
-        let load = by_trade.clamp(QUIET_SHARE, 1.0).max(by_relays).max(by_witnesses);
+        let load = by_trade.clamp(QUIET_SHARE, 1.0).max(relays_load(turn)).max(by_witnesses);
         let leaves_at = self.lane(ward).left_at()? + interval.mul_f32(load);
         (leaves_at > turn.now && (self.is_brisk(turn.now) || turn.is_queueing())).then_some(leaves_at)
     }
 
-    /// What the ward's round trip leaves of a payment's deadline.
+    /// What the ward's round trip leaves of a payment's deadline, or less while relays and witnesses have airtime to spare.
     fn interval(&self, turn: &Turn, ward: WardId) -> Duration {
         let slow_round_trip = self.lane(ward).round_trip(turn.now).mul_f32(SLOW_ROUND_TRIP);
+        let spare = self.lane(ward).load(turn.now).map_or(Spare::PLENTY, |(_, load)| load.spare);
+        let drawn_down = (Spare::PLENTY.at_least() - spare.at_least()).div_duration_f32(SPENT_ON_HASTE);
         DEADLINE
             .saturating_sub(slow_round_trip)
             .max(INTERVAL_MIN)
+            .mul_f32(drawn_down.max(relays_load(turn)).clamp(IDLE_SHARE, 1.0))
             .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
     }
 
