@@ -35,4 +35,8 @@ on plans from [planning.md](planning.md#a-verdict), one run each:
 | 900, 25 | 44 / 84 | | 45 / 86 |
 | 900, 26 | 40 / 75 | 46 / 89 | 33 / 85 |
 
-The second row's p99 is its second slowest of 169 payments, and was not traced. In a valley of five wards the floor of 11 s for each ward binds instead.
+The second row's p99 is its second slowest of 169 payments, and was not traced.
+
+In the three valleys of 4,000 that rule gained nothing at the median, and p99 was 448, 164 and 435 s, against 195, 144 and 295 s at `a90daf8a`. Measured links came in
+between, so the blame is not certain, but haste spends what the rush needs. The share is therefore also at least a quarter for each of the market's wards, which leaves large
+valleys as they were. The table is from before that floor.

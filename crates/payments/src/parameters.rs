@@ -276,6 +276,8 @@ pub mod pacing {
     pub const INTERVAL_MIN: Duration = Duration::from_secs(55);
     /// With airtime to spare a batch is gathered for only this share of that time,
     pub const IDLE_SHARE: f32 = 0.4;
+    /// or this share for each of the market's wards, which use the same relays on the way, of whose savings no seal tells,
+    pub const SHARE_PER_WARD: f32 = 0.25;
     /// and for all of it once a witness has drawn its savings down by so much. The rest of them is for a rush.
     pub const SPENT_ON_HASTE: Duration = Duration::from_secs(3);
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
