@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["steward", "days"])]
     deaths: bool,
     // Seed 7013 showed a fault in the first fix of journal/bugs/82-wandering-handsets.md.
-    /// With --deaths: also have old copies of handsets come back, and cheats sign rival orders
+    /// With --deaths: also have old copies of handsets come back, and cheats ignore their limits
     #[arg(long, requires = "deaths")]
     rivals: bool,
     // Three seeds showed journal/bugs/108-replays-and-the-time.md.

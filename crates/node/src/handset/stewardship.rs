@@ -157,7 +157,8 @@ impl Handset {
     /// The task is safe once the `Save` that follows has been carried out.
     pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
         let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
-            return Err(TaskError::NotTheSteward);
+            let is_takeover = matches!(task, Task::TakeOver);
+            return Err(if is_takeover { TaskError::NotTheDeputy } else { TaskError::NotTheSteward });
         };
         let amended = self.chassis.with_turn(now, |turn| desk.handle_task(turn, reader, task))?;
         self.adopt(now, amended);

@@ -142,7 +142,7 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Deaths))
     }
 
-    /// The same, with the storm's old copies of handsets and its cheats that sign rival orders.
+    /// The same, with the storm's old copies of handsets and its cheats that ignore their limits.
     pub fn draw_with_deaths_and_rivals(seed: u64) -> Self {
         Self::draw_any(seed, Business::None, None, Some(Hardship::DeathsAndRivals))
     }
