@@ -279,7 +279,7 @@ the one `Submit` that it no longer forbids is the refusal itself. Two mends are 
 | finding | now |
 |---|---|
 | **An old backup still shows a stale balance as checked,** if it has signed a new payment at a forgotten payment's number, and summaries get through while its batches do not. The mend covers only a fence. It showed 0 for -20 until the batches got through, and nothing was paid twice | **Open**. With `awaits_fence` true of any signed order, it is gone and the ledger's stories pass |
-| **A blank till refunds a taking twice if the payer had it stamped ahead,** here by 20 hours, and shows it again, and the stallholder asks for the refund again. [The fault envelope](../docs/protocol.md#the-fault-envelope) admits this for sales, and not for refunds | **Open** |
+| **A blank till refunds a taking twice if the payer had it stamped ahead,** here by 20 hours, and shows it again, and the stallholder asks for the refund again. [The fault envelope](../docs/safety.md#the-fault-envelope) admits this for sales, and not for refunds | **Open** |
 
 ## Not checked in any round
 
