@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one decision: the problem, the options with their figures, what failed, and what was chosen. A file is true as of
-the commits that it names. [The documents](../docs/architecture.md) say what is true today, and [the README](../README.md#figures) has today's figures.
+the commits that it names. [The documents](../docs/architecture.md) say what is true today, and [results.md](../docs/results.md) has today's figures.
 
 [bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix, its test and what the fix cost.
 
@@ -28,13 +28,15 @@ nothing to check, which no real node has. Such figures still compare one option 
 | file | the decision | does it stand? |
 |---|---|---|
 | [gathering.md](gathering.md) | Each batch has a clerk, who is one of its payers | Yes |
-| [line.md](line.md) | Batches wait on handsets, in a line that nobody keeps | Yes |
+| [line.md](line.md) | Batches wait on handsets, in a line that nobody keeps | Yes, with [one for each ward](pacing.md) |
 | [tours.md](tours.md) | A batch is called out once, and only the sum of votes goes round | Yes |
 | [square.md](square.md) | Receipts are read out in the rooms, and a question is answered for many | Yes |
 | [overload.md](overload.md) | The batch interval follows spare airtime, and excess trade waits unsigned | Yes. It does not carry every valley |
 | [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
+| [pacing.md](pacing.md) | Each ward is paced by its own queue, and a small market spends its spare airtime | Yes |
+| [late-payments.md](late-payments.md) | A payment finishes without its payer | Yes |
 | [growth.md](growth.md) | Four valleys end to end | A measurement. Payments between markets are still slow |
 
 ## The mesh and texts
@@ -58,7 +60,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 
 ## The second design
 
-No node runs it. Its network is kept in `crates/network`, and its payments in the history.
+No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments are earlier in the history. [studies.md](studies.md) has the lessons of two more rewrites.
 
 | file | what it has |
 |---|---|
@@ -77,7 +79,10 @@ No node runs it. Its network is kept in `crates/network`, and its payments in th
 | [pairing.md](pairing.md) | A phone is the handset's screen | Yes |
 | [founding.md](founding.md) | An exchange is founded from a map, and members join by codes | Yes |
 | [steward.md](steward.md), [growing-the-exchange.md](growing-the-exchange.md) | The charter is amended while nodes lag | Yes |
-| [planning.md](planning.md) | A flow model says where one more relay helps | Yes |
+| [log-head.md](log-head.md) | Relays advertise the head of the log, and the desk keeps airtime for a freeze | Yes |
+| [health.md](health.md) | Relays watch each other, and raise alarms | Yes |
+| [sheets.md](sheets.md) | Sheets are read as people keep them, and previewed | Yes |
+| [planning.md](planning.md) | A flow model gives a verdict, and says where one more relay helps | Yes |
 | [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |
 | [packages.md](packages.md) | Debian packages, and a format number in each database | Yes |
