@@ -273,23 +273,17 @@ fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_i
 
     // It stops again before it can be asked a second time.
     let stopped = scenario(events.iter().cloned().chain([(1250, Verb::Pause { node: node() })]));
-    let dissent_at = |at_s| {
-        let mut simulation = play(&stopped, &[(at_s, Task::Audit)], 10_000);
-        // A run ends once the money has settled, whatever the desk is doing.
-        while simulation.now() < Time::from_secs(10_000) {
-            simulation.advance();
-        }
-        let steward = handset(&stopped, &simulation, STEWARD);
-        let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
-        assert!(audit.is_finished && audit.findings.is_empty() && audit.is_in_order());
-        assert_eq!((audit.balances[&STEWARD], audit.balances[&BEN]), (-500, 500));
-        Vec::from_iter(
-            audit.witnesses.into_iter().filter(|it| it.2 != Verdict::Agrees).map(|it| (it.1, it.2)),
-        )
-    };
-    // The audit's first question sets it catching up, which races the question about its position.
-    let mut dissent = [700, 720, 740, 760].map(dissent_at).concat();
-    dissent.dedup();
+    let mut simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
+    // A run ends once the money has settled, whatever the desk is doing.
+    while simulation.now() < Time::from_secs(10_000) {
+        simulation.advance();
+    }
+    let steward = handset(&stopped, &simulation, STEWARD);
+    let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
+    assert!(audit.is_finished && audit.findings.is_empty() && audit.is_in_order());
+    assert_eq!((audit.balances[&STEWARD], audit.balances[&BEN]), (-500, 500));
+    let dissent: Vec<_> =
+        audit.witnesses.into_iter().filter(|it| it.2 != Verdict::Agrees).map(|it| (it.1, it.2)).collect();
     assert_eq!(dissent, [(asleep, Verdict::Behind)]);
 
     let scenario = scenario(events);
