@@ -8,7 +8,7 @@ use harrow_charter::{Address, Urgency};
 
 use super::Purse;
 use super::shared_fence::has_large_market;
-use crate::message::{Message, noted_tag, notifying_seats};
+use crate::message::{Message, news_for, noted_tag, notifying_seats};
 use crate::papers::{Check, Total};
 use crate::parameters::checks::*;
 use crate::rules::VOUCHERS;
@@ -110,7 +110,7 @@ impl Purse {
     pub(super) fn hear_notice(&mut self, turn: &mut Turn, takings: &[Total]) {
         let drawers = self.till.drawers.iter_mut().zip(takings);
         if drawers.fold(true, |is_held, (drawer, &total)| drawer.make_up(turn.now, total) && is_held) {
-            let (member, sum) = (self.member, takings.iter().copied().sum());
+            let (member, sum) = (self.member, news_for(self.member, takings, turn.charter));
             for relay in notifying_seats(member).map(|seat| turn.charter.ward(self.ward).seats[seat]) {
                 let tag = noted_tag(self.payer.key(), &turn.charter.relay(relay).key, sum, turn.charter);
                 turn.send(Address::Relay(relay), Urgency::Errand, &Message::Noted { member, tag });
