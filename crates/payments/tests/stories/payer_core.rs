@@ -3,9 +3,10 @@
 use harrow_base::disk::Disk;
 use harrow_base::{RequestId, Start};
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::Context;
 use harrow_ledger::papers::{
-    Batch, Certificate, Check, Clearance, Grounds, HistoryQuery, Objections, Reports, Stamp, Tally,
+    Batch, Certificate, Check, Clearance, Grounds, HistoryQuery, Objections, Order, Reports, Stamp, Tally,
 };
 use harrow_ledger::rules::Objection;
 use harrow_ledger::wallet::{Doubt, Need, Payer, Stage, Takings, TakingsBounds, Views};
@@ -15,6 +16,7 @@ use crate::cheats::order;
 use crate::closing_the_books::{WEEK_S, trade};
 use crate::exchange::*;
 use crate::history::forget;
+use crate::stewards_word::{WORDS, amend, exchange};
 use crate::witness_core::{NOW, Scratch, context, first_witness, opening, witness};
 
 const REQUEST: RequestId = RequestId(1);
@@ -181,4 +183,23 @@ fn it_takes_five_views_to_show_that_a_till_lacks_none_of_its_own_wards_payments(
         let finding = views.judge(takings, Doubt { at: NOW, held: 0 }, charter);
         assert_eq!(finding.unseen, (seat == 4).then_some(0));
     }
+}
+
+/// Only an account that has moved to a new key can have had a bypass, after which the history may give an order the wrong epoch.
+#[test]
+fn after_a_move_a_request_lapses_if_its_number_payee_and_sum_are_certified_in_another_epoch() {
+    let mut exchange = exchange();
+    let (founding, scratch) = (&exchange.charter.clone(), &mut Scratch::new());
+    let mut payer = with_an_order(&mut context(founding, scratch));
+    amend(&mut exchange, Change::Move(Move::sign(ANN, 1, &WORDS, founding)), &[]);
+
+    let (charter, mut tally) = (&exchange.charter, Tally::default());
+    let orders = vec![Order { round: 1, ..order(ANN, 0, CAT, 500) }];
+    let batch = Batch { ward: charter.member(ANN).ward, stamp: Stamp::at(NOW), round: 0, orders };
+    for (seat, &relay) in charter.witnesses(ANN).iter().enumerate() {
+        tally.sign(&batch, seat, Objections::new(), &relay_secret(relay), charter);
+    }
+    let certificate = Certificate { batch, tally };
+    payer.settle(&mut context(charter, scratch), certificate.verify(charter, &Pairings).unwrap()).unwrap();
+    assert_eq!(payer.payments().get(REQUEST).unwrap().stage, Stage::Lapsing);
 }
