@@ -484,8 +484,7 @@ fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cu
 
 /// Past the first relay a sender is only a claim. One liar swallows every question. It answers with what was said for
 /// an earlier check of Ann's, or else passes the question on altered, so that those old totals will do.
-#[test]
-fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
+fn restore_beside_a_forger(check: impl Fn(&mut Exchange, harrow_base::Time)) {
     type Forgery = fn(Address, Address, Message, &[Message]) -> Option<(Address, Address, Message)>;
     let checks: Forgery = |from, to, message, old| {
         let Message::Ask { ward, request: Request::Check(ask), .. } = message else { return None };
@@ -534,13 +533,28 @@ fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
                 exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it, &old));
             forged.for_each(|(from, to, it)| exchange.say(from, to, it));
             exchange.wait_s(0);
-            assert!(
-                exchange.balance(ANN) == 700
-                    || exchange.wallet(ANN).balance_checked_at(ANN) <= Some(paid_from)
-            );
+            check(&mut exchange, paid_from);
             assert_ne!(exchange.outcome(affordable), Some(Refused));
         }
     }
+}
+
+#[test]
+fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
+    restore_beside_a_forger(|exchange, paid_from| {
+        assert!(
+            exchange.balance(ANN) == 700 || exchange.wallet(ANN).balance_checked_at(ANN) <= Some(paid_from)
+        );
+    });
+}
+
+/// With no sign that the disk is old, totals of any age check its balance, as of their date.
+#[test]
+#[should_panic(expected = "an old balance is called checked")]
+fn nor_as_checked_up_to_an_earlier_moment() {
+    restore_beside_a_forger(|exchange, _| {
+        assert!(matches!(checked_balance(exchange), None | Some(700)), "an old balance is called checked");
+    });
 }
 
 #[test]
