@@ -14,10 +14,15 @@ nothing to check, which no real node has. Such figures still compare one option 
 |---|---|---|
 | [unlocking.md](unlocking.md) | A split number is settled in a later round, by a rule that is model-checked | Its rule gave way to [two-phases.md](two-phases.md) |
 | [dead-witnesses.md](dead-witnesses.md) | A half-done payment can be finished or released with witnesses dead for good | Yes. Its splits gave way to the next row |
-| [two-phases.md](two-phases.md) | Wherever a key may have signed twice, witnesses prevote before they vote | Yes |
+| [two-phases.md](two-phases.md) | Wherever a key may have signed twice, witnesses prevote before they vote | Only in unlocking, since [claims.md](claims.md) |
 | [credits.md](credits.md) | What other wards have paid is shown only when a payment needs it | Yes. Its proof after every start gave way to the next row |
-| [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | Yes |
-| [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Yes |
+| [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | It gave way to [totals.md](totals.md) |
+| [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Neighbours now share [claims](claims.md) |
+| [claims.md](claims.md) | A handset claims a round once after each start, and votes take one phase | Yes |
+| [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes. The aim of two minutes is not met |
+| [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
+| [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
+| [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |
 | [catching-up.md](catching-up.md) | A restarted witness compares logs by a sketch | Yes |
 | [ten-years.md](ten-years.md) | Wards close their books, so that no log grows for ever | Yes |
 | [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |
