@@ -274,9 +274,10 @@ impl Mesh {
         self.core().neighbours.usual_strain(now)
     }
 
-    /// Whether this is a handset in a market, and hears many others.
+    /// Whether this is a handset in a market, and hears many others or has been told that they have gathered.
     pub fn is_in_crowd(&self, now: Time) -> bool {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
+            || self.is_in_square() && self.is_market_day(now)
     }
 
     /// Whether this is a handset that places itself in a market square, however quiet.

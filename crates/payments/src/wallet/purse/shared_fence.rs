@@ -47,7 +47,11 @@ pub(in crate::wallet) fn has_large_market(turn: &Turn, member: MemberId) -> bool
     is_large_with_market(turn.charter.ward(turn.charter.member(member).ward))
 }
 
-pub(super) fn is_large_with_market(ward: &Ward) -> bool {
+pub(in crate::wallet) fn is_in_large_crowd(turn: &Turn) -> bool {
+    turn.carrier.is_in_crowd() && turn.charter.wards.iter().any(is_large_with_market)
+}
+
+fn is_large_with_market(ward: &Ward) -> bool {
     ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN
 }
 
@@ -69,8 +73,12 @@ pub(in crate::wallet) fn beginning_after(
 }
 
 impl Purse {
+    /// Those who only live beside the square have not come. They would all claim in the minute that it opens.
     pub(super) fn has_come_unclaimed(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        self.appointment.is_some() && self.payer.is_open_number_free() && bustle.is_at_market(turn)
+        self.appointment.is_some()
+            && self.payer.is_open_number_free()
+            && bustle.is_thronged(turn)
+            && turn.carrier.is_in_square()
     }
 
     /// Says whether to claim now. It is asked only when there is nothing else to sign.
@@ -84,7 +92,7 @@ impl Purse {
         // The handset may have learnt the time since it made the appointment.
         let begins = beginning_after(turn, self.member, PERIOD, turn.now - GATHERING);
         let is_kept = begins <= turn.now
-            && !turn.carrier.is_in_crowd()
+            && !bustle.is_at_market(turn)
             && turn.carrier.scarcity() < SCARCITY_MAX
             && !turn.is_any_jam_on();
         self.appointment = Some(match is_kept {
