@@ -282,6 +282,10 @@ pub mod pacing {
     pub const SPENT_ON_HASTE: Duration = Duration::from_secs(3);
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
+    /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
+    pub const STRETCH_MAX: f32 = 0.8;
+    /// The congestion level of a witness that has spent all of it. Its ward's gap is then about what it can earn.
+    pub const SPENT_LEVEL: f32 = 3.85;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 

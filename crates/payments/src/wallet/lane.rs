@@ -6,6 +6,7 @@ use harrow_base::{Duration, Time};
 
 use super::line::Line;
 use crate::message::{Load, Ticket};
+use crate::parameters::pacing::SPENT_LEVEL;
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
 const ROUND_TRIP: Duration = Duration::from_secs(12);
@@ -131,7 +132,12 @@ impl Lane {
 
     /// That of the ward's hardest pressed witness, on the scale of [`Carrier::strain`](crate::Carrier::strain).
     pub fn congestion(&self, now: Time) -> f32 {
-        self.load(now).map_or(0.0, |(_, load)| load.spare.congestion())
+        SPENT_LEVEL * self.depletion(now)
+    }
+
+    /// The share of its saved airtime that that witness has spent.
+    pub fn depletion(&self, now: Time) -> f32 {
+        self.load(now).map_or(0.0, |(_, load)| load.spare.depletion())
     }
 
     /// The handset is about to stop listening, and will miss the answers that are on their way.

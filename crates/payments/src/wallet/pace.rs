@@ -8,6 +8,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
 use super::bustle::Bustle;
+use super::lane::Lane;
 use super::narrow;
 use crate::message::{Queue, Spare};
 use crate::parameters::pacing::*;
@@ -44,6 +45,18 @@ impl Bustle {
             .max(INTERVAL_MIN)
             .mul_f32(drawn_down.max(relays_load(turn)).max(by_wards).clamp(IDLE_SHARE, 1.0))
             .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
+            .mul_f32(1.0 + STRETCH_MAX * self.depletion(turn, ward))
+    }
+
+    /// The share of their saved airtime that the witnesses who vote on this ward's batches, or carry them, have spent.
+    fn depletion(&self, turn: &Turn, ward: WardId) -> f32 {
+        let mean = self.mean_over_market(turn, ward, |lane| lane.depletion(turn.now));
+        mean.midpoint(mean.max(self.lane(ward).depletion(turn.now)))
+    }
+
+    fn mean_over_market(&self, turn: &Turn, ward: WardId, of: impl Fn(&Lane) -> f32) -> f32 {
+        let fellows = turn.charter.fellow_wards(ward);
+        fellows.clone().map(|ward| of(self.lane(ward))).sum::<f32>() / fellows.count() as f32
     }
 
     /// What congestion allows. A batch had better fill than wait in the queue.
@@ -67,8 +80,8 @@ impl Bustle {
     /// The time between any two of the market's batches that the relays can sustain. Its wards' witnesses also carry each
     /// other's batches, so their mean stands for the relays that the market cannot hear.
     fn market_gap(&self, turn: &Turn, ward: WardId) -> Duration {
-        let (of, fellows) = (|ward| self.lane(ward).congestion(turn.now), turn.charter.fellow_wards(ward));
-        let mean = fellows.clone().map(of).sum::<f32>() / fellows.clone().count() as f32;
+        let mean = self.mean_over_market(turn, ward, |lane| lane.congestion(turn.now));
+        let fellows = turn.charter.fellow_wards(ward);
         let latest = fellows.filter_map(|ward| self.lane(ward).load(turn.now)).max_by_key(|&(at, _)| at);
         let strain = latest.map_or(turn.carrier.strain(), |(_, load)| load.strain());
         let congestion = strain.max(mean);
