@@ -6,7 +6,6 @@ use harrow_base::{Duration, Time};
 
 use super::line::Line;
 use crate::message::{Load, Ticket};
-use crate::parameters::pacing::SPENT_LEVEL;
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
 const ROUND_TRIP: Duration = Duration::from_secs(12);
@@ -132,7 +131,7 @@ impl Lane {
 
     /// That of the ward's hardest pressed witness, on the scale of [`Carrier::strain`](crate::Carrier::strain).
     pub fn congestion(&self, now: Time) -> f32 {
-        SPENT_LEVEL * self.depletion(now)
+        self.load(now).map_or(0.0, |(_, load)| load.spare.congestion())
     }
 
     /// The share of its saved airtime that that witness has spent.

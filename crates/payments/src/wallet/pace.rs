@@ -50,8 +50,20 @@ impl Bustle {
 
     /// The share of their saved airtime that the witnesses who vote on this ward's batches, or carry them, have spent.
     fn depletion(&self, turn: &Turn, ward: WardId) -> f32 {
+        if !self.is_at_market(turn) {
+            return 0.0;
+        }
         let mean = self.mean_over_market(turn, ward, |lane| lane.depletion(turn.now));
         mean.midpoint(mean.max(self.lane(ward).depletion(turn.now)))
+    }
+
+    /// Only for a market do relays save airtime. Elsewhere texts spend it, so a witness is congested only when nearly dry.
+    fn congestion(&self, turn: &Turn, lane: &Lane) -> f32 {
+        if self.is_at_market(turn) {
+            SPENT_LEVEL * lane.depletion(turn.now)
+        } else {
+            lane.congestion(turn.now)
+        }
     }
 
     fn mean_over_market(&self, turn: &Turn, ward: WardId, of: impl Fn(&Lane) -> f32) -> f32 {
@@ -63,7 +75,7 @@ impl Bustle {
     fn least_interval(&self, turn: &Turn, ward: WardId) -> Duration {
         let for_relays = (self.market_gap(turn, ward) * self.wards_in_trade(turn.now)).mul_f32(QUEUE_MARGIN);
         for_relays
-            .max(self.ward_gap(turn.now, ward).mul_f32(WARD_MARGIN))
+            .max(self.ward_gap(turn, ward).mul_f32(WARD_MARGIN))
             .max(self.queue_wait(turn, ward))
             .min(INTERVAL_MAX)
     }
@@ -80,7 +92,7 @@ impl Bustle {
     /// The time between any two of the market's batches that the relays can sustain. Its wards' witnesses also carry each
     /// other's batches, so their mean stands for the relays that the market cannot hear.
     fn market_gap(&self, turn: &Turn, ward: WardId) -> Duration {
-        let mean = self.mean_over_market(turn, ward, |lane| lane.congestion(turn.now));
+        let mean = self.mean_over_market(turn, ward, |lane| self.congestion(turn, lane));
         let fellows = turn.charter.fellow_wards(ward);
         let latest = fellows.filter_map(|ward| self.lane(ward).load(turn.now)).max_by_key(|&(at, _)| at);
         let strain = latest.map_or(turn.carrier.strain(), |(_, load)| load.strain());
@@ -89,10 +101,10 @@ impl Bustle {
     }
 
     /// The time between two batches that the ward's witnesses can sustain, and that keeps at most a window of them in flight.
-    fn ward_gap(&self, now: Time, ward: WardId) -> Duration {
-        let lane = self.lane(ward);
+    fn ward_gap(&self, turn: &Turn, ward: WardId) -> Duration {
+        let (now, lane) = (turn.now, self.lane(ward));
         let (congestion, in_flight_for) =
-            (lane.congestion(now), lane.silence(now).unwrap_or(lane.round_trip(now)));
+            (self.congestion(turn, lane), lane.silence(now).unwrap_or(lane.round_trip(now)));
         WARD_GAP_PER_LEVEL
             .mul_f32(congestion * congestion)
             .max(in_flight_for.div_f32(WINDOW))
@@ -104,7 +116,7 @@ impl Bustle {
         let (size, fellows) = (|ward| turn.charter.ward(ward).members.len(), turn.charter.fellow_wards(ward));
         let one_in = fellows.clone().map(size).sum::<usize>() as f32 / size(ward).max(1) as f32;
         let share = self.market_gap(turn, ward).mul_f32(one_in.clamp(1.0, fellows.count() as f32));
-        share.max(self.ward_gap(turn.now, ward))
+        share.max(self.ward_gap(turn, ward))
     }
 
     /// How long a batch that joined the ward's queue now would wait in it.

@@ -339,7 +339,7 @@ fn neighbours_who_have_restarted_share_one_batch_of_claims_and_then_pay_with_no_
 #[test]
 fn a_handset_that_comes_to_a_market_with_no_epoch_claims_at_once_and_then_pays_with_no_mark() {
     let mut exchange = Exchange::with_market(NEIGHBOURS);
-    exchange.market = Some(0.7);
+    (exchange.market, exchange.is_in_square) = (Some(0.7), true);
     exchange.restart_from(handset(ANN), first_disk(ANN));
     announce(&mut exchange, VENDOR, 8);
     exchange.wait_s(1);
