@@ -6,7 +6,7 @@
 2. **Claims.** Townspeople in earshot of the square had skipped their appointments, and all claimed as it opened: some 20 full batches for one ward in five minutes.
 3. **The pace settled where a ward is dry.** It gave way only below 4.5 s in hand, and its longest gap, 54 s, still spent more than a seat earns. A dry ward's seats sent 69 full frames in 20 minutes, for 21 that reached them.
 
-**Built.** A gathered crowd is a market from the start, only those in the square claim there, and gaps and intervals grow as soon as a witness has less than 10.5 s in hand.
+**Built.** A gathered crowd is a market from the start, only those in the square claim there, and at a market gaps and intervals grow as soon as a witness has less than 10.5 s in hand.
 
 ## Trials
 
@@ -18,8 +18,8 @@ The runs were on several bases, before and after totals, and luck moves a figure
 | Only those in the square claim | | | jam at 09:56 | jam at 08:55, before the rush |
 | A market from the start | 1.3, 3.1, 5.4% | | jam at 09:57; 16% | jam at 09:59; at 09:37 |
 | Gaps grow from 10.5 s | 3.1, 4.6% | 13% | 11, 12% | 25%; jam at 09:55 |
-| **Intervals grow by up to 80%** | Q1M1 | | 13% | 31% |
-| Intervals grow by up to 120%, with the old gaps | 0.2, 0.3% | 5% | jam at 09:59; Q2R2 | jam at 09:27; Q2R3 |
+| **Intervals grow by up to 80%** | 2.9% | | 13% | 31% |
+| Intervals grow by up to 120%, with the old gaps | 0.2, 0.3% | 5% | jam at 09:59; 23% | jam at 09:27; 31% |
 | Intervals grow by up to 200% | | | 17% | 27% |
 | Gaps grow from 7.5 s, intervals do not | 2.3% | | jam at 10:13 | 26% |
 | A ward is also paced by the wards on its way | 5.0% | | 21% | 24% |
@@ -29,6 +29,9 @@ The runs were on several bases, before and after totals, and luck moves a figure
 
 Planning a ward's votes by measured links, and not by the survey, saved 3% of the airtime for payments. It was in some of these runs, and is not built.
 
+Braking so early away from a market too took `ordinary-day`'s p99 to 223 s, most likely because texts spend a relay's savings there. So it applies only at a market.
+`market-day` would be better off with longer intervals and the old gaps, but valleys 6 and 7 would be worse.
+
 ## To the end of the day
 
 One run each, with the chosen settings and totals as they stood just before they landed. *Before* is a90daf8a.
@@ -36,7 +39,8 @@ One run each, with the chosen settings and totals as they stood just before they
 | | payments p50 / p99 before | after | unpaid, and texts not delivered: before | after |
 |---|---|---|---|---|
 | `real-day` | 136 / 35,142 s | 66 / 565 s | 0; 2,843 | 0; 0 |
-FULLROWS
+| valley 6 | 2,107 s / never | 83 / 3,252 s | 5,190; 22,547 | 19; 8,516 |
+| valley 7 | 1,333 s / never | 117 / 23,130 s | 1,704; 16,086 | 0; 5,178 |
 | `real-day-dales` | not run | 51 / 194 s | | 0; 277 |
 | `real-day-forked` | not run | Stopped at noon with 3,203 overdue | | |
 
