@@ -29,7 +29,8 @@ The runs were on several bases, before and after totals, and luck moves a figure
 
 Planning a ward's votes by measured links, and not by the survey, saved 3% of the airtime for payments. It was in some of these runs, and is not built.
 
-Braking so early away from a market too took `ordinary-day`'s p99 to 223 s, most likely because texts spend a relay's savings there. So it applies only at a market.
+At first this took `ordinary-day`'s p99 from 28 to 223 s. Braking early only at a market gave 170 s. The slow payers were nearly all the town's, where a few frames pass for a crowd,
+so a crowd now counts only once relays say that visitors have gathered.
 `market-day` would be better off with longer intervals and the old gaps, but valleys 6 and 7 would be worse.
 
 ## To the end of the day

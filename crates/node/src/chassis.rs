@@ -65,6 +65,10 @@ impl Carrier for MeshAt<'_> {
         self.0.is_in_crowd(self.1)
     }
 
+    fn is_market_day(&self) -> bool {
+        self.0.is_market_day(self.1)
+    }
+
     fn is_at_home(&self) -> bool {
         self.0.is_at_home()
     }

@@ -60,6 +60,10 @@ pub trait Carrier {
     fn is_in_square(&self) -> bool {
         false
     }
+    /// Whether relays say that visitors have gathered in a market.
+    fn is_market_day(&self) -> bool {
+        false
+    }
     /// Whether this is a handset that places itself in its home village.
     fn is_at_home(&self) -> bool {
         true

@@ -348,7 +348,7 @@ fn a_handset_that_comes_to_a_market_with_no_epoch_claims_at_once_and_then_pays_w
     exchange.pay(ANN, BEN, 300);
     exchange.wait_s(300);
     assert!(
-        matches!(batches(&exchange)[..], [[claim, _], [Order { seq: 0, round: 1, mark: None, .. }]] if claim.is_claim())
+        matches!(batches(&exchange)[1..], [[claim], [Order { seq: 0, round: 1, mark: None, .. }]] if claim.is_claim())
     );
 }
 

@@ -48,7 +48,9 @@ pub(in crate::wallet) fn has_large_market(turn: &Turn, member: MemberId) -> bool
 }
 
 pub(in crate::wallet) fn is_in_large_crowd(turn: &Turn) -> bool {
-    turn.carrier.is_in_crowd() && turn.charter.wards.iter().any(is_large_with_market)
+    turn.carrier.is_in_crowd()
+        && turn.carrier.is_market_day()
+        && turn.charter.wards.iter().any(is_large_with_market)
 }
 
 fn is_large_with_market(ward: &Ward) -> bool {
