@@ -19,6 +19,9 @@ a market that is gathered for from its first minute, and earlier braking.
 On top of [link-state.md](link-state.md) alone, valley 5 had 200 payments overdue at 10:01 without, and 48 at 10:00 with.
 `market-day` gained nothing, and its one run was worse: 53 / 332 s at p50 / p99 against 53 / 197 s, on the same airtime. It costs handsets 3% more.
 
+*Without* still has one answer channel in place of two, so it may flatter the gain. A cleaner pair, on top of link-state alone, is `market-day`'s third valley: its 240th slowest payment
+by 10:30 took 1,028 s without and 455 s with. At a90daf8a it took 296 s, so the ward bound or measured links may have cost that valley something.
+
 One run with each half turned off, in valley 6, was given up soon after the rush, and the run with both was not. That does not say which half matters more.
 
 ## What is left

@@ -30,7 +30,7 @@ The runs were on several bases, before and after totals, and luck moves a figure
 Planning a ward's votes by measured links, and not by the survey, saved 3% of the airtime for payments. It was in some of these runs, and is not built.
 
 At first this took `ordinary-day`'s p99 from 28 to 223 s. Braking early only at a market gave 170 s. The slow payers were nearly all the town's, where a few frames pass for a crowd,
-so a crowd now counts only once relays say that visitors have gathered.
+so a crowd now counts only once relays say that visitors have gathered. To midnight it is then 6 / 27 s, and valley 7 opens without a jam: 64 / 180 s for payments keyed in by 08:50.
 `market-day` would be better off with longer intervals and the old gaps, but valleys 6 and 7 would be worse.
 
 ## To the end of the day
@@ -44,6 +44,8 @@ One run each, with the chosen settings and totals as they stood just before they
 | valley 7 | 1,333 s / never | 117 / 23,130 s | 1,704; 16,086 | 0; 5,178 |
 | `real-day-dales` | not run | 51 / 194 s | | 0; 277 |
 | `real-day-forked` | not run | Stopped at noon with 3,203 overdue | | |
+
+On totals as they landed, and before those two mends, `real-day` gave 67 / 546 s and `market-day` 58 / 230 s. Every promise held in both, and texts' p50 was 1,342 s and 199 s.
 
 ## What binds now
 
