@@ -40,10 +40,12 @@ impl Bustle {
         let spare = self.lane(ward).load(turn.now).map_or(Spare::PLENTY, |(_, load)| load.spare);
         let drawn_down = (Spare::PLENTY.at_least() - spare.at_least()).div_duration_f32(SPENT_ON_HASTE);
         let by_wards = SHARE_PER_WARD * turn.charter.fellow_wards(ward).count() as f32;
+        // On a narrow band it is the channel that is scarce, and no relay reports that.
+        let by_band = f32::from(u8::from(narrow::is_throng(turn)));
         DEADLINE
             .saturating_sub(slow_round_trip)
             .max(INTERVAL_MIN)
-            .mul_f32(drawn_down.max(relays_load(turn)).max(by_wards).clamp(IDLE_SHARE, 1.0))
+            .mul_f32(drawn_down.max(relays_load(turn)).max(by_wards).max(by_band).clamp(IDLE_SHARE, 1.0))
             .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
             .mul_f32(1.0 + STRETCH_MAX * self.depletion(turn, ward))
     }
