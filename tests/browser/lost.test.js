@@ -64,7 +64,8 @@ test("a household's old backup brings back its texts, and the witnesses the true
   await expect(farm.locator(".figure")).toHaveText("−3.00");
   await follow(farm, "Go to home");
   await follow(farm, "Statement");
-  await expect(farm.getByText("no record of come to −3.00")).toBeVisible();
+  await expect(farm.getByRole("listitem").filter({ hasText: "Ines" })).toContainText("−3.00");
+  await expect(farm.getByText("no record of")).toBeHidden();
   await tab(farm, "Texts");
   await expect(farm.getByText("The gate is open")).toBeVisible();
 });

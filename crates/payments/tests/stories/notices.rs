@@ -406,6 +406,22 @@ fn a_balance_that_lacks_a_dead_payers_payment_is_dated_before_it_and_a_check_fin
 }
 
 #[test]
+fn a_check_that_is_asked_for_during_the_one_after_a_start_is_not_dropped() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(BEN));
+    exchange.lose(|_, to, _| to == handset(BEN));
+    exchange.wait_s(600);
+    assert!(exchange.wallet(BEN).is_checking_balance(BEN));
+    let asked_at = exchange.now;
+    exchange.with_wallet(BEN, |wallet, turn| wallet.check_balance(turn, BEN));
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert!(exchange.wallet(BEN).balance_checked_at(BEN) >= Some(asked_at));
+}
+
+#[test]
 fn a_check_that_is_asked_for_in_a_crowd_waits_for_it_to_go() {
     let mut exchange = Exchange::new();
     exchange.market = Some(0.0);

@@ -67,7 +67,7 @@ impl Purse {
     }
 
     pub(in crate::wallet) fn ask_recheck(&mut self, now: Time) {
-        if self.is_checked() {
+        if !self.is_guest && !self.payer.is_retired() {
             self.till.doubt(now);
         }
     }
