@@ -42,12 +42,10 @@ def an_outcome_never_changes(history):
 
 
 def a_number_has_one_order(history):
-    """A claim, which is of kind 5, takes a round and uses up no number. So a round has one claim."""
     first = {}
     for order in history.orders:
-        slot = order["payer"], order["seq"], order["round"] if order["kind"] == 5 else None
-        if first.setdefault(slot, order) != order:
-            yield f"{order} and {first[slot]}"
+        if first.setdefault((order["payer"], order["seq"]), order) != order:
+            yield f"{order} and {first[order['payer'], order['seq']]}"
     for look in history.changes("/v1/takings"):
         if len({(taking["payer"], taking["seq"]) for taking in look["answer"]}) < len(look["answer"]):
             yield f"{look['node']} lists a taking twice"
