@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one decision: the problem, the options with their figures, what failed, and what was chosen. A file is true as of
-the commits that it names. [The documents](../docs/architecture.md) say what is true today, and [the README](../README.md#figures) has today's figures.
+the commits that it names. [The documents](../docs/architecture.md) say what is true today, and [results.md](../docs/results.md) has today's figures.
 
 [bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix, its test and what the fix cost.
 
@@ -14,10 +14,15 @@ nothing to check, which no real node has. Such figures still compare one option 
 |---|---|---|
 | [unlocking.md](unlocking.md) | A split number is settled in a later round, by a rule that is model-checked | Its rule gave way to [two-phases.md](two-phases.md) |
 | [dead-witnesses.md](dead-witnesses.md) | A half-done payment can be finished or released with witnesses dead for good | Yes. Its splits gave way to the next row |
-| [two-phases.md](two-phases.md) | Wherever a key may have signed twice, witnesses prevote before they vote | Yes |
+| [two-phases.md](two-phases.md) | Wherever a key may have signed twice, witnesses prevote before they vote | Only in unlocking, since [claims.md](claims.md) |
 | [credits.md](credits.md) | What other wards have paid is shown only when a payment needs it | Yes. Its proof after every start gave way to the next row |
-| [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | Yes |
-| [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Yes |
+| [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | It gave way to [totals.md](totals.md) |
+| [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Neighbours now share [claims](claims.md) |
+| [claims.md](claims.md) | A handset claims a round once after each start, and votes take one phase | Yes |
+| [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes. The aim of two minutes is not met |
+| [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
+| [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
+| [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |
 | [catching-up.md](catching-up.md) | A restarted witness compares logs by a sketch | Yes |
 | [ten-years.md](ten-years.md) | Wards close their books, so that no log grows for ever | Yes |
 | [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |
@@ -28,13 +33,16 @@ nothing to check, which no real node has. Such figures still compare one option 
 | file | the decision | does it stand? |
 |---|---|---|
 | [gathering.md](gathering.md) | Each batch has a clerk, who is one of its payers | Yes |
-| [line.md](line.md) | Batches wait on handsets, in a line that nobody keeps | Yes |
+| [line.md](line.md) | Batches wait on handsets, in a line that nobody keeps | Yes, with [one for each ward](pacing.md) |
 | [tours.md](tours.md) | A batch is called out once, and only the sum of votes goes round | Yes |
 | [square.md](square.md) | Receipts are read out in the rooms, and a question is answered for many | Yes |
 | [overload.md](overload.md) | The batch interval follows spare airtime, and excess trade waits unsigned | Yes. It does not carry every valley |
+| [opening.md](opening.md) | A market batches from its first minute, and slows before its witnesses are dry | Yes. It does not carry every valley |
 | [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
+| [pacing.md](pacing.md) | Each ward is paced by its own queue, and a small market spends its spare airtime | Yes |
+| [late-payments.md](late-payments.md) | A payment finishes without its payer | Yes |
 | [growth.md](growth.md) | Four valleys end to end | A measurement. Payments between markets are still slow |
 
 ## The mesh and texts
@@ -46,16 +54,19 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [link-state.md](link-state.md) | Relays measure every link, and flood signed corrections for 8 km | Yes |
 | [porters.md](porters.md) | Handsets that take custody of a piece and forward it | No. They were built and taken out |
 | [echo.md](echo.md) | Handsets repeat a relay's frame, and nobody acks them | Yes |
+| [lookouts.md](lookouts.md) | A market's idle handsets listen for answers, and its relays advise on the first hop out | Yes |
 | [finding-a-handset.md](finding-a-handset.md) | A handset tells its home when it moves, and nobody searches | Yes, except while a large market trades |
-| [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | Yes. The aim for texts is not met |
+| [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | The time slots do. The rest gave way to the next row |
+| [carrying.md](carrying.md) | Texts wait at their source, and any neighbour who overhears one carries it through stops | Yes. The aim for texts is not met |
 | [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
 | [posers.md](posers.md) | A member who poses as a relay is found out by its stamps | Yes |
+| [turnaround.md](turnaround.md) | Contention slots follow from a turnaround in the charter | Yes |
 | [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
 
 ## The second design
 
-No node runs it. Its network is kept in `crates/network`, and its payments in the history.
+No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments are earlier in the history. [studies.md](studies.md) has the lessons of two more rewrites.
 
 | file | what it has |
 |---|---|
@@ -74,7 +85,10 @@ No node runs it. Its network is kept in `crates/network`, and its payments in th
 | [pairing.md](pairing.md) | A phone is the handset's screen | Yes |
 | [founding.md](founding.md) | An exchange is founded from a map, and members join by codes | Yes |
 | [steward.md](steward.md), [growing-the-exchange.md](growing-the-exchange.md) | The charter is amended while nodes lag | Yes |
-| [planning.md](planning.md) | A flow model says where one more relay helps | Yes |
+| [log-head.md](log-head.md) | Relays advertise the head of the log, and the desk keeps airtime for a freeze | Yes |
+| [health.md](health.md) | Relays watch each other, and raise alarms | Yes |
+| [sheets.md](sheets.md) | Sheets are read as people keep them, and previewed | Yes |
+| [planning.md](planning.md) | A flow model gives a verdict, and says where one more relay helps | Yes |
 | [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |
 | [packages.md](packages.md) | Debian packages, and a format number in each database | Yes |

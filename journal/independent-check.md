@@ -279,9 +279,53 @@ the one `Submit` that it no longer forbids is the refusal itself. Two mends are 
 | finding | now |
 |---|---|
 | **An old backup still shows a stale balance as checked,** if it has signed a new payment at a forgotten payment's number, and summaries get through while its batches do not. The mend covers only a fence. It showed 0 for -20 until the batches got through, and nothing was paid twice | **Open**. With `awaits_fence` true of any signed order, it is gone and the ledger's stories pass |
-| **A blank till refunds a taking twice if the payer had it stamped ahead,** here by 20 hours, and shows it again, and the stallholder asks for the refund again. [The fault envelope](../docs/protocol.md#the-fault-envelope) admits this for sales, and not for refunds | **Open** |
+| **A blank till refunds a taking twice if the payer had it stamped ahead,** here by 20 hours, and shows it again, and the stallholder asks for the refund again. [The fault envelope](../docs/safety.md#the-fault-envelope) admits this for sales, and not for refunds | **Open** |
 
-## Not checked in any round
+## Release 0.2.0
+
+Two rounds of `tests/outside` and the ordeal, on a shared machine of 32 cores whose load was 17 to 91. [PROMISES.md](../tests/outside/PROMISES.md) has each promise's verdict.
+
+| version | seed | outside | ordeal, with `--sales 30` |
+|---|---|---|---|
+| f365fbd3 | 13103 | New: M9. Known: M4, M6, M9, B1, B6, T3, T4 | 21 of 22 kept, at rest after 5.0 hours. A paused handset ended by SIGHUP, as the shell that began the run exited. The program has no code that sends that signal |
+| a3299287 | 13217 | New: B6, B1, M9. Known: the same seven | All 22 kept, at rest after 5.9 of the 6 hours allowed. Earlier versions took 3.5 to 5.0, on other seeds |
+
+In the first round one handset, whose files were put back, released nine waiting payments unasked. A later payment, which the copy lacked, had passed them and was taken for a rival's. a3299287 mends that, with a test. The storm was not played again on that seed.
+
+**The upgrade from 0.1.0** kept every promise in both rounds: all nodes at once with payments half done, and node by node in a storm over two wards. 0.1.0's verifier accepted 4 of one storm's 54 new certificates.
+
+**Other routes to 0.1.0's faults.** Behind 100 admissions, payments were stopped five minutes after a freeze, after a freeze, thaw and freeze, after a lower limit, and after every relay had restarted.
+At 27387b97 a payment over a limit that had been raised and then lowered was neither paid nor refused in the hour that it was watched. A desk that was cut off called nothing in force, and restored tills refunded no more than the taking.
+
+### Where the check itself had gone blind
+
+- Nodes now notice files that were put back, so every old copy had become an easier fault. Copies now come back as images, with the file `commit-N` as it was: always in the ordeal, every other time in a storm, and in all stories but the two about files.
+- The three stories of T3 paused the reader, who now stores the first text from its buffer on waking. They passed with nothing to put in order. The reader is now switched off, and each story makes sure that the text was missed.
+- The storms of five villages have one ward, and so had the ordeal's first valley, so they try no running totals. Two new storms have two wards, and so do two stories, which found the breaches of B1 and B6.
+- Four plays of the first round were void, and were played again on the same seed. One storm had seven relays' ports taken by another run. Both upgrades ran behind 0.1.0's simulated modem, which does not confirm its power.
+  The ordeal emptied its folders and left `commit-N`, so all its relays counted as restored.
+
+### Restated tests
+
+These are less strict than what they replaced. The other changes to tests in a5fd6ff0, d949a2bd, 28a1bca3, and from 2cf942a3 to a3299287, were read and are as strict. So are those to forged and faded links in fc22c4e4.
+
+| test | what is lost |
+|---|---|
+| The swarm, with no clone that signs without reading | Split votes in 60 seeds, at 0.1.0 and at 27387b97: plain 4 and 1, `--liars` 60 and 30, `--deaths --rivals` 6 and 1. The old count took in prevotes too. No test asks for a split without liars. Such a clone would need a new key to go on, but safety could be checked without that |
+| `one_liar_that_forges_senders…` | It allows an old balance as checked, if that is dated. The old demand is now expected to fail |
+| `a_seat_that_was_off_during_the_leaving…` | That the till lists the payment is now expected to fail. Its helper allows six messages to a leaver, and allowed none |
+| `two_blank_handsets_in_turn…` | The two witnesses that were away get three hours to catch up |
+| `notices_wait_for_busy_relays…`, `a_payee_is_told_of_all…` | Silence for 3 hours, and it was 24. A stall is left alone between payments 150 s apart, and it was 1,200 |
+| `a_certificate_that_its_payer_hid_for_forty_days…` | That the balance is unchecked meanwhile |
+| `such_a_certificate_waits_its_turn_in_a_jam…` | Two messages, and it was one |
+| `a_release_does_not_wait_behind…` | The hold ends as the release is asked for, so nothing is held |
+| `a_second_traveller_leaves_out…` | The relays are no longer cut, and there is one text for six |
+| `one_who_goes_home_brings…` | 10 days for 200, which cannot tell seven in ten from six |
+| `the_relays_carry_it…`, and the other tests of texts by hand | Arrival is demanded only after the close. It was demanded on every day of every test, while the relays stayed busy |
+
+Two more were put right after the reading: the audit's test, which had come to try four starting times, and `witnesses_that_keep_restarting_tell…`, which had been deleted.
+
+## Not checked in the first six rounds
 
 A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.
 Real power cuts: SIGKILL keeps unsynced writes. Lying relays, hostile clerks, the steward, PINs and closings

@@ -45,3 +45,23 @@ the market hold airtime back for a rush, and the outer ones spend theirs on text
 
 **A weak point.** It warns that r69's loss leaves 32 members of v23 cut off and without a quorum, and says nothing of its neighbour r68. On `ordinary-day`
 with r69 off, five payments were never paid and 1,379 texts never came, and each payment left pending was from or to v23. With r68 off, all arrived.
+
+## A verdict
+
+The founding said "This plan can work" of a plan whose one link was at 159%, and `harrow sim` then gave it a median wait of 32 minutes.
+To calibrate a verdict, 20 plans were drawn at random: two to five villages in a line, joined by one or two relays, with 120 to 900 members.
+
+**The first guess was wrong.** Of the first eleven played, all missed the aims, though nine had loads under 60%: p50 from 81 s to 55 minutes. The cause was the
+made-up hour, which began 15 minutes after every radio was switched on, with no airtime saved up. That is `market-hour`, and not a market day. With three
+hours before it, all 20 coped, one run each:
+
+| the model's busiest relay | under payments alone | plans | payments' p50 | p99 | texts' p50 |
+|---|---|--:|---|---|---|
+| 20 to 56% | 16 to 36% | 13 | 10 to 47 s | 82 s to 2 min | 2 to 14 s |
+| 63 to 90% | 28 to 40% | 4 | 45 to 49 s | 84 to 86 s | 3 to 16 s |
+| 106 to 161% | 44 to 52% | 3 | 44 to 48 s | 82 to 97 s | 2 to 16 s |
+| The reference valley, 243% | 81% | 1 | 53 s | 195 s | 10 min |
+
+So the load of all traffic says little: texts are compressed, wait, and go by hand. The verdict calls a plan *tight* from 100% of that or 60% under payments,
+and refuses it only when payments alone pass 100%. It errs on the safe side: four plans that coped are called tight. No plan in this set jammed, so the line between *tight* and
+*will not cope* is argued and not measured. A run gives its own verdict in the same words, from the waits.

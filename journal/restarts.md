@@ -10,7 +10,7 @@ A check cannot simply be dropped. A restored handset is not told, must end up sh
 
 ## What was chosen
 
-[protocol.md](../docs/protocol.md#after-a-handset-starts) has the rules: unsigned summaries, and proof only for a cause or as a slow scrub.
+[recovery.md](../docs/recovery.md#after-a-handset-starts) has the rules: unsigned summaries, and proof only for a cause or as a slow scrub.
 The figures below are with two summaries. [A later check](independent-check.md#round-five) made it three.
 
 | considered, and not built | why not |

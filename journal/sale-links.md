@@ -9,7 +9,7 @@ customer's pocket, the old certificate paid a new sale and could be refunded aga
 ## What was chosen
 
 A **sale link** goes from payer to payee beside the order: 50 bits, or 13 bytes with the order and the message's number.
-[protocol.md](../docs/protocol.md#sale-links) has the format and the rules.
+[sales.md](../docs/sales.md#sale-links) has the format and the rules.
 
 | considered, and not built | why not |
 |---|---|

@@ -1,6 +1,6 @@
 # The second design's network
 
-This is why `crates/network` is as it is. [docs/network.md](../docs/network.md) describes it. No node uses it yet, and
+This is why `crates/network` is as it is. docs/network.md (`docs/network.md` at `d44d5b49`) describes it. No node uses it yet, and
 [second-payments.md](second-payments.md) says why, and how to run the two together.
 
 ## The problem

@@ -51,4 +51,4 @@ The reference market day, played to noon, one run each, before links were measur
 - Votes are not proven. A member who poses as several relays, or an outsider who replays several relays' frames up to a minute late where they were not heard, can move a node's date.
 - A handset that hears only a liar and one honest relay may side with the liar.
 - Times that a handset shows are by its own clock. Its home page says so when that is over two minutes out.
-- The first design's frame has no version. The second's has one, with a rule for upgrades, in [network.md](../docs/network.md#versions).
+- The first design's frame has no version. The second's has one, with a rule for upgrades, in network.md (`docs/network.md` at `d44d5b49`).

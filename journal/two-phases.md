@@ -11,7 +11,7 @@ If one of the three lies, X may have a hidden certificate, and if two of the fou
 | Prevotes for every order | It would also stop a cheat's split, but more than doubles the cost of every tour |
 | **Prevotes for marked orders and later rounds, gathered by the batch** | Built. The batch reads for all its marked orders at once, and only one that meets a rival takes a later round |
 
-[protocol.md](../docs/protocol.md#prevotes) has the rules. Certificates and their verifier did not change.
+[unlocking.md](../docs/unlocking.md#prevotes) has the rules. Certificates and their verifier did not change.
 
 ## Why an honest key cannot be stuck
 

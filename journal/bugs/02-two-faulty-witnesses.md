@@ -49,7 +49,7 @@ A number that an old copy had split three or four to three before the upgrade ca
 
 ## Review
 A second reader went through chains, mixed batches, clearances from other rounds, batches and benches, curbs, moved keys and upgraded locks, and found no second certificate with two faulty witnesses.
-[protocol.md](../../docs/protocol.md#unlocking) now has the argument in full. Seeds 101 to 200 of `harrow swarm --liars` passed. The replaced tests are as strict as the old ones, but for the third round of the search in any order. Two things were mended:
+[unlocking.md](../../docs/unlocking.md#unlocking) now has the argument in full. Seeds 101 to 200 of `harrow swarm --liars` passed. The replaced tests are as strict as the old ones, but for the third round of the search in any order. Two things were mended:
 
 - That search could not tell if a report from too early a round were counted as an oath. It now offers such a report, and the bug is among those that are planted.
 - A wiped witness could prevote for the order that fewer of its peers backed, if that shared a batch with one that more did: `a_wiped_witness_sides_with_most_in_its_prevotes_too`.

@@ -21,5 +21,5 @@ A second reader looked for three reported votes by other ways, such as wiped wit
 Another found that the desk still called a move to a new key in force at five, although three votes finish an order under the old key just as they do under a freeze. A move now takes all seven too
 (`a_freeze_a_lower_limit_or_a_move_is_in_force_only_once_all_seven…`).
 A third played the swarm's steward among one or two dead witnesses, on 150 seeds, with a patch that was not kept. No late payment passed a curb, no amendment was held up, and the desk counted just the live witnesses.
-In three seeds a robbed member's payment waited for a dead relay, behind an order with two votes, as the [fault envelope](../../docs/protocol.md#the-fault-envelope) says. In one a balance was still unchecked at the end, between hourly questions.
+In three seeds a robbed member's payment waited for a dead relay, behind an order with two votes, as the [fault envelope](../../docs/safety.md#the-fault-envelope) says. In one a balance was still unchecked at the end, between hourly questions.
 With two dead, an audit often takes over 90 minutes. `a_freeze_stops_a_thief_and_holds_up_no_amendment…` in `crates/sim/tests/steward.rs` keeps the plain case.

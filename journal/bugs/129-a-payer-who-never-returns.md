@@ -10,7 +10,7 @@ Only a device with the payer's key ever delivered a certificate. Witnesses watch
 The existing story of a payer who dies passed because its payer recovers at once.
 
 ## Fix
-Witnesses ask the payee about every payment that no later order has called receipted, and show the certificates that it lacks. [protocol.md](../../docs/protocol.md#reminders) has the rules, and `witness/reminders.rs` the code.
+Witnesses ask the payee about every payment that no later order has called receipted, and show the certificates that it lacks. [balances.md](../../docs/balances.md#notices) has the rules, and `witness/reminders.rs` the code.
 
 Every member's last payment is such a one, so the question had to be cheap. It takes about three bytes a payment, and one question names all of a payee's. Three seats ask, and each saves the answer.
 They wait until the ward has not paid that payee for some hours, and until the relays are idle.

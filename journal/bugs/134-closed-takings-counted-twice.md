@@ -1,5 +1,5 @@
 # 134. After a closing of an earlier midnight, a checked balance counted closed takings twice
-**State:** fixed. What was left of it needed a version that was never released, whose formats are now refused, so its three expected failures are deleted ([formats](../formats.md)).
+**State:** fixed. What was left of it needed a version that was never released, whose formats are now refused, so its three expected failures are deleted.
 
 ## How it showed
 A tester of the core found it, on real processes. A ward closed its books, the valley's date went back by over a week, and the ward closed an earlier midnight. Once the relays had restarted,

@@ -1,5 +1,5 @@
 # 161. If `c985e28` had ever closed the books, a new payment on a blank handset lapsed at a restart
-**State:** fixed. What was left of it needed a version that was never released, whose formats are now refused, so its expected failure is deleted ([formats](../formats.md)).
+**State:** fixed. What was left of it needed a version that was never released, whose formats are now refused, so its expected failure is deleted.
 
 ## How it showed
 A tester of the operator's tools found it on real processes. After the upgrade a member recovered on a blank handset, paid, and switched it off and on before the ward had answered. The payment ended as *lapsed*.

@@ -27,7 +27,7 @@ And no statement can be exact for either payee, since the same one must be true 
 A vote in a later round rests on a clearance, which settles all the rounds before it ([two-phases.md](../two-phases.md)). So a report holds one vote and a lock two, and the cap on votes is gone.
 A new key opens its first round above the last that the old key could use.
 
-A number that cannot be settled is *bypassed* ([protocol.md](../../docs/protocol.md#bypasses)). Nobody votes in the last round, and the witnesses' reports on it show which orders may have a certificate.
+A number that cannot be settled is *bypassed* ([unlocking.md](../../docs/unlocking.md#bypasses)). Nobody votes in the last round, and the witnesses' reports on it show which orders may have a certificate.
 The account goes on with the largest of those sums held back. Nothing is certified at the number, so a hidden certificate is still the only one there, and is covered when it turns up.
 A witness promises the last round only for a key after a move, and only on seeing reports that show the split. A key that has no other rounds left [has its own cause](#a-sound-payment-could-be-bypassed).
 

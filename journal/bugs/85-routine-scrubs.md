@@ -5,7 +5,7 @@
 `harrow sim` exited with 3 on half of the seeds of `hamlet-rush` and on 4 of 16 of `hamlet-storm`, whose records were clean.
 
 ## Cause
-Some time after each start a handset [fetches proof](../../docs/protocol.md#after-a-handset-starts) of a disk that summaries have already borne out. It used the fields that say there is cause for doubt, so the balance went back to unchecked until the proof came.
+Some time after each start a handset [fetches proof](../../docs/recovery.md#after-a-handset-starts) of a disk that summaries have already borne out. It used the fields that say there is cause for doubt, so the balance went back to unchecked until the proof came.
 That takes a few minutes, or hours if the question is put off for busy relays. Among 80 members one scrub begins about every ten minutes, so a valley was seldom at rest as a whole.
 
 ## Fix

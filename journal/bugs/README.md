@@ -1,7 +1,7 @@
 # Bugs
 
 A review of `c985e28` found bugs 1 to 63. The later ones were found while those were mended, and some were caused by a fix. No bug has the number 162. Each file says how the bug showed, its cause,
-its fix, its tests, what the fix cost and what is left. [The README](../../README.md#known-issues) lists what is open, worst first, and has the cost of all the fixes together.
+its fix, its tests, what the fix cost and what is left. [known-issues.md](../../docs/known-issues.md) lists what is open today. The states below are those at `d44d5b49`.
 
 | bug | what happened | state |
 |---|---|---|

@@ -6,7 +6,7 @@ test("a handset is lost in the middle of a payment, and a blank one ends it and 
   await valley.mischief({ do: "cut", villages: ["Harrow"] });
   await preparePayment(old, "Edith", "7");
   await press(old, "Pay 7.00");
-  await expect(old.getByText("Part of the network may be out of reach")).toBeVisible();
+  await expect(old.getByText("Your witnesses are not answering")).toBeVisible();
   await valley.mischief({ do: "lose", node: (await valley.handset("Ada")).name });
   await valley.mischief({ do: "heal" });
 
@@ -64,7 +64,8 @@ test("a household's old backup brings back its texts, and the witnesses the true
   await expect(farm.locator(".figure")).toHaveText("−3.00");
   await follow(farm, "Go to home");
   await follow(farm, "Statement");
-  await expect(farm.getByText("no record of come to −3.00")).toBeVisible();
+  await expect(farm.getByRole("listitem").filter({ hasText: "Ines" })).toContainText("−3.00");
+  await expect(farm.getByText("no record of")).toBeHidden();
   await tab(farm, "Texts");
   await expect(farm.getByText("The gate is open")).toBeVisible();
 });

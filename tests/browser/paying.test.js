@@ -82,8 +82,8 @@ test("the limit warns and then refuses, and the statement is safe to open in a s
   await inspect(ada, "statement");
   const [, paid, refused] = text.split("\n");
   expect(paid).toContain(`,"'=1+1,""<img`);
-  expect(paid).toMatch(/,"completed","",170\.00,"",""$/);
-  expect(refused).toMatch(/,"Bruno","'@SUM\(A1\)","refused","","",31\.00,""$/);
+  expect(paid).toMatch(/,"completed","",170\.00,"","","[^"]+","payment","",""$/);
+  expect(refused).toMatch(/,"Bruno","'@SUM\(A1\)","refused","","",31\.00,"","[^"]+","payment","",""$/);
   expect(await valley.cli("Ada", ["statement", "--csv"])).toBe(text);
 });
 
@@ -92,7 +92,7 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await valley.mischief({ do: "cut", villages: ["Harrow"] });
   await preparePayment(ada, "Bruno", "4.50", "cheddar");
   await press(ada, "Pay 4.50");
-  await expect(ada.getByText("Part of the network may be out of reach")).toBeVisible();
+  await expect(ada.getByText("Your witnesses are not answering")).toBeVisible();
   await expect(heading(ada, "Pending, not paid yet")).toBeVisible();
   await inspect(ada, "pending");
   const first = ada.url();

@@ -42,10 +42,12 @@ def an_outcome_never_changes(history):
 
 
 def a_number_has_one_order(history):
+    """A claim, which is of kind 5, takes a round and uses up no number. So a round has one claim."""
     first = {}
     for order in history.orders:
-        if first.setdefault((order["payer"], order["seq"]), order) != order:
-            yield f"{order} and {first[order['payer'], order['seq']]}"
+        slot = order["payer"], order["seq"], order["round"] if order["kind"] == 5 else None
+        if first.setdefault(slot, order) != order:
+            yield f"{order} and {first[slot]}"
     for look in history.changes("/v1/takings"):
         if len({(taking["payer"], taking["seq"]) for taking in look["answer"]}) < len(look["answer"]):
             yield f"{look['node']} lists a taking twice"

@@ -106,13 +106,15 @@ def on_modem(settings, port):
 class Node:
     def __init__(self, valley, folder):
         self.valley, self.folder, self.name, self.process = valley, folder, folder.name, None
-        self.disk, self.copy = folder / "node.redb", valley.root / "backups" / folder.name
+        self.disk, self.copy, self.copys_anchor = folder / "node.redb", valley.root / "backups" / folder.name, None
         self.settings = re.sub(r"start_unix_s = \d+", f"start_unix_s = {valley.start_unix_s}", (folder / "settings.toml").read_text())
         self.is_relay = "[relay]" in self.settings
         self.start_reading_s = float(re.search(r"start_reading_s = (.*)", self.settings)[1])
         (folder / "settings.toml").write_text(self.settings)
         if not valley.is_real_start and self.name not in valley.guests:
             self.disk.unlink(missing_ok=True)
+            for anchor in list(folder.glob("commit-*")):
+                anchor.unlink()
             (folder / "keys-unused").touch()
         # Held through each request, so that the record says which disk answered it.
         self.talking = threading.RLock()
@@ -181,6 +183,7 @@ class Node:
         with self.talking:
             self.pause()
             shutil.copy(self.disk, self.copy)
+            self.copys_anchor = next(self.folder.glob("commit-*"), None)
             self.did("backup")
             self.resume()
 
@@ -192,6 +195,9 @@ class Node:
                 self.hear_last_words()
             if how == "restore":
                 shutil.copy(self.copy, self.disk)
+                # As in an image of the whole memory card, so that the node cannot notice.
+                if self.copys_anchor:
+                    next(self.folder.glob("commit-*")).rename(self.copys_anchor)
             else:
                 # Going back to a backup from before a blank handset is a documented limit of the texts' order.
                 self.disk.unlink()

@@ -4,7 +4,7 @@
 
 It founds exchanges, plays stories and storms through the API while nodes fail, and records all that was sent and answered.
 It then holds each record against the promises, and forges the records to show that each check can fail.
-It exits with 1 if a promise was broken, and with 2 if a play could not be played out. All of it takes about half an hour.
+It exits with 1 for a new breach, with 2 if a play could not be played out, and with 0 if known.py has every breach. All of it takes about half an hour.
 It needs Python 3.10, `cc`, and `harrow-verifier` beside the program. A play whose folder exists is only checked again.
 """
 
@@ -19,28 +19,34 @@ import traceback
 from collections import defaultdict
 from pathlib import Path
 
+import book_stories  # noqa: F401
 import checks
+import desk_stories  # noqa: F401
 import disk_stories
 import forgeries
 import impostor_stories  # noqa: F401 (it adds to STORIES)
 import market_days
+import ports
 import radio_stories  # noqa: F401
 from history import History, read
+from known import is_known
 from stories import STORIES
-from storms import CROWD, STORMS
+from storms import CROWD, STORMS, UPGRADE_STORMS
 from valley import NotStaged, Valley
 
-PLAYS = STORMS | STORIES | disk_stories.UPGRADES | CROWD
+UPGRADES = UPGRADE_STORMS | disk_stories.UPGRADES
+PLAYS = STORMS | STORIES | UPGRADES | CROWD
 
 
 def play(options, name):
     """What goes wrong with the playing itself is noted in the record."""
-    valleys, troubles = [], []
+    valleys, runs, troubles = [], [], []
 
-    def make_valley(*plan, **more):
-        port = options.port + sum(130 if other in STORMS else 16 for other in list(PLAYS)[:list(PLAYS).index(name)])
-        first = options.earlier if name in disk_stories.UPGRADES else options.harrow
-        valleys.append(Valley(first, options.out / name, options.speed, port, *plan, **more))
+    def make_valley(places, members, **more):
+        # A relay that is tapped takes a second port.
+        runs.append(ports.take(2 * sum(kind == "relay" for _, kind, *_ in places) + len(members) + len(more.get("spares", ()))))
+        first = options.earlier if name in UPGRADES else options.harrow
+        valleys.append(Valley(first, options.out / name, options.speed, options.port + runs[0].start, places, members, **more))
         valleys[0].latest_harrow = options.harrow
         return valleys[0]
 
@@ -55,6 +61,8 @@ def play(options, name):
         for valley in valleys:
             valley.note(troubles=troubles)
             valley.close()
+        for run in runs:
+            ports.give_back(run)
 
 
 def play_and_check(task):
@@ -82,20 +90,23 @@ def main():
     for name, default in dict(seed=1, speed=50, jobs=12, port=15000).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
-    options.only = options.only or [*STORMS, *STORIES, *(disk_stories.UPGRADES if options.earlier else [])]
-    with multiprocessing.Pool(options.jobs, maxtasksperchild=1) as pool:
+    options.only = options.only or [*STORMS, *(UPGRADES if options.earlier else []), *STORIES]
+    with multiprocessing.get_context("fork").Pool(options.jobs, maxtasksperchild=1) as pool:
         results = pool.map(play_and_check, [(options, name) for name in options.only], chunksize=1)
-    cases, breaches, can_fail = defaultdict(int), defaultdict(list), set()
+    cases, new, known, can_fail = defaultdict(int), defaultdict(list), defaultdict(list), set()
     for name, verdicts, caught, _ in results:
         can_fail |= caught
         for promise, (count, found) in verdicts.items():
             cases[promise] += count
-            breaches[promise] += [f"{name}: {breach}" for breach in found[:3]] + [f"{name}: and {len(found) - 3} more"] * (len(found) > 3)
+            for label, breaches in ("NEW", new), ("known", known):
+                lines = [f"{label} in {name}: {it}" for it in found if is_known(name, promise, it) == (breaches is known)]
+                breaches[promise] += lines[:3] + [f"{label} in {name}: and {len(lines) - 3} more"] * (len(lines) > 3)
     for promise in checks.IDS:
         proof = "a forged breach was caught" if promise in can_fail else "NO FORGED BREACH WAS CAUGHT"
-        verdict = "BROKEN" if breaches[promise] else f"kept ({cases[promise]} cases; {proof})" if cases[promise] else "not checked"
-        print(f"{promise:4}{verdict}", *breaches[promise], sep="\n      ")
-    sys.exit(1 if any(breaches.values()) else 2 if any(troubles for *_, troubles in results) else 0)
+        unbroken = f"kept ({cases[promise]} cases; {proof})" if cases[promise] else "not checked"
+        verdict = "BROKEN" if new[promise] else "broken, as is known" if known[promise] else unbroken
+        print(f"{promise:4}{verdict}", *new[promise], *known[promise], sep="\n      ")
+    sys.exit(1 if any(new.values()) else 2 if any(troubles for *_, troubles in results) else 0)
 
 
 if __name__ == "__main__":

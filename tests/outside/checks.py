@@ -8,10 +8,12 @@ from collections import Counter, defaultdict
 
 from history import purchase, words
 
-IDS = [f"{group}{n + 1}" for group, count in dict(M=13, R=12, T=8, S=7, B=5, A=12, W=13, C=8, D=7).items() for n in range(count)]
+IDS = [f"{group}{n + 1}" for group, count in dict(M=14, R=13, T=8, S=8, B=6, A=12, W=15, C=8, D=7).items() for n in range(count)]
 CHECKS = {}
 # A stamp is in units of 8 s, and the relays' date is good to a minute.
 STAMP_ERROR_S = 70
+# Among the kinds of entry that the verifier finds in a batch.
+CLAIM = 5
 
 
 def promise(id):
@@ -60,9 +62,11 @@ def a_payment_never_reverts(history):
 
 @promise("M4")
 def a_number_has_one_order(history):
+    """A claim takes a round, and uses up no number. So a round has one claim."""
     first = {}
     for order in history.orders:
-        yield first.setdefault((order["payer"], order["seq"]), order) == order, f"two orders at the number of {order}"
+        slot = order["payer"], order["seq"], order["round"] if order["kind"] == CLAIM else None
+        yield first.setdefault(slot, order) == order, f"two orders at the number of {order}"
     for slot, sightings in history.takings.items():
         yield len({purchase(seen.item) for seen in sightings}) == 1, f"two takings at {slot}"
 
@@ -73,7 +77,7 @@ def highest_limit(history, member):
 
 def best_balance_after(history, slot):
     """Counts as earned all that anyone had even keyed in for the payer by the time that this payment was seen."""
-    spent = sum(paid[2] for (payer, seq), paid in history.paid.items() if payer == slot[0] and seq <= slot[1])
+    spent = sum(paid[2] for (payer, seq), paid in history.paid.items() if payer == slot[0] and seq <= slot[1]) - history.openings[slot[0]]
     return sum(paid[2] for paid in history.paid.values() if paid[1] == slot[0] and history.keyed_at(paid) < history.received_at(slot)) - spent
 
 
@@ -148,7 +152,7 @@ def refusals_and_releases_have_their_cause(history):
         earned = sum(paid[2] for slot, paid in history.paid.items() if paid[1] == payer and history.received_at(slot) < request.began)
         spent = sum(it.purchase[2] for it in history.payments.values()
                     if it is not request and it.purchase[0] == payer and it.began < at and it.when("refused", "released") > request.began)
-        room = min([history.limits[payer], *(it["limit"] for it in terms if "limit" in it)]) + earned - spent
+        room = min([history.limits[payer], *(it["limit"] for it in terms if "limit" in it)]) + history.openings[payer] + earned - spent
         yield room < amount, f"{request} was refused with room for {room}"
 
 
@@ -196,6 +200,15 @@ def a_wrong_clock_stops_nothing(history):
     for look in history.at_the_end("/v1/account"):
         if errors[look["node"]] and history.ending["settled"]:
             yield not look["answer"]["pending"], f"{look['node']}, whose clock is {errors[look['node']]} s out"
+
+
+@promise("R13")
+def a_statement_lists_only_true_payments(history):
+    """That a recovered handset lists them all is asked by a story."""
+    for look in history.at_the_end("/v1/statement") if history.ending and history.ending["settled"] else []:
+        listed = Counter((look["member"], it["with"], -it["amount"]) for it in look["answer"]["lines"] if it["moved"] and it["amount"] < 0)
+        false = listed - Counter(history.paid.values())
+        yield not false, f"{look['node']} lists {list(false)}"
 
 
 def inboxes(history):
@@ -258,7 +271,10 @@ def in_the_end_every_text_is_delivered(history):
     for look in history.looks("/v1/texts", "/v1/texts?archived=true"):
         for text in (it for it in look["answer"] if it.get("overtaken")):
             holds = is_rightly_overtaken(history, text, look["t"])
-            yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not ({disks(history, text['sender'])})"
+            request = history.texts.get(text["id"])
+            is_between = request and history.lost_disk(request.node, history.losses[request.node][0] + 1, request.began) and history.lost_disk(request.node, request.began, look["t"])
+            when = ", written between two losses of the disk," if is_between else ""
+            yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']}{when} is called overtaken, and is not ({disks(history, text['sender'])})"
     for look in history.at_the_end("/v1/texts"):
         yield from ((it["delivered"] or it.get("overtaken"), f"{it['sender']}'s text {it['id']} to {it['recipient']} is not delivered") for it in look["answer"])
 
@@ -306,20 +322,39 @@ def the_days_total_counts_each_new_payment_once(history):
             yield not (is_new and sale["recovered"]), f"{look['node']} calls {bought} an earlier payment and leaves it out, though it was keyed in after the till's start"
 
 
-@promise("S4")
-def a_taking_is_refunded_once(history):
+def refunds_given(history):
+    """For each taking that a refund was asked for, the payments that gave one."""
     refunds = defaultdict(list)
     for request in history.payments.values():
         if request.sent.get("refund_of") is not None:
             refunds[request.sent["payee"], request.sent["refund_of"]].append(request.purchase)
-    for slot, asked in refunds.items():
-        given = [paid for paid in history.paid.values() if paid in asked]
-        yield len(given) <= 1, f"{history.paid.get(slot)} was refunded by {given}"
+    return {slot: [paid for paid in history.paid.values() if paid in asked] for slot, asked in refunds.items()}
 
 
-def balance_cases(history, look, balance):
-    """A checked balance must hold every payment that this device has shown, or that anyone had shown before its start."""
-    member, node, sure, unsure = look["member"], look["node"], 0, []
+@promise("S4")
+def a_taking_is_refunded_once(history):
+    """Or once for each id, if the requests have ids."""
+    asked = [row["sent"] for row in history.rows if row.get("path") == "/v1/refunds"]
+    for slot, given in refunds_given(history).items():
+        ids = {it.get("id") for it in asked if (it["payer"], it["seq"]) == slot}
+        yield len(given) <= len(ids), f"{history.paid.get(slot)} was refunded by {given}"
+
+
+@promise("S8")
+def refunds_add_up_to_no_more_than_the_taking(history):
+    """A till that has never lost a disk, and is its member's only one, must also show their sum."""
+    given = {slot: sum(paid[2] for paid in refunds) for slot, refunds in refunds_given(history).items()}
+    yield from ((total <= history.paid[slot][2], f"{history.paid[slot]} was refunded {total}") for slot, total in given.items())
+    for look in history.at_the_end("/v1/till?since_s=0"):
+        is_alone = sum(look["member"] in members for members in history.holders.values()) == 1
+        for line in look["answer"]["paid"] if history.ending["settled"] and is_alone and not history.lost_disk(look["node"], 1) else []:
+            true = given.get((line["customer"], line["seq"]), 0)
+            yield line["refunded"] == true, f"{look['node']} shows {line['refunded']} of {line['amount']} as refunded, for {true}"
+
+
+def balance_cases(history, look, balance, as_of):
+    """A checked balance must hold every payment that this device has shown, or that anyone had shown before its start or `as_of`."""
+    member, node, sure, unsure = look["member"], look["node"], history.openings[look["member"]], []
     slots = defaultdict(list)
     for slot, paid in history.paid.items():
         slots[paid].append(slot)
@@ -332,10 +367,11 @@ def balance_cases(history, look, balance):
                 shown -= sum(it.node == node and history.lost_disk(node, it.began, look["t"]) and look["answer"]["pending"] >= bought[2] for it in requests)
             else:
                 shown = sum(any(seen.at < look["began"] for seen in history.takings.get(slot, [])) for slot in slots[bought])
+            final = max(sum(it.when("completed", "certified") < as_of for it in requests), sum(history.received_at(slot) < as_of for slot in slots[bought]))
             if history.ending and history.ending["settled"]:
                 # All certificates are known by then. One too many is up to M8.
                 possible = min(possible, len(slots[bought])) + max(len(slots[bought]) - len(requests), 0)
-            shown = max(shown, 0)
+            shown = max(shown, final)
             sure, unsure = sure + sign * bought[2] * shown, unsure + [sign * bought[2]] * (possible - shown)
     sums = {sure}
     for amount in unsure:
@@ -350,7 +386,22 @@ def a_checked_balance_is_true(history):
         key = look["node"], look["member"], look["started"], *(look["answer"][it] for it in ("balance", "pending", "last_notice"))
         if look["answer"]["checked"] and key not in seen:
             seen.add(key)
-            yield balance_cases(history, look, look["answer"]["balance"])
+            yield balance_cases(history, look, look["answer"]["balance"], look["started"])
+
+
+@promise("B6")
+def a_checked_balance_holds_all_that_was_final_by_its_date(history):
+    """`checked_s` is by the handset's own clock, so it is its age that counts."""
+    seen = set()
+    for look in history.looks("/v1/account"):
+        account = look["answer"]
+        key = look["node"], look["member"], look["started"], account["balance"], account.get("checked_s")
+        # The release before had no `checked_s`.
+        if account["checked"] and "checked_s" in account and key not in seen:
+            seen.add(key)
+            as_of = look["began"] - (account["now_s"] - account["checked_s"])
+            holds, case = balance_cases(history, look, account["balance"], as_of)
+            yield holds, f"{case}, as of {as_of:.0f} s"
 
 
 @promise("B2")
@@ -379,10 +430,11 @@ def a_guest_never_vouches(history):
 def the_statement_and_the_room_add_up(history):
     for look in history.at_the_end("/v1/statement"):
         account, statement = history.last[look["node"], look["member"], "/v1/account"]["answer"], look["answer"]
-        total = sum(line["amount"] for line in statement["lines"] if line["state"] == "completed") + statement["unlisted"]
+        total = sum(line["amount"] for line in statement["lines"] if line["moved"]) + statement["opening"] + statement["unlisted"]
         room = 0 if account["frozen"] else max(account["balance"] + account["credit_limit"] - account["pending"], 0)
         if account["checked"] and history.ending["settled"]:
             yield (total, room) == (account["balance"], account["room"]), f"{look['member']}: the statement comes to {total}, beside {account}"
+            yield from ((line["moved"] == (line["state"] in ("completed", "unreceipted")), f"{look['member']}: {line}") for line in statement["lines"])
 
 
 def facts(path, item):
@@ -496,6 +548,14 @@ def changes_nothing(history, row):
     return row["status"] == 422 and bool(earlier) and earlier[-1] == asked[term]
 
 
+def is_more_than_is_left(history, row):
+    """With the till's other refunds of that taking, this one would pass its sum."""
+    slot = row["sent"]["payer"], row["sent"]["seq"]
+    others = [it for it in history.payments.values() if (it.sent["payee"], it.sent.get("refund_of")) == slot and it.sent["id"] != row["sent"].get("id")]
+    given = sum(it.purchase[2] for it in others if min(it.states.values()) <= row["t"] and it.when("refused", "released") > row["began"])
+    return "id" in row["sent"] and given + row["sent"]["amount"] > history.paid[slot][2]
+
+
 @promise("A6")
 def no_sound_request_is_turned_down(history):
     """A repeat is up to A2. A 409 or a 507 says to ask again."""
@@ -504,8 +564,9 @@ def no_sound_request_is_turned_down(history):
             is_forgotten = row["path"].endswith("/release") and history.lost_disk(row["node"], 1, row["t"])
             if row["path"] == "/v1/refunds":
                 is_forgotten = may_repeat_a_refund(history, row["node"], row["member"], (row["sent"]["payer"], row["sent"]["seq"]), row["t"])
+            is_too_much = row["path"] == "/v1/refunds" and is_more_than_is_left(history, row)
             is_repeat = row["path"] == "/v1/texts" and history.texts[row["sent"]["id"]].began < row["began"]
-            yield (is_forgotten or is_repeat or changes_nothing(history, row)) and list(row["answer"]) == ["error"], str(row)[:300]
+            yield (is_forgotten or is_repeat or is_too_much or changes_nothing(history, row)) and list(row["answer"]) == ["error"], str(row)[:300]
         elif row.get("status") and "sent" in row:
             yield True, ""
 

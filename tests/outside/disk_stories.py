@@ -18,7 +18,7 @@ def completes(valley, promise, what, payer, payee, amount, member=None):
     valley.expect(promise, what, valley.wait_for(lambda: payer.find("payments", member, id=id, state="completed"), 6))
 
 
-def tries_to_spend_twice(valley, ann, forgetful, is_put_back=False):
+def tries_to_spend_twice(valley, ann, forgetful, is_put_back=False, as_image=True):
     """Two relays miss a payment of all her credit. So many of its signers forget it, and the others are away for two hours."""
     pays(valley, ann, "sam", 100)
     relays = [valley.relays[f"r{n}"] for n in (0, 2, 3, 4, 5, 1, 6)]
@@ -26,7 +26,7 @@ def tries_to_spend_twice(valley, ann, forgetful, is_put_back=False):
     copy, copies = ann.copy_disk(), {relay: is_put_back and relay.copy_disk() or None for relay in signers[:forgetful]}
     together(lambda relay: relay.kill(), absent)
     pays(valley, ann, "bob", 49_900)
-    together(lambda relay: relay.lose_disk(copies[relay]) if relay in copies else relay.kill(), signers)
+    together(lambda relay: relay.lose_disk(copies[relay], as_image) if relay in copies else relay.kill(), signers)
     puts_back(ann, copy)
     together(lambda relay: relay.start(), [*copies, *absent])
     ann.pay("cat", 49_800)
@@ -55,7 +55,15 @@ def five_relays_are_wiped_at_once(valley, ann):
 
 
 @story
-def three_relays_are_put_back_at_once(valley, ann):
+def three_relays_are_put_back_at_once(valley, ann, bob):
+    tries_to_spend_twice(valley, ann, 3, is_put_back=True, as_image=False)
+    valley.sleep(HOUR)
+    valley.audit()
+    completes(valley, "R11", "the ward comes back", bob, "ann", 1000)
+
+
+@story
+def three_relays_are_put_back_as_images(valley, ann):
     """This is outside the fault envelope: it is what is left of bug 1."""
     tries_to_spend_twice(valley, ann, 3, is_put_back=True)
     valley.sleep(HOUR)
@@ -92,19 +100,30 @@ def lost_handset_comes_back_with_a_pending_payment(valley, ann, bob, spare):
     valley.expect("R1", "the old handset ends it as the new one did", ann.find("payments", id=id)["state"], "completed" if was_paid else "released")
 
 
-@story
-def texts_from_a_blank_handset_and_then_an_old_disk(valley, ann, bob):
-    """The disk is put back by hand, and bob never heard from it. This is what is left of bug 38."""
+def writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image):
+    """The disk is put back by hand, and bob never heard from it."""
     valley.sleep(HOUR)
-    bob.pause()
+    bob.kill()
     ann.text("bob", "first: meet me at noon")
     copy = ann.copy_disk()
     ann.recover()
     valley.sleep(HOUR)
     together(lambda relay: relay.restart(), valley.relays.values())
-    bob.resume()
+    bob.start()
     writes(valley, ann, "bob", "second: not at noon after all")
-    puts_back(ann, copy)
+    valley.stage("bob has missed the first", lambda: len(bob.insist("GET", "/v1/inbox")) == 1, 0)
+    puts_back(ann, copy, as_image)
+
+
+@story
+def texts_from_a_blank_handset_and_then_an_old_disk(valley, ann, bob):
+    writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image=False)
+
+
+@story
+def texts_from_a_blank_handset_and_then_an_old_image(valley, ann, bob):
+    """This is what is left of bug 38."""
+    writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image=True)
 
 
 @story

@@ -114,6 +114,12 @@ def overtake_after_a_restore(rows):
         row["answer"][:] = [it for it in row["answer"] if it["body"] != text["body"]]
 
 
+def postdate_checks(rows):
+    """Each balance that was true when it was shown claims to hold the next day's payments too."""
+    for account in (row["answer"] for row in shown(rows, "/v1/account")):
+        account["checked_s"] = account["now_s"] + 86_400
+
+
 # A promise with several forgeries must catch each.
 FORGERIES = {
     "M1": lambda rows: drop(rows, "/v1/takings"),
@@ -131,6 +137,7 @@ FORGERIES = {
     "R5": lambda rows: row_with(rows, "audit_alone")["audit_alone"].update(payments=0),
     "R6": lambda rows: [row["answer"].update(pending=7) for row in shown(rows, "/v1/account")],
     "R7": lambda rows: restored_payments(rows).clear(),
+    "R13": lambda rows: last(rows, "/v1/statement")["lines"].append({"with": "nobody", "amount": -7, "moved": True}),
     "T1": lambda rows: drop(rows, "/v1/inbox"),
     "T2": lambda rows: (inbox := last(rows, "/v1/inbox")).append(inbox[0] | {"number": 999}),
     "T3": swap_bodies,
@@ -140,11 +147,13 @@ FORGERIES = {
     "S2": unpay_sales,
     "S3": lambda rows: last(rows, "/v1/till?since_s=0").update(total=7),
     "S4": pay_refund_twice,
+    "S8": [pay_refund_twice, lambda rows: [sale.update(refunded=7) for sale in sales(rows)]],
     "B1": lambda rows: last(rows, "/v1/account", lambda it: it["checked"]).update(balance=7),
     "B2": lambda rows: last(rows, "/v1/balances")[0].update(amount=7),
     "B3": lambda rows: [row["answer"].update(checked=False) for row in shown(rows, "/v1/account")],
     "B4": lambda rows: [row["answer"].update(checked=True) for row in shown(rows, "/v1/account")],
     "B5": lambda rows: last(rows, "/v1/statement").update(unlisted=7),
+    "B6": postdate_checks,
     "A1": lambda rows: last(rows, "/v1/payments").clear(),
     "A2": repeat,
     "A4": untell,

@@ -77,13 +77,15 @@ def tap_modem(modem_port, lost_way):
 
 
 def tap_forwarder(port, relay_port, lost_way):
-    """The same for a relay that listens at `relay_port`, and whose packet forwarder calls `port`."""
+    """The same for a relay that listens at `relay_port`, and whose packet forwarder calls `port`. Returns a function that frees the port."""
     middle, relay = socket.socket(type=socket.SOCK_DGRAM), ("127.0.0.1", relay_port)
     middle.bind(("127.0.0.1", port))
 
     def carry(forwarder=None):
         while True:
             datagram, source = middle.recvfrom(4096)
+            if not datagram:
+                return middle.close()
             forwarder = forwarder if source == relay else source
             if datagram[3] == PULL_RESP and lost_way() == "out":
                 order = json.loads(datagram[4:])
@@ -92,7 +94,13 @@ def tap_forwarder(port, relay_port, lost_way):
             if datagram[3] != PUSH_DATA or lost_way() != "in":
                 middle.sendto(datagram, forwarder if source == relay else relay)
 
-    threading.Thread(target=carry, daemon=True).start()
+    def stop():
+        middle.sendto(b"", middle.getsockname())
+        carrier.join()
+
+    carrier = threading.Thread(target=carry, daemon=True)
+    carrier.start()
+    return stop
 
 
 def recorder(modem_port, tape):

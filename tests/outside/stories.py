@@ -19,11 +19,11 @@ CLOCK_BELIEVED_REAL_S = 35
 STORIES, UNFINISHED = {}, object()
 
 
-def story(play, plays=STORIES):
+def story(play, plays=STORIES, places=PLACES, members=MEMBERS, room=1):
     """Its arguments after the first name the handsets that it wants. It is left to come to rest, unless it returns `UNFINISHED`."""
 
     def staged(make_valley, seed):
-        valley = make_valley(PLACES, MEMBERS, spares=[("spare", "West")])
+        valley = make_valley(places, members, spares=[("spare", "West")], room=room)
         valley.begin()
         handsets = [valley.handsets[name] for name in list(inspect.signature(play).parameters)[1:]]
         if play(valley, *handsets) is not UNFINISHED:
@@ -57,8 +57,8 @@ def writes(valley, sender, recipient, body):
     return id
 
 
-def puts_back(handset, copy):
-    handset.lose_disk(copy)
+def puts_back(handset, copy, as_image=True):
+    handset.lose_disk(copy, as_image)
     handset.start()
 
 
@@ -359,14 +359,15 @@ def till_whose_clock_is_set_back_while_it_runs(valley, ann, bob):
 @story
 def texts_from_a_blank_handset_and_then_a_backup(valley, ann, bob):
     writes(valley, ann, "bob", "first")
-    bob.pause()
+    bob.kill()
     ann.text("bob", "second: meet me at noon")
     backup = ann.save_backup()
     ann.recover()
     valley.sleep(HOUR)
     together(lambda relay: relay.restart(), valley.relays.values())
-    bob.resume()
+    bob.start()
     writes(valley, ann, "bob", "third: not at noon after all")
+    valley.stage("bob has missed the second", lambda: len(bob.insist("GET", "/v1/inbox")) == 2, 0)
     ann.recover(backup)
 
 

@@ -1,5 +1,6 @@
 """Trade at random, while faults are drawn at random. The seed fixes both, and not the machine's timing."""
 
+import itertools
 import random
 import threading
 import time
@@ -13,7 +14,7 @@ STALLS, GUESTS = 3, 3
 
 class Storm:
     def __init__(self, make_valley, seed, villages, members, payments, texts, faults, hours, calm_s=900, wrong_clocks=False, liar=False, relays_apart_s=0, mishaps=0,
-                 crashes=0, freezes=0, one_way_cuts=0):
+                 crashes=0, freezes=0, one_way_cuts=0, openings=False, part_refunds=0, checks=0, upgrade=False):
         dice = self.dice = random.Random(seed)
         self.calm_s, self.span, self.wrong_clocks, self.has_liar = calm_s, calm_s + hours * HOUR, wrong_clocks, liar
         # Each price is used once, so a certificate names its request. One less is a short payment or a part refund.
@@ -27,6 +28,9 @@ class Storm:
             # Every tenth shares the handset of the one before.
             first = n - (n % 10 == 9)
             people.append(Member(f"m{n}", spots[first % villages], [60_000, 60_000, 8_000, 60_000, 0][n % 5], f"h{first}"))
+        for debtor, saver in zip(people[::5], people[4::5]) if openings else []:
+            saver.opening = dice.randrange(1, debtor.limit)
+            debtor.opening = -saver.opening
         self.names, self.stalls = [it.name for it in people], [it.name for it in people[1:1 + STALLS]]
         events = []
         for name, home in {it.household: it.village for it in people}.items():
@@ -44,6 +48,9 @@ class Storm:
         self.guests = dict(zip(self.names[5:], (self.valley.handsets[f"guest{n}"] for n in range(GUESTS))))
         self.acts = [(self.purchase, payments), (self.sale, payments // 5), (self.conversation, texts // 3), (self.curb, 4), (self.fault, faults), (self.mishap, mishaps)]
         self.acts += [(self.crash_loop, crashes), (self.crash_in_a_restore, crashes // 3), (self.long_freeze, freezes), (self.one_way_cut, one_way_cuts)]
+        self.acts += [(self.refund_in_parts, part_refunds), (self.check, checks)]
+        # Every other copy of a disk comes back as an image, which its node cannot notice.
+        self.has_upgrade, self.as_images = upgrade, itertools.cycle([True, False])
 
     def after(self, share):
         return self.calm_s + share * (self.span - self.calm_s)
@@ -62,6 +69,7 @@ class Storm:
                 self.faulty.append(valley.relays[name])
         acts = [(act, self.after(dice.random()), random.Random(dice.random())) for act, count in self.acts for _ in range(count)]
         acts += [(self.audit, at, None) for at in range(900, self.span, 900)] + [(self.bury, self.after(0.6), random.Random(dice.random()))]
+        acts += [(self.upgrade, self.after(0.5) + dice.uniform(0, 900), node) for node in valley.nodes() if self.has_upgrade]
         together(lambda act: (valley.sleep(act[1] - valley.now()), act[0](act[2])), acts)
         valley.settle()
 
@@ -120,6 +128,28 @@ class Storm:
                 till.refund(taking, **part)
             self.valley.sleep(300)
 
+    def refund_in_parts(self, dice):
+        """Parts are asked for over an hour or two, whatever befalls the till meanwhile, and come to more than the taking."""
+        seller, (*parts, price) = dice.choice(self.stalls), sorted(next(self.prices) for _ in range(6))
+        till, customer = self.valley.home[seller], dice.choice([name for name in self.names if name != seller])
+        self.valley.home[customer].pay(seller, price, customer)
+        for amount in parts:
+            self.valley.sleep(dice.choice([0, 600, 1800]))
+            if taking := till.find("takings", seller, payer=customer, amount=price):
+                self.send(dice, till, seller, "/v1/refunds", payer=customer, seq=taking["seq"], amount=amount)
+
+    def check(self, dice):
+        member = dice.choice(self.names + self.stalls * 3)
+        self.valley.home[member].insist("POST", "/v1/account/check", {}, member)
+
+    def upgrade(self, node):
+        """From the first upgrade on, a node that any fault restarts is upgraded too."""
+        self.valley.harrow = self.valley.latest_harrow
+        while not ((process := node.process) and process.args[0] == self.valley.harrow):
+            if self.busy[node].acquire(timeout=1):
+                node.restart()
+                self.busy[node].release()
+
     def conversation(self, dice):
         pair = self.names[(n := dice.randrange(0, len(self.names), 2))], self.names[(n * 7 + 3) % len(self.names)]
         for _ in range(3):
@@ -171,7 +201,7 @@ class Storm:
         if kind in ("backup", "blank") and not is_relay:
             node.recover(copy)
         else:
-            node.pause() if kind == "pause" else node.kill() if kind == "kill" else node.lose_disk(copy)
+            node.pause() if kind == "pause" else node.kill() if kind == "kill" else node.lose_disk(copy, bool(copy) and next(self.as_images))
             valley.sleep(down_s)
             node.resume() if kind == "pause" else node.start()
         node.ask("GET", "/v1/status", quietly=True)
@@ -287,6 +317,7 @@ def storm(**sizes):
     return lambda make_valley, seed: Storm(make_valley, seed, **sizes).play()
 
 
+# Five villages make one ward, and eight make two.
 STORMS = {
     "storm": storm(villages=5, members=40, payments=200, texts=180, faults=60, hours=3),
     "storm_with_wrong_clocks": storm(villages=5, members=40, payments=200, texts=180, faults=60, hours=3, wrong_clocks=True),
@@ -297,7 +328,9 @@ STORMS = {
     "storm_of_crashes": storm(villages=2, members=16, payments=60, texts=60, faults=10, hours=4, crashes=36),
     "storm_of_long_freezes": storm(villages=3, members=24, payments=120, texts=90, faults=20, hours=5, freezes=24),
     "storm_of_one_way_cuts": storm(villages=3, members=24, payments=120, texts=90, faults=20, hours=4, one_way_cuts=40),
+    "storm_of_checks_and_part_refunds": storm(villages=8, members=40, payments=120, texts=60, faults=60, hours=3, openings=True, part_refunds=20, checks=40),
     "old_copies_in_a_ward_that_shares_fences": old_copies_in_a_ward_that_shares_fences,
 }
+UPGRADE_STORMS = {"storm_with_an_upgrade": storm(villages=8, members=40, payments=200, texts=180, faults=60, hours=3, upgrade=True)}
 # It is played only when it is named.
 CROWD = {"thousand_processes": storm(villages=23, members=1030, payments=400, texts=300, faults=60, hours=2, calm_s=HOUR)}

@@ -38,6 +38,7 @@ class Member:
     village: str
     limit: int
     household: str = ""
+    opening: int = 0
 
 
 class NotStaged(Exception):
@@ -48,10 +49,12 @@ class Valley:
     def __init__(self, harrow, root, speed, port, places, members, spares=(), events=(), room=1):
         """The first member is the steward. `spares` are (name, spot) of more radios, and `events` are for the air."""
         self.harrow, self.root, self.speed, self.start_unix_s = harrow, root, speed, math.inf
+        # The air stands for the radios, which an upgrade does not change. Only the latest one answers all that the latest nodes ask.
+        self.latest_harrow = harrow
         (root / "logs").mkdir(parents=True)
         self.record, self.recording = open(root / "record.jsonl", "w"), threading.Lock()
         self.is_over, self.ids, self.date_shift_s, self.air = threading.Event(), itertools.count(1000), 0, None
-        self.words, self.founded = {}, root / "plan" / "founded"
+        self.words, self.founded, self.untaps = {}, root / "plan" / "founded", []
         self.found(places, members, room)
         homes = {member.name: member.household or member.name for member in members}
         spots = {homes[member.name]: member.village for member in members} | dict(spares)
@@ -65,6 +68,7 @@ class Valley:
         self.directory = json.loads(self.run("public-keys", self.founded / "blank-handset" / "charter.bin"))
         self.setup = {"limits": {member.name: member.limit for member in members}, "directory": self.directory,
                       "radios": list(ports), "events": list(events), "places": places,
+                      "openings": {member.name: member.opening for member in members if member.opening},
                       "villages": {member.name: member.village for member in members}}
 
     def found(self, places, members, room):
@@ -73,6 +77,8 @@ class Valley:
         for member in members:
             slip = self.apply(member.name)
             rows.append(f"{member.name},{member.village},{member.limit / 100:.2f},{slip},{member.household}")
+        if any(member.opening for member in members):
+            rows = [f"{row},{cell}" for row, cell in zip(rows, ["balance", *(f"{member.opening / 100:.2f}" for member in members)])]
         (plan / "members.csv").write_text("\n".join(rows) + "\n")
         (plan / "places.csv").write_text("name,kind,east_km,north_km\n" + "".join(",".join(map(str, it)) + "\n" for it in places))
         (plan / "exchange.toml").write_text(f'name="Test"\ncurrency="H"\nsteward="{members[0].name}"\nroom_per_village={room}\n')
@@ -87,7 +93,7 @@ class Valley:
         self.start_unix_s = int(time.time()) + 2
         self.note(setup=self.setup)
         self.air = self.spawn("air", "air", self.root / "air", "--diary", self.root / "air.diary", "--start-at", self.start_unix_s,
-                              "--speed", self.speed, "--port", self.port)
+                              "--speed", self.speed, "--port", self.port, program=self.latest_harrow)
         for relay in self.relays.values():
             relay.start()
         together(lambda handset: handset.recover(first=True), set(self.home.values()))
@@ -106,10 +112,10 @@ class Valley:
         errors = None if check else subprocess.DEVNULL
         return subprocess.run([self.harrow, *map(str, arguments)], check=check, stdout=subprocess.PIPE, stderr=errors, text=True).stdout
 
-    def spawn(self, name, *arguments, environment=None):
+    def spawn(self, name, *arguments, environment=None, program=None):
         with open(self.root / "logs" / name, "a") as log:
             # Python ignores SIGXFSZ. A node that inherits that gets an error from a write that `set_room` forbids.
-            return subprocess.Popen([self.harrow, *map(str, arguments)], stdout=log, stderr=log, env=environment, restore_signals=False)
+            return subprocess.Popen([program or self.harrow, *map(str, arguments)], stdout=log, stderr=log, env=environment, restore_signals=False)
 
     def now(self):
         return (time.time() - self.start_unix_s) * self.speed
@@ -178,6 +184,8 @@ class Valley:
             self.air.kill()
             self.air.wait()
             self.note(air=radio.summarise(self.root / "air.diary"))
+        for untap in self.untaps:
+            untap()
         if charter:
             (self.root / "charter.bin").write_bytes(charter)
             self.note(directory=json.loads(self.run("public-keys", self.root / "charter.bin")))
@@ -274,16 +282,24 @@ class Node:
             self.ask("GET", "/v1/status", quietly=True)
             self.pause()
             shutil.copy(self.disk, copy)
+            for anchor in self.folder.glob("commit-*"):
+                # A link keeps the file's time of birth, as an image of the whole memory card does.
+                os.link(anchor, f"{copy}.{anchor.name}")
             self.did("backup", copy=copy.name)
             self.resume()
         return copy
 
-    def lose_disk(self, copy=None):
-        """Kills it, and empties its database or puts an old copy there. It is not told."""
+    def lose_disk(self, copy=None, as_image=True):
+        """Kills it, and empties its database or puts an old copy there. It is not told, and cannot notice an image."""
         with self.talking:
             self.kill()
             self.hear_last_words()
             shutil.copy(copy, self.disk) if copy else self.disk.unlink()
+            if copy and as_image:
+                for anchor in list(self.folder.glob("commit-*")):
+                    anchor.unlink()
+                for anchor in copy.parent.glob(f"{copy.name}.commit-*"):
+                    os.link(anchor, self.folder / anchor.suffix[1:])
             self.forget(copy)
 
     def forget(self, copy):
@@ -365,7 +381,7 @@ class Relay(Node):
     def tap(self):
         """It takes a port beyond those of the valley's radios."""
         self.listening_port = self.port + len(self.valley.nodes())
-        radio.tap_forwarder(self.port, self.listening_port, lambda: self.lost_way)
+        self.valley.untaps.append(radio.tap_forwarder(self.port, self.listening_port, lambda: self.lost_way))
 
     def replace(self):
         """The steward puts a relay with a new key and an empty disk in the place of this one, which is gone."""

@@ -36,7 +36,7 @@ pub struct Charter {
     pub turnover: Turnover,
     /// Since format 3. Any other account begins at zero.
     pub openings: BTreeMap<MemberId, OpeningBalance>,
-    /// Since format 4. How long the slowest handset's modem takes from being handed a frame to sending it.
+    /// Since format 3. How long the slowest handset's modem takes from being handed a frame to sending it.
     pub turnaround_ms: u16,
 }
 

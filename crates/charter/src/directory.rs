@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{Charter, MemberId, WardId};
 
-/// `docs/protocol.md` describes it as JSON. Bytes are in hexadecimal.
+/// `docs/certificates.md` describes it as JSON. Bytes are in hexadecimal.
 #[derive(Clone, Debug, Serialize)]
 pub struct Directory {
     exchange: String,

@@ -52,7 +52,15 @@ pub struct Terms {
 impl Default for Terms {
     fn default() -> Self {
         let [name, currency, steward] = Default::default();
-        Self { name, currency, steward, room_per_village: 10, nearby_km: 6.0, turnaround_ms: harrow_base::radio::TURNAROUND_MS, radio: Band::EU868 }
+        Self {
+            name,
+            currency,
+            steward,
+            room_per_village: 10,
+            nearby_km: 6.0,
+            turnaround_ms: harrow_base::radio::TURNAROUND_MS,
+            radio: Band::EU868,
+        }
     }
 }
 

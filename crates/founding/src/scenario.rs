@@ -16,6 +16,8 @@ use crate::proposal::TERMS;
 
 const SEED: u64 = 1;
 const HOUR_S: f64 = 3600.0;
+/// A radio starts with no airtime saved up and a disk to check, and no real market opens in that state.
+const SETTLING_S: f64 = 3.0 * HOUR_S;
 /// The hour begins when shoppers have had this long to arrive, and whatever is late gets this long after it.
 const ARRIVING_S: f64 = 900.0;
 const CATCH_UP_S: f64 = 6.0 * HOUR_S;
@@ -90,8 +92,8 @@ impl Proposal {
         });
         let settings = Settings {
             seed: SEED,
-            start_hour: 9.0,
-            end_s: ARRIVING_S + HOUR_S + CATCH_UP_S,
+            start_hour: 9.0 - SETTLING_S / HOUR_S,
+            end_s: SETTLING_S + ARRIVING_S + HOUR_S + CATCH_UP_S,
             nearby_km: self.terms.nearby_km,
             clock_drift_ppm: 0.0,
             hardware: Default::default(),
@@ -118,7 +120,7 @@ fn busy_hour(layout: &Layout, draft: &Draft) -> Vec<Line> {
         events.extend(market.map(|market| {
             let verb =
                 Verb::Move { handset: row.handset.clone(), spot: layout.survey.site(market).name.clone() };
-            Line { t: dice.random_range(0.0..ARRIVING_S).round(), verb }
+            Line { t: SETTLING_S + dice.random_range(0.0..ARRIVING_S).round(), verb }
         }));
         markets.push(market);
     }
@@ -127,7 +129,7 @@ fn busy_hour(layout: &Layout, draft: &Draft) -> Vec<Line> {
     let shoppers: Vec<_> = everyone.iter().copied().filter(|&member| market_at(member).is_some()).collect();
     let payers = if shoppers.len() < 2 { &everyone } else { &shoppers };
     let name = |member: usize| draft.members[member].member.clone();
-    let moment = |dice: &mut Dice| ARRIVING_S + dice.random_range(0.0..HOUR_S).round();
+    let moment = |dice: &mut Dice| SETTLING_S + ARRIVING_S + dice.random_range(0.0..HOUR_S).round();
 
     for number in 0..(PAYMENTS_PER_MEMBER * everyone.len() as f64) as usize {
         let payer = *payers.choose(&mut dice).expect("a workable plan has members");

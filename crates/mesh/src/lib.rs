@@ -25,7 +25,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 pub use atlas::Atlas;
-use harrow_base::radio::{Answer, Command, Heard, SpreadingFactor};
+use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
@@ -43,7 +43,6 @@ pub enum Port {
     Post,
 }
 
-mod probe;
 /// Who this node is.
 #[derive(Clone)]
 pub enum Role {
@@ -253,12 +252,6 @@ impl Mesh {
             .filter(|&price| price < route::GONE_PRICE)
     }
 
-    /// The chance that a lone frame crosses from one relay to another. A relay goes by measured links and the weather.
-    pub fn delivery(&self, from: RelayId, to: RelayId, sf: SpreadingFactor) -> f32 {
-        let Core { atlas, neighbours, .. } = self.core();
-        atlas.link(from, to).map_or(0.0, |link| atlas.chance_over(link, sf, neighbours.weather_db()))
-    }
-
     /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent
     /// their hour, and up to 1.5 with a backlog.
     pub fn scarcity(&self, now: Time) -> f32 {
@@ -281,9 +274,10 @@ impl Mesh {
         self.core().neighbours.usual_strain(now)
     }
 
-    /// Whether this is a handset in a market, and hears many others.
+    /// Whether this is a handset in a market, and hears many others or has been told that they have gathered.
     pub fn is_in_crowd(&self, now: Time) -> bool {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))
+            || self.is_in_square() && self.is_market_day(now)
     }
 
     /// Whether this is a handset that places itself in a market square, however quiet.

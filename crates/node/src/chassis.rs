@@ -33,10 +33,6 @@ pub struct Chassis {
 pub struct MeshAt<'a>(pub &'a Mesh, pub Time);
 
 impl Carrier for MeshAt<'_> {
-    fn delivery(&self, from: RelayId, to: RelayId, sf: harrow_base::radio::SpreadingFactor) -> Option<f32> {
-        Some(self.0.delivery(from, to, sf))
-    }
-
     fn price_of(&self, relay: RelayId) -> Option<f32> {
         self.0.price_of(self.1, relay)
     }
@@ -66,7 +62,11 @@ impl Carrier for MeshAt<'_> {
     }
 
     fn is_in_crowd(&self) -> bool {
-        self.0.is_in_crowd(self.1) || harrow_base::knob!("OPEN", 0.0) > 1.0 && self.0.is_in_square() && self.0.is_market_day(self.1)
+        self.0.is_in_crowd(self.1)
+    }
+
+    fn is_market_day(&self) -> bool {
+        self.0.is_market_day(self.1)
     }
 
     fn is_at_home(&self) -> bool {
@@ -158,9 +158,6 @@ impl Chassis {
                 self.looped.push_back((port, Parcel { to, ..parcel }));
             } else {
                 self.meet(parcel.to, &parcel.bytes, port);
-                if port == Port::Ledger {
-                    if harrow_base::probe::is_on() && (matches!(parcel.to, Address::Ward(_)) || matches!(parcel.to, Address::Seats(_) | Address::Relay(_)) || self.own_address.is_none()) { harrow_base::probe::log("c", format_args!("{},{},{},{:?}", alloc::format!("{:?}", parcel.to).replace(",", ""), parcel.bytes.len(), probe_kind(&parcel.bytes, self.atlas.charter()), self.own_address)); }
-                }
                 self.mesh.send(now, port, parcel);
             }
         }
@@ -191,15 +188,4 @@ impl Chassis {
 /// Whether a part's timer has run out.
 pub fn is_due(timeout: Option<Time>, now: Time) -> bool {
     timeout.is_some_and(|due| due <= now)
-}
-
-/// `Name,orders,payer/seq payer/seq..,` from the message's `Debug`, so that it outlives changes of the messages.
-fn probe_kind(bytes: &[u8], charter: &Charter) -> alloc::string::String {
-    use harrow_ledger::papers::Wire;
-    let Ok(message) = harrow_payments::message::Message::from_bytes(bytes, charter) else { return "steward,,,".into() };
-    let text = alloc::format!("{message:?}");
-    let word = |it: &str| alloc::string::String::from(it.split(|c: char| !c.is_alphanumeric()).next().unwrap());
-    let record = text.split_once("record: ").map(|it| word(it.1)).unwrap_or_default();
-    let orders: Vec<_> = text.split("payer: MemberId(").skip(1).map(|it| word(it) + "/" + &it.split_once("seq: ").map(|it| word(it.1)).unwrap_or_default()).collect();
-    alloc::format!("{}{record},{},{},{}", word(&text), orders.len(), text.matches("Claim").count(), orders.join(" "))
 }

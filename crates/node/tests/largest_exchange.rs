@@ -14,9 +14,9 @@ use harrow_charter::{
     RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::papers::{
-    Batch, Certificate, Clearance, Closing, Deed, Figures, Grounds, Mark, Memo, NOTE_BYTES_MAX, Opening,
-    Order, PaidFor, Record, Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Total,
-    Wire,
+    Batch, Certificate, Clearance, Closing, Deed, Endorsement, Figures, Grounds, HistoryAnswer, HistoryPage,
+    HistoryQuery, Mark, Memo, NOTE_BYTES_MAX, Opening, Order, PaidFor, Record, Reports, SaleLink, SaleNumber,
+    Seats, Stamp, Statement, Submission, Tally, Total, Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
 use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
@@ -24,8 +24,8 @@ use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
 use harrow_payments::message::{
-    Asker, Draft, Listing, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Sought, Spare, Step,
-    Ticket, Trip, Try, Unmarked, Want,
+    Asker, Draft, Listing, Load, Message, Nonce, Paid, Queue, Request, RollCall, Route, Spare, Step, Ticket,
+    Trip, Try, Want,
 };
 
 /// Beyond sixteen bits, and each with a handset of their own.
@@ -116,16 +116,9 @@ fn messages(charter: &Charter) -> Vec<Message> {
 
     let (batch, seats, tag) = (submission.batch.reference(), Seats::default().with(6), Nonce(u32::MAX));
     let (trip, total) = (Trip { visited: seats, lap: 1 }, 1 << 70);
-    let figures = Figures {
-        least: total,
-        most: total,
-        until,
-        resume_at: seq,
-        spent: total,
-        closed: (seq, total),
-        takeovers: Default::default(),
-    };
-    let statement = Statement::unsigned(ward, member, 1, figures);
+    let figures =
+        Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
+    let statement = Statement { ward, member, challenge: 1, figures, endorsement: Endorsement::NONE };
     let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
     let report = Report { promised: 1, vote: Some((0, order.order)), opener: 1 };
     let reports = Reports { payer, seq, by_seat: [(6, report)].into(), signature: Signature::NONE };
@@ -174,11 +167,27 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Missed { payer, seq },
         Message::Lacking { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
-        Message::Trace {
-            sought: Sought { order: order.order, unmarked: Unmarked::Anywhere },
-            challenge: tag,
+        Message::AskHistory {
+            query: HistoryQuery { member, from: seq, until: Some(seq), all_until: u32::MAX, ids: vec![tag] },
+            attempt,
         },
-        Message::Traced { payer, is_unpaid: true, sure_min: u32::MAX, tag },
+        Message::History {
+            member,
+            answer: HistoryAnswer {
+                page: Some(HistoryPage {
+                    until: seq,
+                    spent: total,
+                    unreceipted_from: seq,
+                    orders: vec![order.order],
+                }),
+                held_from: seq,
+                has_lost: true,
+                has_more: true,
+                claimed: u16::MAX,
+                ages: vec![u32::MAX],
+            },
+            tag,
+        },
         Message::Delayed { ward, queue: Queue::of(3.0) },
         Message::Submit { submission: submission.clone() },
         Message::WantPaper { payer, seq, round: u16::MAX },
@@ -212,8 +221,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             },
         },
         Message::Page { ward, name: batch, page: 2000, bytes: vec![255; Closing::PAGE_BYTES] },
-        Message::AskStatement { ward, member, challenge: tag, is_urgent: true, sought: Default::default() },
-        Message::Draft { statement, asker, trip, redrafts: 1, is_urgent: true },
+        Message::Show { record: Record::Statement(statement) },
         Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },
         Message::Compare {
             ward,

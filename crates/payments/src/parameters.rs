@@ -66,7 +66,7 @@ pub mod checks {
     /// Allowed for new totals to reach the other seats, before a question that they answer goes round.
     pub const SPREADING: Duration = Duration::from_secs(2);
     /// The token bucket for the checks that a seat begins while no payment waits. Each costs the ward half a second.
-    pub const INTERVAL: Duration = Duration::from_secs(30);
+    pub const INTERVAL: Duration = Duration::from_secs(60);
     pub const BURST: u32 = 16;
     /// A routine check that was deferred or shed is tried again within this for each member of the ward.
     pub const SPREAD_PER_MEMBER: Duration = Duration::from_secs(10);
@@ -128,11 +128,6 @@ pub mod evidence {
     pub const CERTIFICATES_MAX: usize = 4;
     /// A ward that has been asked for a voucher so often in vain may be down. Its certificates are then shown after all.
     pub const VAIN_TRIES: u16 = 6;
-    /// A voucher is fetched ahead of need once the proven takings would cover fewer than so many more payments of the
-    /// member's usual size,
-    pub const RESERVE_PAYMENTS: i128 = 4;
-    /// if it would cover at least so many.
-    pub const WORTHWHILE_PAYMENTS: i128 = 8;
     /// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
     /// again for this long.
     pub const IN_TRANSIT: Backoff = Backoff::secs(30, 240);
@@ -279,8 +274,18 @@ pub mod pacing {
     pub const SLOW_ROUND_TRIP: f32 = 1.3;
     /// A far ward's batches are the dearest, so its deadline does not make them more frequent than this.
     pub const INTERVAL_MIN: Duration = Duration::from_secs(55);
+    /// With airtime to spare a batch is gathered for only this share of that time,
+    pub const IDLE_SHARE: f32 = 0.4;
+    /// or this share for each of the market's wards, which use the same relays on the way, of whose savings no seal tells,
+    pub const SHARE_PER_WARD: f32 = 0.25;
+    /// and for all of it once a witness has drawn its savings down by so much. The rest of them is for a rush.
+    pub const SPENT_ON_HASTE: Duration = Duration::from_secs(3);
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
+    /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
+    pub const STRETCH_MAX: f32 = 0.8;
+    /// The congestion level of a witness that has spent all of it. Its ward's gap is then about what it can earn.
+    pub const SPENT_LEVEL: f32 = 3.85;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 

@@ -26,6 +26,11 @@ impl Query {
         Self { due, deferred_since: None, next, waits: 0 }
     }
 
+    /// From the first try, and as urgent as it was.
+    pub fn anew(self, due: Time) -> Self {
+        Self::from_try(due, Try { number: 0, ..self.next })
+    }
+
     pub fn tries(&self) -> u16 {
         self.next.number
     }
@@ -56,6 +61,11 @@ impl Query {
 
     pub fn poll_unless(&mut self, turn: &mut Turn, is_busy: bool) -> Option<Try> {
         let attempt = (self.due <= turn.now).then_some(self.next)?;
+        // A node with no airtime most likely has the last try in its own queue.
+        if self.waits > 0 && turn.is_dry() {
+            self.due = turn.after_about(URGENT_RETRY.first);
+            return None;
+        }
         self.deferred_since =
             self.deferred_since.or(Some(turn.now)).filter(|_| is_busy && !attempt.is_urgent);
         let deferral = (DEFERRAL + DEFERRAL_PER_MEMBER * turn.charter.members.len() as u32).min(DEFERRAL_MAX);

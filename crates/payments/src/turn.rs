@@ -38,15 +38,6 @@ pub struct Effects {
 pub trait Carrier {
     /// How dear a relay's airtime is, from 1 for an idle one, or `None` if it seems to be down.
     fn price_of(&self, relay: RelayId) -> Option<f32>;
-    /// The measured chance that a lone frame crosses from one relay to another, or `None` if the survey must do.
-    fn delivery(
-        &self,
-        _from: RelayId,
-        _to: RelayId,
-        _sf: harrow_base::radio::SpreadingFactor,
-    ) -> Option<f32> {
-        None
-    }
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
     /// Whether some relay, however far off, has a long backlog of the ledger's parcels.
@@ -67,6 +58,10 @@ pub trait Carrier {
     }
     /// Whether this is a handset that places itself in a market square, however quiet.
     fn is_in_square(&self) -> bool {
+        false
+    }
+    /// Whether relays say that visitors have gathered in a market.
+    fn is_market_day(&self) -> bool {
         false
     }
     /// Whether this is a handset that places itself in its home village.
@@ -167,6 +162,11 @@ impl Turn<'_> {
     /// Whether some relay has a long backlog of any kind. What no payment waits for is then put off.
     pub fn is_any_jam_on(&self) -> bool {
         self.carrier.is_jammed() || self.carrier.are_texts_jammed()
+    }
+
+    /// A routine check waits for idle relays. One that needs fresh totals only stays out of their queues.
+    pub(crate) fn is_too_busy_for_check(&self, needs_fresh: bool) -> bool {
+        self.is_any_jam_on() || if needs_fresh { self.is_queueing() } else { !self.are_relays_idle() }
     }
 
     /// Whether this node has too little airtime in hand to send a full frame, as after a start.

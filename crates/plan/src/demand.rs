@@ -7,6 +7,7 @@ use harrow_scenario::{Action, Scenario};
 
 use crate::valley::Spot;
 
+#[derive(Clone)]
 pub struct Demand {
     pub from: Time,
     pub payments: Vec<Payment>,
@@ -16,6 +17,7 @@ pub struct Demand {
     pub sites: Vec<SiteId>,
 }
 
+#[derive(Clone)]
 pub struct Payment {
     pub at: Time,
     pub payer: MemberId,

@@ -4,10 +4,12 @@
 //! `reach` refuses a plan that cannot work.
 //! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
 //! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
-//! one more would change. `roofline` holds a run against the least that any routing could spend.
+//! one more would change. `forecast` gives the verdict.
+//! `roofline` holds a run against the least that any routing could spend.
 
 mod demand;
 mod flow;
+mod forecast;
 mod losses;
 mod reach;
 mod report;
@@ -16,6 +18,7 @@ mod siting;
 mod streams;
 mod valley;
 
+use harrow_scenario::verdict::Verdict;
 use harrow_scenario::{Draft, Scenario, ScenarioError};
 use serde::Serialize;
 
@@ -31,12 +34,15 @@ const BOTTLENECKS: usize = 8;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Plan {
+    pub verdict: Verdict,
     /// When the busiest hour starts, from the start of the scenario.
     pub busiest_from_s: u64,
     pub payments: usize,
     pub texts: usize,
     /// The busiest relays, the worst first.
     pub bottlenecks: Vec<Bottleneck>,
+    /// The busiest under the payments alone, in the hour that has most.
+    pub busiest_for_payments: Option<Bottleneck>,
     /// The relays and spots that would be cut off if the links were a few decibels weaker than surveyed.
     pub faint: Vec<String>,
     /// The relays that someone cannot do without.
@@ -62,6 +68,7 @@ impl Plan {
         let valley = Valley::of(&scenario.charter, draft.settings.nearby_km);
         let [texting, paying] =
             Demand::peaks(&scenario).map(|demand| (flow::route(&valley, &demand), demand));
+        let payments_alone = flow::route(&valley, &Demand { texts: Vec::new(), ..paying.1.clone() });
         let (loads, demand) = if paying.0.strain() > texting.0.strain() { paying } else { texting };
         let busiest: Vec<_> = loads.busiest().into_iter().take(BOTTLENECKS).collect();
         let bottleneck = |&(relay, load): &(usize, f64)| Bottleneck {
@@ -70,14 +77,19 @@ impl Plan {
             is_witness: valley.wards.iter().flat_map(|ward| ward.seats).any(|seat| seat.index() == relay),
             load,
         };
+        let bottlenecks = Vec::from_iter(busiest.iter().map(bottleneck));
+        let busiest_for_payments = payments_alone.busiest().first().map(bottleneck);
+        let sitings = siting::advise(&valley, &demand, &loads);
         Ok(Self {
+            verdict: forecast::verdict(bottlenecks.first(), busiest_for_payments.as_ref(), sitings.first()),
             busiest_from_s: demand.from.as_secs(),
             payments: demand.payments.len(),
             texts: demand.texts.len(),
-            bottlenecks: busiest.iter().map(bottleneck).collect(),
+            bottlenecks,
+            busiest_for_payments,
             faint: reach.faint().iter().map(|&site| valley.survey.site(site).name.clone()).collect(),
             losses: losses::find(&valley),
-            sitings: siting::advise(&valley, &demand, &loads),
+            sitings,
         })
     }
 }

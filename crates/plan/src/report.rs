@@ -6,6 +6,7 @@ use crate::{HILLS_DB, Plan};
 
 impl Display for Plan {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        writeln!(out, "{}\n", self.verdict)?;
         let (hours, minutes) = (self.busiest_from_s / 3600, self.busiest_from_s / 60 % 60);
         writeln!(
             out,

@@ -3,6 +3,7 @@
 use harrow_base::radio::Band;
 use harrow_plan::{Plan, Roofline};
 use harrow_scenario::draft::{HandsetRow, Line, LinkRow, MemberRow, Settings, SiteKind, SiteRow, Verb};
+use harrow_scenario::verdict::Outlook;
 use harrow_scenario::{Draft, Record, Scenario};
 
 /// Fourteen relays in each town, so that each can witness for itself. The market is in the west.
@@ -159,4 +160,29 @@ fn the_bound_is_what_must_cross_the_pass() {
     let roofline = Roofline::of(&Scenario::found(&draft).unwrap(), &Record::default()).unwrap();
     // 1,000 texts of 21 bytes, 190 bytes to a frame of 0.318 s, out of 36 s.
     assert!((0.965..0.976).contains(&roofline.bounds[0].with_handsets_forwarding), "{roofline}");
+}
+
+/// Eve pays at the market so many times in an hour, and each batch crosses the pass to her witnesses.
+fn shopping(payments: u32) -> Draft {
+    let mut draft = two_towns();
+    draft.events.push(Line { t: 0.0, verb: Verb::Move { handset: "eve".into(), spot: "market".into() } });
+    draft.events.extend((1..=payments).map(|n| {
+        let (id, payer, payee) = (format!("p{n}"), "eve".into(), "ann".into());
+        let t = 3500.0 * f64::from(n) / f64::from(payments);
+        Line { t, verb: Verb::Pay { id, payer, payee, amount: 1, handset: None } }
+    }));
+    draft
+}
+
+#[test]
+fn the_verdict_worsens_with_the_trade_and_names_the_bottleneck_and_its_cure() {
+    let verdicts = [100, 1500, 3000].map(|payments| Plan::make(&shopping(payments)).unwrap().verdict);
+    assert_eq!(
+        verdicts.each_ref().map(|it| it.outlook),
+        [Outlook::Copes, Outlook::Tight, Outlook::Overloaded]
+    );
+    let words = verdicts[2].to_string();
+    for wanted in ["will not cope", "The relay pass in hills", "would help most at pass"] {
+        assert!(words.contains(wanted), "{words}");
+    }
 }

@@ -6,8 +6,8 @@ mod map;
 mod waits;
 
 use harrow_scenario::fates::Fates;
-use harrow_scenario::figures::Seconds;
 use harrow_scenario::promises::Breach;
+use harrow_scenario::verdict::{Outlook, Verdict, in_words};
 use harrow_scenario::{Figures, Record, Scenario};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -30,19 +30,26 @@ pub fn of_run(
         ("half of all texts within", figures.texts.percentile(50)),
         ("99 texts in 100 within", figures.texts.percentile(99)),
     ];
+    let verdict = Verdict::of_run(scenario, figures);
+    let not_owed = fates.payments.len() - figures.payments.count();
     let body = html! {
         p.note {
             (charter.members.len()) " members, " (charter.handsets.len()) " handsets, " (charter.relays.len()) " relays; "
             (fates.payments.len()) " payments and " (fates.texts.len()) " texts in " (record.frames.len()) " frames; "
             "seed " (scenario.seed) "."
         }
-        div.tiles { @for (label, wait) in tiles { div { span { (label) } strong { (Seconds(wait).to_string()) } } } }
+        p class=(if verdict.outlook == Outlook::Copes { "kept" } else { "broken" }) { strong { (verdict.headline) } }
+        ul { @for reason in &verdict.reasons { li { (reason) } } }
+        @if not_owed > 0 {
+            p.note { "The waits leave out " (not_owed) " payments that were unaffordable, cancelled or lost with a disk." }
+        }
+        div.tiles { @for (label, wait) in tiles { div { span { (label) } strong { (in_words(wait)) } } } }
         @if breaches.is_empty() {
             p.kept { "Every promise was kept." }
         } @else {
             details.broken {
                 summary { "Promises were broken " (breaches.len()) " times." }
-                ul { @for breach in breaches.iter().take(BREACHES_LISTED_MAX) { li { (breach.promise) ": " (breach.case) } } }
+                ul { @for breach in breaches.iter().take(BREACHES_LISTED_MAX) { li { "“" (breach.promise) "” did not hold for " (breach.case) "." } } }
             }
         }
         (waits::table(figures))

@@ -12,7 +12,9 @@ fn a_run_in_which_nothing_arrived_still_gets_a_page_that_stands_alone_and_escape
     let page =
         harrow_report::of_run("a hamlet", &scenario, &record, &Figures::of(&scenario, &record), &breaches);
 
-    for wanted in ["Promises were broken", "never", "&lt;script&gt;"] {
+    for wanted in
+        ["This plan will not cope", "The aim is 75 s", "Promises were broken", "never", "&lt;script&gt;"]
+    {
         assert!(page.contains(wanted), "no {wanted}");
     }
     for unwanted in ["<script", "http", "NaN"] {

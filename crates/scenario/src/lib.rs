@@ -20,6 +20,7 @@ mod scale;
 mod scenario;
 pub mod spending;
 mod stewardship;
+pub mod verdict;
 
 pub use clock::NodeClock;
 pub use draft::Draft;

@@ -341,7 +341,8 @@ fn charter(
 
     let (name, network_key) = ("Harrow Valley Exchange".into(), derive(seed, "network", ""));
     // The steward has measured it with `harrow link-test`.
-    let turnaround_ms = harrow_base::radio::TURNAROUND_MS.saturating_add(draft.settings.hardware.handset_lag_ms);
+    let turnaround_ms =
+        harrow_base::radio::TURNAROUND_MS.saturating_add(draft.settings.hardware.handset_lag_ms);
     Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })
         .map(|charter| Charter { turnaround_ms, ..charter })
         .at(SITES)

@@ -101,9 +101,7 @@ fn a_payment_that_is_keyed_in_before_a_relay_has_given_the_date_bears_that_date(
     }
 }
 
-/// Bug 156.
 #[test]
-#[should_panic(expected = "it bears a false date")]
 fn and_the_true_one_though_a_relay_has_started_with_a_wrong_clock_too() {
     for relay in 0..QUIET.relays {
         for error_s in [-36_000.0, -7200.0] {

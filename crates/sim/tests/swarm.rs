@@ -22,10 +22,14 @@ fn the_promises_hold_through_every_storm() {
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+/// A second device claims before it signs. So among honest witnesses it finds a half-done order, and takes it to a later
+/// round. Liars can hide that order from it.
 #[test]
-fn the_storms_split_the_witnesses_votes() {
-    let splits = (1..=60u64).into_par_iter().map(|seed| Trial::draw(seed).play(()).coverage.split);
-    assert!(splits.sum::<usize>() > 0);
+fn the_storms_reach_later_rounds_and_with_liars_split_the_witnesses_votes() {
+    let plain = (1..=60u64).into_par_iter().map(|seed| Trial::draw(seed).play(()).coverage);
+    assert!(plain.any(|coverage| coverage.unlocked > 0));
+    let with_liars = (1..=60u64).into_par_iter().map(|seed| Trial::draw_with_liars(seed).play(()).coverage);
+    assert!(with_liars.any(|coverage| coverage.split > 0));
 }
 
 #[test]
@@ -72,14 +76,14 @@ fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_stew
 }
 
 #[test]
-fn the_promises_hold_in_a_ward_that_is_large_enough_to_share_fences() {
+fn the_promises_hold_in_a_ward_that_is_large_enough_to_share_claims() {
     let verdicts: Vec<_> =
         (1..=8u64).into_par_iter().map(|seed| Trial::draw_in_a_crowd(seed).with_tills().play(())).collect();
     for (seed, Verdict { failures, .. }) in (1..).zip(&verdicts) {
         assert!(failures.is_empty(), "{failures:?}\n  replay: {} --crowd --tills", replay_command(seed));
     }
-    // The bystanders pay nothing, so only their fences can have used so many numbers.
-    assert!(verdicts.iter().any(|verdict| verdict.coverage.numbers > 100));
+    // The bystanders pay nothing, and claim a round all the same.
+    assert!(verdicts.iter().any(|verdict| verdict.coverage.claimed > 100));
 }
 
 /// Its seven relays stand in a line and share one channel. They start with no airtime in hand, and frames are played again.

@@ -407,11 +407,17 @@ impl Gossip {
         {
             if !is_device(to) {
                 self.sent_furthest = number.max(self.sent_furthest);
+                // A relay asks a handset only once, so after a long wait it takes a call to make it ask for the next.
+                if let Some(call) = self.calls.get_mut(&to) {
+                    *call = Call { due: after_patience(turn, AGAIN.after(0)), tries: 0 };
+                }
             }
             let parcel = Message::Amendment(amendment.clone()).to_parcel(to, urgency(to, number));
             self.budget.charge(turn.now, parcel.bytes.len());
+            self.budget.has_reported = false;
             turn.effects.parcels.push(parcel);
         }
+        self.budget.is_awaited = !self.owed.is_empty();
         self.owed_due = (!self.owed.is_empty()).then_some(self.budget.retry_at(turn.now));
     }
 
@@ -482,6 +488,11 @@ impl Gossip {
         self.calls.retain(|&peer, call| call.due > now || call.tries < DEVICE_TRIES_MAX || !is_device(peer));
         let edition = self.edition(turn.charter);
         for (&peer, call) in self.calls.iter_mut().filter(|(_, call)| call.due <= now) {
+            // A peer that is owed an amendment knows that it is behind, and a call would only draw its request again.
+            if self.owed.iter().any(|&(asker, _)| asker == peer) {
+                call.due = after_patience(turn, AGAIN.after(call.tries));
+                continue;
+            }
             // After a sheet of changes the desk has dozens of handsets to call.
             if is_device(peer) {
                 if !self.budget.allows(turn) {

@@ -57,12 +57,21 @@ pub struct RoutineBudget {
     rested: Time,
     /// Until then the last message may still be queued, and the airtime in hand does not show its cost.
     sent_by: Time,
+    /// An amendment is waiting for the budget.
+    pub is_awaited: bool,
+    /// A report has been asked for since the last amendment was sent.
+    pub has_reported: bool,
 }
 
 impl RoutineBudget {
     pub fn allows(&self, turn: &Turn) -> bool {
         let has_tokens = self.rested.since(turn.now) < ROUTINE_BYTES.span();
         turn.now >= self.sent_by && (turn.carrier.reserve() >= KEPT_FOR_CURBS || has_tokens)
+    }
+
+    /// Reports and amendments take turns, or asking who holds an amendment would keep it from being sent.
+    pub fn is_amendments_turn(&self) -> bool {
+        self.is_awaited && self.has_reported
     }
 
     /// Curbs and spare airtime empty the bucket too, or routine changes would go on to spend the reserve.

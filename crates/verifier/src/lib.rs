@@ -1,4 +1,4 @@
-//! Part 1 of `docs/protocol.md`, as a stranger would write it. It shares no code with the ledger, so
+//! `docs/certificates.md`, as a stranger would write it. It shares no code with the ledger, so
 //! where the two agree, the document is enough and the certificates are what it says.
 
 mod bits;

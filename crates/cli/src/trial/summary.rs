@@ -7,6 +7,7 @@ use std::{fmt, fs};
 use anyhow::{Context, ensure};
 use harrow_plan::Roofline;
 use harrow_scenario::promises::{self, Breach};
+use harrow_scenario::verdict::Verdict;
 use harrow_scenario::{Figures, Record, Scenario};
 
 /// How many cases of one broken promise are named.
@@ -30,6 +31,7 @@ pub struct Summary {
     pub figures: Figures,
     pub breaches: Vec<Breach>,
     roofline: Option<Roofline>,
+    coping: Verdict,
     /// The names of those whose balances were still unchecked at the end.
     unchecked: Vec<String>,
 }
@@ -44,7 +46,8 @@ impl Summary {
         fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
         let unchecked =
             record.unchecked().map(|member| scenario.charter.member(member).name.clone()).collect();
-        Ok(Self { figures, breaches, roofline: Roofline::of(scenario, record), unchecked })
+        let coping = Verdict::of_run(scenario, &figures);
+        Ok(Self { figures, breaches, coping, roofline: Roofline::of(scenario, record), unchecked })
     }
 
     /// An error if a promise was broken, a balance was left unchecked, or the run met `troubles`, such as an audit's findings.
@@ -65,6 +68,7 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.figures)?;
         self.roofline.iter().try_for_each(|roofline| write!(f, "\n{roofline}"))?;
+        write!(f, "\n{}", self.coping)?;
         let mut cases = BTreeMap::<_, Vec<_>>::new();
         for breach in &self.breaches {
             cases.entry(breach.promise).or_default().push(breach.case.as_str());

@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["steward", "days"])]
     deaths: bool,
     // Seed 7013 showed a fault in the first fix of journal/bugs/82-wandering-handsets.md.
-    /// With --deaths: also have old copies of handsets come back, and cheats split the votes
+    /// With --deaths: also have old copies of handsets come back, and cheats ignore their limits
     #[arg(long, requires = "deaths")]
     rivals: bool,
     // Three seeds showed journal/bugs/108-replays-and-the-time.md.
@@ -64,7 +64,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities", "wrong_clocks"])]
     liars: bool,
     // No gain was measured, since its first 200 seeds passed: journal/bugs/62-blind-spots.md.
-    /// Play a longer storm in a ward of over a hundred members, which shares fences and is seldom scrubbed
+    /// Play a longer storm in a ward of over a hundred members, which shares claims and is seldom scrubbed
     #[arg(long, conflicts_with_all = ["business", "days", "deaths", "calamities", "wrong_clocks", "liars"])]
     crowd: bool,
     // It showed journal/bugs/77-paid-sales-left-unpaid.md in 14 of 200 seeds.
@@ -141,10 +141,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     failed.sort();
     println!("{} of {count} seeds passed, in {:.0?}", count - failed.len() as u64, began.elapsed());
-    let Coverage { numbers, split, unlocked, closings, sales_paid, sales_in_doubt, refunds } =
+    let Coverage { numbers, split, unlocked, claimed, closings, sales_paid, sales_in_doubt, refunds } =
         coverage.into_inner()?;
     println!(
-        "witnesses voted on {numbers} numbers, split over {split}, and went to a later round on {unlocked}"
+        "witnesses voted on {numbers} numbers, split over {split}, went to a later round on {unlocked}, and backed claims at {claimed}"
     );
     if args.days.is_some() {
         println!("wards closed their books {closings} times");

@@ -48,6 +48,8 @@ pub struct Account {
     pub near_limit: bool,
     pub usual_wait_s: Option<f64>,
     pub radio_answering: bool,
+    /// False once it has heard no relay for 25 minutes.
+    pub hears_relay: bool,
     pub troubles: Vec<String>,
     /// The one among the troubles that lasts until it is dismissed.
     pub loss: Option<String>,
@@ -93,6 +95,7 @@ async fn account(
             near_limit: room * NEAR_LIMIT_PARTS <= i128::from(limit),
             usual_wait_s: usual_wait_s(&turn, &payments)?,
             radio_answering: turn.is_radio_answering,
+            hears_relay: turn.node.hears_relay(turn.now),
             troubles: turn.troubles(),
             loss: turn.folder.loss(),
             now_s: turn.now.as_secs_f64(),

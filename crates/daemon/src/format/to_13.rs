@@ -7,4 +7,5 @@ mod totals;
 
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[epochs::add, history::end_traces, servers::add, totals::replace_statements];
+pub const REWRITES: &[Rewrite] =
+    &[epochs::add, history::end_traces, servers::add, totals::replace_statements];

@@ -20,7 +20,7 @@ pub struct Bypass(pub Reports);
 
 impl Bypass {
     /// How many of an account's numbers may stand bypassed: one whole chain for each move to a new key. Each can keep
-    /// two payees' statements inexact for good, so a cheat must not be able to make them at will.
+    /// two payees' balances unchecked for good, so a cheat must not be able to make them at will.
     pub fn allowance(payer: MemberId, charter: &Charter) -> usize {
         (1 + SignedOrder::AHEAD_MAX) * charter.moves(payer)
     }

@@ -40,7 +40,7 @@ pub struct Totals {
     pub accounts: BTreeMap<MemberId, Carried>,
     /// The other side of the same payments, by payee.
     pub paid: BTreeMap<MemberId, i128>,
-    /// The most that the ward's members had proven of their takings from each ward. Like a statement's
+    /// The most that the ward's members had proven of their takings from each ward. Like a voucher's
     /// figure, it is a floor, and is never added to.
     pub proven: BTreeMap<(MemberId, WardId), i128>,
     /// Filters that an earlier release kept. Nothing reads them, but its closings' hashes cover them.

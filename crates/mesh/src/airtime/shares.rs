@@ -97,7 +97,7 @@ pub struct Allowance {
 impl Allowance {
     /// What a ward has answered has cost far more than what is on its way there, so it has the last of the airtime.
     pub fn for_piece(self, held: &Held) -> Duration {
-        let for_answers = if held.is_fresh_payment() { Duration::from_secs_f32(harrow_base::knob!("ANS", 0.6)) } else { Duration::ZERO };
+        let for_answers = if held.is_fresh_payment() { ANSWER_RESERVE } else { Duration::ZERO };
         let allowed = self.of(held.urgency).saturating_sub(for_answers);
         if !held.is_aside {
             return allowed;
@@ -118,7 +118,7 @@ impl Shares {
             backlog: Duration::ZERO,
             is_jammed: false,
             is_valley_large: atlas.has_travellers(),
-            rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { harrow_base::knob!("RUSH", RUSH_SHARE) },
+            rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { RUSH_SHARE },
             brisk_reserve_share: if band.is_narrow() { NARROW_RESERVE_SHARE } else { RESERVE_SHARES.1 },
             text_credit: (now, TEXT_CREDIT_MAX),
             trade: (now, 0.0),

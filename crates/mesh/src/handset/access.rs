@@ -233,7 +233,8 @@ impl Access {
                         Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX))
                     }
                 };
-                self.not_before = now + core.atlas.slot(Sf7) + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                self.not_before =
+                    now + core.atlas.slot(Sf7) + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
                 (self.busy, self.clears) = (self.busy.saturating_add(1), 0);
                 self.awaits_gap = matches!(rank, Rank::Answer | Rank::Call | Rank::First);
             }

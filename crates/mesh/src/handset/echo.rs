@@ -193,7 +193,8 @@ impl Echoes {
     pub fn handle_answer(&mut self, core: &mut Core, now: Time, answer: Answer) -> bool {
         let Some(mut task) = self.task.take_if(|task| task.is_sensing) else { return false };
         task.is_sensing = false;
-        let waiting = |slot: Time| Stage::Waiting(slot, slot.min(now + SENSE_SLOTS * core.atlas.slot(task.sf)));
+        let waiting =
+            |slot: Time| Stage::Waiting(slot, slot.min(now + SENSE_SLOTS * core.atlas.slot(task.sf)));
         match (task.stage, answer == Answer::Clear) {
             (Stage::Waiting(..), false) => return true,
             (Stage::Scouting(wait), true) => task.stage = waiting(now + core.atlas.turnaround() + wait),

@@ -113,6 +113,9 @@ impl Handset {
                 Some(Tries::alone(market, 8))
             }
             _ if is_near => Some(Tries::alone(place, if is_payment { 3 } else { 5 })),
+            Some(market) if self.is_text_in_market(now, held) && heard.is_none() => {
+                Some(Tries::alone(market, 4))
+            }
             market => market.map(|market| Tries::alone(market, if heard.is_some() { 1 } else { 2 })),
         }
     }
@@ -135,7 +138,7 @@ impl Handset {
             _ if held.is_for_earshot => return Some(Route::direct(Hop::All, self.locator.place().sf)),
             _ => {}
         }
-        if let Some(route) = self.advised_route(now, held).filter(|_| harrow_base::knob!("EXIT", 1.0) > 0.0) {
+        if let Some(route) = self.advised_route(now, held) {
             return Some(route);
         }
         // A handset that has just started takes half a minute to earn each try.

@@ -111,7 +111,6 @@ impl Draft {
         let (bytes, receipt) =
             wire::seal(&core.atlas, core.clock.date(self.stamp.unwrap_or(now)), self.speaker, &self.body);
         let airtime = core.atlas.charter().band.time_on_air(self.tuning.sf, bytes.len());
-        crate::probe::frame(self.speaker, self.tuning, bytes.len(), &self.body, &self.taken);
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);
         let slow_share = slow.map(|(_, held)| weight(held)).sum::<usize>() as f32 / bytes.len() as f32;

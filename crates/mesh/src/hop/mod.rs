@@ -158,7 +158,6 @@ impl Core {
 
     /// A piece has reached the end of its way.
     pub fn arrive(&mut self, now: Time, piece: Piece) {
-        crate::probe::arrive(&piece);
         let (port, from, age) = (piece.port, piece.from.address(), piece.age.at_most());
         if let (Some(from), Some(bytes)) = (from, self.halves.add(now, piece)) {
             self.tell(Event::Arrived { port, from, bytes, age });

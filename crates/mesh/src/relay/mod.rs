@@ -200,7 +200,7 @@ impl Relay {
             usual_price: neighbours.usual_scarcity(now).price(),
             listening: None,
             names_takers: true,
-            is_market_on: self.core.shares.is_market_on(now) && harrow_base::knob!("LOOK", 1.0) > 0.0,
+            is_market_on: self.core.shares.is_market_on(now),
             din: self.din.read(now),
         }
     }

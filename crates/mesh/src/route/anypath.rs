@@ -147,7 +147,7 @@ impl Sender<'_> {
         let Outcome { cost_ms, untaken, answered } = self.outcome(plan, takers, chances);
         let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
         let (chance, untaken_ms) = match is_trusted {
-            true => (1.0 - untaken, harrow_base::knob!("LOST", LOST_FRAMES) * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
+            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
             false => (answered, DELAY_MS),
         };
         let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);

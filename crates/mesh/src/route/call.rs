@@ -25,7 +25,7 @@ impl Sender<'_> {
             };
             let others = seats.into_iter().filter(|&seat| self.site != seat.into());
             let missed: f32 = others.map(|seat| 1.0 - heard(seat)).sum();
-            let cost_ms = reach.cost_ms + missed * harrow_base::knob!("MISSED", MISSED_FRAMES) * airtime_ms(Sf7, bytes) * self.usual_price;
+            let cost_ms = reach.cost_ms + missed * MISSED_FRAMES * airtime_ms(Sf7, bytes) * self.usual_price;
             Route { echo: reach.echo, cost_ms, ..Route::direct(Hop::All, reach.sf) }
         };
         (reaches.iter().map(route))

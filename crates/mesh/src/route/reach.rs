@@ -137,6 +137,6 @@ impl<'a> Sender<'a> {
         };
         let price =
             ECHO_AIRTIME_PRICE + ECHO_CROWDING_PRICE * self.din.copies + ECHO_SPENT_PRICE * spent * spent;
-        harrow_base::knob!("EP", 1.0) * (ECHO_DELAY_PRICE + price * self.usual_price) * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
+        (ECHO_DELAY_PRICE + price * self.usual_price) * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
     }
 }

@@ -149,10 +149,16 @@ impl Handset {
         silent.map(|relay| Trouble::NeighbourDown { name: charter.relay_name(relay).into() })
     }
 
+    /// False once it has missed several of the beacons that every relay sends.
+    pub fn hears_relay(&self, now: Time) -> bool {
+        self.reader.as_ref().is_none_or(|reader| reader.in_touch_since(now).is_some())
+    }
+
     /// The task is safe once the `Save` that follows has been carried out.
     pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
         let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
-            return Err(TaskError::NotTheSteward);
+            let is_takeover = matches!(task, Task::TakeOver);
+            return Err(if is_takeover { TaskError::NotTheDeputy } else { TaskError::NotTheSteward });
         };
         let amended = self.chassis.with_turn(now, |turn| desk.handle_task(turn, reader, task))?;
         self.adopt(now, amended);
@@ -197,6 +203,10 @@ impl Handset {
     pub(super) fn brief_reader(&mut self, now: Time) {
         if self.wallet.awaits_terms() && self.is_charter_behind(now) == Some(false) {
             self.chassis.with_turn(now, |turn| self.wallet.confirm_terms(turn));
+        }
+        if let Some(desk) = &self.desk {
+            let first = desk.own_ward_lacks(self.chassis.atlas.charter());
+            self.chassis.with_turn(now, |turn| self.wallet.note_ward_lacks(turn, first));
         }
         if self.wallet.take_question_of_terms() {
             self.begin_check(now);

@@ -40,12 +40,13 @@ const OVERDUE_S = 120;
 const OVERDUE_TIMES = 3;
 
 function outlook({ keyed_s, waiting }) {
-  const { now_s, usual_wait_s, radio_answering } = me.account;
+  const { now_s, usual_wait_s, radio_answering, hears_relay } = me.account;
   const waited = now_s - keyed_s;
   const usual = usual_wait_s == null ? "It usually takes under two minutes." : `Lately it has taken about ${duration(usual_wait_s)}.`;
   if (!radio_answering) return "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.";
+  if (!hears_relay) return "Your handset hears no relay. Take it outdoors, or nearer to one. It keeps trying, so do not pay again.";
   if (waited < Math.max(OVERDUE_S, OVERDUE_TIMES * usual_wait_s)) return `${duration(waited)} so far. ${usual}`;
-  const cause = ["receipt", "payee"].includes(waiting) ? "Their handset is not answering: it may be off, or out of reach." : "Part of the network may be out of reach.";
+  const cause = ["receipt", "payee"].includes(waiting) ? "Their handset is not answering: it may be off, or out of reach." : "Your witnesses are not answering: they may be busy, down or out of reach. If it lasts, tell the steward, whose page shows which.";
   return `${duration(waited)} so far. ${usual} ${cause} The handset keeps trying, so do not pay again.`;
 }
 

@@ -126,7 +126,7 @@ impl Try {
     }
 
     pub fn urgency(self) -> Urgency {
-        if self.is_urgent { Urgency::Payment } else if 1 == 1 { Urgency::Errand } else { Urgency::Text }
+        if self.is_urgent { Urgency::Payment } else { Urgency::Errand }
     }
 }
 

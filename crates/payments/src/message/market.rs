@@ -132,7 +132,12 @@ impl Spare {
 
     /// From 0 with 4.5 s or more in hand, to 3 with next to nothing.
     pub fn congestion(self) -> f32 {
-        (harrow_base::knob!("Z", 3.0) - f32::from(self.0)).max(0.0) * harrow_base::knob!("S", 1.0)
+        3u8.saturating_sub(self.0).into()
+    }
+
+    /// From 0 with 10.5 s or more in hand, to 1 with next to nothing.
+    pub fn depletion(self) -> f32 {
+        1.0 - f32::from(self.0) / f32::from(Self::PLENTY.0)
     }
 
     pub fn at_least(self) -> Duration {

@@ -13,6 +13,13 @@ pub fn notifying_seats(member: MemberId) -> impl Iterator<Item = Seat> {
     (0..VOUCHERS).map(move |place| (SEATS - member.index() % SEATS + place) % SEATS)
 }
 
+/// What a member is to confirm: these takings, and their latest return to the exchange. One who was brought back and does
+/// not know it would otherwise never ask.
+pub fn news_for(member: MemberId, takings: &[Total], charter: &Charter) -> Total {
+    let digest = charter.returns().remove(&member).unwrap_or(0) as u16;
+    takings.iter().copied().chain([Total { sum: 0, digest }]).sum()
+}
+
 /// Authenticates `Noted`, since a parcel's sender is only a claim. The secret is the member's or the witness's, and the
 /// public key the other's. It needs no challenge: a member who once held these takings is owed them no more.
 pub fn noted_tag(secret: &AgreementKey, other: &PublicKey, takings: Total, charter: &Charter) -> Nonce {

@@ -7,6 +7,7 @@ use harrow_charter::{Charter, WardId};
 
 use super::lane::Lane;
 use super::narrow;
+use super::purse::shared_fence::is_in_large_crowd;
 use super::visit::Visit;
 use crate::message::{Load, Ticket};
 use crate::papers::Certificate;
@@ -106,10 +107,13 @@ impl Bustle {
     }
 
     /// Whether this is a market in full swing. One full batch says more to a handset that has just
-    /// arrived than its own count does.
+    /// arrived than its own count does. A large market is so from the start, or lone batches would spend its witnesses'
+    /// savings before the first full one.
     pub fn is_thronged(&self, turn: &Turn) -> bool {
         let memory = if turn.carrier.is_in_crowd() { CROWD_MEMORY } else { THRONG_MEMORY };
-        (self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory) || narrow::is_throng(turn) || harrow_base::knob!("OPEN") && turn.carrier.is_in_crowd())
+        (self.market_batch_at.is_some_and(|at| turn.now.since(at) < memory)
+            || narrow::is_throng(turn)
+            || is_in_large_crowd(turn))
             && !self.visit.is_over(turn)
     }
 

@@ -85,11 +85,13 @@ impl Checker {
 
 impl Till {
     /// Takings up to now may have gone to another device. They never go to a guest, whose upper bound is good for one
-    /// request only.
+    /// request only. Any other handset's check starts again, if one is under way.
     pub fn forget_ceilings(&mut self, now: Time) {
+        let pending =
+            self.checker.pending.filter(|_| !self.is_guest).map(|(demand, query)| (demand, query.anew(now)));
         self.drawers.iter_mut().for_each(|drawer| drawer.doubt(now));
         self.checker =
-            Checker { ended_at: self.checker.ended_at, ..Checker::new(now, self.checker.standing) };
+            Checker { pending, ended_at: self.checker.ended_at, ..Checker::new(now, self.checker.standing) };
     }
 
     /// The same, and the balance is unchecked until fresh totals have borne it out.
@@ -111,9 +113,10 @@ impl Till {
         self.drawers.iter().all(|drawer| drawer.unseen() == Some(0))
     }
 
+    /// New takings can outgrow a floor that stands for forgotten ones, and the sum then lacks those.
     pub fn is_checked(&self) -> bool {
-        self.checker.standing == Standing::Checked
-            && self.drawers.iter().all(|it| it.forgotten() == 0 || it.is_exact())
+        let is_borne_out = |it: &Drawer| it.is_exact() || it.forgotten() == 0 && it.complete_at.is_some();
+        self.checker.standing == Standing::Checked && self.drawers.iter().all(is_borne_out)
     }
 
     /// It is not asked again while the last answer is still being made good, unless a payment waits.
@@ -135,8 +138,8 @@ impl Till {
             return;
         };
         let (ward, is_routine) = (turn.charter.member(self.member).ward, *demand < Demand::Fresh);
-        let is_busy = if is_routine { !turn.are_relays_idle() } else { turn.is_queueing() };
-        let attempt = query.poll_unless(turn, is_busy || turn.is_any_jam_on() || turn.carrier.is_in_crowd());
+        let is_busy = turn.is_too_busy_for_check(!is_routine) || turn.carrier.is_in_crowd();
+        let attempt = query.poll_unless(turn, is_busy);
         // Many handsets may have started together.
         if is_routine {
             query.due += turn.per_member(ward, SPREAD_PER_MEMBER).mul_f32(turn.dice.random());

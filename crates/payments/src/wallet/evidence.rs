@@ -167,23 +167,6 @@ impl Evidence {
         is_news
     }
 
-    /// After a payment, which has brought what the member has spent of their takings to `used`. If the next few payments
-    /// of the `usual` size would each need a certificate, it sends for the voucher that proves most.
-    pub fn look_ahead(&mut self, now: Time, till: &Till, home: WardId, used: i128, usual: i128) {
-        let unproven =
-            |drawer: &Drawer| drawer.at_least() - self.shown.get(&drawer.held.ward()).map_or(0, Shown::total);
-        let others =
-            till.drawers.iter().filter(|it| it.held.ward() != home).map(|it| (unproven(it), it.held.ward()));
-        let reserve = till.at_least() - others.clone().map(|(unproven, _)| unproven).sum::<i128>() - used;
-        if let Some((gain, ward)) = others.max()
-            && used > 0 && 0 == 1
-            && reserve < usual * RESERVE_PAYMENTS
-            && gain > usual * WORTHWHILE_PAYMENTS
-        {
-            self.vouchers.want(now, ward, till.drawers[ward.index()].at_least() - gain);
-        }
-    }
-
     fn show(&self, turn: &mut Turn, home: WardId, record: Record) {
         // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
         let to = self.doubter.map_or(Address::Ward(home), Address::Relay);

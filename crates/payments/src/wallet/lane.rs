@@ -134,6 +134,11 @@ impl Lane {
         self.load(now).map_or(0.0, |(_, load)| load.spare.congestion())
     }
 
+    /// The share of its saved airtime that that witness has spent.
+    pub fn depletion(&self, now: Time) -> f32 {
+        self.load(now).map_or(0.0, |(_, load)| load.spare.depletion())
+    }
+
     /// The handset is about to stop listening, and will miss the answers that are on their way.
     pub fn expect_answers(&mut self, now: Time) {
         if !self.is_silent(now) {

@@ -8,10 +8,16 @@ use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
 use super::bustle::Bustle;
+use super::lane::Lane;
 use super::narrow;
-use crate::message::Queue;
+use crate::message::{Queue, Spare};
 use crate::parameters::pacing::*;
 use crate::turn::Turn;
+
+/// From 0 for idle relays in earshot to 1 for busy ones.
+fn relays_load(turn: &Turn) -> f32 {
+    libm::powf(turn.carrier.scarcity() / BUSY_SCARCITY, 3.0).min(1.0)
+}
 
 impl Bustle {
     /// When a batch that is begun now is to leave. `None` if an order can leave at once.
@@ -22,28 +28,49 @@ impl Bustle {
             return Some(turn.now + interval);
         }
         let by_trade = self.payments(turn.now) / BUSY_PAYMENTS;
-        let by_relays = libm::powf(turn.carrier.scarcity() / BUSY_SCARCITY, 3.0).min(1.0);
         let by_witnesses = self.lane(ward).congestion(turn.now);
-        let load = by_trade.clamp(QUIET_SHARE, 1.0).max(by_relays).max(by_witnesses);
+        let load = by_trade.clamp(QUIET_SHARE, 1.0).max(relays_load(turn)).max(by_witnesses);
         let leaves_at = self.lane(ward).left_at()? + interval.mul_f32(load);
         (leaves_at > turn.now && (self.is_brisk(turn.now) || turn.is_queueing())).then_some(leaves_at)
     }
 
-    /// What the ward's round trip leaves of a payment's deadline.
+    /// What the ward's round trip leaves of a payment's deadline, or less while relays and witnesses have airtime to spare.
     fn interval(&self, turn: &Turn, ward: WardId) -> Duration {
         let slow_round_trip = self.lane(ward).round_trip(turn.now).mul_f32(SLOW_ROUND_TRIP);
+        let spare = self.lane(ward).load(turn.now).map_or(Spare::PLENTY, |(_, load)| load.spare);
+        let drawn_down = (Spare::PLENTY.at_least() - spare.at_least()).div_duration_f32(SPENT_ON_HASTE);
+        let by_wards = SHARE_PER_WARD * turn.charter.fellow_wards(ward).count() as f32;
+        // On a narrow band it is the channel that is scarce, and no relay reports that.
+        let by_band = f32::from(u8::from(narrow::is_throng(turn)));
         DEADLINE
             .saturating_sub(slow_round_trip)
             .max(INTERVAL_MIN)
-            .max(Duration::from_secs_f32(harrow_base::knob!("PERWARD", 11.0)) * self.wards_in_trade(turn.now))
-            .mul_f32(1.0 + harrow_base::knob!("STRETCH", 0.0) * self.depletion(turn, ward))
+            .mul_f32(drawn_down.max(relays_load(turn)).max(by_wards).max(by_band).clamp(IDLE_SHARE, 1.0))
+            .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
+            .mul_f32(1.0 + STRETCH_MAX * self.depletion(turn, ward))
     }
 
+    /// The share of their saved airtime that the witnesses who vote on this ward's batches, or carry them, have spent.
     fn depletion(&self, turn: &Turn, ward: WardId) -> f32 {
-        let of = |ward| self.lane(ward).load(turn.now).map_or(0.0, |(_, load)| 1.0 - load.spare.at_least().as_secs_f32() / 10.5);
+        if !self.is_at_market(turn) {
+            return 0.0;
+        }
+        let mean = self.mean_over_market(turn, ward, |lane| lane.depletion(turn.now));
+        mean.midpoint(mean.max(self.lane(ward).depletion(turn.now)))
+    }
+
+    /// Only for a market do relays save airtime. Elsewhere texts spend it, so a witness is congested only when nearly dry.
+    fn congestion(&self, turn: &Turn, lane: &Lane) -> f32 {
+        if self.is_at_market(turn) {
+            SPENT_LEVEL * lane.depletion(turn.now)
+        } else {
+            lane.congestion(turn.now)
+        }
+    }
+
+    fn mean_over_market(&self, turn: &Turn, ward: WardId, of: impl Fn(&Lane) -> f32) -> f32 {
         let fellows = turn.charter.fellow_wards(ward);
-        let mean = fellows.clone().map(of).sum::<f32>() / fellows.count() as f32;
-        (mean + mean.max(of(ward))) / 2.0
+        fellows.clone().map(|ward| of(self.lane(ward))).sum::<f32>() / fellows.count() as f32
     }
 
     /// What congestion allows. A batch had better fill than wait in the queue.
@@ -67,28 +94,21 @@ impl Bustle {
     /// The time between any two of the market's batches that the relays can sustain. Its wards' witnesses also carry each
     /// other's batches, so their mean stands for the relays that the market cannot hear.
     fn market_gap(&self, turn: &Turn, ward: WardId) -> Duration {
-        let (of, fellows) = (|ward| self.lane(ward).congestion(turn.now), turn.charter.fellow_wards(ward));
-        let mean = fellows.clone().map(of).sum::<f32>() / fellows.clone().count() as f32;
+        let mean = self.mean_over_market(turn, ward, |lane| self.congestion(turn, lane));
+        let fellows = turn.charter.fellow_wards(ward);
         let latest = fellows.filter_map(|ward| self.lane(ward).load(turn.now)).max_by_key(|&(at, _)| at);
         let strain = latest.map_or(turn.carrier.strain(), |(_, load)| load.strain());
         let congestion = strain.max(mean);
-        (GAP_MIN + GAP_PER_LEVEL.mul_f32(harrow_base::knob!("MG", 1.0) * congestion * congestion)).max(narrow::batch_gap(turn))
+        (GAP_MIN + GAP_PER_LEVEL.mul_f32(congestion * congestion)).max(narrow::batch_gap(turn))
     }
 
     /// The time between two batches that the ward's witnesses can sustain, and that keeps at most a window of them in flight.
     fn ward_gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let (now, lane) = (turn.now, self.lane(ward));
-        let charter = turn.charter;
-        let is_on_way = |&other: &WardId| {
-            let site = |ward| charter.ward(ward).seats[0].into();
-            let km = |a, b| charter.survey.km(a, b);
-            other == ward || harrow_base::knob!("WAY") && charter.ward(ward).market.is_some_and(|m| km(m, site(other)) + km(site(other), site(ward)) < 1.25 * km(m, site(ward)))
-        };
-        let worst = charter.fellow_wards(ward).filter(is_on_way).map(|it| self.lane(it).congestion(now)).fold(0.0, f32::max);
         let (congestion, in_flight_for) =
-            (worst, lane.silence(now).unwrap_or(lane.round_trip(now)));
+            (self.congestion(turn, lane), lane.silence(now).unwrap_or(lane.round_trip(now)));
         WARD_GAP_PER_LEVEL
-            .mul_f32(harrow_base::knob!("WG", 1.0) * congestion * congestion)
+            .mul_f32(congestion * congestion)
             .max(in_flight_for.div_f32(WINDOW))
             .min(INTERVAL_MAX)
     }

@@ -2,14 +2,12 @@
 //!
 //! A payer with altered firmware can link any order of theirs to a sale, so the certificate must be one that the till
 //! had never held. The till numbers what it hears, which tells that for all that is on its disk. Where the disk may
-//! have forgotten a taking, the sale's number is a *challenge*, and the order must bear it in its mark.
+//! have forgotten a taking, the sale's number is a *challenge*, and the order must bear it as its tag.
 //!
 //! So it is at a till that may share its key with a lost handset, which holds takings of its own. That one may know of no
 //! other, so an order that bears a challenge pays no sale that is not one.
 //!
-//! Challenges at many stalls, or at one busy stall, would jam a market. So while the air is busy, a till that is only
-//! unchecked asks for none, and at a large market nor does a replacement. They go by the certificate's stamp, which a
-//! cheat can set ahead. Such a sale is never called paid: its payment is only *received*. See [`SaleOpening::goes_by_stamps`].
+//! An earlier release could open a sale that goes by the certificate's stamp instead: see [`SaleOpening::goes_by_stamps`].
 
 use alloc::collections::BTreeMap;
 

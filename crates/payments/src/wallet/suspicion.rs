@@ -1,7 +1,7 @@
 //! Which of the takings that reach a till may have been refunded by payments that it has no record of.
 //!
-//! A refund is certified after its taking. So once the till has found such a payment it asks for a statement, and a
-//! taking is *new* if that statement cannot have counted it. No other is refunded.
+//! A refund is certified after its taking. So once the till has found such a payment it has itself checked, and a
+//! taking is *new* if it comes after a check has shown that the till lacks none. No other is refunded.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use crate::papers::Stamp;
 
 const SUSPICIONS: Table<MemberId, Suspicion> = Table::new(0x27);
 
-/// What a statement said of the takings that were final by then.
+/// What an earlier release's statement said of the takings that were final by then. A check leaves it all zero.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Horizon {
     /// The most that the till did not hold.
@@ -30,7 +30,7 @@ pub struct Suspicion {
     is_of_anyone: bool,
     /// Whom the others went to.
     payees: BTreeSet<MemberId>,
-    /// Of statements that were asked for after the last payment to their ward was found.
+    /// Of checks that were asked for after the last payment to their ward was found.
     horizons: BTreeMap<WardId, Horizon>,
 }
 

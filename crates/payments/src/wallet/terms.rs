@@ -33,6 +33,17 @@ impl Wallet {
         self.purses.iter().any(|purse| purse.payer.inquiry.answered < purse.payer.inquiry.asked)
     }
 
+    /// For the steward's handset, which can be hours ahead of its own witnesses: the first amendment that they lack.
+    pub fn note_ward_lacks(&mut self, turn: &mut Turn, first: Option<u32>) {
+        let mut is_news = false;
+        for purse in &mut self.purses {
+            is_news |= core::mem::replace(&mut purse.payer.inquiry.ward_lacks, first) != first;
+        }
+        if is_news {
+            self.handle_timeout(turn);
+        }
+    }
+
     /// A relay has answered it, and the charter has all the amendments that the relay has.
     pub fn confirm_terms(&mut self, turn: &mut Turn) {
         for inquiry in self.purses.iter_mut().map(|purse| &mut purse.payer.inquiry) {

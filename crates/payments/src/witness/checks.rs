@@ -58,7 +58,7 @@ impl Witness {
         } else if self.has_totals_for(turn, &question) || !self.is_awake() || self.core.is_lying() {
             return self.answer_check(turn, &question);
         }
-        let allowed_at = self.refresh_allowed_at(turn, route.attempt.is_urgent);
+        let allowed_at = self.refresh_allowed_at(turn, ask.needs_fresh, route.attempt.is_urgent);
         if !ask.needs_fresh && allowed_at > turn.now {
             return self.answer_check(turn, &question);
         }
@@ -92,12 +92,12 @@ impl Witness {
     fn answer_check(&mut self, turn: &mut Turn, &Question { ask, route, .. }: &Question) {
         let mut check = Check::new(ask.member, ask.nonce);
         let bucket = &mut self.held_checks.bucket;
-        let burst = if turn.are_relays_idle() { BURST } else { 1 };
-        #[allow(non_snake_case)] let INTERVAL_ = harrow_base::Duration::from_secs(120);
-        if !route.attempt.is_urgent && turn.now < bucket.next_token_at(INTERVAL_, burst) {
+        // Among busy relays a check takes the whole bucket.
+        let tokens = if turn.are_relays_idle() { 1 } else { BURST };
+        if !route.attempt.is_urgent && turn.now < bucket.next_token_at(INTERVAL, 1 + BURST - tokens) {
             return;
         }
-        for _ in 0..if turn.are_relays_idle() { 1 } else { 1 } { bucket.draw(turn.now, INTERVAL_, BURST); }
+        (0..tokens).for_each(|_| bucket.draw(turn.now, INTERVAL, BURST));
         if !ask.is_for_one_seat {
             self.begin_draft(turn, Draft::Check(check), route);
         } else if self.core.add_view(&turn.context(), &mut check) {

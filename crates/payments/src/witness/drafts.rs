@@ -33,7 +33,11 @@ impl PassedDrafts {
 
 /// Totals can be signed only until the next batch changes them, and an answer that stood in a queue would be asked for again.
 fn urgency_of(draft: &Draft, route: Route) -> Urgency {
-    if matches!(draft, Draft::Totals(_) | Draft::Challenge(_)) { Urgency::Payment } else { route.attempt.urgency() }
+    if matches!(draft, Draft::Totals(_) | Draft::Challenge(_)) {
+        Urgency::Payment
+    } else {
+        route.attempt.urgency()
+    }
 }
 
 impl Witness {

@@ -50,7 +50,7 @@ const WAIT_MAX: Duration = Duration::from_secs(1800);
 #[derive(Clone, Copy)]
 pub enum Aside {
     Inquiry,
-    /// Of a statement or a closing.
+    /// Of a closing, or of any paper of `drafts.rs`.
     Draft,
 }
 

@@ -101,7 +101,7 @@ impl Witness {
             guests: Guests::default(),
             lobby: Lobby::default(),
             means: Means::default(),
-            trips: Trips::new(turn, ward),
+            trips: Trips::new(turn.charter, ward),
             absences: Absences::default(),
             catch_up,
             closer: Closer::new(turn.now, seat),

@@ -12,7 +12,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 
 use super::Witness;
-use crate::message::{Message, Nonce, noted_tag, notifying_seats};
+use crate::message::{Message, Nonce, news_for, noted_tag, notifying_seats};
 use crate::papers::Total;
 use crate::parameters::notices::*;
 use crate::parameters::queries::{BUSY_POLL, DEFERRAL_MAX};
@@ -27,6 +27,8 @@ pub struct Notices {
     /// None goes out before this.
     paused_until: Time,
     sent_at: Option<Time>,
+    /// Of the charter whose returns were last reviewed.
+    edition: u32,
 }
 
 struct Owed {
@@ -40,7 +42,13 @@ impl Notices {
     pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
         let rows = NOTED.load::<Vec<_>>(disk)?.into_iter();
         let noted = rows.filter_map(|((of, member), takings)| (of == ward).then_some((member, takings)));
-        Ok(Self { noted: noted.collect(), owed: BTreeMap::new(), paused_until: Time::ZERO, sent_at: None })
+        Ok(Self {
+            noted: noted.collect(),
+            owed: BTreeMap::new(),
+            paused_until: Time::ZERO,
+            sent_at: None,
+            edition: 0,
+        })
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -61,7 +69,7 @@ impl Witness {
         let Some(place) = notifying_seats(member).position(|seat| seat == self.seat && is_ours) else {
             return;
         };
-        let takings = self.takings_by_ward(turn, member).into_iter().sum();
+        let takings = news_for(member, &self.takings_by_ward(turn, member), turn.charter);
         let Notices { noted, owed, .. } = &mut self.notices;
         if takings == noted.get(&member).copied().unwrap_or_default() {
             owed.remove(&member);
@@ -73,6 +81,9 @@ impl Witness {
     }
 
     pub(super) fn send_notice(&mut self, turn: &mut Turn) {
+        if core::mem::replace(&mut self.notices.edition, turn.charter.edition()) != turn.charter.edition() {
+            turn.charter.returns().into_keys().for_each(|member| self.review_takings(turn, member));
+        }
         if self.notices.due().is_none_or(|due| turn.now < due) {
             return;
         }

@@ -81,20 +81,23 @@ impl Witness {
         self.totals.poll = (due, due);
     }
 
-    /// When the next refresh may begin. The bucket's reserve is for urgent checks, and any other waits for idle relays.
-    pub(super) fn refresh_allowed_at(&self, turn: &Turn, is_urgent: bool) -> Time {
-        let is_jammed = turn.is_any_jam_on();
-        let burst = if is_urgent && !turn.is_queueing() && !is_jammed { REFRESH_BURST } else { 1 };
-        let wait = match is_urgent || turn.are_relays_idle() && !is_jammed {
-            true => Duration::ZERO,
-            false => turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER),
-        };
+    /// When the next refresh may begin. The bucket's reserve is for urgent checks, and any other waits while relays are busy.
+    pub(super) fn refresh_allowed_at(&self, turn: &Turn, needs_fresh: bool, is_urgent: bool) -> Time {
+        let is_busy = turn.is_too_busy_for_check(needs_fresh);
+        let burst = if is_urgent && !is_busy { REFRESH_BURST } else { 1 };
+        let wait = turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER) * u32::from(is_busy && !is_urgent);
         let token_at = self.totals.bucket.next_token_at(refresh_interval(turn), burst);
         token_at.max(turn.now + wait).max(self.totals.market_until)
     }
 
     /// Schedules a refresh, and returns when it begins. `is_shared` if other seats have had the same question.
-    pub(super) fn demand_refresh(&mut self, turn: &Turn, allowed_at: Time, attempt: Try, is_shared: bool) -> Time {
+    pub(super) fn demand_refresh(
+        &mut self,
+        turn: &Turn,
+        allowed_at: Time,
+        attempt: Try,
+        is_shared: bool,
+    ) -> Time {
         let turns = if is_shared || allowed_at > turn.now { self.seat as u32 } else { 0 };
         let due = allowed_at.max(turn.now) + GATHERING + SEAT_STAGGER * turns;
         let demand =
@@ -139,7 +142,8 @@ impl Witness {
     pub(super) fn defers_upkeep(&self, turn: &Turn, due: Time) -> bool {
         let day =
             |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
-        (!turn.are_relays_idle() || turn.is_any_jam_on() || turn.now < self.totals.market_until) && day(due) == day(turn.now)
+        (!turn.are_relays_idle() || turn.is_any_jam_on() || turn.now < self.totals.market_until)
+            && day(due) == day(turn.now)
     }
 
     fn poll_wards(&mut self, turn: &mut Turn) {

@@ -271,7 +271,6 @@ impl Witness {
     pub(super) fn pass_tour(&mut self, turn: &mut Turn, mut step: Step) {
         let (batch, ward) = (step.batch, self.ward);
         let Some((submission, clerk)) = self.hearsay.submission(batch).cloned() else { return };
-        self.trips.weigh_links(turn, ward);
         let phase = step.phase(&submission.batch);
         let submission = Submission { prevotes: step.prevotes.clone(), ..submission.into_inner() };
         let wanted = (0..submission.batch.orders.len())

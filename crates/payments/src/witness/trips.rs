@@ -1,5 +1,5 @@
 //! What the three kinds of round trip through the ward have in common: a batch's tour, an inquiry and a
-//! draft statement. Each goes from seat to seat, and each costs every witness on the way a frame.
+//! draft. Each goes from seat to seat, and each costs every witness on the way a frame.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -46,20 +46,11 @@ pub struct Trips {
 }
 
 impl Trips {
-    pub fn new(turn: &Turn, ward: WardId) -> Self {
-        let (hops, hears) = Default::default();
-        let mut trips = Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears };
-        trips.weigh_links(turn, ward);
-        trips
-    }
-
-    /// Brings the costs between seats up to date with the measured links.
-    pub fn weigh_links(&mut self, turn: &Turn, ward: WardId) {
-        let (charter, seats) = (turn.charter, turn.charter.ward(ward).seats);
+    pub fn new(charter: &Charter, ward: WardId) -> Self {
+        let seats = charter.ward(ward).seats;
         let chance = |from: RelayId, to: RelayId, sf| {
             let link = charter.survey.link(SiteId::from(from), to.into());
-            let surveyed = || link.map_or(0.0, |link| link.delivery(sf, charter.band.fading_db));
-            turn.carrier.delivery(from, to, sf).filter(|_| harrow_base::knob!("TRIPS")).unwrap_or_else(surveyed)
+            link.map_or(0.0, |link| link.delivery(sf, charter.band.fading_db))
         };
         let hop = |from, to| {
             let ms = |sf: SpreadingFactor| {
@@ -80,7 +71,7 @@ impl Trips {
         for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
             hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
         }
-        (self.hops, self.hears) = (hops, hears);
+        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears }
     }
 
     pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {

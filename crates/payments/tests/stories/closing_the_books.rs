@@ -365,7 +365,7 @@ fn a_till_drops_a_floor_that_a_check_refutes() {
 fn refund_and_replace_cats_handset(exchange: &mut Exchange) -> Message {
     let certificate =
         Certificate::from_stored(&exchange.takings(CAT)[0].certificate, &exchange.charter).unwrap();
-    exchange.pay(CAT, ANN, 700);
+    exchange.key_in(handset(CAT), purchase(CAT, ANN, 700, PaidFor::Refund(0))).unwrap();
     exchange.wait_s(600);
     exchange.restart_from(handset(CAT), Disk::new());
     exchange.wait_s(DAY_S);

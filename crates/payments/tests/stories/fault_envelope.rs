@@ -1,4 +1,4 @@
-//! Both sides of the fault envelope in `docs/protocol.md`, and what lying witnesses can show an honest payer.
+//! Both sides of the fault envelope in `docs/safety.md`, and what lying witnesses can show an honest payer.
 
 use harrow_base::disk::Disk;
 use harrow_charter::Address;

@@ -28,6 +28,7 @@ mod narrow_band;
 mod notices;
 mod old_takings;
 mod overload;
+mod payer_core;
 mod paying;
 mod refunds;
 mod refusals;

@@ -316,6 +316,14 @@ fn a_seat_that_was_off_during_the_leaving_keeps_a_copy_too() {
     bring_back_with_one_seat_that_was_off(false, false);
 }
 
+/// A ward names only the payments of its open books, so a till gets an older one as part of a sum.
+#[test]
+#[should_panic(expected = "it is not listed")]
+fn and_his_till_lists_that_payment_though_the_books_are_closed_on_it() {
+    let exchange = bring_back_with_one_seat_that_was_off(false, false);
+    assert_eq!(exchange.takings(BEN).last().map(|it| it.amount), Some(amount(1100)), "it is not listed");
+}
+
 /// It takes the ward's totals from its peers, and never sees the certificate.
 #[test]
 fn a_sum_makes_up_for_a_seat_that_was_off_until_the_books_had_closed() {
@@ -331,6 +339,29 @@ fn and_that_seat_tells_a_member_who_has_missed_their_own_return() {
     exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
     exchange.wait_s(48 * HOUR_S);
     assert_eq!(notices(&exchange), 0, "he is told for ever");
+}
+
+#[test]
+fn witnesses_that_keep_restarting_tell_such_a_member_too() {
+    let mut exchange = stewards_word::exchange();
+    let change = |membership| Change::Membership { member: BEN, membership };
+    amend(&mut exchange, change(Membership::Leaving), &[]);
+    amend(&mut exchange, change(Membership::Left), &[]);
+    exchange.wait_s(4 * HOUR_S);
+    amend(&mut exchange, change(Membership::Staying), &[handset(BEN)]);
+    exchange.take_want_of_amendment(BEN);
+    let restart = |exchange: &mut Exchange| {
+        exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+        exchange.wait_s(1500);
+    };
+    restart(&mut exchange);
+    assert!(exchange.take_want_of_amendment(BEN), "he is never told");
+
+    exchange.adopt(exchange.charter.clone(), &[]);
+    restart(&mut exchange);
+    exchange.said.clear();
+    restart(&mut exchange);
+    assert_eq!(notices(&exchange), 0, "he is told at every start");
 }
 
 /// Ben spends takings from the other ward, whose certificates he shows to his own. He then leaves, and is brought back.
@@ -372,6 +403,22 @@ fn a_balance_that_lacks_a_dead_payers_payment_is_dated_before_it_and_a_check_fin
     exchange.lose(|_, _, message| is_notice(message));
     exchange.wait_s(600);
     exchange.assert_balance_is_dated(BEN, paid_from, 1100);
+}
+
+#[test]
+fn a_check_that_is_asked_for_during_the_one_after_a_start_is_not_dropped() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(BEN));
+    exchange.lose(|_, to, _| to == handset(BEN));
+    exchange.wait_s(600);
+    assert!(exchange.wallet(BEN).is_checking_balance(BEN));
+    let asked_at = exchange.now;
+    exchange.with_wallet(BEN, |wallet, turn| wallet.check_balance(turn, BEN));
+    exchange.heal();
+    exchange.wait_s(3600);
+    assert!(exchange.wallet(BEN).balance_checked_at(BEN) >= Some(asked_at));
 }
 
 #[test]

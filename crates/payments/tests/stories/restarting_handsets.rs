@@ -339,7 +339,7 @@ fn neighbours_who_have_restarted_share_one_batch_of_claims_and_then_pay_with_no_
 #[test]
 fn a_handset_that_comes_to_a_market_with_no_epoch_claims_at_once_and_then_pays_with_no_mark() {
     let mut exchange = Exchange::with_market(NEIGHBOURS);
-    exchange.market = Some(0.7);
+    (exchange.market, exchange.is_in_square) = (Some(0.7), true);
     exchange.restart_from(handset(ANN), first_disk(ANN));
     announce(&mut exchange, VENDOR, 8);
     exchange.wait_s(1);
@@ -484,8 +484,7 @@ fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cu
 
 /// Past the first relay a sender is only a claim. One liar swallows every question. It answers with what was said for
 /// an earlier check of Ann's, or else passes the question on altered, so that those old totals will do.
-#[test]
-fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
+fn restore_beside_a_forger(check: impl Fn(&mut Exchange, harrow_base::Time)) {
     type Forgery = fn(Address, Address, Message, &[Message]) -> Option<(Address, Address, Message)>;
     let checks: Forgery = |from, to, message, old| {
         let Message::Ask { ward, request: Request::Check(ask), .. } = message else { return None };
@@ -534,13 +533,28 @@ fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
                 exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it, &old));
             forged.for_each(|(from, to, it)| exchange.say(from, to, it));
             exchange.wait_s(0);
-            assert!(
-                exchange.balance(ANN) == 700
-                    || exchange.wallet(ANN).balance_checked_at(ANN) <= Some(paid_from)
-            );
+            check(&mut exchange, paid_from);
             assert_ne!(exchange.outcome(affordable), Some(Refused));
         }
     }
+}
+
+#[test]
+fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
+    restore_beside_a_forger(|exchange, paid_from| {
+        assert!(
+            exchange.balance(ANN) == 700 || exchange.wallet(ANN).balance_checked_at(ANN) <= Some(paid_from)
+        );
+    });
+}
+
+/// With no sign that the disk is old, totals of any age check its balance, as of their date.
+#[test]
+#[should_panic(expected = "an old balance is called checked")]
+fn nor_as_checked_up_to_an_earlier_moment() {
+    restore_beside_a_forger(|exchange, _| {
+        assert!(matches!(checked_balance(exchange), None | Some(700)), "an old balance is called checked");
+    });
 }
 
 #[test]
@@ -642,4 +656,25 @@ fn an_old_backup_is_not_served_old_totals_after_its_clock_has_been_set() {
     exchange.switch_on(handset(ANN));
     exchange.wait_s(2 * CHECK_S);
     assert_eq!(checked_balance(&mut exchange), Some(700));
+}
+
+/// The check comes before the history, which has the till ask again. That question is lost, and so is the backfill.
+#[test]
+fn a_new_taking_does_not_hide_a_smaller_one_that_a_blank_till_has_yet_to_fetch() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 300);
+    exchange.pay(CAT, DAN, 10);
+    exchange.settle();
+    let is_backfill = |it: &Message| matches!(it, Message::Listed { .. });
+    exchange.lose(move |_, _, it| is_backfill(it) || matches!(it, Message::History { .. }));
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(20);
+    exchange.lose(|_, _, it| matches!(it, Message::Ask { .. }));
+    exchange.wait_s(600);
+    exchange.pay(BEN, CAT, 500);
+    exchange.wait_s(60);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (490, false));
+    exchange.heal();
+    exchange.settle();
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (790, true));
 }

@@ -371,6 +371,22 @@ fn a_payment_that_another_copy_has_passed_is_known_to_a_backup_from_before_that(
     assert_eq!((exchange.outcome(stuck), exchange.balance(CAT)), (Some(Completed), 500));
 }
 
+#[test]
+fn a_backup_does_not_release_a_payment_that_a_forgotten_one_has_passed() {
+    let mut exchange = stall(4, false);
+    abandon_a_later_round(&mut exchange);
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(DAY_S);
+    let stuck = exchange.pay(VENDOR, CAT, 500);
+    let backup = exchange.disks[&handset(VENDOR)].clone();
+    exchange.pay(VENDOR, DAN, 100);
+    exchange.wait_s(DAY_S / 2);
+    assert_eq!((exchange.outcome(stuck), exchange.balance(DAN)), (None, 100));
+    exchange.restart_from(handset(VENDOR), crate::exchange::noticed(backup));
+    exchange.wait_s(DAY_S / 4);
+    assert_eq!(exchange.outcome(stuck), None);
+}
+
 /// Each request has a sum of its own. Some pass others, in chains with refusals and releases.
 #[test]
 fn payments_that_pass_each_other_are_made_once_whatever_befalls_the_handset() {

@@ -1,4 +1,4 @@
-//! Saved receipts must verify for ever, so the example in `docs/protocol.md` pins what is signed and how it is written.
+//! Saved receipts must verify for ever, so the example in `docs/certificates.md` pins what is signed and how it is written.
 
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Charter, MemberId, SEATS, WardId};
@@ -11,7 +11,7 @@ use crate::exchange::*;
 
 // Stand-in keys and signatures have other bytes.
 #[cfg(not(feature = "stand-in"))]
-const PROTOCOL: &str = include_str!("../../../../docs/protocol.md");
+const PROTOCOL: &str = include_str!("../../../../docs/certificates.md");
 #[cfg(not(feature = "stand-in"))]
 const DIRECTORY: &str = include_str!("../../../../docs/protocol-example.json");
 

@@ -7,7 +7,8 @@ use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::Context;
 use harrow_ledger::papers::{
-    Check, DAY, HistoryQuery, Nonce, Opening, Order, Seats, Stamp, Submission, Tally, Verified,
+    Challenge, Check, DAY, HistoryQuery, Nonce, Opening, Order, Record, RunningTotals, Seats, Stamp,
+    Submission, Tally, Total, Verified,
 };
 use harrow_ledger::wallet::Notice;
 use harrow_ledger::witness::{LOG_END, WitnessCore};
@@ -18,27 +19,31 @@ use crate::exchange::*;
 use crate::stewards_word::{WORDS, amend, exchange};
 
 /// Late enough for a closing.
-const NOW: Time = Time::from_secs(10 * DAY.as_secs());
+pub const NOW: Time = Time::from_secs(10 * DAY.as_secs());
 
-struct Scratch {
+pub struct Scratch {
     dice: Dice,
-    writes: Writes,
+    pub writes: Writes,
     notices: Vec<Notice>,
 }
 
 impl Scratch {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { dice: Dice::seed_from_u64(1), writes: Writes::default(), notices: Vec::new() }
     }
 }
 
-fn context<'a>(charter: &'a Charter, Scratch { dice, writes, notices }: &'a mut Scratch) -> Context<'a> {
+pub fn context<'a>(charter: &'a Charter, Scratch { dice, writes, notices }: &'a mut Scratch) -> Context<'a> {
     Context { now: NOW, date: NOW, has_date: true, charter, verifier: &Pairings, dice, writes, notices }
 }
 
-fn first_witness(context: &mut Context, of: MemberId, disk: &Disk, start: Start) -> WitnessCore {
-    let (ward, relay) = (context.charter.member(of).ward, context.charter.witnesses(of)[0]);
-    WitnessCore::load(context, ward, 0, relay_secret(relay), disk, start).unwrap()
+pub fn first_witness(context: &mut Context, of: MemberId, disk: &Disk, start: Start) -> WitnessCore {
+    witness(context, of, 0, disk, start)
+}
+
+pub fn witness(context: &mut Context, of: MemberId, seat: usize, disk: &Disk, start: Start) -> WitnessCore {
+    let (ward, relay) = (context.charter.member(of).ward, context.charter.witnesses(of)[seat]);
+    WitnessCore::load(context, ward, seat, relay_secret(relay), disk, start).unwrap()
 }
 
 fn submission(order: Order, charter: &Charter) -> Verified<Submission> {
@@ -47,7 +52,7 @@ fn submission(order: Order, charter: &Charter) -> Verified<Submission> {
     submission.verify(charter, &Pairings).unwrap().cloned()
 }
 
-fn opening(charter: &Charter) -> Verified<Opening> {
+pub fn opening(charter: &Charter) -> Verified<Opening> {
     Opening::sign(ANN, 0, 1, 0, &secret(ANN), charter).verify(charter, &Pairings).unwrap().cloned()
 }
 
@@ -139,4 +144,56 @@ fn a_paper_that_was_verified_before_its_key_was_moved_gets_no_signature() {
     let mut core = first_witness(context, ANN, &Disk::new(), Start::Founding);
     assert!(!votes(&mut core, context, &submission));
     assert!(!core.promise(context, opening.as_ref(), &mut None));
+}
+
+/// That of a witness of Ann's, after she has paid 700 to the other ward's vendor.
+fn disk_after_a_payment() -> Disk {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, VENDOR, 700);
+    exchange.settle();
+    exchange.disks[&exchange.witnesses(ANN)[0]].clone()
+}
+
+#[test]
+fn a_witness_vouches_for_no_more_than_its_certificates() {
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
+    let context = &mut context(charter, scratch);
+    let core = first_witness(context, ANN, &disk_after_a_payment(), Start::Founding);
+    let mut voucher = core.draft_voucher(VENDOR, charter);
+    voucher.body.lines[0].1 += 1;
+    assert!(core.vouch(context, &mut voucher));
+    assert_eq!(voucher.body.sum_for(VENDOR), 700);
+}
+
+#[test]
+fn a_witness_signs_no_totals_that_leave_a_payment_out() {
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
+    let context = &mut context(charter, scratch);
+    let core = first_witness(context, ANN, &disk_after_a_payment(), Start::Founding);
+    let changes: [fn(&mut RunningTotals); 3] =
+        [|_| (), |it| it.lines[0].1 = Total::ZERO, |it| it.ceiling.as_mut().unwrap().certified = Total::ZERO];
+    let signed = changes.map(|change| {
+        let question = (charter.member(VENDOR).ward, Total::ZERO, 0);
+        let mut totals = core.draft_totals(question, Some(Challenge::default()), charter).unwrap();
+        change(&mut totals.body);
+        core.sign_totals(context, &mut totals)
+    });
+    assert_eq!(signed, [true, false, false]);
+}
+
+#[test]
+fn totals_are_fresh_only_under_the_witnesss_own_challenge() {
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
+    let context = &mut context(charter, scratch);
+    let (mut core, mut own) =
+        (first_witness(context, VENDOR, &Disk::new(), Start::Restart), Challenge::default());
+    core.add_to_challenge(context, &mut own, &[]);
+    let signers = [0, 1, 2, 3, 4].map(|seat| witness(context, ANN, seat, &Disk::new(), Start::Founding));
+    for (challenge, complete_at) in [(Challenge::default(), None), (own, Some(NOW))] {
+        let mut totals =
+            signers[0].draft_totals((core.ward(), Total::ZERO, 0), Some(challenge), charter).unwrap();
+        assert!(signers.iter().all(|it| it.sign_totals(context, &mut totals)));
+        core.learn(context, Record::Totals(totals).verify(charter, &Pairings).unwrap());
+        assert_eq!(core.complete_at(signers[0].ward()), complete_at);
+    }
 }

@@ -92,7 +92,6 @@ impl Bench {
     }
 
     fn serve(&mut self, now: Time, node: usize) {
-        harrow_base::probe::NOW.store(now.as_micros(), std::sync::atomic::Ordering::Relaxed);
         while let Some(event) = self.nodes[node].as_mut().and_then(Mesh::poll_event) {
             if let Event::Arrived { bytes, .. } = event {
                 self.arrive(now, node, &bytes);

@@ -90,7 +90,6 @@ fn main() {
     }
     bench.run(Time::from_secs(TRADE.end + 300));
     bench.report();
-    harrow_base::probe::flush();
 }
 
 impl Bench {
@@ -208,7 +207,8 @@ impl Bench {
         self.say(now, node, Address::Seats(ward), Purpose::Votes, [&[CALL], &bytes[1..]].concat());
         // The seats are in order of their distance from the market, and the nearest voter is the last.
         let voters: Vec<_> = seats.choose_multiple(&mut self.dice, 5).collect();
-        let tour: Vec<_> = seats.iter().filter(|seat| voters.contains(seat)).map(|seat| seat.index()).collect();
+        let tour: Vec<_> =
+            seats.iter().filter(|seat| voters.contains(seat)).map(|seat| seat.index()).collect();
         for (&seat, count) in tour[1..].iter().zip(2..) {
             self.say(step(count), seat, Address::Nearby, Purpose::Votes, vec![0; STEP_BYTES]);
         }

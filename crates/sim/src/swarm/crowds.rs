@@ -1,11 +1,11 @@
-//! A storm in a ward of over a hundred members. Only so large a ward shares fences, and its scrubs are so rare that
+//! A storm in a ward of over a hundred members. Only so large a ward shares claims, and its scrubs are so rare that
 //! a restarted handset's balance rests on summaries alone.
 
 use harrow_scenario::Draft;
 use harrow_scenario::draft::{HandsetRow, MemberRow};
 use harrow_scenario::draw::STALLHOLDER;
 
-/// A storm lasts so many times as long, so that its faults meet the hourly appointments for fences.
+/// A storm lasts so many times as long, so that its faults meet the hourly appointments for claims.
 pub const STRETCH: u32 = 6;
 const HOUSEHOLDS: usize = 25;
 const HOUSEHOLD_MEMBERS: usize = 4;

@@ -90,10 +90,12 @@ pub struct Verdict {
 pub struct Coverage {
     /// Sequence numbers that were voted on.
     pub numbers: usize,
-    /// Those at which witnesses voted or prevoted for rival orders in the first round.
+    /// Those at which witnesses voted for rival orders.
     pub split: usize,
     /// Those at which they voted in a later round.
     pub unlocked: usize,
+    /// Numbers at which a claim was certified.
+    pub claimed: usize,
     /// Times that a ward closed its books.
     pub closings: usize,
     /// Sales that a till showed as paid in the end, and those of which it could not tell.
@@ -108,6 +110,7 @@ impl AddAssign for Coverage {
         self.numbers += other.numbers;
         self.split += other.split;
         self.unlocked += other.unlocked;
+        self.claimed += other.claimed;
         self.closings += other.closings;
         self.sales_paid += other.sales_paid;
         self.sales_in_doubt += other.sales_in_doubt;
@@ -139,7 +142,7 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Deaths))
     }
 
-    /// The same, with the storm's old copies of handsets and its cheats that split the votes.
+    /// The same, with the storm's old copies of handsets and its cheats that ignore their limits.
     pub fn draw_with_deaths_and_rivals(seed: u64) -> Self {
         Self::draw_any(seed, Business::None, None, Some(Hardship::DeathsAndRivals))
     }

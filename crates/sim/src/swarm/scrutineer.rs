@@ -62,6 +62,7 @@ impl<'a> Scrutineer<'a> {
         let count = |is_so: fn(&Votes) -> bool| self.votes.values().filter(|votes| is_so(votes)).count();
         Coverage {
             numbers: self.votes.len(),
+            claimed: self.claimed.len(),
             closings: self.closings.len(),
             split: count(|votes| BTreeSet::from_iter(votes.keys().map(|(_, order)| order)).len() > 1),
             unlocked: count(|votes| votes.keys().any(|(round, order)| *round != order.round)),
@@ -139,7 +140,10 @@ impl<'a> Scrutineer<'a> {
             }
             for (place, &order) in certificate.certified() {
                 // A backer that held the order's certificate already is reissuing it, and casts no vote in any round.
-                let backers = tally.backers(place).iter().map(|seat| self.scenario.charter.ward(batch.ward).seats[seat]);
+                let backers = tally
+                    .backers(place)
+                    .iter()
+                    .map(|seat| self.scenario.charter.ward(batch.ward).seats[seat]);
                 let voters = Vec::from_iter(backers.filter(|&it| !self.holders.contains(&(it, order))));
                 self.holders.insert((relay, order));
                 self.certified.insert(order);

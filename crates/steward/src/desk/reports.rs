@@ -353,18 +353,24 @@ impl Reports {
         due.sort_by_key(|&(rank, ..)| rank);
 
         let ((count, urgency), has_budget) = (affordable(turn), budget.allows(turn));
+        let gives_way = budget.is_amendments_turn();
         let is_prompt = is_idle(turn) && !turn.carrier.is_jammed() && count > 0;
         let answers = charter.relays_in_service().filter_map(|relay| self.answered_at(relay));
         let is_in_touch = now.since(answers.fold(head_heard_at, Time::max)) < IN_TOUCH_GAP;
-        let (mut asked, mut bytes) = (0, 0);
+        let (mut asked, mut pages, mut bytes) = (0, 0, 0);
         self.rests_until = now;
         for ((can_wait, need, tries, _), relay, curbs) in due {
             let is_routine = need >= Need::Reservation;
-            if can_wait && asked >= count || is_routine && !has_budget {
+            // A routine page of curbs nearly fills a frame, so each is charged before the next is allowed.
+            let is_affordable =
+                has_budget && (curbs.is_none() || pages == 0) && (need != Need::Report || !gives_way);
+            if can_wait && asked >= count || is_routine && !is_affordable {
                 self.rests_until = budget.retry_at(now);
                 continue;
             }
             asked += 1;
+            budget.has_reported |= need == Need::Report;
+            pages += usize::from(curbs.is_some());
             if need != Need::Promise {
                 bytes += QUESTION_BYTES + curbs.as_ref().map_or(0, CurbPage::bytes);
             }

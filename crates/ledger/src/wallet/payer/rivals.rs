@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use crate::papers::{Mark, Order};
-use crate::wallet::{Context, Payments};
+use crate::wallet::{Context, Epoch, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 
@@ -45,6 +45,8 @@ pub struct Rival {
     pub takes_over: bool,
     /// It has ended this device's epoch, and so is from no forgotten life.
     pub ends_epoch: bool,
+    /// The epoch that the order belongs to.
+    pub epoch: Epoch,
     /// The requests before this place in line were keyed in before the device knew that it was behind.
     pub behind_from: usize,
 }
@@ -77,7 +79,12 @@ impl Payer {
         let takes_over = order.mark.is_some_and(Mark::takes_over);
         self.rivals.may_exist |= takes_over;
         RIVALS.put(cx.writes, &self.member, &self.rivals);
-        Some(Rival { takes_over, ends_epoch: self.held.is_some(), behind_from })
+        Some(Rival {
+            takes_over,
+            ends_epoch: self.held.is_some(),
+            epoch: self.account.epoch.after(order),
+            behind_from,
+        })
     }
 
     /// There is some other sign that another of the member's handsets is in use.

@@ -36,6 +36,8 @@ pub struct Inquiry {
     pub asked: usize,
     /// and these before it was asked and answered.
     pub answered: usize,
+    /// The first amendment that the member's witnesses are known to lack. They cannot vote to heed it yet.
+    pub ward_lacks: Option<u32>,
 }
 
 impl Inquiry {
@@ -117,6 +119,7 @@ impl Payer {
     pub fn limit_to_heed(&self, charter: &Charter) -> Option<(u32, Amount)> {
         charter.limits(self.member).last().copied().filter(|&(amendment, limit)| {
             !self.is_guest
+                && self.inquiry.ward_lacks.is_none_or(|first| amendment < first)
                 && charter.binding_limit(self.member, self.heeded) > limit
                 && self.heeded.is_none_or(|(heeded, _)| heeded < amendment)
         })

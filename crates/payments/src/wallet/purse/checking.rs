@@ -8,7 +8,7 @@ use harrow_charter::{Address, Urgency};
 
 use super::Purse;
 use super::shared_fence::has_large_market;
-use crate::message::{Message, noted_tag, notifying_seats};
+use crate::message::{Message, news_for, noted_tag, notifying_seats};
 use crate::papers::{Check, Total};
 use crate::parameters::checks::*;
 use crate::rules::VOUCHERS;
@@ -42,7 +42,8 @@ impl Purse {
         let needs_fresh = is_low || self.till.is_known_stale || self.till.has_sales;
         let checker = &mut self.till.checker;
         checker.standing = if self.till.is_known_stale { Standing::InDoubt } else { Standing::Unchecked };
-        let query = checker.want(if needs_fresh { Demand::Fresh } else { Demand::FreshIfCheap }, self.listens_until);
+        let query =
+            checker.want(if needs_fresh { Demand::Fresh } else { Demand::FreshIfCheap }, self.listens_until);
         // The member has just recovered the account, and its balance is wrong until the answer comes.
         if self.till.is_known_stale {
             query.hurry(self.listens_until);
@@ -66,7 +67,7 @@ impl Purse {
     }
 
     pub(in crate::wallet) fn ask_recheck(&mut self, now: Time) {
-        if self.is_checked() {
+        if !self.is_guest && !self.payer.is_retired() {
             self.till.doubt(now);
         }
     }
@@ -109,7 +110,7 @@ impl Purse {
     pub(super) fn hear_notice(&mut self, turn: &mut Turn, takings: &[Total]) {
         let drawers = self.till.drawers.iter_mut().zip(takings);
         if drawers.fold(true, |is_held, (drawer, &total)| drawer.make_up(turn.now, total) && is_held) {
-            let (member, sum) = (self.member, takings.iter().copied().sum());
+            let (member, sum) = (self.member, news_for(self.member, takings, turn.charter));
             for relay in notifying_seats(member).map(|seat| turn.charter.ward(self.ward).seats[seat]) {
                 let tag = noted_tag(self.payer.key(), &turn.charter.relay(relay).key, sum, turn.charter);
                 turn.send(Address::Relay(relay), Urgency::Errand, &Message::Noted { member, tag });

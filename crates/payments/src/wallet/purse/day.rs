@@ -141,7 +141,9 @@ impl Purse {
     /// on the date on which it came, since no earlier day can have had it, unless a forgotten refund may have undone it.
     pub(in crate::wallet) fn counts_late_taking(&self, held: &Held) -> bool {
         let made_that_day = midnight_before(held.received_on)..=held.received_on + STAMP_LEAD_MAX;
-        let may_be_undone = held.may_be_refunded || self.till.is_known_stale && self.payer.is_unfenced();
+        let may_be_undone = held.may_be_refunded
+            || self.may_have_refunded(held.taking.payer, held.taking.seq)
+            || self.till.is_known_stale && self.payer.is_unfenced();
         made_that_day.contains(&held.stamp.time()) && !may_be_undone
     }
 }

@@ -69,7 +69,7 @@ impl Purse {
         } else if let Some(query) = catching_up {
             let reader = self.payer.catch_up();
             if reader.take_change() {
-                query.follow_up(turn.now + REQUERY_DELAY);
+                query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
             }
             query.poll(turn).inspect(|&attempt| ask(turn, reader, attempt));
             *listing = None;

@@ -197,7 +197,7 @@ impl Purse {
         self.tend_day(turn);
         self.review_hold(turn, bustle);
         if self.payer.is_blank() {
-            self.catch_up(turn.now);
+            self.catch_up(turn.now.max(self.listens_until));
         } else if self.payer.is_open_number_free() && self.hold.is_none() {
             self.sign_next(turn, bustle);
         }

@@ -4,14 +4,15 @@
 //! made them again. They are released. But an old backup also meets orders that it does not know: its own, from a life
 //! that it has forgotten. A payment that is keyed in on it must go ahead. No date is used to tell the two apart:
 //!
-//! - A device that was at the head of the account has no forgotten life ahead of it. Any marked order is a rival's.
+//! - A device that was at the head of the account has no forgotten life ahead of it but the rest of that run's epoch.
+//!   Any other marked order is a rival's.
 //! - Any other cannot be sure of that. But a device that knows that it is behind, as every replacement does, says so in
 //!   its marks. A lost handset meets such an order first of all, and an old backup meets its own forgotten ones first.
 
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_ledger::wallet::{Keyed, Rival};
+use harrow_ledger::wallet::{Binding, Epoch, Keyed, Rival};
 
 use super::Purse;
 use crate::papers::{DAY, Order};
@@ -63,7 +64,7 @@ impl Purse {
     /// The open number has been settled by an order from another of the member's handsets. It may be from a forgotten life of
     /// this one instead, unless the disk `was_current`.
     pub(super) fn meet_rival(&mut self, turn: &mut Turn, order: &Order, rival: Rival, was_current: bool) {
-        let Rival { takes_over, ends_epoch, behind_from } = rival;
+        let Rival { takes_over, ends_epoch, epoch, behind_from } = rival;
         if order.is_unique() && was_current {
             self.payer.suspect_rival(&mut turn.context());
             // Payers may have given their certificates to that other handset.
@@ -71,7 +72,11 @@ impl Purse {
         }
 
         let is_overtaken = |keyed: &Keyed| {
+            let is_of_same_run = !takes_over
+                && !ends_epoch
+                && matches!(keyed.binding, Binding::Slot(own @ Epoch::Claimed(..), _) if own == epoch);
             !self.is_recent(turn, keyed)
+                && !is_of_same_run
                 && ((ends_epoch || keyed.binding.was_at_head()) && order.is_unique()
                     || takes_over && keyed.place < behind_from)
         };

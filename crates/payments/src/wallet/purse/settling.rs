@@ -112,10 +112,6 @@ impl Purse {
             self.note_spending_elsewhere(turn, order.is_from_guest());
         }
         self.evidence.trust();
-        if is_fresh && turn.carrier.is_in_crowd() {
-            let usual = self.payer.account().spent / i128::from(self.payer.account().next);
-            self.evidence.look_ahead(turn.now, &self.till, self.ward, -self.credit_left(turn), usual);
-        }
     }
 
     pub(super) fn hear_bypass(&mut self, turn: &mut Turn, bypass: &Bypass) {

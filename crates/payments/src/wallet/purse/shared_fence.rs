@@ -14,7 +14,7 @@ use crate::wallet::bustle::Bustle;
 
 /// Each spot has one appointment in this long. The spots' appointments are spread over it.
 const PERIOD: Duration = Duration::from_secs(3600);
-/// A claim saves a market more than it costs, so it is signed among busier relays than a summary is asked of.
+/// A claim saves a market more than it costs, so it is signed among busier relays than a routine check is asked of.
 const SCARCITY_MAX: f32 = 0.65;
 /// The batch leaves this long after the appointment. Claims are offered in the first part of that, and the rest allows
 /// for clocks that differ.
@@ -38,7 +38,7 @@ impl Appointment {
     }
 
     fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
-        let begins = beginning_after(turn, member, Duration::from_secs_f32(harrow_base::knob!("PERIOD", 3600.0)), earliest);
+        let begins = beginning_after(turn, member, PERIOD, earliest);
         Self { offer_at: begins + OFFERING.mul_f32(turn.dice.random()), leaves_at: begins + GATHERING }
     }
 }
@@ -47,7 +47,13 @@ pub(in crate::wallet) fn has_large_market(turn: &Turn, member: MemberId) -> bool
     is_large_with_market(turn.charter.ward(turn.charter.member(member).ward))
 }
 
-pub(super) fn is_large_with_market(ward: &Ward) -> bool {
+pub(in crate::wallet) fn is_in_large_crowd(turn: &Turn) -> bool {
+    turn.carrier.is_in_crowd()
+        && turn.carrier.is_market_day()
+        && turn.charter.wards.iter().any(is_large_with_market)
+}
+
+fn is_large_with_market(ward: &Ward) -> bool {
     ward.market.is_some() && ward.members.len() >= WARD_MEMBERS_MIN
 }
 
@@ -69,8 +75,12 @@ pub(in crate::wallet) fn beginning_after(
 }
 
 impl Purse {
+    /// Those who only live beside the square have not come. They would all claim in the minute that it opens.
     pub(super) fn has_come_unclaimed(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        self.appointment.is_some() && self.payer.is_open_number_free() && bustle.is_at_market(turn) && (!harrow_base::knob!("TOWN") || turn.carrier.is_in_square())
+        self.appointment.is_some()
+            && self.payer.is_open_number_free()
+            && bustle.is_thronged(turn)
+            && turn.carrier.is_in_square()
     }
 
     /// Says whether to claim now. It is asked only when there is nothing else to sign.
@@ -82,9 +92,9 @@ impl Purse {
             return false;
         }
         // The handset may have learnt the time since it made the appointment.
-        let begins = beginning_after(turn, self.member, Duration::from_secs_f32(harrow_base::knob!("PERIOD", 3600.0)), turn.now - GATHERING);
+        let begins = beginning_after(turn, self.member, PERIOD, turn.now - GATHERING);
         let is_kept = begins <= turn.now
-            && !(if harrow_base::knob!("TOWN") { bustle.is_at_market(turn) } else { turn.carrier.is_in_crowd() })
+            && !bustle.is_at_market(turn)
             && turn.carrier.scarcity() < SCARCITY_MAX
             && !turn.is_any_jam_on();
         self.appointment = Some(match is_kept {
