@@ -86,6 +86,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [founding.md](founding.md) | An exchange is founded from a map, and members join by codes | Yes |
 | [steward.md](steward.md), [growing-the-exchange.md](growing-the-exchange.md) | The charter is amended while nodes lag | Yes |
 | [log-head.md](log-head.md) | Relays advertise the head of the log, and the desk keeps airtime for a freeze | Yes |
+| [till-answers.md](till-answers.md) | Every sum and state that a till shows is true | Yes |
 | [health.md](health.md) | Relays watch each other, and raise alarms | Yes |
 | [sheets.md](sheets.md) | Sheets are read as people keep them, and previewed | Yes |
 | [planning.md](planning.md) | A flow model gives a verdict, and says where one more relay helps | Yes |
@@ -97,6 +98,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 
 | file | what it has |
 |---|---|
+| [baseline.md](baseline.md) | Release 0.1.0 on the realistic days, and a regression that single runs had hidden |
 | [simulator.md](simulator.md) | The medium, the simulator's speed, and the swarm |
 | [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
 | [review.md](review.md) | The code as an attacker reads it, and what was left unmended |

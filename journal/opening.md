@@ -11,7 +11,7 @@
 ## Trials
 
 The share of payments that took over five minutes, to 10:30, with stand-in signatures. Each figure is one run. *Jam* means given up with 200 or 400 payments overdue, and later trials had no such limit below 900.
-The runs were on several bases, before and after totals, and luck moves a figure by half, so only large differences count.
+The last tree of these trials, with its switches and tracer, is commit `5cd4bd17`. The runs were on several bases, before and after totals, and luck moves a figure by half, so only large differences count.
 
 | on top of the row before, or as named | `market-day` | `real-day` | valley 6 | valley 7 |
 |---|---|---|---|---|
