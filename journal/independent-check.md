@@ -297,6 +297,16 @@ In the first round one handset, whose files were put back, released nine waiting
 **Other routes to 0.1.0's faults.** Behind 100 admissions, payments were stopped five minutes after a freeze, after a freeze, thaw and freeze, after a lower limit, and after every relay had restarted.
 At 27387b97 a payment over a limit that had been raised and then lowered was neither paid nor refused in the hour that it was watched. A desk that was cut off called nothing in force, and restored tills refunded no more than the taking.
 
+### The third round
+
+At e7a030a4, with seed 13331, the dropped check (B6) did not recur. Three breaches were not in `known.py`:
+
+| promise | play | what the record shows |
+|---|---|---|
+| B1 | `payee_restarts_while_the_paying_ward_is_down` | As before: a stale balance is called checked, under a true date |
+| R1 | `lost_handset_comes_back_with_a_pending_payment` | The payee had both the lost handset's payment and the second one. The replacement had finished the first, at number 1, before it made the second, at number 3. The first certificate reached the payee 107 s after the second, so the story took it for unpaid. A member who goes by the till would do the same |
+| M6 | `storm_with_an_upgrade` | The audit was refused, as 0.1.0's program met a database in format 13. That looks like a race in the check, and was not confirmed |
+
 ### Where the check itself had gone blind
 
 - Nodes now notice files that were put back, so every old copy had become an easier fault. Copies now come back as images, with the file `commit-N` as it was: always in the ordeal, every other time in a storm, and in all stories but the two about files.

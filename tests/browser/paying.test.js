@@ -128,6 +128,8 @@ test("another phone finds a payment listed while the handset asks a relay about 
   for (const { name } of nodes.filter(({ members }) => !members.length)) await valley.mischief({ do: "kill", node: name });
   const { link } = await valley.handset("Ada");
   const answeredAt = call(link, "/v1/payments", { id: 1, payee: "Bruno", amount: 90_000 }).then(Date.now);
+  // A listing that overtakes the request has it keyed in and answered at once, which is not the case to be tested.
+  await new Promise((resolve) => setTimeout(resolve, 1000));
   await expect.poll(async () => (await call(link, "/v1/payments")).body).toHaveLength(1);
   const listedAt = Date.now();
   expect((await answeredAt) - listedAt).toBeGreaterThan(4000);
