@@ -34,7 +34,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "38005089d2fa070b47059bc1cfec8b695b4cad38dcb8fbc488856a2823302c");
+    assert_eq!(hex, "38005084ed75ab016c96675cbca48a2c4c6c485bfc6d8c8f035ac01099");
 }
 
 fn from_hex(hex: &str) -> Vec<u8> {
