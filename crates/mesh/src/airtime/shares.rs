@@ -203,10 +203,11 @@ impl Shares {
     }
 
     /// A crowd gathers for an hour before it trades, and what is spent in that hour is missing in the next.
-    pub fn hear_arrival(&mut self, now: Time) {
+    /// Handsets can be wrong about their place, so their word counts only once relays say that there is a crowd.
+    pub fn hear_arrival(&mut self, now: Time, is_borne_out: bool) {
         let (at, arrivals) = self.arrivals;
         self.arrivals = (now, arrivals * libm::expf(-now.since(at).div_duration_f32(TRADE_MEMORY)) + 1.0);
-        if self.arrivals.1 >= GATHERING_ARRIVALS {
+        if self.arrivals.1 >= GATHERING_ARRIVALS && is_borne_out {
             self.market_until = now + TRADE_MEMORY;
         }
     }

@@ -4,14 +4,16 @@
 use alloc::collections::VecDeque;
 
 use harrow_base::Time;
+use harrow_base::radio::Heard;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::Link;
 
 use super::Relay;
 use crate::Port;
+use crate::atlas::USEFUL_DB_MIN;
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::backpressure::{VISITORS_MIN, VISITORS_SPAN, WAIT_MAX};
+use crate::parameters::backpressure::{VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX};
 
 use crate::parameters::forwarding::{DIRECT_CHANCE_MIN, SURE_CHANCE};
 use crate::route::Route;
@@ -31,7 +33,7 @@ impl Visitors {
 }
 
 impl Relay {
-    pub(super) fn hear_villager(&mut self, now: Time, frame: &Opened) {
+    pub(super) fn hear_villager(&mut self, now: Time, heard: Heard, frame: &Opened) {
         let atlas = self.core.atlas.clone();
         let speaker @ End::Pocket(pocket @ Pocket::Handset(_), place) =
             frame.body.speakers_end(frame.speaker)
@@ -40,6 +42,7 @@ impl Relay {
         };
         if atlas.markets.contains(&place.spot)
             && !speaker.is_of_market_town(&atlas)
+            && self.is_louder_than_from_home(speaker, heard)
             && self.visitors.hear(now, pocket)
         {
             self.core.jams.note_market(now);
@@ -57,6 +60,13 @@ impl Relay {
                 self.core.custody.lodge(Digest::of(piece, piece.gist()));
             }
         }
+    }
+
+    /// Where the survey is wrong, dozens in the next village take themselves to be in the square. By their word alone, a market
+    /// would never close.
+    fn is_louder_than_from_home(&self, speaker: End, heard: Heard) -> bool {
+        let link = speaker.home(&self.core.atlas).and_then(|home| self.core.atlas.link(home.spot, self.id));
+        heard.snr_db > link.map_or(USEFUL_DB_MIN, |link| link.snr_db) + VISITOR_MARGIN_DB
     }
 
     /// Whether one who is not found at home is most likely on a visit to a market, and will be heard coming back.
