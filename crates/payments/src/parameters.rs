@@ -39,16 +39,20 @@ pub mod totals {
     /// Between routine polls of each other ward: 4.5 hours in a ward of 1,000.
     pub const POLL_INTERVAL: Duration = Duration::from_secs(1200);
     pub const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);
-    /// The token bucket for refreshes, each of which costs about a batch for every other ward. It earns one in 100
+    /// The token bucket for refreshes, each of which costs about a batch for every other ward. It earns one in 33
     /// minutes in an exchange of 4,000.
-    pub const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1500);
-    pub const REFRESH_BURST: u32 = 3;
+    pub const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(500);
+    pub const REFRESH_BURST: u32 = 6;
+    /// So many of those are kept for urgent checks.
+    pub const URGENT_REFRESHES: u32 = 2;
     /// A ward takes its market to be on for this long after one of its batches.
     pub const MARKET_MEMORY: Duration = Duration::from_secs(1200);
     /// A refresh waits this long for further questions, such as a household's.
     pub const GATHERING: Duration = Duration::from_secs(1);
     /// Seats that may all want a refresh take turns, this far apart. It is time for a challenge to go round.
     pub const SEAT_STAGGER: Duration = Duration::from_secs(20);
+    /// A refresh that began within this is waited for by the questions that it can serve.
+    pub const UNDER_WAY: Duration = Duration::from_secs(60);
     /// A seat gives a peer's refresh this long before it makes its own.
     pub const PEERS_REFRESH_WAIT: Duration = Duration::from_secs(600);
     /// How often each ward is asked in one refresh.
@@ -64,11 +68,13 @@ pub mod checks {
     /// and how long if old totals would not do.
     pub const HOLD_FOR_FRESH: Duration = Duration::from_secs(110);
     /// Allowed for new totals to reach the other seats, before a question that they answer goes round.
-    pub const SPREADING: Duration = Duration::from_secs(2);
+    pub const SPREADING: Duration = Duration::from_secs(8);
     /// The token bucket for the checks that a seat begins while no payment waits. Each costs the ward half a second.
     pub const INTERVAL: Duration = Duration::from_secs(60);
     pub const BURST: u32 = 16;
-    /// A routine check that was deferred or shed is tried again within this for each member of the ward.
+    /// A routine check makes so many tries before it waits for idle relays.
+    pub const PROMPT_TRIES: u16 = 3;
+    /// After that, or if it was deferred, it is tried again within this for each member of the ward.
     pub const SPREAD_PER_MEMBER: Duration = Duration::from_secs(10);
     /// Questions held. Their nonces fit a frame with the challenge.
     pub const HELD_MAX: usize = 24;
@@ -92,8 +98,10 @@ pub mod notices {
 
     use crate::Backoff;
 
-    /// An account must have been quiet for this long before the first of its three seats speaks. The others follow as far apart.
-    pub const QUIET: Duration = Duration::from_secs(600);
+    /// An account must have been quiet for this long before the first of its three seats speaks,
+    pub const QUIET: Duration = Duration::from_secs(1500);
+    /// and the others follow this far apart.
+    pub const SEAT_GAP: Duration = Duration::from_secs(600);
     pub const RETRY: Backoff = Backoff::secs(1800, 86_400);
     /// A seat sends one notice in this long at most.
     pub const INTERVAL: Duration = Duration::from_secs(60);
@@ -109,6 +117,8 @@ pub mod backfill {
 
     /// Payments named in one answer, which is a frame.
     pub const LISTED_MAX: usize = 64;
+    /// Payments of the closed books that are named too, if they make up all the rest.
+    pub const CLOSED_MAX: usize = 4;
     /// Payments in one reissued certificate, which is a frame.
     pub const REISSUED_MAX: usize = 28;
     /// Pages of names that a till goes through before it takes the older payments as a sum.

@@ -283,7 +283,7 @@ impl Till {
         }
         let counted = drawer.held.store(&mut turn.context(), taking, labels);
         if drawer.archive_old(turn, &mut self.links) == Err(NeedsCheck) {
-            self.checker.recheck(turn.now, Demand::FreshIfCheap);
+            self.checker.recheck(turn.now, Demand::Routine);
         }
         self.paid_at = Some(turn.now);
         counted
