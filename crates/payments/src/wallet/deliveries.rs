@@ -31,6 +31,8 @@ use crate::turn::Turn;
 #[derive(Default)]
 struct Tries {
     due: Time,
+    /// The first try waits, since the payee most likely has the certificate from the device that signed the order.
+    is_put_off: bool,
     /// The certificate was called out at the payee's market, or has been sent there for that.
     was_broadcast: bool,
     /// It was keyed in at a market, so the relays on its way are busy, whatever those in earshot say.
@@ -188,13 +190,27 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    /// The payer has just seen the order at this number certified.
-    pub fn begin(&mut self, turn: &mut Turn, payer: &Payer, seq: Seq, bustle: &Bustle) {
+    /// The payer has just seen the order at this number certified. It `may_have_arrived` unless this device got the votes.
+    pub fn begin(
+        &mut self,
+        turn: &mut Turn,
+        payer: &Payer,
+        seq: Seq,
+        may_have_arrived: bool,
+        bustle: &Bustle,
+    ) {
         let Some(owed @ Delivery { order, certificate, request, .. }) = payer.deliveries().get(&seq) else {
             return;
         };
         let is_sent_back = bustle.visit.is_over(turn) && certificate.batch.payments() > 1;
-        let due = if request.is_none() && turn.is_dry() {
+        // A payee who has the later of two payments would take the earlier for unpaid.
+        for (earlier, tries) in self.tries.range_mut(..seq).filter(|(_, it)| it.is_put_off) {
+            if payer.deliveries().get(earlier).is_some_and(|it| it.payee == owed.payee) && request.is_some() {
+                tries.due = turn.now;
+            }
+        }
+        let is_put_off = may_have_arrived && request.is_none() && turn.is_dry();
+        let due = if is_put_off {
             turn.after_about(FORGOTTEN_WAIT)
         } else if is_sent_back {
             // The question must not overtake the certificate.
@@ -213,7 +229,7 @@ impl Deliveries {
         let keyed = request.and_then(|request| payer.payments().get(request));
         let is_from_market = bustle.is_at_market(turn)
             || keyed.is_some_and(|it| bustle.visit.has_left_over(turn, it.keyed_at));
-        self.tries.insert(seq, Tries { due, was_broadcast, is_from_market, ..Tries::default() });
+        self.tries.insert(seq, Tries { due, is_put_off, was_broadcast, is_from_market, ..Tries::default() });
     }
 
     /// This handset has gathered the batch and got its certificate away from the market. One payee is shown it, who calls it out
@@ -259,7 +275,7 @@ impl Deliveries {
             let tries = self.tries.entry(seq).or_insert_with(after_start);
             if tries.due <= turn.now {
                 let wait = tries.poll(turn, owed, bustle);
-                tries.due = turn.after_about(wait);
+                (tries.due, tries.is_put_off) = (turn.after_about(wait), false);
                 tries.parting = if turn.charter.has_left(owed.payee) { tries.parting + 1 } else { 0 };
             }
         }

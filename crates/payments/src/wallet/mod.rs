@@ -52,7 +52,7 @@ pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
 pub use self::purse::refunds::Refunds;
-pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
+pub use self::purse::restoring::{add_takings, inherit, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
 use self::today::Today;

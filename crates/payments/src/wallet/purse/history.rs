@@ -142,7 +142,7 @@ impl Purse {
         let Some(certificate) = numbers.first().and_then(|_| heard.verify(turn)) else { return false };
         self.payer.deliver_found(&mut turn.context(), certificate);
         self.history.certificates = None;
-        numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, bustle));
+        numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, true, bustle));
         true
     }
 }
