@@ -33,6 +33,22 @@ fn the_storms_reach_later_rounds_and_with_liars_split_the_witnesses_votes() {
 }
 
 #[test]
+fn the_promises_hold_though_cheats_split_the_votes_of_honest_witnesses() {
+    let verdicts: Vec<_> =
+        (1..=60u64).into_par_iter().map(|seed| Trial::draw_with_splits(seed).play(())).collect();
+    for (seed, Verdict { failures, .. }) in (1..).zip(&verdicts) {
+        assert!(failures.is_empty(), "{failures:?}\n  replay: {} --splits", replay_command(seed));
+    }
+    let split = verdicts.iter().filter(|verdict| verdict.coverage.split > 0).count();
+    assert!(split >= 30, "votes were split in {split} storms");
+    let ended = verdicts
+        .iter()
+        .filter(|it| it.coverage.split > 0 && it.run.as_ref().unwrap().unsettled.is_empty())
+        .count();
+    assert!(ended >= 15 && ended < split, "{ended} of those {split} were unlocked");
+}
+
+#[test]
 fn the_promises_hold_through_storms_in_which_wards_close_their_books() {
     let verdicts: Vec<_> =
         (1..=4u64).into_par_iter().map(|seed| Trial::draw_over(seed, false, Some(9)).play(())).collect();
