@@ -13,7 +13,10 @@ use super::drawer::Drawer;
 use super::till::Till;
 use crate::message::{AskCheck, Message, Request};
 use crate::papers::Check;
-use crate::parameters::checks::{PROMPT_TRIES, SPREAD_PER_MEMBER, TRANSIT, TRIES_BEFORE_PASSING};
+use crate::parameters::checks::{
+    CONGESTED_GAP, PROMPT_TRIES, SPREAD_PER_MEMBER, TRANSIT, TRIES_BEFORE_PASSING,
+};
+use crate::parameters::queries::BUSY_POLL;
 use crate::query::{Query, ask};
 use crate::turn::Turn;
 
@@ -42,6 +45,8 @@ pub struct Checker {
     pending: Option<(Demand, Query)>,
     /// The totals that are asked for are from after this: the doubt, or else the last answer that had such totals and did not end it.
     since: Time,
+    /// When it last asked.
+    asked_at: Option<Time>,
     /// The last answer left some seats unheard, and they may make up a quorum.
     asks_each_seat: bool,
     /// When a check last bore the balance out.
@@ -55,6 +60,7 @@ impl Checker {
             standing,
             pending: None,
             since: now,
+            asked_at: None,
             asks_each_seat: false,
             ended_at: now,
         }
@@ -133,10 +139,19 @@ impl Till {
         if self.check_due().is_none_or(|due| turn.now < due) {
             return;
         }
-        let Checker { views, pending: Some((demand, query)), since, asks_each_seat, .. } = &mut self.checker
+        let has_dragged = self.checker.has_dragged();
+        let Checker { views, pending: Some((demand, query)), since, asked_at, asks_each_seat, .. } =
+            &mut self.checker
         else {
             return;
         };
+        // A ward makes no refresh during its market, and in a jam the last question is most likely in a queue.
+        if (turn.carrier.is_market_day() || turn.is_any_jam_on())
+            && (has_dragged || !query.is_urgent())
+            && asked_at.is_some_and(|at| turn.now.since(at) < CONGESTED_GAP)
+        {
+            return query.due = turn.after_about(BUSY_POLL);
+        }
         let (ward, is_routine) = (turn.charter.member(self.member).ward, *demand < Demand::Fresh);
         // A handset cannot tell that it is one of many. The seats can, and shed what they have no airtime for.
         let may_be_alone = *demand == Demand::Routine && !turn.carrier.is_market_day();
@@ -148,6 +163,7 @@ impl Till {
             query.due += turn.per_member(ward, SPREAD_PER_MEMBER).mul_f32(turn.dice.random());
         }
         let Some(attempt) = attempt else { return };
+        *asked_at = Some(turn.now);
         let age_max_s = turn.now.since(*since).saturating_sub(TRANSIT).as_secs().try_into().ok();
         // A liar can spoil the tag of any answer that passes it, but not of one that a seat gives by itself.
         let is_for_one_seat = core::mem::take(asks_each_seat)
