@@ -77,6 +77,7 @@ impl Inbox {
             peer,
             folder,
             at,
+            id: place,
             place,
         })
     }

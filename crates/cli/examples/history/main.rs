@@ -133,6 +133,10 @@ async fn measure_pages(handset: &Handset, stall: &Stall, size: Size) -> Result<(
             handset.measure_get("the same, with its cursor", &format!("{path}&cursor={cursor}")).await?;
         }
     }
+    let whole = format!("/v1/texts/changes?with={name}");
+    handset.measure_get(&format!("GET {whole}"), &whole).await?;
+    let archive = |id| json!({ "to": "archived", "received": [id % 1000] });
+    handset.measure_post("/v1/texts/move", archive).await?;
     handset.measure_post("/v1/sales", |id| json!({ "id": id, "amount": 320 })).await?;
     handset.measure_post("/v1/texts", |id| json!({ "id": id, "recipient": name, "body": "Yes" })).await
 }

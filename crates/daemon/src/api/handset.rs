@@ -218,8 +218,11 @@ async fn feed(
 fn is_shown(handset: &Handset, sees: impl Fn(MemberId) -> bool, sees_all: bool) -> impl Fn(&Notice) -> bool {
     let requests = (!sees_all).then(|| {
         let payments = handset.payments().into_iter().filter(|payment| sees(payment.purchase.payer));
-        let texts = handset.outbox().into_iter().filter(|entry| sees(entry.text.sender));
-        (BTreeSet::from_iter(payments.map(|it| it.request)), BTreeSet::from_iter(texts.map(|it| it.request)))
+        let texts = handset.post().into_iter().flat_map(|post| post.sent(|heading| sees(heading.own)));
+        (
+            BTreeSet::from_iter(payments.map(|it| it.request)),
+            BTreeSet::from_iter(texts.map(|it| RequestId(it.id))),
+        )
     });
     // A repair can keep a notice, and lose the amendment that admitted the member whom it names.
     let is_listed = |member: MemberId| member.index() < handset.charter().members.len();

@@ -9,7 +9,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
-use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, RequestError, Text, TextFolder};
+use harrow_node::{Handset, Heading, OutboxEntry, Request, RequestError, Text, TextFolder};
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
@@ -86,12 +86,18 @@ async fn move_texts(caller: Caller, form: Result<Json<Move>, JsonRejection>) -> 
 }
 
 fn move_seen(turn: Turn<Handset>, form: &Move, sees: impl Fn(MemberId) -> bool) -> Result<Moved, Problem> {
-    let is_named = |entry: &InboxEntry| form.received.contains(&entry.number) && sees(entry.text.recipient);
-    let (received, others): (Vec<_>, Vec<_>) = turn.node.inbox().into_iter().partition(is_named);
-    let mut sent = turn.node.outbox();
-    sent.retain(|entry| form.sent.contains(&entry.request.0) && sees(entry.text.sender));
+    let Some(post) = turn.node.post() else { return Ok(Moved { moved: 0, undelivered: 0 }) };
+    let inbox = |is_wanted: &dyn Fn(&Heading) -> bool| {
+        Vec::from_iter(post.received(is_wanted).iter().map(|heading| post.inbox_entry(heading)))
+    };
+    let is_named = |heading: &Heading| form.received.contains(&heading.id) && sees(heading.own);
+    let received = inbox(&is_named);
+    let sent = post.sent(|heading| form.sent.contains(&heading.id) && sees(heading.own));
+    let sent = Vec::from_iter(sent.iter().map(|heading| post.outbox_entry(heading)));
     if form.to == TextFolder::Deleted {
-        turn.store.blank_texts(&received, &others)?;
+        // Only a text from the same sender can be mistaken for one of these.
+        let senders = BTreeSet::from_iter(received.iter().map(|entry| entry.text.sender));
+        turn.store.blank_texts(&received, &inbox(&|it| senders.contains(&it.peer) && !is_named(it)))?;
     }
     let numbers = received.iter().map(|entry| entry.number).collect();
     turn.node.move_texts(turn.now, form.to, &numbers, &sent.iter().map(|entry| entry.request).collect());

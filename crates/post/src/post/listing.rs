@@ -18,6 +18,8 @@ pub struct Heading {
     pub peer: MemberId,
     pub folder: Folder,
     pub at: Time,
+    /// What a client knows it by: its number in the inbox, or the id of the request that wrote it.
+    pub id: u64,
     /// Its number in the inbox, or its position in its conversation's outbox.
     pub(crate) place: u64,
 }
@@ -46,7 +48,14 @@ impl Post {
             let mut latest = Time::ZERO;
             let written = (0..).zip(&conversation.outgoing.outbox);
             for (place, written) in written.filter(|(_, written)| written.folder != Folder::Deleted) {
-                let heading = Heading { own, peer, folder: written.folder, at: written.at, place };
+                let heading = Heading {
+                    own,
+                    peer,
+                    folder: written.folder,
+                    at: written.at,
+                    id: written.request.0,
+                    place,
+                };
                 latest = latest.max(written.at);
                 if is_wanted(&heading) {
                     all.push(((self.requests[&written.request], latest), heading));
