@@ -127,11 +127,12 @@ impl Till {
 
     /// It is not asked again while the last answer is still being made good, unless a payment waits.
     pub(super) fn check_due(&self) -> Option<Time> {
-        let is_backfilling =
-            self.drawers.iter().any(|it| it.backfill.is_running() && it.is_exact() && it.forgotten() > 0);
+        let is_backfilling = self.checker.standing == Standing::Checked
+            && self.drawers.iter().any(Drawer::awaits_backfill)
+            && self.drawers.iter().all(|it| it.is_exact() || it.awaits_backfill());
         self.checker
             .pending
-            .filter(|(_, query)| query.is_urgent() || !is_backfilling || !self.is_checked())
+            .filter(|(_, query)| query.is_urgent() || !is_backfilling)
             .map(|(_, query)| query.due)
     }
 
@@ -218,7 +219,7 @@ impl Till {
             is_borne_out &= finding.complete_at.is_some() && drawer.forgotten() == 0;
             if finding.is_short && (finding.complete_at.is_none() || drawer.forgotten() > 0) && !self.is_guest
             {
-                is_short |= !drawer.is_exact() || drawer.unseen() == Some(0);
+                is_short |= !drawer.is_exact() && !drawer.awaits_backfill() || drawer.unseen() == Some(0);
                 drawer.backfill.begin();
             }
         }

@@ -694,3 +694,34 @@ fn a_new_taking_does_not_hide_a_smaller_one_that_a_blank_till_has_yet_to_fetch()
     exchange.settle();
     assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (790, true));
 }
+
+/// The ward names both, and the check had counted only the first. The second comes, and the first is lost.
+#[test]
+fn nor_does_a_floor_hide_a_smaller_new_taking_that_the_ward_has_listed() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 3000);
+    exchange.settle();
+    let is_listing = |it: &Message| matches!(it, Message::Listed { .. });
+    exchange.lose(move |_, _, it| is_listing(it));
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(300);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (3000, true));
+
+    exchange.lose(move |_, to, it| is_listing(it) || asks_check(it) || to == handset(CAT));
+    exchange.pay(BEN, CAT, 500);
+    exchange.wait_s(5);
+    exchange.lose(|from, to, it| {
+        let is_reissue = matches!(it, Message::Ask { request: Request::Reissue(_), .. });
+        is_reissue || asks_check(it) || (from, to) == (handset(BEN), handset(CAT))
+    });
+    exchange.wait_until_said(|it| matches!(it, Message::Ask { request: Request::Reissue(_), .. }));
+    let is_bens = |(from, _, it): &(Address, Address, Message)| {
+        *from == handset(BEN) && matches!(it, Message::Show { .. })
+    };
+    let (_, _, show) = exchange.said.iter().rfind(|it| is_bens(it)).unwrap().clone();
+    exchange.say(handset(DAN), handset(CAT), show);
+    exchange.wait_s(1);
+    assert_eq!(exchange.wallet(CAT).takings().len(), 1);
+    assert!(!exchange.is_balance_checked(handset(CAT), CAT) || exchange.balance(CAT) == 3500);
+    exchange.settle();
+}
