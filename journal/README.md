@@ -19,7 +19,8 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | It gave way to [totals.md](totals.md) |
 | [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Neighbours now share [claims](claims.md) |
 | [claims.md](claims.md) | A handset claims a round once after each start, and votes take one phase | Yes |
-| [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes. The aim of two minutes is not met |
+| [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes |
+| [fresh-checks.md](fresh-checks.md) | A balance is checked only by totals from after the start | Yes. The aim of two minutes is not met |
 | [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
 | [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
 | [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |

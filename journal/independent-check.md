@@ -333,6 +333,17 @@ These are less strict than what they replaced. The other changes to tests in a5f
 | `one_who_goes_home_brings…` | 10 days for 200, which cannot tell seven in ten from six |
 | `the_relays_carry_it…`, and the other tests of texts by hand | Arrival is demanded only after the close. It was demanded on every day of every test, while the relays stayed busy |
 
+This is what has become of them since. None of these changes has had a second reader.
+
+| test | now |
+|---|---|
+| The swarm | `--splits` has cheats that sign without a claim among honest witnesses. Votes were split 417 times in 500 seeds. Where that deadlocks an account, only safety is checked |
+| `one_liar_that_forges_senders…`, `a_seat_that_was_off…`, `notices_wait…`, `a_payee_is_told_of_all…` | The system was mended, and they demand what they did. The last allows one or two notices, where it demanded three reminders |
+| `two_blank_handsets_in_turn…` | It is also played with no time to catch up. The two witnesses may then refuse the order, since they lack its claim |
+| `a_certificate_that_its_payer_hid…` | In each second after the receipt, the balance is unchecked or true |
+| `a_release_does_not_wait_behind…` | A second story shows that the payment is held when the release is asked for |
+| `such_a_certificate_waits_its_turn…` | **Still two messages.** The certificate now goes as a payment, which is dropped and not queued, so one short question follows it |
+
 Two more were put right after the reading: the audit's test, which had come to try four starting times, and `witnesses_that_keep_restarting_tell…`, which had been deleted.
 
 ## Not checked in the first six rounds

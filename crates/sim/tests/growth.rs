@@ -328,7 +328,8 @@ fn a_lodger_can_pay_from_the_hosts_handset_after_a_storm() {
     // A relay that restarts in the first moments only throws the dice again.
     for restart_ms in [None].into_iter().chain((1..=7).map(Some)) {
         let mut trial = Trial::draw_for(312, Business::Growing, None);
-        let restart = restart_ms.map(|ms| (Time::ZERO + Duration::from_millis(ms), RelayId(0).into(), Prank::Reboot));
+        let restart =
+            restart_ms.map(|ms| (Time::ZERO + Duration::from_millis(ms), RelayId(0).into(), Prank::Reboot));
         trial.mischief.pranks.extend(restart);
         trial.mischief.pranks.sort_by_key(|&(at, ..)| at);
         assert_eq!(trial.play(()).failures, [""; 0], "{restart_ms:?}");
