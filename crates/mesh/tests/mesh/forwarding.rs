@@ -61,15 +61,15 @@ fn a_summary_that_is_cut_short_is_not_read() {
 
 /// The frames in which relay 4, which is sending for a third of its budget, passes on twenty acks.
 fn frames_with_acks(valley: &mut Valley) -> Vec<Vec<Purpose>> {
-    for number in 0..120 {
-        valley.send(4, address(5), Text, &[number; 40]);
-        if number >= 60 && number % 3 == 0 {
+    for number in 0..50 {
+        valley.send(4, address(5), Text, &[number; 130]);
+        if (20..40).contains(&number) {
             valley.send(ANN, address(EVE), Errand, &[number; 5]);
         }
-        valley.run(30);
+        valley.run(90);
     }
     valley.run(900);
-    assert!((60..120).step_by(3).all(|number| valley.has(EVE, &[number; 5])));
+    assert!((20..40).all(|number| valley.has(EVE, &[number; 5])));
     let frames = valley.frames.iter().filter(|(_, node, _)| *node == 4);
     let purposes = frames.map(|(.., frame)| Vec::from_iter(frame.purposes.iter().map(|it| it.purpose)));
     purposes.filter(|it| it.contains(&Purpose::Acks)).collect()
@@ -79,7 +79,7 @@ fn frames_with_acks(valley: &mut Valley) -> Vec<Vec<Purpose>> {
 fn at_a_relay_with_texts_to_send_a_texts_ack_takes_no_frame_of_its_own() {
     let frames = frames_with_acks(&mut Valley::of(atlas_of(BAND, single_file(), &HOMES), 0));
     let alone = frames.iter().filter(|it| !it.contains(&Purpose::Texts)).count();
-    assert!(frames.len() >= 15 && alone <= 2, "{alone} of {}", frames.len());
+    assert!(frames.len() >= 5 && alone <= 2, "{alone} of {}", frames.len());
 }
 
 /// No piece can pass relay 4 by.

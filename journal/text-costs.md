@@ -1,0 +1,52 @@
+# What a text costs the relays
+
+**Problem.** `ordinary-day` took 21,100 s of the relays' airtime, against aims of 20,000 s and then 13,000 s. Of that, 4,900 s are the ledger's.
+
+## One text
+
+Six texts in ten need no relay. Each of the others is sent 3.7 times by relays, and is 23 bytes long.
+
+| milliseconds of relays' airtime for one such text | 0.2.0 | now | bound |
+|---|--:|--:|--:|
+| Its own bytes | 129 | 125 | 92 |
+| Labels | 44 | 38 | 12 |
+| Its share of preambles, headers and tags | 105 | 100 | 15 |
+| Hop acks, riding and alone | 36 | 38 | 0 |
+| Its share of end-to-end acks and probes | 68 | 57 | 15 |
+| all | 383 | 358 | 134 |
+
+The bound is 2.8 sendings, which is today's ways with no loss, in full frames, with labels that hold only the two ends.
+Three quarters of the sendings are first tries. The rest are repeats after a lost frame (8%), a near relay's after the far one missed (7%), a last hop's repeats (2%), and copies of what had arrived (7%).
+
+Only two items are large, and neither is cheap to cut.
+
+- **Sendings.** A plain hop gains 2.5 km and a leap 3.1 km. A handset at SF10 reaches a relay no further off than a relay at SF7 does, so handsets cannot stand in for many hops.
+- **Frames.** A frame has 1.7 pieces, since a relay with airtime to spare waits only some seconds for company. Fuller frames cost delay, and come by themselves under load.
+
+## Trials
+
+Two hours of `ordinary-day`'s evening, 14,700 texts, with stand-in signatures and one run each.
+
+| change | relays, s | handsets, s | texts' p90 / p99, s | kept |
+|---|--:|--:|---|---|
+| 0.2.0 | 2,326 | 10,956 | 52 / 186 | |
+| Echoes priced at a quarter | 2,307 | 11,337 | 50 / 185 | No |
+| Errands wait 400 s more at a spent relay | 2,273 | 10,804 | 52 / 185 | As in the last row |
+| **An echo helps the near relay, at any load and with a far one** | 2,244 | 11,423 | 46 / 162 | Yes |
+| On that: cheap echoes, with two copies | 2,189 | 17,703 | 43 / 157 | No, for the batteries |
+| On that: a handset's airtime priced at 30% | 2,226 | 12,091 | 47 / 179 | No |
+| On that: far relays that the near one hears less well | 2,241 | 11,923 | 50 / 182 | No |
+| On that: twice the wait for company | 2,156 | 11,425 | 60 / 218 | No, since it is slower |
+| **On that: labels 0.8 bytes shorter** | 2,210 | 11,397 | 46 / 169 | Yes |
+| **And an ack waits up to 600 s for a ride** | 2,124 | 11,126 | 46 / 171 | Yes |
+
+Relays beside the market also kept off the common channel on every day, so each ack to a handset took a frame of its own. They now do so only while the square is loud. That was not measured alone.
+
+The whole day went from 21,118 s to 19,821 s, with texts at 1 / 51 / 198 s (p50 / p90 / p99) for 1 / 55 / 203 s. Acks came at 180 / 853 / 1,557 s, for 180 / 871 / 1,496 s.
+Handsets sent 1% more, which is 0.3 s each.
+
+Priced and not built: a forward that stands for its own hop ack (2% at most), and a crowd's echo in place of a lone ack at SF9 or SF10 (1% of `real-day`).
+
+## On market days
+
+MARKET
