@@ -125,9 +125,7 @@ impl Handset {
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
-            for held in waiting.iter_mut().filter(|held| held.piece.is_mail()) {
-                held.try_afresh(now);
-            }
+            self.reconsider_mail(now, before.spot);
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
             }

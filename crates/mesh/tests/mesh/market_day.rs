@@ -24,7 +24,10 @@ const WALKER: usize = SHOPPERS.end;
 const STAYER: usize = WALKER + 1;
 const LETTER: &[u8] = &[7; 40];
 
-static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
+static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| two_villages_and(&[]));
+
+/// These homes come after the villagers'.
+fn two_villages_and(others: &[SiteId]) -> Arc<Atlas> {
     let mut survey = survey();
     for (number, site) in survey.sites.iter_mut().enumerate() {
         site.village = if [6, 7, EAST.index()].contains(&number) {
@@ -38,12 +41,16 @@ static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
     }
     (survey.sites[EAST.index()].x_km, survey.sites[MARKET.index()].x_km) = (9.0, 2.0);
     let homes: Vec<_> = STALLS.map(|_| MARKET).chain(VILLAGERS.map(|_| EAST)).collect();
-    atlas_of(BAND, survey, &homes)
-});
+    atlas_of(BAND, survey, &[&homes, others].concat())
+}
 
 /// The first shoppers came before trade began.
 fn market_day(seed: u64) -> Valley {
-    let mut valley = Valley::of(TWO_VILLAGES.clone(), seed);
+    market_day_in(TWO_VILLAGES.clone(), seed)
+}
+
+fn market_day_in(atlas: Arc<Atlas>, seed: u64) -> Valley {
+    let mut valley = Valley::of(atlas, seed);
     SHOPPERS.for_each(|node| valley.carry(node, MARKET));
     for _ in 0..10 {
         cry(&mut valley, 3);
@@ -171,6 +178,32 @@ fn a_neighbour_who_goes_to_market_brings_a_text_and_the_relays_are_spared() {
         came_by_hand(valley, SHOPPER)
     });
     assert!(days >= 7, "{days}");
+}
+
+#[test]
+fn so_does_one_bring_a_text_for_the_town_however_near_that_is() {
+    let days = days(|valley| {
+        write(valley, STAYER, STALLS.start);
+        walk(valley, WALKER, MARKET);
+        came_by_hand(valley, STALLS.start)
+    });
+    assert!(days >= 7, "{days}");
+}
+
+/// Nobody from the west is in the square to say so, but the writer cannot tell that from a lost answer.
+#[test]
+fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_the_close() {
+    let (atlas, westerner) = (two_villages_and(&[WEST]), VILLAGERS.end);
+    for seed in 0..3 {
+        let valley = &mut market_day_in(atlas.clone(), seed);
+        write(valley, SHOPPER, westerner);
+        trade(valley, 180);
+        walk(valley, SHOPPER, EAST);
+        trade(valley, 2 * 3600);
+        assert!(letters(valley, 0..RELAYS).is_empty());
+        close(valley, 4500);
+        assert!(valley.has(westerner, LETTER));
+    }
 }
 
 #[test]
