@@ -30,7 +30,8 @@ Words first backed off by the time between words. That left a visitor whose keep
 ## Cost
 
 In valley 7 the phantom market may have helped the rush, since it had relays measure the market's links overnight. Payments overdue at 10:00 were 208, 216, 236, 352 and 373 on 0.2.0.
-RUSH
+With the mend, on several bases and with or without the trials of [text-costs.md](text-costs.md), 14 runs ranged from 199 to 858, with a median of 451. Valley 6 gave 47 and 168 before, and 62 to 214 after.
+Luck is that wide, and the cause was not shown. Relays' spending before the opening was the same.
 
 ## What binds now
 

@@ -49,4 +49,21 @@ Priced and not built: a forward that stands for its own hop ack (2% at most), an
 
 ## On market days
 
-MARKET
+A seventh of the relays' sendings of texts from 07:00 to 20:00 on `market-day` were of texts that travellers had already brought, since their writers had not heard so. One run each.
+
+| change | gain | kept |
+|---|---|---|
+| What was shared with another village in the square waits for the close. Of 1,633 such texts, 1,489 had arrived when their writers gave them to relays | 16,394 needless sendings fell to 12,053, and the day by 450 s | Yes |
+| A writer asks its neighbours once more before it gives up on travellers | 4,131 needless sendings of that kind became 4,167 | No |
+| Texts for the town go by hand, however near | In valley 7 their median fell from 20,415 to 1,962 s | Yes |
+| All texts between villages go by hand among busy relays | Valley 7's p90 fell from 19,485 to 13,807 s, but its p50 rose from 994 to 1,209 s, since the corners are full | No |
+| Six tries in the square for four, and a corner when the common channel is busy | A corner's try reached a shopper 23% of the time, for 30%, and no more came within five minutes | No |
+| A handset that has lately heard its keeper does not listen at a higher spreading factor | 0.3% of the airtime | No |
+
+A text for travellers was said once, so one collision left it with no carrier for two hours. It is now said twice. That was not measured alone.
+
+## What binds the waits
+
+While the market trades, 41% of `market-day`'s texts arrive within a minute, nearly all between people who are in one place. The 35% between the square and a village wait for a traveller, and on `real-day` for the journey too,
+because payments leave the relays on the way nothing. So a median of one minute, or a p90 of half an hour, needs relays that trade leaves airtime to.
+In the square, over a quarter of the corners' tries are for stallholders, who never listen there.
