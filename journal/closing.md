@@ -30,10 +30,10 @@ Words first backed off by the time between words. That left a visitor whose keep
 ## Cost
 
 In valley 7 the phantom market may have helped the rush, since it had relays measure the market's links overnight. Payments overdue at 10:00 were 208, 216, 236, 352 and 373 on 0.2.0.
-With the mend, on several bases and with or without the trials of [text-costs.md](text-costs.md), 14 runs ranged from 199 to 858, with a median of 451. Valley 6 gave 47 and 168 before, and 62 to 214 after.
-Luck is that wide, and the cause was not shown. Relays' spending before the opening was the same.
+With the mend, on several bases and with or without the trials of [text-costs.md](text-costs.md), 15 runs ranged from 199 to 858, with a median of 414. Valley 6 gave 47 and 168 before, and 62 to 214 after.
+Luck is that wide, and the cause was not shown. Relays' spending in the hour before the opening was about the same.
 
 ## What binds now
 
-At the close about 7,000 texts are waiting. The ledger then takes over half of the busy relays' airtime for two hours, and the evening's own texts need about all that the relays in the middle have.
-So the backlog stands until 21:00, and is gone at about 03:00.
+At the close over 6,000 texts are waiting in valleys 6 and 7. The ledger then takes much of the busy relays' airtime for two hours, and the evening's own texts need about all that the relays in the middle have.
+So the backlog stands until 21:00, and is gone by about 04:00. In valley 5 it is gone by midnight.

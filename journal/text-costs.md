@@ -43,7 +43,9 @@ Two hours of `ordinary-day`'s evening, 14,700 texts, with stand-in signatures an
 Relays beside the market also kept off the common channel on every day, so each ack to a handset took a frame of its own. They now do so only while the square is loud. That was not measured alone.
 
 The whole day went from 21,118 s to 19,821 s, with texts at 1 / 51 / 198 s (p50 / p90 / p99) for 1 / 55 / 203 s. Acks came at 180 / 853 / 1,557 s, for 180 / 871 / 1,496 s.
-Handsets sent 1% more, which is 0.3 s each.
+Handsets sent 1% more, which is 0.3 s each. The ledger's fresh checks then added about 1,000 s to the hours after every node has started, so the day now takes 20,878 s.
+
+With every text written a second time half an hour later, the day ended clean on 33,483 s. Texts then took 2 / 247 / 7,969 s, and payments' p99 was 193 s.
 
 Priced and not built: a forward that stands for its own hop ack (2% at most), and a crowd's echo in place of a lone ack at SF9 or SF10 (1% of `real-day`).
 
