@@ -135,9 +135,9 @@ pub mod backfill {
 pub mod evidence {
     use crate::Backoff;
 
-    /// A voucher costs the relays under two certificates' airtime, but a payment would wait for it. So up to this many
+    /// A voucher costs the relays about two certificates' airtime, and serves other stalls too. So only this many
     /// certificates are shown in its place.
-    pub const CERTIFICATES_MAX: usize = 4;
+    pub const CERTIFICATES_MAX: usize = 1;
     /// A ward that has been asked for a voucher so often in vain may be down. Its certificates are then shown after all.
     pub const VAIN_TRIES: u16 = 6;
     /// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
@@ -216,12 +216,15 @@ pub mod gossip {
 pub mod admission {
     use harrow_base::Duration;
 
-    /// The longest queue that a payment joins. In a longer one its aggregator would often go home with it.
-    pub const QUEUE_MAX: Duration = Duration::from_secs(480);
+    /// The longest queue that a payment joins, which is within the time that an aggregator sees to a batch. One that goes
+    /// home with a full batch costs the relays far less than thirty payers who go home with an order each.
+    pub const QUEUE_MAX: Duration = Duration::from_secs(1020);
     /// The same on a narrow band, where the aggregators' word that they still wait would fill the channel.
     pub const NARROW_QUEUE_MAX: Duration = Duration::from_secs(90);
     /// The share of that for a payment that spends takings. Its payer has a stall and will stay, while shoppers go home.
     pub const STALLHOLDERS_SHARE: f32 = 0.4;
+    /// How long a payment that needs evidence of takings waits for a rush to end. On a very busy day it may never.
+    pub const LULL_WAIT_MAX: Duration = Duration::from_secs(360);
     /// About how often a payment that waits for a market's queue looks at it again.
     pub const LOOK: Duration = Duration::from_secs(150);
     /// A payment accepts a queue that is longer by this share of its own wait, so the oldest go first.
@@ -295,9 +298,7 @@ pub mod pacing {
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
     /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
-    pub const STRETCH_MAX: f32 = 0.8;
-    /// The congestion level of a witness that has spent all of it. Its ward's gap is then about what it can earn.
-    pub const SPENT_LEVEL: f32 = 3.85;
+    pub const STRETCH_MAX: f32 = 0.7;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 
@@ -310,18 +311,24 @@ pub mod pacing {
 
     /// Batches that one ward may have in flight. A far ward needs this many for a rush.
     pub const WINDOW: f32 = 4.0;
-    /// Between any two of a market's batches. Any closer, they collide in the relays and cost half as much again.
-    pub const GAP_MIN: Duration = Duration::from_millis(1500);
-    /// Added for the square of the congestion level. At the worst, which is 3, dry relays earn more than they spend.
+    /// Between any two of a market's batches. Any closer, they collide in the relays round it and cost those twice as much.
+    pub const GAP_MIN: Duration = Duration::from_millis(3600);
+    /// Added for the square of those relays' strain. At the worst, which is 3, dry relays earn more than they spend.
     pub const GAP_PER_LEVEL: Duration = Duration::from_millis(2200);
-    /// The same between two batches of one ward, by its hardest pressed witness.
-    pub const WARD_GAP_PER_LEVEL: Duration = Duration::from_secs(6);
+    /// A ward's own gap grows with the square of what the hardest pressed relay of its round trip lacks of this.
+    pub const SPARE_AMPLE: Duration = Duration::from_millis(5250);
+    /// With nothing left, wards share one batch in this long by their size. That is less than a busy market needs, so that
+    /// relays do not stay dry, where every batch costs more.
+    pub const DRY_MARKET_GAP: Duration = Duration::from_millis(27_600);
+    /// The bounds on one ward's share of that. Seven seats earn a batch in the first.
+    pub const DRY_GAP_MIN: Duration = Duration::from_secs(90);
+    pub const DRY_GAP_MAX: Duration = Duration::from_secs(220);
+    /// The same away from a market, where batches are short and have no way to go.
+    pub const DRY_VILLAGE_GAP: Duration = Duration::from_secs(80);
     /// Anyone can tell of a queue that is not there, so none is believed to be longer than this.
     pub const HEARD_QUEUE_MAX: Duration = Duration::from_secs(1200);
     /// Intervals are long enough that queues drain this many times faster than batches that are not full join them.
     pub const QUEUE_MARGIN: f32 = 1.3;
-    /// The same for a ward's own limits, which batches from its villages share.
-    pub const WARD_MARGIN: f32 = 2.5;
 
     /// A full frame's round trip is longer by this share: every echo of it is, and it travels in a rush.
     pub const FULL_FRAME_DELAY: f32 = 0.5;

@@ -37,7 +37,7 @@ const HOME_WEIGHT: f32 = 2.0;
 const STARTS: usize = 3;
 /// The members whose rush one ward can carry. Its cost rises with the cube of any more, so a ward that would be
 /// a quarter larger is split if its neighbours cannot take the excess.
-const MEMBERS_CARRIED: usize = 1000;
+const MEMBERS_CARRIED: usize = 870;
 
 pub struct Seating<'a> {
     ways: &'a Ways<'a>,

@@ -186,12 +186,13 @@ impl Shares {
             .pace(now, 1.0)
             .max(self.duty.pace(now, LATELY_SHARE))
             .max((1.0 - left) / (1.0 - reserve));
-        match (gone, backlogs) {
+        let scarcity = match (gone, backlogs) {
             (0, 0) => Scarcity::from_share(0.9 * pace.min(1.0)),
             (0, _) if pace < 0.9 => Scarcity::from_share(0.9 * pace),
             (0, _) => Scarcity::from_level(Scarcity::BUSY + backlogs),
             _ => Scarcity::from_level(Scarcity::BACKLOG_LONG + gone),
-        }
+        };
+        scarcity.with_reserve(left / reserve)
     }
 
     pub fn is_long(&self, backlog: Duration) -> bool {

@@ -231,6 +231,7 @@ impl Handset {
                             from: Address::InEarshot(id),
                             bytes: piece.bytes,
                             age: None,
+                            least_reserve: None,
                         })
                     }
                     _ => self.core.arrive(now, piece),

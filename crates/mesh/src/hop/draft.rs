@@ -89,6 +89,12 @@ impl Draft {
                     Sharing::None
                 },
                 age: piece.age.after_hop(now.since(*since)),
+                least_reserve: match piece.is_answer() {
+                    true => {
+                        piece.least_reserve.after_hop(core.shares.allowance(now, false).of(Urgency::Payment))
+                    }
+                    false => piece.least_reserve,
+                },
                 ..piece.clone()
             },
         ));

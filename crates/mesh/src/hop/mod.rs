@@ -158,9 +158,10 @@ impl Core {
 
     /// A piece has reached the end of its way.
     pub fn arrive(&mut self, now: Time, piece: Piece) {
-        let (port, from, age) = (piece.port, piece.from.address(), piece.age.at_most());
+        let (port, from) = (piece.port, piece.from.address());
+        let (age, least_reserve) = (piece.age.at_most(), piece.least_reserve.at_least());
         if let (Some(from), Some(bytes)) = (from, self.halves.add(now, piece)) {
-            self.tell(Event::Arrived { port, from, bytes, age });
+            self.tell(Event::Arrived { port, from, bytes, age, least_reserve });
         }
     }
 

@@ -30,7 +30,7 @@ const LOST_FRAMES: f32 = 20.0;
 const LOST_FRAME_BYTES: usize = 200;
 
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
-const TRUSTED_TRADE_MAX: f32 = 0.15;
+const TRUSTED_TRADE_MAX: f32 = 0.3;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
 const ACK_ECHO_SHARE: f32 = 0.7;
 

@@ -9,8 +9,8 @@ use super::reach::Reach;
 use super::{Route, Sender};
 use crate::wire::{self, Hop, Piece};
 
-/// A seat that misses the word asks for it and is answered, which takes about this many frames.
-const MISSED_FRAMES: f32 = 1.5;
+/// A seat that misses the word asks for it, and one answer often serves several. That comes to about this many frames each.
+const MISSED_FRAMES: f32 = 0.9;
 
 impl Sender<'_> {
     pub fn call(&self, piece: &Piece, ward: WardId) -> Route {

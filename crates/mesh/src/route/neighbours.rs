@@ -355,10 +355,7 @@ impl Neighbours {
     }
 
     pub fn usual_scarcity(&self, now: Time) -> Scarcity {
-        let heard = self.known.values().filter_map(|neighbour| neighbour.scarcity(now));
-        let (sum, count) =
-            heard.fold((0.0, 0.0), |(sum, count), scarcity| (sum + scarcity.share(), count + 1.0));
-        Scarcity::from_share(sum / f32::max(count, 1.0))
+        Scarcity::mean(self.known.values().filter_map(|neighbour| neighbour.scarcity(now)))
     }
 
     /// Halfway between the mean and the worst, since one dry relay can hold up a ward.

@@ -229,6 +229,9 @@ impl Body {
 
     fn emit_labels(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
         let mut out = Writer::new();
+        if let Speaker::Relay { scarcity, .. } = speaker {
+            scarcity.emit_shortage(&mut out);
+        }
         if let Who::Pocket(_) = speaker.who() {
             emit_sf(self.listening, &mut out);
             out.flag(self.hail);
@@ -286,8 +289,13 @@ impl Body {
         out.flag(false);
     }
 
-    pub fn parse(atlas: &Atlas, speaker: Speaker, bytes: &[u8]) -> Result<Self, Malformed> {
+    /// Also completes the speaker's scarcity, for all of which the header has no room.
+    pub fn parse(atlas: &Atlas, speaker: &mut Speaker, bytes: &[u8]) -> Result<Self, Malformed> {
         let mut input = Reader::new(bytes);
+        if let Speaker::Relay { scarcity, .. } = speaker {
+            scarcity.parse_shortage(&mut input)?;
+        }
+        let speaker = *speaker;
         let mut body = Self::default();
         if let Who::Pocket(_) = speaker.who() {
             body.listening = parse_sf(&mut input)?;

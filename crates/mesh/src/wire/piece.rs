@@ -8,7 +8,7 @@ use harrow_base::radio::Purpose;
 use harrow_charter::signature::Signature;
 use harrow_charter::{RelayId, Urgency};
 
-use super::{Age, End, PART_BYTES};
+use super::{Age, End, LeastReserve, PART_BYTES};
 use crate::clock::Clock;
 use crate::{Atlas, Port};
 
@@ -85,6 +85,8 @@ pub struct Piece {
     pub serial: u8,
     /// As of when its holder took it. Only a text's is sent.
     pub age: Age,
+    /// Only an answer's is sent.
+    pub least_reserve: LeastReserve,
     pub part: Option<Part>,
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
@@ -106,6 +108,7 @@ impl Piece {
             to,
             serial: 0,
             age: Age::UNKNOWN,
+            least_reserve: LeastReserve::PLENTY,
             part: None,
             as_of: None,
             place_proof: None,
@@ -187,6 +190,11 @@ impl Piece {
         self.port == Port::Post && self.from.pocket().and(self.to.pocket()).is_some()
     }
 
+    /// Whether it is a relay's answer to a handset that is paying.
+    pub fn is_answer(&self) -> bool {
+        matches!((self.from, self.to, self.urgency), (End::Relay(_), End::Pocket(..), Urgency::Payment))
+    }
+
     pub fn is_shared(&self) -> bool {
         self.sharing != Sharing::None
     }
@@ -221,6 +229,8 @@ impl Piece {
         out.fixed(self.serial.into(), SERIAL_BITS);
         if self.is_text() {
             self.age.emit(out);
+        } else if self.is_answer() {
+            self.least_reserve.emit(out);
         }
         let is_rare =
             self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_shared();
@@ -306,6 +316,8 @@ impl Piece {
         piece.serial = input.fixed(SERIAL_BITS)? as u8;
         if piece.is_text() {
             piece.age = Age::parse(input)?;
+        } else if piece.is_answer() {
+            piece.least_reserve = LeastReserve::parse(input)?;
         }
         if input.flag()? {
             piece.parse_rarities(atlas, input)?;

@@ -86,6 +86,15 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    /// Whether the ward would have to be shown more, to prove takings of `needed`.
+    pub fn falls_short(&self, till: &Till, home: WardId, needed: i128) -> bool {
+        let known = |(index, drawer): (usize, &Drawer)| match WardId::at(index) {
+            ward if ward == home => drawer.at_least(),
+            ward => self.shown.get(&ward).map_or(0, Shown::total).max(drawer.proven),
+        };
+        till.drawers.iter().enumerate().map(known).sum::<i128>() < needed
+    }
+
     /// Shows the ward enough to prove takings of `needed`. If that takes vouchers which the till does
     /// not have, asks for them and returns false.
     pub fn prove(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {

@@ -18,7 +18,7 @@ const LOOKS_PER_LOT: u32 = 6;
 /// Enough to call out a batch twice and take a step.
 const RESERVE_MIN: Duration = Duration::from_millis(1500);
 /// The price of a relay that has all but nothing left.
-const DRY_PRICE: f32 = 70.0;
+const DRY_PRICE: f32 = 170.0;
 /// A ward with so many such seats, among busy relays, is dry.
 const DRY_SEATS: usize = 2;
 /// It begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`

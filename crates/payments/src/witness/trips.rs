@@ -26,6 +26,8 @@ const FRAME_BYTES: usize = 66;
 const LAST_RESORT: f32 = 1e6;
 /// And one that may be down, dearer than any way round it.
 const SILENT_FACTOR: f32 = 100.0;
+/// At full strength, prices sent tours a long way round to whichever seat was idlest.
+const PRICE_POWER: f32 = 0.85;
 /// What the last witness's frame is worth for each peer that cannot overhear it, and must be told.
 const TELLING_SHARE: f32 = 0.7;
 
@@ -176,9 +178,10 @@ impl Witness {
         match turn.carrier.price_of(self.seats[seat]) {
             None => 2.0 * LAST_RESORT,
             Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
-            Some(price) if self.absences.is_absent(turn.now, seat) => SILENT_FACTOR * libm::sqrtf(price),
-            // At full strength, prices sent tours a long way round to whichever seat was idlest.
-            Some(price) => libm::sqrtf(price),
+            Some(price) if self.absences.is_absent(turn.now, seat) => {
+                SILENT_FACTOR * libm::powf(price, PRICE_POWER)
+            }
+            Some(price) => libm::powf(price, PRICE_POWER),
         }
     }
 

@@ -10,7 +10,7 @@ use crate::exchange::*;
 use crate::market::{announce, are_completed, pay_in_turn};
 use crate::narrow_band::{count, keep_line};
 
-/// At this scarcity batches leave 19 s apart.
+/// At this scarcity batches leave 21 s apart.
 const SCARCE: f32 = 1.45;
 
 /// They pay behind the longest line that can be told of, and nobody says a word for ten minutes.
