@@ -170,14 +170,40 @@ fn came_by_hand(valley: &Valley, reader: usize) -> bool {
     valley.has(reader, LETTER) && letters(valley, 0..RELAYS).is_empty()
 }
 
+/// On how many of so many days the letter has come by hand when the story ends. It must arrive on all.
+fn days_by_hand(days: u64, story: impl Fn(&mut Valley) -> usize) -> usize {
+    let is_by_hand = |&seed: &u64| {
+        let valley = &mut market_day(seed);
+        let reader = story(valley);
+        let is_by_hand = came_by_hand(valley, reader);
+        if !valley.has(reader, LETTER) {
+            close(valley, 4500);
+        }
+        assert!(valley.has(reader, LETTER), "seed {seed}");
+        is_by_hand
+    };
+    (0..days).filter(is_by_hand).count()
+}
+
 #[test]
 fn a_neighbour_who_goes_to_market_brings_a_text_and_the_relays_are_spared() {
-    let days = days(|valley| {
+    let days = days_by_hand(20, |valley| {
         write(valley, STAYER, SHOPPER);
         walk(valley, WALKER, MARKET);
-        came_by_hand(valley, SHOPPER)
+        SHOPPER
     });
-    assert!(days >= 7, "{days}");
+    assert!(days >= 14, "{days}");
+}
+
+/// Twenty days cannot tell seven in ten from six.
+#[test]
+fn one_who_goes_home_brings_a_text_from_the_market() {
+    let days = days_by_hand(200, |valley| {
+        write(valley, SHOPPER, STAYER);
+        walk(valley, FRIEND, EAST);
+        STAYER
+    });
+    assert!(days >= 140, "{days}");
 }
 
 #[test]
@@ -251,6 +277,26 @@ fn a_second_traveller_leaves_out_what_the_first_has_brought() {
 }
 
 #[test]
+fn and_does_so_with_six_texts_though_no_word_can_come_back() {
+    let is_brought_once = |&seed: &u64| {
+        let valley = &mut market_day(seed);
+        (34..40).for_each(|length| valley.send(STAYER, address(SHOPPER), Text, &LETTER[..length]));
+        trade(valley, 120);
+        (5..7).for_each(|relay| valley.switch_off(relay));
+        valley.frames.clear();
+        walk(valley, WALKER, MARKET);
+        walk(valley, STAYER + 1, MARKET);
+        let is_text = |it: &Portion| it.purpose == Purpose::Texts && !it.is_repeat && it.bytes >= 34;
+        let has_sent = |node| {
+            valley.frames.iter().any(|(_, sender, it)| *sender == node && it.purposes.iter().any(is_text))
+        };
+        has_sent(WALKER) && !has_sent(STAYER + 1)
+    };
+    let days = (0..20).filter(is_brought_once).count();
+    assert!(days >= 12, "{days}");
+}
+
+#[test]
 fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
     for (writer, reader, urgency) in
         [(STAYER, SHOPPER, Text), (SHOPPER, STAYER, Text), (STAYER, SHOPPER, Errand)]
@@ -267,13 +313,13 @@ fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
 
 #[test]
 fn a_handset_whose_owner_says_no_brings_nothing() {
-    let days = days(|valley| {
+    let days = days_by_hand(20, |valley| {
         let id = HandsetId::at(WALKER - RELAYS);
         valley.switch_off(WALKER);
         valley.start(WALKER, Role::Handset { id, secret: secret(WALKER), forwards: false }, Start::Founding);
         write(valley, STAYER, SHOPPER);
         walk(valley, WALKER, MARKET);
-        came_by_hand(valley, SHOPPER)
+        SHOPPER
     });
     assert_eq!(days, 0);
 }
