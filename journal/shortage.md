@@ -67,4 +67,10 @@ Its seats take work from those on the way to the far wards.
 
 A batch still costs about 4 s of relays' airtime. Of its way out and back, 60% is the path that arrives, 20% forks and 20% retries, and lone acks add a quarter.
 So a batch for each ward every half minute, which a p50 of 30 s needs, does not fit. On `market-day` 2 to 3% of batches are lost and sent again, which keeps even steady trade's p99 above 100 s.
-In valley 6 one relay is the only good way back from three wards, and the rush still empties it in most runs.
+In valley 6 seven relays carry three wards, and the rush still empties them all in most runs. Late payments' certificates are then about a tenth of what they send.
+
+## A crowd that never leaves
+
+`an_overload_drains_within_two_days` failed after these changes, with 8 texts undelivered. Of six seeds it had failed on one before them, and on two after. The relays had been idle for 30 hours.
+Its visitors stay in the square to the end, so the market stayed on, and each text, probe and ack waited over an hour at its reader's home. A crowd that has sent no batch for four hours is now no market.
+All six seeds then have every text stored within 18 hours.

@@ -13,22 +13,39 @@ use crate::Port;
 use crate::atlas::USEFUL_DB_MIN;
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::backpressure::{VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX};
+use crate::parameters::backpressure::{
+    IDLE_CROWD_MAX, VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX,
+};
 
 use crate::parameters::forwarding::{DIRECT_CHANCE_MIN, SURE_CHANCE};
 use crate::route::Route;
-use crate::wire::{Digest, End, Hop, Opened, Pocket, Sharing, Summary};
+use crate::wire::{Digest, End, Hop, Opened, Piece, Pocket, Sharing, Summary};
 
-/// The last few from other villages who were heard in a market's square, oldest first.
 #[derive(Default)]
-pub struct Visitors(VecDeque<(Pocket, Time)>);
+pub struct Visitors {
+    /// The last few from other villages who were heard in a market's square, oldest first.
+    heard: VecDeque<(Pocket, Time)>,
+    /// When the crowd gathered or last traded, and when it was last heard.
+    crowd: Option<(Time, Time)>,
+}
 
 impl Visitors {
-    /// Whether they make a crowd.
+    /// Whether they make a market. A crowd that stays on and does not trade is none, and its mail must not wait for ever.
     fn hear(&mut self, now: Time, visitor: Pocket) -> bool {
-        self.0.retain(|&(other, at)| other != visitor && now.since(at) < VISITORS_SPAN);
-        self.0.push_back((visitor, now));
-        self.0.len() == VISITORS_MIN && self.0.pop_front().is_some()
+        self.heard.retain(|&(other, at)| other != visitor && now.since(at) < VISITORS_SPAN);
+        self.heard.push_back((visitor, now));
+        if self.heard.len() < VISITORS_MIN {
+            return false;
+        }
+        self.heard.pop_front();
+        let same_crowd = self.crowd.filter(|&(_, heard_at)| now.since(heard_at) < IDLE_CROWD_MAX);
+        let active_at = same_crowd.map_or(now, |(active_at, _)| active_at);
+        self.crowd = Some((active_at, now));
+        now.since(active_at) < IDLE_CROWD_MAX
+    }
+
+    pub fn hear_batch(&mut self, now: Time) {
+        self.crowd.iter_mut().for_each(|(active_at, _)| *active_at = now);
     }
 }
 
@@ -46,6 +63,10 @@ impl Relay {
             && self.visitors.hear(now, pocket)
         {
             self.core.jams.note_market(now);
+        }
+        let is_batch = |(_, piece): &(Hop, Piece)| matches!(piece.to, End::Ward(_)) && piece.is_signed();
+        if atlas.markets.contains(&place.spot) && frame.body.pieces.iter().any(is_batch) {
+            self.visitors.hear_batch(now);
         }
         for (hop, piece) in frame.body.pieces.iter().filter(|(_, piece)| piece.port == Port::Post) {
             if *hop == Hop::All

@@ -182,7 +182,12 @@ impl Piece {
 
     /// Whether it is said in a room, and is long enough to hold a signature. What is shorter answers such pieces.
     pub fn is_offer(&self) -> bool {
-        matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
+        matches!(self.to, End::Room(_)) && self.is_signed()
+    }
+
+    /// Whether it is long enough to hold a signature.
+    pub fn is_signed(&self) -> bool {
+        self.bytes.len() > size_of::<Signature>()
     }
 
     /// Whether it is from one member's post to another's.
