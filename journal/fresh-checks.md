@@ -43,7 +43,7 @@ So the market's hours cost what they did. The day costs 5% more, all of it befor
 
 | finding | cause | now |
 |---|---|---|
-| R1: a payee had the second payment before the first | A dry handset put off a forgotten payment's certificate for five minutes, even one that it had just finished itself | That goes at once. Any other goes ahead of a later payment to the same payee |
+| R1: a payee had the second payment before the first | A dry handset put off a forgotten payment's certificate for five minutes, even one that it had just finished itself | That goes at once. A later payment to the same payee waits for any other's receipt. Only sending the earlier one first passed its story, and failed the outside play again |
 | M9: a late backup's payment was released | The backup took the blank handset's fence for a rival's takeover | The backup is given that fence's id. Releasing only once a rival has paid was not built: it needs state that outlasts a restart in the middle of catching up |
 | A limit that was raised and lowered left a payment undecided | Not the raise. A handset that had missed any curb could not fetch its amendment from behind the admissions. In the simulator a freeze took 48 minutes, and a limit over eight hours | Three witnesses' objections are enough to refuse it |
 | M6 in `storm_with_an_upgrade` | By reading: an audit begins at 5,400 s, and 48 nodes are upgraded in the 900 s from then. The first can upgrade its database before 0.1.0's audit has read it | The check repeats such an audit with the new program. The race was not reproduced |

@@ -273,6 +273,8 @@ pub mod deliveries {
     pub const URGENT_FOR: Duration = Duration::from_secs(1800);
     /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
     pub const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
+    /// A later payment to the same payee waits so long at most for that one's receipt.
+    pub const IN_ORDER_WAIT: Duration = Duration::from_secs(600);
     /// A handset that has just started earns a try in about this long.
     pub const DRY_TIMEOUT_MIN: Duration = Duration::from_secs(80);
     /// Tries at a payee who has left the exchange. That is some hours, in case their handset is still on.

@@ -322,8 +322,13 @@ fn the_payee_has_the_lost_handsets_payment_before_the_replacements_next() {
             usize::from(!is_certified),
             "what it has finished goes at once"
         );
+        // The first try at the earlier payment is lost.
+        let is_earlier = |it: &Message| matches!(it, Message::Show { record: Record::Certificate(it) } if it.order_of(ANN, 0).is_some());
+        exchange.lose(move |_, to, it| to == handset(BEN) && is_earlier(it));
         let second = exchange.pay(ANN, BEN, 801);
-        exchange.wait_s(60);
+        exchange.wait_s(30);
+        exchange.heal();
+        exchange.wait_s(if is_certified { 150 } else { 30 });
         assert_eq!(exchange.outcome(second), Some(Completed));
         assert_eq!(Vec::from_iter(exchange.takings(BEN).iter().map(|it| it.amount.hundredths())), [800, 801]);
     }

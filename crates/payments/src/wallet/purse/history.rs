@@ -86,6 +86,9 @@ impl Purse {
     fn fetch_found(&mut self, turn: &mut Turn) {
         let certificates = &mut self.history.certificates;
         let found = self.payer.found_paid();
+        if !found.is_empty() && self.deliveries.is_yielding(turn.now, &self.payer) {
+            certificates.get_or_insert(Query::at(turn.now)).hurry(turn.now);
+        }
         if found.is_empty() {
             *certificates = None;
         } else if let Some(attempt) = certificates.get_or_insert(Query::at(turn.now)).poll(turn) {
