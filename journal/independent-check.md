@@ -349,7 +349,7 @@ Two more were put right after the reading: the audit's test, which had come to t
 ## Release 0.3.0
 
 One round at e4c34fce, with seed 69614, on a shared machine of 32 cores whose load was 15 to 40. [PROMISES.md](../tests/outside/PROMISES.md#what-the-breaches-were-at-e4c34fce) has each breach.
-Later commits, among them the end of an idle market in 67c043f0, were not played.
+Two product changes came later, 67c043f0 and 2e4b2fb5. On them only four stories were played, `lost_handset_comes_back_with_a_pending_payment` among them, and they broke nothing.
 
 | run | result |
 |---|---|
