@@ -58,5 +58,7 @@ The balance is now unchecked during a backfill.
 - `--tills`, seed 17, before `a8db1f3d`: a guest never had its receipt. Relays looked for it in another village than the one that it was in. Why was not traced.
 - `--deaths --rivals`, seed 1150: with witnesses dead, a coin took 26 minutes to reach a payee who has no credit, and so that member's next payment was refused. Why was not traced.
 
+The last has a test that is expected to fail. The first two stopped failing when frames changed, and were not mended: `--growth` then passed seeds 1 to 1,199.
+
 Those were the only failures in 3,000 plain seeds, 3,000 with `--tills`, 1,700 with `--deaths`, 1,620 with `--splits`, 1,200 each with `--liars` and `--wrong-clocks`, 1,000 with `--deaths --rivals`, and 700 each with `--growth` and `--steward`.
 They were played as the work went on, and not all at one commit.

@@ -385,6 +385,11 @@ Of every changed test from f679b962 to 2e4b2fb5. Figures are from e4c34fce.
 | `paying.test.js` at f679b962 | Yes for its case, since the second of waiting comes out of the same 4 s margin. It no longer lets the listing overtake the request, and it rests on a sleep |
 | The pairing, driver, wire and post tests, and the other browser tests | Yes. They follow changed interfaces, or add demands |
 
+### After that check
+
+S3's breach was mended: a till names its start when it asks for a reissue, and the ward does not mix payments from either side of it. `a_new_payment_that_is_reissued_with_an_old_one…` fails without that.
+The faint link's test has the wider range that its second reader asked for, and is expected to fail again. A13 is in the known issues. A6's excuse and the excuse for deadlocks under `--splits` are unchanged, and the wider checks of S1 and A1 have had no second reader.
+
 ## Not checked in the first six rounds
 
 A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.

@@ -320,7 +320,8 @@ impl Till {
             self.checker = Checker::new(turn.now, self.checker.standing);
         }
         self.tend_check(turn);
-        self.drawers.iter_mut().for_each(|drawer| drawer.tend_backfill(turn));
+        let since_start = self.today.first_stamp(turn);
+        self.drawers.iter_mut().for_each(|drawer| drawer.tend_backfill(turn, since_start));
     }
 
     pub fn due(&self) -> Option<Time> {

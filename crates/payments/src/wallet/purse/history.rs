@@ -101,7 +101,7 @@ impl Purse {
             // The ward may have dropped the certificate, and fewer than five witnesses may still hold the order.
             let chain =
                 found.range(seq..).take(1 + SignedOrder::AHEAD_MAX).map(|(&seq, _)| (self.member, seq));
-            query::ask(turn, self.ward, Request::Reissue(chain.collect()), attempt);
+            query::ask(turn, self.ward, Request::Reissue((chain.collect(), None)), attempt);
             if let Some(keyed) = request.and_then(|it| self.payer.payments().get(it)) {
                 let payee = Address::Handset(turn.charter.member(keyed.purchase.payee).handset);
                 turn.send(payee, attempt.urgency(), &missed);
