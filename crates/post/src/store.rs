@@ -3,6 +3,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
@@ -86,8 +87,7 @@ pub fn claim_id(taken: &mut BTreeSet<RequestId>, mut id: RequestId) -> RequestId
 /// Marks a backup that is being restored. Another handset may have written since, and overtaken its undelivered texts.
 pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, mut counts) = (Writes::default(), BTreeMap::<Pair, u64>::new());
-    for row in OUTBOX.rows(disk) {
-        let ((pair, _), _) = row?;
+    for ((pair, _), _) in OUTBOX.load::<Vec<_>>(disk)? {
         *counts.entry(pair).or_default() += 1;
     }
     counts.iter().for_each(|(pair, count)| RESTORED.put(&mut writes, pair, count));

@@ -8,7 +8,6 @@ mod founding;
 mod link_test;
 mod old_terms;
 mod rehearsals;
-mod upgrades;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, ChildStdout, Command, Output, Stdio};

@@ -83,9 +83,12 @@ impl Store {
         } else {
             Provenance::Copy
         };
-        let mut rows = self.disk()?;
-        mark(&mut rows, provenance).map_err(StoreError::Unusable)?;
-        self.change_to(&rows)?;
+        let old = self.disk()?;
+        let mut new = old.clone();
+        mark(&mut new, provenance).map_err(StoreError::Unusable)?;
+        if new != old {
+            self.change(&old, &new)?;
+        }
 
         let (commits, named) = match intact {
             Some(counts) => counts,

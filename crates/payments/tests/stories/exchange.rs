@@ -199,8 +199,6 @@ pub struct Exchange {
     pub now: Time,
     /// The airtime that every node has in hand.
     pub reserve: Duration,
-    /// But for this one, which has none, as after a start.
-    pub dry: Option<Address>,
     /// If everyone is in a crowd, the scarcity of the relays round it.
     pub market: Option<f32>,
     /// But for these.
@@ -256,7 +254,6 @@ impl Exchange {
             charter,
             now: Time::from_secs(1000),
             reserve: Duration::from_secs(10),
-            dry: None,
             market: None,
             at_home: Vec::new(),
             is_home_out_of_earshot: false,
@@ -363,7 +360,7 @@ impl Exchange {
             charter,
             verifier: &self.checks,
             carrier: &Network {
-                reserve: if self.dry == Some(node) { Duration::ZERO } else { self.reserve },
+                reserve: self.reserve,
                 market: self.market.filter(|_| !self.at_home.contains(&node)),
                 scarcity_at_home: self.scarcity_at_home,
                 strain_at_home: self.strain_at_home,

@@ -33,10 +33,7 @@ impl<'a> Balances<'a> {
             let wrong =
                 sightings.iter().find(|it| !self.could_be(member, it, fates).contains(&it.balance))?;
             let (name, at) = (&self.scenario.charter.member(member).name, wrong.at.as_secs());
-            let (shown, true_ones) = (wrong.balance, self.could_be(member, wrong, fates));
-            Some(format!(
-                "broken: a checked balance is true when it is shown ({name} at {at} s: {shown}, for one of {true_ones:?})"
-            ))
+            Some(format!("broken: a checked balance is true when it is shown ({name} at {at} s)"))
         };
         self.sightings.iter().filter_map(first_wrong).collect()
     }
