@@ -19,7 +19,8 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [restarts.md](restarts.md) | After a start a handset asks for cheap summaries, and for proof only with cause | It gave way to [totals.md](totals.md) |
 | [shared-fences.md](shared-fences.md) | Neighbours settle their first number together, so a market's orders need no marks | Neighbours now share [claims](claims.md) |
 | [claims.md](claims.md) | A handset claims a round once after each start, and votes take one phase | Yes |
-| [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes. The aim of two minutes is not met |
+| [totals.md](totals.md) | Wards sign running totals, so a member's own ward checks a balance | Yes |
+| [fresh-checks.md](fresh-checks.md) | A balance is checked only by totals from after the start | Yes. The aim of two minutes is not met |
 | [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
 | [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
 | [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |
@@ -37,7 +38,8 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [tours.md](tours.md) | A batch is called out once, and only the sum of votes goes round | Yes |
 | [square.md](square.md) | Receipts are read out in the rooms, and a question is answered for many | Yes |
 | [overload.md](overload.md) | The batch interval follows spare airtime, and excess trade waits unsigned | Yes. It does not carry every valley |
-| [opening.md](opening.md) | A market batches from its first minute, and slows before its witnesses are dry | Yes. It does not carry every valley |
+| [opening.md](opening.md) | A market batches from its first minute, and slows before its witnesses are dry | The opening does. The braking gave way to the next row |
+| [shortage.md](shortage.md) | Prices rise steeply as a relay runs out, and each ward is paced by the relays on its way | Yes. A p50 of 30 s does not fit |
 | [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
@@ -58,6 +60,8 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [finding-a-handset.md](finding-a-handset.md) | A handset tells its home when it moves, and nobody searches | Yes, except while a large market trades |
 | [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | The time slots do. The rest gave way to the next row |
 | [carrying.md](carrying.md) | Texts wait at their source, and any neighbour who overhears one carries it through stops | Yes. The aim for texts is not met |
+| [closing.md](closing.md) | A visitor to a market is one who is louder than from home | Yes |
+| [text-costs.md](text-costs.md) | Every millisecond of one text, and what trims it | Yes. Half is out of reach |
 | [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
 | [posers.md](posers.md) | A member who poses as a relay is found out by its stamps | Yes |
@@ -89,6 +93,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [till-answers.md](till-answers.md) | Every sum and state that a till shows is true | Yes |
 | [health.md](health.md) | Relays watch each other, and raise alarms | Yes |
 | [sheets.md](sheets.md) | Sheets are read as people keep them, and previewed | Yes |
+| [long-history.md](long-history.md) | Lists copy only what is wanted, and backups are sifted as they are read | Yes |
 | [planning.md](planning.md) | A flow model gives a verdict, and says where one more relay helps | Yes |
 | [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |

@@ -333,7 +333,62 @@ These are less strict than what they replaced. The other changes to tests in a5f
 | `one_who_goes_home_brings…` | 10 days for 200, which cannot tell seven in ten from six |
 | `the_relays_carry_it…`, and the other tests of texts by hand | Arrival is demanded only after the close. It was demanded on every day of every test, while the relays stayed busy |
 
+This is what has become of them since. None of these changes has had a second reader.
+
+| test | now |
+|---|---|
+| The swarm | `--splits` has cheats that sign without a claim among honest witnesses. Votes were split 417 times in 500 seeds. Where that deadlocks an account, only safety is checked |
+| `one_liar_that_forges_senders…`, `a_seat_that_was_off…`, `notices_wait…`, `a_payee_is_told_of_all…` | The system was mended, and they demand what they did. The last allows one or two notices, where it demanded three reminders |
+| `two_blank_handsets_in_turn…` | It is also played with no time to catch up. The two witnesses may then refuse the order, since they lack its claim |
+| `a_certificate_that_its_payer_hid…` | In each second after the receipt, the balance is unchecked or true |
+| `a_release_does_not_wait_behind…` | A second story shows that the payment is held when the release is asked for |
+| `such_a_certificate_waits_its_turn…` | **Still two messages.** The certificate now goes as a payment, which is dropped and not queued, so one short question follows it |
+
 Two more were put right after the reading: the audit's test, which had come to try four starting times, and `witnesses_that_keep_restarting_tell…`, which had been deleted.
+
+## Release 0.3.0
+
+One round at e4c34fce, with seed 69614, on a shared machine of 32 cores whose load was 15 to 40. [PROMISES.md](../tests/outside/PROMISES.md#what-the-breaches-were-at-e4c34fce) has each breach.
+Two product changes came later, 67c043f0 and 2e4b2fb5. On them only four stories were played, `lost_handset_comes_back_with_a_pending_payment` among them, and they broke nothing.
+
+| run | result |
+|---|---|
+| `tests/outside`, with upgrades from 0.1.0 | Exit 1. 76 kept, 6 not checked. New: S3 and A6. Known: M4, M6, M9, B1, B6, T3, T4. The storms came to rest in 1.5 to 4.8 hours |
+| Seven new stories, in `later_stories.py` | R14, S9, B7, A14 and W16 kept. **A13 broken** when a whole ward has just restarted. 0.2.0 fails the story of B7 |
+| Upgrades from 0.2.0: all at once, in a storm, and with a till left behind | Nothing was lost. The till that was left behind said that a relay runs a newer version |
+| The till left behind, from 0.1.0 | Its first play demanded that sales show as they had. 0.3.0 rightly calls paid three that 0.1.0 left waiting, which were paid in parts or with a tip. The story now holds them against what was paid |
+| A client's copies by `/changes`, through 500 random steps with moves, restarts and added backups | All 2,080 comparisons agreed. The story was not kept |
+| The ordeal, `--sales 30 --real-start --wrong-clocks` | **Exit 1.** 22 of 22 kept, at rest after 4.5 hours. No payment arrived in the 100 minutes in which refunds are asked for, so none was, and the forger crashed for want of one |
+| The same on 0.2.0 | The same exit and crash. Two payments arrived in those minutes, and it was at rest after 5.9 hours |
+| The ordeal, `--sales 30`, played after that to cover refunds | Exit 0. 22 of 22 kept and 22 forgeries caught, at rest after 4.7 hours |
+
+### The second reading
+
+Of every changed test from f679b962 to 2e4b2fb5. Figures are from e4c34fce.
+
+| test | as strict as before? |
+|---|---|
+| `and_does_so_over_a_faint_link_whenever_it_starts` | It demands more, but **passes by luck, and the bug is not mended.** None of its 180 starts is late. Of the next 180, 7 are, and with the added relay 100 m further west, 19 of its own. The known issue now has no failing test |
+| `and_the_true_one_though_a_relay…` | **No**, though it is truer. Of 30 seeds, 0.2.0 fails 13 and this build 2. A test that is expected to fail demands nothing of the other seeds, and this one rests on a single case of seed 14. Keep the old demand for seed 1 beside it |
+| `batches_soon_leave_by_links_that_exist…` | Yes. It was and is expected to fail. Six of its eight seeds do, and seed 1 now passes |
+| `an_audit_adds_up_and_shows_the_witness…` | **Slightly less.** It takes the first of six waking times that shows the witness as behind, and stops it a second later, where both times were fixed. Today the first, which is the old one, does |
+| `batches_that_are_ready_together…` | Yes. The window is as wide, and moved by 2 s as `GAP_MIN` rose by 2.1 s. The gaps are 17, 14 and 13 s |
+| The texts by hand (555ccce1) | Stricter than 0.2.0's, and the counts are 0.1.0's again. **Less than 0.1.0's in one way:** a text may arrive 75 minutes after the close, where it had an hour among busy relays |
+| `two_blank_handsets_in_turn…`, `a_certificate_that_its_payer_hid…`, `a_release_does_not_wait…` | Stricter than 0.2.0's. With no time to catch up, the first does not demand the two votes, so that case may stage less |
+| The notices, `one_liar_that_forges_senders…`, `with_the_other_ward_out_of_reach…`, the lodger's storm | Stricter |
+| `an_old_disk_catches_up…`, `a_member_with_little_credit_left…` | Yes. They now lose the first questions, since a first try no longer waits. The case with no loss is demanded by other stories |
+| `the_payee_has_the_lost_handsets_payment_before…` (2e4b2fb5) | **In part.** It adds a lost first try, but one of its two cases now has 180 s for 60, and neither is played without the loss. Keep the old case beside it |
+| The swarm's `--splits` | New, and it demands splits and unlockings. One deadlocked account excuses failures of progress of every account in that storm, which is wider than it need be |
+| The backups of each release (cf4a2352) | **Slightly less.** `may_be_incomplete` may turn true, in every archive. That is only ever a doubt. Format 13 is added |
+| The repeated audit in `tests/outside/valley.py` | Yes. It repeats only when the program changed meanwhile, which happens once. It drops the first answer even if that was an audit, and could keep it |
+| `lost.test.js` at f679b962 | Stricter: the payment must be listed with its payee. The other edit follows the page's words |
+| `paying.test.js` at f679b962 | Yes for its case, since the second of waiting comes out of the same 4 s margin. It no longer lets the listing overtake the request, and it rests on a sleep |
+| The pairing, driver, wire and post tests, and the other browser tests | Yes. They follow changed interfaces, or add demands |
+
+### After that check
+
+S3's breach was mended: a till names its start when it asks for a reissue, and the ward does not mix payments from either side of it. `a_new_payment_that_is_reissued_with_an_old_one…` fails without that.
+The faint link's test has the wider range that its second reader asked for, and is expected to fail again. A13 is in the known issues. A6's excuse and the excuse for deadlocks under `--splits` are unchanged, and the wider checks of S1 and A1 have had no second reader.
 
 ## Not checked in the first six rounds
 

@@ -65,3 +65,30 @@ hours before it, all 20 coped, one run each:
 So the load of all traffic says little: texts are compressed, wait, and go by hand. The verdict calls a plan *tight* from 100% of that or 60% under payments,
 and refuses it only when payments alone pass 100%. It errs on the safe side: four plans that coped are called tight. No plan in this set jammed, so the line between *tight* and
 *will not cope* is argued and not measured. A run gives its own verdict in the same words, from the waits.
+
+## The verdict passed valleys that jam
+
+The model was held against the days of 0.2.0's results. It passed none of the twelve `real-day` valleys, but `dales` was tight only by its texts, at 107%. With a quarter of those
+taken out it passed, and in the simulator 325 payments were unpaid at the close. Its side dales give many equal ways, which the model shares perfectly and the mesh does not.
+
+| candidate for a second figure: the busiest relay under payments alone | ten drawn plans of up to 1,500 members | sixteen full days | `dales` |
+|---|---|---|---|
+| Routed perfectly, as before | 18 to 96% | 37 to 94% | 40% |
+| The same with every link 3 dB weaker | 26 to 146% | 43 to 160% | 54% |
+| **By the cheapest ways, with no detours** | 29 to 106% | 130 to 301% | 235% |
+
+Only the last sets `dales` apart, so a plan now passes only if that is under 100%.
+
+Those ten small plans and ten heavier ones were then played, one run each. They have two to six villages in a line, 4.5 km apart, one to three relays between each pair, and 120 to 1,500 members.
+
+| the model's busiest relay, under all traffic | plans | coped | tight | jammed |
+|---|--:|--:|--:|--:|
+| Up to 75% | 8 | 8 | 0 | 0 |
+| 87 to 99% | 8 | 6 | 1 | 1 |
+| Over 100% | 4 | 1 | 1 | 2 |
+
+The one that jammed at 91% had payments at only 41%. Its busiest relays spent half of their airtime on upkeep, hop acks and routing, which the model leaves out. Another jammed with payments at 56%.
+So the lines moved from 100% to 75%, and for payments from 60% to 50%. The price is that six of those eight plans cope and are called tight.
+
+Sixty fresh plans of 600 to 1,500 members checked that. The new verdict passed 14, and each of them coped in its run. All runs were of 0.2.0.
+*Tight* still covers plans that cope and plans that jam, and only a run tells them apart.

@@ -46,8 +46,11 @@ The encoding is the guess of `chardetng`. A guess can be wrong on a short file, 
 An admission is about 330 bytes, and a desk on a faint link passes one on in about nine minutes. No batching helps much, since nearly all of that is keys and their proof.
 So a sheet is signed at once, and the charter is carried to the relays as a file.
 
+The guide then said that other handsets catch up by radio. On real processes (`tests/outside/sign_up_day.py`) a founder's handset knew 79 of 300 newcomers after three hours,
+and the last newcomer's payment to it was still pending. Only the command line could give a running handset the file, so the pages now can too. That payment then took six minutes.
+
 ## The pages' lists of texts
 
 The pages fetched the whole inbox at each notice. A counter of changes would have to outlive restarts and restores, which renumber the inbox.
 The cursor is instead the length and hash of the list's settled beginning, so the node keeps no state, and a stale copy always gets the whole list.
-The node still walks the whole list for each request.
+The node still walks the whole list for each request. [long-history.md](long-history.md) has what that costs.

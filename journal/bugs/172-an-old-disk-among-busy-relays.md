@@ -1,5 +1,5 @@
 # 172. A disk that is put back by hand shows its old balance, as unchecked, for hours while relays are busy
-**State:** open.
+**State:** fixed, but for [the late ack](#a-late-ack).
 
 ## How it showed
 The simulator found it. At `a69042d9`, the reference `hamlet-rush` with seed 8 broke "an unchecked balance catches up in the end" for two members.
@@ -28,8 +28,7 @@ When the run was played for longer, the ack came 27 s after that end, and every 
 
 ## Tests
 `a_lost_ack_is_made_good_within_twenty_minutes…`, in `crates/post/tests/stories.rs`, is expected to fail. It first checks that the ack does come.
-In `crates/ledger/tests/stories/jams.rs`, `an_old_disk_catches_up_though_the_relays_are_never_idle` holds the bound, and `and_does_so_within_two_hours` is expected to fail.
+In `crates/payments/tests/stories/jams.rs`, `an_old_disk_catches_up_though_the_relays_are_never_idle` holds the bound, and `and_does_so_within_two_hours…` now passes.
 
-## What is left
-All of it. No shorter wait was tried. It would send five questions from every restarted handset into relays that payments need, which is the load that the wait was made to prevent.
-The handset says that the balance is unchecked, and it catches up as soon as the member pays. A restore with `harrow recover` is the supported way.
+## Fix
+A check makes its first three tries among busy relays, and the seats shed what they have no airtime for: [fresh-checks.md](../fresh-checks.md).

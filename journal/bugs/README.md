@@ -175,6 +175,6 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [169](169-laps-of-earlier-days.md) | After days without a quorum, a handset's question for a statement went unanswered for hours more | fixed |
 | [170](170-seals-that-come-too-late.md) | A plain market day collapsed in a valley whose market hears only three relays well | partly fixed |
 | [171](171-a-reserve-too-small.md) | A relay with a backlog of texts starved a payment on a slow link | fixed |
-| [172](172-an-old-disk-among-busy-relays.md) | A disk that is put back by hand shows its old balance, as unchecked, for hours while relays are busy | open |
+| [172](172-an-old-disk-among-busy-relays.md) | A disk that is put back by hand shows its old balance, as unchecked, for hours while relays are busy | fixed, but for a late ack |
 | [173](173-notices-after-the-date-went-back.md) | After the relays' date had gone back, a handset that held 20 notices dropped every new one | fixed |
 | [174](174-a-certificate-during-a-revival.md) | A ward stayed halted after its keepers had revived it, if a missed certificate turned up meanwhile | open; doing the steps again cures it |

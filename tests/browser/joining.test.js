@@ -1,5 +1,5 @@
 import {
-  choosePin, copyWords, enterWords, expect, follow, harrow, heading, inspect, preparePayment, press, problem, saved, scanCode, tab, test,
+  call, choosePin, copyWords, enterWords, expect, follow, harrow, heading, inspect, preparePayment, press, problem, saved, scanCode, tab, test,
 } from "./valley.js";
 
 const DESK = "/site/steward/";
@@ -128,6 +128,31 @@ test("a handset that is too far behind for codes is given the charter as a file"
   await press(blank, "Continue");
   await choosePin(blank, "2468", "Start");
   await expect(blank.getByRole("navigation")).toBeVisible();
+});
+
+test("a handset in use catches up with many admissions from a file, and refuses a file that is no charter", async ({ valley }) => {
+  const { name: own } = await valley.handset("Edith");
+  await valley.mischief({ do: "kill", node: own });
+  await admitOthers(valley, Array(4).fill("farm"));
+  const { path } = await saved(await valley.open("Sam", "log", DESK), "Save today's charter");
+  const { nodes } = (await call(valley.link, "/v1/valley")).body;
+  for (const { name } of nodes.filter(({ name }) => name !== own)) await valley.mischief({ do: "kill", node: name });
+  await valley.mischief({ do: "start", node: own });
+  await expect.poll(() => valley.cli("Edith", ["directory"]).catch(String)).toContain("Bruno");
+  expect(await valley.cli("Edith", ["directory"])).not.toContain("Early Bird");
+
+  const edith = await valley.open("Edith", "more");
+  await follow(edith, "Catch up from a file");
+  await edith.getByLabel("Charter file").setInputFiles({ name: "charter.bin", mimeType: "text/plain", buffer: Buffer.from("a photo") });
+  await press(edith, "Take it");
+  await expect(problem(edith)).toContainText("not a charter");
+  await edith.getByLabel("Charter file").setInputFiles(path);
+  await press(edith, "Take it");
+  await expect(edith.getByText("now has all the members")).toBeVisible();
+  await inspect(edith, "charter-taken");
+  await tab(edith, "Pay");
+  await edith.getByRole("searchbox").fill("Early Bird 3");
+  await expect(edith.getByRole("link", { name: "Early Bird 3" })).toBeVisible();
 });
 
 test("a stolen handset is frozen, and its member moves their account to a new one", async ({ valley }) => {

@@ -113,6 +113,38 @@ test("in a partition payments stay pending, and after the heal one is paid and o
   await expect(bruno.getByRole("region", { name: "Today" })).toContainText("1 payment4.50");
 });
 
+test("a slow payment names the witnesses that are down", async ({ valley }) => {
+  const [, seats] = (await valley.cli("Ada", ["witnesses"])).match(/^answered: (.*)\ndown or out of reach: none\n$/);
+  expect(seats.split(", ")).toHaveLength(7);
+  const down = ["barn", "church", "mill", "school"].filter((relay) => seats.includes(relay)).slice(0, 3);
+  for (const node of down) await valley.mischief({ do: "kill", node });
+  const ada = await valley.open("Ada");
+  await preparePayment(ada, "Bruno", "4.50");
+  await press(ada, "Pay 4.50");
+  await press(ada, "Find out which are down");
+  const finding = ada.getByText("A payment needs five of the seven");
+  await expect(finding).toBeVisible();
+  expect((await finding.textContent()).match(/No answer from (.*?):/)[1].split(/, | and /).sort()).toEqual(down);
+  await inspect(ada, "witnesses-down");
+  await valley.mischief({ do: "start", node: down[0] });
+  await expect(heading(ada, "Paid")).toBeVisible();
+  await expect(finding).toHaveCount(0);
+});
+
+test.describe(() => {
+  test.use({ demoOptions: [["--quiet", "--speed", "30"], { option: true }] });
+
+  test("a slow payment says so when the handset hears no relay", async ({ valley }) => {
+    const ada = await valley.open("Ada");
+    const { nodes } = (await call(valley.link, "/v1/valley")).body;
+    for (const { name } of nodes.filter(({ relay }) => relay)) await valley.mischief({ do: "kill", node: name });
+    await preparePayment(ada, "Bruno", "4.50");
+    await press(ada, "Pay 4.50");
+    await expect(ada.getByText("Your handset hears no relay")).toBeVisible();
+    await expect(ada.getByRole("button", { name: "Find out which are down" })).toHaveCount(0);
+  });
+});
+
 test("a payment that the handset has yet to answer counts as pending when the same is keyed in again", async ({ valley }) => {
   const ada = await valley.open("Ada");
   const isHeld = new Promise((hold) => ada.route("**/v1/payments", (route) => (route.request().method() === "POST" ? hold() : route.continue())));
@@ -150,7 +182,7 @@ test("a payment that is too old to trace is not shown as pending, and cannot be 
   const ada = await valley.open("Ada");
   // A payment lapses only after days, so the handset's answer is made up.
   const lapsed = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", keyed_s: 0, state: "lapsed", waiting: null };
-  await ada.route("**/v1/payments", (route) => route.fulfill({ json: [lapsed] }));
+  await ada.route("**/v1/payments/7", (route) => route.fulfill({ json: lapsed }));
   await ada.evaluate(() => (location.hash = "/payment?id=7"));
   await expect(heading(ada, "Too old to trace")).toBeVisible();
   await expect(ada.getByText("Ask the payee whether it was paid")).toBeVisible();
@@ -162,7 +194,7 @@ test("a payment from a deadlocked account says that it waits for the steward", a
   const ada = await valley.open("Ada");
   // A deadlock takes altered firmware, so the handset's answer is made up.
   const made = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", keyed_s: 0, state: "pending", waiting: "steward" };
-  await ada.route("**/v1/payments", (route) => route.fulfill({ json: [made] }));
+  await ada.route("**/v1/payments/7", (route) => route.fulfill({ json: made }));
   await ada.evaluate(() => (location.hash = "/payment?id=7"));
   await expect(ada.getByText("until the steward moves your account")).toBeVisible();
   await inspect(ada, "deadlocked");
@@ -172,11 +204,12 @@ test("a payment whose payee left without confirming it is shown as paid, and can
   const ada = await valley.open("Ada");
   // The handset gives up on the receipt only after hours, so its answer is made up.
   const made = { id: 7, payer: "Ada", payee: "Bruno", amount: 450, note: "", sale: 9, keyed_s: 0, state: "unreceipted", waiting: null };
-  await ada.route("**/v1/payments", (route) => route.fulfill({ json: [made] }));
+  await ada.route("**/v1/payments/7", (route) => route.fulfill({ json: made }));
   await ada.evaluate(() => (location.hash = "/payment?id=7"));
   await expect(heading(ada, "Paid, not confirmed")).toBeVisible();
   await expect(ada.getByRole("button", { name: "Try to cancel" })).toHaveCount(0);
   await inspect(ada, "unreceipted");
+  await ada.route("**/v1/payments?payee=Bruno", (route) => route.fulfill({ json: [made] }));
   await ada.evaluate(() => (location.hash = "/confirm?id=8&payee=Bruno&amount=450&sale=9"));
   await expect(ada.getByText("If you go on, you pay again.")).toBeVisible();
 });

@@ -155,6 +155,24 @@ test("a page fetches only the new texts, and still sees one go that was archived
   await expect(bubbles).toHaveText(["Note 1", "Note 1", "Note 2", "Note 2"]);
 });
 
+test("a long conversation is fetched from its end, and its older texts only when they are asked for", async ({ valley }) => {
+  for (let id = 1; id <= 210; id++) await valley.api("Ada", "/v1/texts", { id, recipient: "Ada", body: `Note ${id}.` });
+  await expect.poll(async () => (await valley.api("Ada", "/v1/inbox")).body.length).toBe(210);
+  const [ada, fetched] = [await valley.open("Ada", "texts"), []];
+  await expect(ada.getByRole("link", { name: "Note 210." })).toContainText("210 new");
+  ada.on("response", (answer) => answer.url().includes("/v1/texts") && fetched.push(answer.text().catch(() => "")));
+  await follow(ada, "Note 210.");
+  const bubbles = ada.getByRole("log").getByRole("paragraph");
+  await expect(bubbles).toHaveCount(200);
+  expect((await Promise.all(fetched)).join()).not.toContain("Note 1.");
+  for (const count of [400, 420]) {
+    await press(ada, "Show older");
+    await expect(bubbles).toHaveCount(count);
+  }
+  await expect(bubbles.first()).toHaveText("Note 1.");
+  await expect(ada.getByRole("button", { name: "Show older" })).toBeHidden();
+});
+
 test("a muted member's texts are delivered, and stay out of sight until they are unmuted", async ({ valley }) => {
   await valley.cli("Bruno", ["text", "Ada", "First"]);
   const ada = await valley.open("Ada", "texts");

@@ -25,6 +25,7 @@ import desk_stories  # noqa: F401
 import disk_stories
 import forgeries
 import impostor_stories  # noqa: F401 (it adds to STORIES)
+import later_stories  # noqa: F401
 import market_days
 import ports
 import radio_stories  # noqa: F401

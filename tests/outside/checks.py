@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 
 from history import purchase, words
 
-IDS = [f"{group}{n + 1}" for group, count in dict(M=14, R=13, T=8, S=8, B=6, A=12, W=15, C=8, D=7).items() for n in range(count)]
+IDS = [f"{group}{n + 1}" for group, count in dict(M=14, R=14, T=8, S=9, B=7, A=14, W=16, C=8, D=7).items() for n in range(count)]
 CHECKS = {}
 # A stamp is in units of 8 s, and the relays' date is good to a minute.
 STAMP_ERROR_S = 70
@@ -292,9 +292,15 @@ def paid_sales(history):
 @promise("S1")
 def a_sale_is_paid_only_by_the_payment_that_named_it(history):
     for look, sale in paid_sales(history):
-        bought = sale["customer"], look["member"], history.sales[sale["id"]].sent["amount"]
-        is_named = any(request.sent.get("sale") == sale["number"] for request in history.by_purchase[bought])
-        yield history.paid.get((sale["customer"], sale["seq"]), bought) == bought and is_named, f"{look['node']} showed {sale}"
+        price = history.sales[sale["id"]].sent["amount"]
+        # A line of just the price must bear out the sale alone. Any other needs all the payments that the till lists for it.
+        parts = {(it["customer"], it["seq"]): it["amount"] for it in [*(sale.get("payments", []) if sale["amount"] != price else []), sale]}
+        is_sound = sum(parts.values()) >= price
+        for slot, amount in parts.items():
+            bought = slot[0], look["member"], amount
+            is_named = any(request.sent.get("sale") == sale["number"] for request in history.by_purchase[bought])
+            is_sound &= history.paid.get(slot, bought) == bought and is_named
+        yield is_sound, f"{look['node']} showed {sale}"
 
 
 @promise("S2")
@@ -444,7 +450,8 @@ def facts(path, item):
     if path == "/v1/texts":
         return {(item["id"], *words(item), state) for state in ("written", "delivered", "overtaken") if item.get(state, state == "written")}
     if path == "/v1/till?since_s=0":
-        return {(item["id"], item["number"], item["amount"], seq) for seq in {None, item["seq"]}} if item["id"] else set()
+        sums = {(item.get("price") or item["amount"], None), (item["amount"], item["seq"])}
+        return {(item["id"], item["number"], *it) for it in sums} if item["id"] else set()
     return {(item["number"], *words(item))} if path == "/v1/inbox" else {(item["seq"], *purchase(item))}
 
 

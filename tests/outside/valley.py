@@ -144,7 +144,11 @@ class Valley:
 
     def audit(self, **marks):
         began, folders = self.now(), [relay.folder for relay in self.relays.values() if relay.disk.exists()]
+        program = self.harrow
         audit = json.loads(self.run("audit", "--json", *folders, check=False) or "null")
+        # An upgrade began meanwhile, and a program rightly refuses a database that a later one has written.
+        if program != self.harrow:
+            return self.audit(**marks)
         self.note(began=began, audit=audit, **marks)
         return audit
 

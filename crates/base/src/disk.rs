@@ -18,6 +18,16 @@ pub struct Damaged {
     pub table: u8,
 }
 
+/// Leaves the rows that are wanted, asking of each in order. After an error the disk is of no further use.
+pub fn try_retain(
+    disk: &mut Disk,
+    mut is_wanted: impl FnMut(&[u8], &[u8]) -> Result<bool, Damaged>,
+) -> Result<(), Damaged> {
+    let mut done = Ok(());
+    disk.retain(|key, value| is_wanted(key, value).inspect_err(|&error| done = Err(error)).unwrap_or(false));
+    done
+}
+
 /// Changes that reach the disk all together or not at all. `None` removes the row.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Writes(pub BTreeMap<Vec<u8>, Option<Vec<u8>>>);
@@ -59,11 +69,19 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, 
 
     /// Every row, in no useful order.
     pub fn load<C: FromIterator<(K, V)>>(&self, disk: &Disk) -> Result<C, Damaged> {
-        disk.range(alloc::vec![self.prefix]..)
-            .take_while(|(key, _)| key.first() == Some(&self.prefix))
-            .map(|(key, value)| Ok((postcard::from_bytes(&key[1..])?, postcard::from_bytes(value)?)))
-            .collect::<postcard::Result<C>>()
-            .map_err(|_| self.damaged())
+        self.rows(disk).collect()
+    }
+
+    /// The same, one at a time.
+    pub fn rows(&self, disk: &Disk) -> impl Iterator<Item = Result<(K, V), Damaged>> {
+        disk.range(alloc::vec![self.prefix]..).map_while(|(key, value)| self.read(key, value).transpose())
+    }
+
+    /// One row of the disk, or `None` if it is another table's.
+    pub fn read(&self, key: &[u8], value: &[u8]) -> Result<Option<(K, V)>, Damaged> {
+        let Some(key) = key.strip_prefix(&[self.prefix]) else { return Ok(None) };
+        let row = postcard::from_bytes(key).and_then(|key| Ok((key, postcard::from_bytes(value)?)));
+        row.map(Some).map_err(|_| self.damaged())
     }
 
     /// The error for a row that can be read but makes no sense.

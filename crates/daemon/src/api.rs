@@ -23,9 +23,11 @@ mod refunds;
 pub mod relay;
 mod sales;
 pub mod steward;
+mod text_lists;
 pub mod texts;
 mod till;
 pub mod upgrade;
+pub mod witnesses;
 
 use axum::Json;
 pub use guard::guarded;

@@ -5,10 +5,11 @@
 //! and nobody's texts depend on a housemate's words.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
-use chacha20poly1305::aead::Aead;
+use chacha20poly1305::aead::{Aead, AeadInOut};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use harrow_base::disk::{Damaged, Disk};
+use harrow_base::disk::{Damaged, Disk, try_retain};
 use harrow_charter::MemberId;
 use harrow_node::rows;
 use serde::{Deserialize, Serialize};
@@ -47,10 +48,11 @@ pub enum BackupError {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Parts {
+struct Parts<'a> {
     exchange: [u8; 16],
-    members: Vec<Vec<u8>>,
-    rest: Vec<u8>,
+    #[serde(borrow)]
+    members: Vec<&'a [u8]>,
+    rest: &'a [u8],
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -64,23 +66,82 @@ pub struct Opened {
     pub names_exchange: bool,
 }
 
-pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -> Result<Vec<u8>, Damaged> {
-    let (mut rest, mut members) = (disk.clone(), Vec::new());
-    for (&member, seed) in seeds {
-        let rows = of_member(disk, member)?;
-        rest.retain(|key, _| !rows.contains_key(key));
-        members.push(seal_part(&rows, &cipher(&exchange, [seed])));
-    }
-    let rest = seal_part(&rest, &cipher(&exchange, seeds.values()));
-    let heading = format!("{HEADING}{FORMAT}\n").into_bytes();
-    Ok(postcard::to_extend(&Parts { exchange, members, rest }, heading).expect("parts are plain data"))
+/// Makes a backup from rows that it is shown one by one, in their order, so that they need never all be in memory.
+pub struct Sealer {
+    members: Vec<(Seed, Sieve, Part)>,
+    rest: Part,
 }
 
-/// What only this member's seed opens.
-fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
-    let mut own = rows::of_member(disk, member)?;
-    DeskFiles::of_member(disk, member)?.put(&mut own, member);
-    Ok(own)
+impl Sealer {
+    pub fn new(seeds: &BTreeMap<MemberId, Seed>) -> Self {
+        let members = seeds.iter().map(|(&member, &seed)| (seed, Sieve::new(member), Part::default()));
+        Self { members: members.collect(), rest: Part::default() }
+    }
+
+    pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<(), Damaged> {
+        let mut is_picked = false;
+        for (_, sieve, part) in &mut self.members {
+            if sieve.picks(key, value)? {
+                part.add(key, value);
+                is_picked = true;
+            }
+        }
+        if !is_picked {
+            self.rest.add(key, value);
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, exchange: [u8; 16]) -> Vec<u8> {
+        let rest = self.rest.seal(&cipher(&exchange, self.members.iter().map(|(seed, ..)| seed)));
+        let members = self.members.into_iter().map(|(seed, _, part)| part.seal(&cipher(&exchange, [&seed])));
+        let members = Vec::from_iter(members);
+        let parts = Parts { exchange, members: members.iter().map(Vec::as_slice).collect(), rest: &rest };
+        postcard::to_extend(&parts, format!("{HEADING}{FORMAT}\n").into_bytes())
+            .expect("parts are plain data")
+    }
+}
+
+pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -> Result<Vec<u8>, Damaged> {
+    let mut sealer = Sealer::new(seeds);
+    disk.iter().try_for_each(|(key, value)| sealer.add(key, value))?;
+    Ok(sealer.finish(exchange))
+}
+
+/// Picks what only one member's seed opens.
+struct Sieve(MemberId, rows::Sieve);
+
+impl Sieve {
+    fn new(member: MemberId) -> Self {
+        Self(member, rows::Sieve::new(member))
+    }
+
+    fn picks(&mut self, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
+        Ok(DeskFiles::are_of(self.0, key, value)? || self.1.picks(key, value)?)
+    }
+}
+
+/// Rows as `postcard` lays out a [`Disk`], but for their count, which goes in front.
+#[derive(Default)]
+struct Part {
+    count: usize,
+    rows: Vec<u8>,
+}
+
+impl Part {
+    fn add(&mut self, key: &[u8], value: &[u8]) {
+        self.rows =
+            postcard::to_extend(&(key, value), mem::take(&mut self.rows)).expect("a row is plain data");
+        self.count += 1;
+    }
+
+    fn seal(mut self, cipher: &XChaCha20Poly1305) -> Vec<u8> {
+        let nonce = *entropy().first_chunk::<NONCE_BYTES>().expect("there are 32 bytes");
+        self.rows.splice(..0, postcard::to_allocvec(&self.count).expect("a count is plain data"));
+        cipher.encrypt_in_place(&nonce.into(), &[], &mut self.rows).expect("a disk is below 256 GiB");
+        self.rows.splice(..0, nonce);
+        self.rows
+    }
 }
 
 /// Whether it begins as a backup of any version does.
@@ -107,7 +168,7 @@ fn open_parts(body: &[u8], format: u32, exchange: [u8; 16], seeds: &Seeds) -> Re
     if parts.exchange != exchange {
         return Err(BackupError::Foreign);
     }
-    let open = |part: &Vec<u8>| {
+    let open = |part: &&[u8]| {
         let mut each = seeds.iter().flat_map(|(&member, own)| own.iter().map(move |&seed| (member, seed)));
         each.find_map(|(member, seed)| Some((member, seed, open_part(part, &cipher(&exchange, [&seed]))?)))
     };
@@ -115,14 +176,16 @@ fn open_parts(body: &[u8], format: u32, exchange: [u8; 16], seeds: &Seeds) -> Re
     for (member, seed, part) in parts.members.iter().filter_map(open) {
         makers.insert(member, seed);
         // The member can rewrite their part alone, and leave the others as they were.
-        rows.extend(of_member(&upgrade(part, format)?, member).map_err(|_| BackupError::NotOurs)?);
+        let (mut part, mut sieve) = (upgrade(part, format)?, Sieve::new(member));
+        try_retain(&mut part, |key, value| sieve.picks(key, value)).map_err(|_| BackupError::NotOurs)?;
+        rows.append(&mut part);
     }
     let is_whole = makers.len() == parts.members.len();
     if makers.is_empty() {
         return Err(BackupError::NotOurs);
     } else if is_whole {
-        let rest = open_part(&parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;
-        rows.extend(upgrade(rest, format)?);
+        let rest = open_part(parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;
+        rows.append(&mut upgrade(rest, format)?);
     }
     Ok(Opened { rows, makers: makers.into_keys().collect(), is_whole, names_exchange: true })
 }
@@ -141,16 +204,11 @@ fn households(seeds: &Seeds) -> Vec<Makers> {
     all.split_off(1)
 }
 
-fn seal_part(rows: &Disk, cipher: &XChaCha20Poly1305) -> Vec<u8> {
-    let nonce = *entropy().first_chunk::<NONCE_BYTES>().expect("there are 32 bytes");
-    let rows = postcard::to_allocvec(rows).expect("rows are plain data");
-    let sealed = cipher.encrypt(&nonce.into(), rows.as_slice()).expect("a disk is below 256 GiB");
-    [nonce.as_slice(), &sealed].concat()
-}
-
 fn open_part(part: &[u8], cipher: &XChaCha20Poly1305) -> Option<Disk> {
     let (&nonce, sealed) = part.split_first_chunk::<NONCE_BYTES>()?;
-    postcard::from_bytes(&cipher.decrypt(&nonce.into(), sealed).ok()?).ok()
+    let plain = cipher.decrypt(&nonce.into(), sealed).ok()?;
+    let rows: Vec<(&[u8], &[u8])> = postcard::from_bytes(&plain).ok()?;
+    Some(rows.into_iter().map(|(key, value)| (key.into(), value.into())).collect())
 }
 
 fn split_heading<'a>(file: &'a [u8], heading: &str) -> Option<(u32, &'a [u8])> {

@@ -29,13 +29,14 @@ impl DeskFiles {
 
     /// Takes every member's out of a backup's rows, and returns this one's.
     pub fn take(rows: &mut Disk, member: MemberId) -> Result<Self, Damaged> {
-        let own = Self::of_member(rows, member);
+        let own = FILES.load::<BTreeMap<_, _>>(rows).map(|mut all| all.remove(&member).unwrap_or_default());
         rows.retain(|key, _| !key.starts_with(&[FILES.prefix]));
         own
     }
 
-    pub fn of_member(rows: &Disk, member: MemberId) -> Result<Self, Damaged> {
-        Ok(FILES.load::<BTreeMap<_, _>>(rows)?.remove(&member).unwrap_or_default())
+    /// Whether this row holds that member's.
+    pub fn are_of(member: MemberId, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
+        Ok(FILES.read(key, value)?.is_some_and(|(owner, _)| owner == member))
     }
 
     pub fn put(&self, rows: &mut Disk, member: MemberId) {

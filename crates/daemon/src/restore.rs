@@ -29,10 +29,10 @@ pub struct Restored {
     pub left_out: Option<String>,
 }
 
-/// The rows of `disk` with those of the backup, for a handset that holds these seeds. A backup speaks only for its
+/// These rows with those of the backup, for a handset that holds these seeds. A backup speaks only for its
 /// makers, and for whoever `is_present` by their PIN or their words.
 pub fn restore(
-    disk: &Disk,
+    mut rows: Disk,
     backup: Opened,
     charter: &Arc<Charter>,
     seeds: &BTreeMap<MemberId, [u8; 32]>,
@@ -50,10 +50,10 @@ pub fn restore(
             return Err(BackupError::Foreign);
         }
     }
-    let has_sales = disk.keys().any(|key| key.starts_with(&[harrow_node::pairing::TABLE]));
-    let has_own_past = has_sales || rows::has_own_past(disk).unwrap_or(true);
+    let has_sales = rows.keys().any(|key| key.starts_with(&[harrow_node::pairing::TABLE]));
+    let has_own_past = has_sales || rows::has_own_past(&rows).unwrap_or(true);
 
-    let (mut rows, Opened { rows: mut backed_up, mut makers, is_whole, .. }) = (disk.clone(), backup);
+    let Opened { rows: mut backed_up, mut makers, is_whole, .. } = backup;
     let latest = latest_charter(charter, &Pairings, [&backed_up]);
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
@@ -109,14 +109,14 @@ fn knows_everyone(handset: &Handset) -> bool {
 
 impl Restored {
     /// Takes the place of any notice of damage, since the backup was its cure.
-    pub fn save(&self, disk: &Disk, store: &Store, folder: &Folder) -> Result<(), Problem> {
+    pub fn save(&self, store: &Store, folder: &Folder) -> Result<(), Problem> {
         self.desk.add_to(folder)?;
         self.left_out
             .as_deref()
             .map(|words| folder.note_loss(words))
             .transpose()
             .map_err(StoreError::from)?;
-        store.change(disk, &self.rows)?;
+        store.change_to(&self.rows)?;
         Ok(if self.left_out.is_none() { folder.forget_loss() } else { Ok(()) }.map_err(StoreError::from)?)
     }
 }

@@ -305,7 +305,7 @@ async fn a_machine_that_is_built_afresh_is_told_for_how_long_its_disk_has_forgot
     let handle = &wound.node.handle;
     let running_s = async || handle.ask(|turn| turn.now.since(turn.node.running_since).as_secs()).await;
     wound.after(600, 1600).await;
-    let old = handle.restart_after(|turn| Snapshot::take(&turn.folder.database()).unwrap()).await.unwrap();
+    let old = handle.restart_after(|_, folder| Snapshot::take(&folder.database()).unwrap()).await.unwrap();
     assert_eq!(running_s().await, Ok(600));
 
     wound.after(0, YEAR_S).await;
@@ -318,7 +318,7 @@ async fn a_machine_that_is_built_afresh_is_told_for_how_long_its_disk_has_forgot
         fs::remove_file(database).unwrap();
         fs::write(database, old.0).unwrap();
     };
-    handle.restart_after(move |turn| put_back(&turn.folder.database(), old)).await.unwrap();
+    handle.restart_after(move |_, folder| put_back(&folder.database(), old)).await.unwrap();
     assert_eq!(running_s().await, Ok(0));
 }
 
@@ -332,11 +332,11 @@ async fn a_repair_under_a_running_node_counts_as_a_new_start() {
             Err(_) => wound.wind(10, 1010),
         }
     };
-    let damage = |turn: Turn<Toy>| {
-        let mut bytes = Snapshot::take(&turn.folder.database()).unwrap().0;
+    let damage = |_: &Store, folder: &Folder| {
+        let mut bytes = Snapshot::take(&folder.database()).unwrap().0;
         bytes[0] ^= 1;
-        fs::remove_file(turn.folder.database()).unwrap();
-        fs::write(turn.folder.database(), bytes).unwrap();
+        fs::remove_file(folder.database()).unwrap();
+        fs::write(folder.database(), bytes).unwrap();
     };
     // The second leaves the same notice of loss as the first. After the third, the node starts only at its second try.
     for stumbles in [false, false, true] {

@@ -7,6 +7,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::format::{STEPS, upgrade};
 use harrow_ledger::papers::{Deed, Mark, Order};
+use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Run, SALES, Sale, Till, free_number};
 use harrow_node::{
     LinkedOrder, Memo, Memory, Outcome, PaidFor, Payment, Purchase, Refunds, SALES_KEPT, SaleNumber,
@@ -45,6 +46,19 @@ fn taking(at_s: u64, amount: u64, payer: MemberId) -> Taking {
         certificate: vec![],
         received_at,
     }
+}
+
+fn pair(sales: Vec<Sale>, takings: Vec<Taking>, links: Vec<LinkedOrder>) -> Till {
+    let held = |taking: Taking| Held {
+        stamp: Default::default(),
+        arrived: Tick(taking.received_at.as_secs()),
+        received_on: taking.received_at,
+        is_recovered: false,
+        may_be_refunded: false,
+        taking,
+    };
+    let takings = Vec::from_iter(takings.into_iter().map(held));
+    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), |_, _| true)
 }
 
 /// It comes with the certificate.
@@ -104,13 +118,7 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
         // Its clock was far ahead.
         let sales =
             vec![Sale { opened_at: Time::from_secs(99_999), ..sale(20) }, sale(21), cancelled, unsure];
-        let till = Till::pair(
-            sales,
-            takings.into_iter().cloned().collect(),
-            links,
-            |_| None,
-            |_| Default::default(),
-        );
+        let till = pair(sales, takings.into_iter().cloned().collect(), links);
         let paired: Vec<_> = till.paid.iter().map(|paid| paid.sale.as_ref().map(|sale| sale.id.0)).collect();
         assert_eq!(paired, settled, "{story}");
         assert_eq!(till.unpaid.len(), 4 - settled.iter().flatten().count(), "{story}");
@@ -121,7 +129,7 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
 #[test]
 fn an_order_in_hand_is_shown_on_its_own_sale_and_pays_nothing() {
     let in_hand = LinkedOrder { certified: None, ..link(&taking(30, 450, ADA), 21) };
-    let till = Till::pair(vec![sale(20), sale(21)], vec![], vec![in_hand], |_| None, |_| Default::default());
+    let till = pair(vec![sale(20), sale(21)], vec![], vec![in_hand]);
     assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.order_from).collect::<Vec<_>>(), [None, Some(ADA)]);
 }
 
@@ -130,7 +138,7 @@ fn a_sale_so_old_that_its_taking_may_have_been_dropped_is_not_called_unpaid() {
     for (later, known) in [(SALES_KEPT - 1, vec![20, 40]), (SALES_KEPT, vec![40])] {
         let takings: Vec<_> = (30..).take(later).map(|at_s| taking(at_s, 1, ADA)).collect();
         let links = takings.iter().map(|taking| link(taking, 7)).collect();
-        let till = Till::pair(vec![sale(20), sale(40)], takings, links, |_| None, |_| Default::default());
+        let till = pair(vec![sale(20), sale(40)], takings, links);
         assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.sale.id.0).collect::<Vec<_>>(), known);
     }
 }
@@ -155,13 +163,7 @@ fn an_upgrade_leaves_each_sale_as_paid_or_unpaid_as_the_clock_had_it() {
     let sales: BTreeMap<_, _> = SALES.load(&disk).unwrap();
     let links: BTreeMap<(MemberId, MemberId, u32), _> = Table::new(0x26).load(&disk).unwrap();
     let takings = stories.map(|(_, received_s, _)| taking(received_s, 450, ADA)).into();
-    let till = Till::pair(
-        sales.into_values().collect(),
-        takings,
-        links.into_values().collect(),
-        |_| None,
-        |_| Default::default(),
-    );
+    let till = pair(sales.into_values().collect(), takings, links.into_values().collect());
     assert_eq!(till.unpaid.iter().map(|unpaid| unpaid.sale.id.0).collect::<Vec<_>>(), [22, 23]);
     assert_eq!(Table::new(0x28).load::<Vec<_>>(&disk), Ok(vec![(STALL, Tick(at(40).as_micros() + 1))]));
 }

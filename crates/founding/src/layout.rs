@@ -37,8 +37,9 @@ impl Proposal {
         for (member, village) in listed.chain(room) {
             let household = member.and_then(|member| self.household_of(member));
             let is_fellow = |other: &Member| self.household_of(other) == household;
-            let shared =
-                household.and_then(|_| accounts.iter().find(|(other, _)| other.is_some_and(is_fellow)));
+            let shared = household
+                .as_ref()
+                .and_then(|_| accounts.iter().find(|(other, _)| other.is_some_and(is_fellow)));
             let handset = shared.map(|&(_, handset)| handset).unwrap_or_else(|| {
                 homes.push(site_of(village));
                 HandsetId::at(homes.len() - 1)
@@ -48,10 +49,11 @@ impl Proposal {
         Layout { places, relays, survey, homes, accounts }
     }
 
-    /// A vacancy always has a handset of its own.
-    fn household_of<'a>(&self, member: &'a Member) -> Option<(&'a str, &'a str)> {
+    /// A vacancy always has a handset of its own. As in a village's name, capitals do not matter.
+    fn household_of<'a>(&self, member: &'a Member) -> Option<(&'a str, String)> {
         let is_founder = !member.application.is_empty() || member.name == self.terms.steward;
-        (is_founder && !member.household.is_empty()).then_some((&member.village, &member.household))
+        (is_founder && !member.household.is_empty())
+            .then(|| (&*member.village, member.household.to_lowercase()))
     }
 
     fn site(&self, place: &Place) -> Site {
@@ -98,5 +100,21 @@ impl Proposal {
     pub(crate) fn check_workable(&self) -> Result<()> {
         self.check()?;
         Ok(harrow_plan::refuse(self.obstacles())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Proposal, tables};
+
+    #[test]
+    fn a_household_is_one_however_its_name_is_capitalised() {
+        let places = tables::read_places(b"name,kind,east_km,north_km\nFoot,village,0,0\n").unwrap();
+        let mut members =
+            tables::read_members(b"name,village,household\nA,Foot,mill\nB,Foot,Mill\nC,Foot,farm\n").unwrap();
+        members.iter_mut().for_each(|member| member.application = "a slip".into());
+        let proposal = Proposal { places, members, ..Proposal::default() };
+        let handsets = proposal.layout().accounts.into_iter().map(|(_, handset)| handset.index());
+        assert_eq!(Vec::from_iter(handsets.take(3)), [0, 0, 1]);
     }
 }

@@ -17,7 +17,7 @@ use crate::route::{Odds, cost};
 use crate::wire::{self, Echo, NetworkKey, Place};
 
 /// A link weaker than this is of no use at any spreading factor.
-const USEFUL_DB_MIN: f32 = -17.0;
+pub(crate) const USEFUL_DB_MIN: f32 = -17.0;
 /// What a link that the survey did not find counts as, among those of a market's other spots.
 const UNHEARD_DB: f32 = -21.0;
 /// And as a source of noise.

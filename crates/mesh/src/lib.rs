@@ -16,7 +16,6 @@ mod handset;
 mod health;
 mod hop;
 mod parameters;
-mod probe;
 mod relay;
 mod route;
 pub mod wire;
@@ -67,7 +66,14 @@ pub enum Role {
 pub enum Event {
     /// A parcel for this node. `from` is only a claim. It may come twice, late or out of order.
     /// A text has an `age`, which is at least the time since it was sent, if those who carried it were honest.
-    Arrived { port: Port, from: Address, bytes: Vec<u8>, age: Option<Duration>, headroom: u8 },
+    /// A relay's urgent answer has the `least_reserve` of airtime that any relay on its way had in hand.
+    Arrived {
+        port: Port,
+        from: Address,
+        bytes: Vec<u8>,
+        age: Option<Duration>,
+        least_reserve: Option<Duration>,
+    },
     /// Relays only: a whole ledger parcel that was heard on its way to someone else, or called out to a crowd.
     Overheard { from: Address, to: Address, bytes: Vec<u8> },
     /// Relays only: a handset was heard to send a piece of a text from a household in which a key has been retired.

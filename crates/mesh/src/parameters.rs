@@ -119,6 +119,10 @@ pub mod backpressure {
     /// A market is on once a relay has heard so many visitors from other villages in its square, within this span.
     pub const VISITORS_MIN: usize = 16;
     pub const VISITORS_SPAN: Duration = Duration::from_secs(600);
+    /// A crowd that has sent no batch for this long is no longer a market. Stalls are set up well within it.
+    pub const IDLE_CROWD_MAX: Duration = Duration::from_secs(4 * 3600);
+    /// dB. A visitor is heard this much louder than from their home, which fading and a wrong survey hardly ever explain.
+    pub const VISITOR_MARGIN_DB: f32 = 14.0;
     /// Relays that use more than this share of their budget have none to spare from a market's payments.
     pub const BUSY_SHARE: f32 = 0.35;
     /// A text that goes further takes over four hops, and goes by way of the market if it can.

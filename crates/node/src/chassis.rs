@@ -158,14 +158,7 @@ impl Chassis {
                 self.looped.push_back((port, Parcel { to, ..parcel }));
             } else {
                 self.meet(parcel.to, &parcel.bytes, port);
-                if harrow_base::probe::is_on() {
-                    let is_traced = port == Port::Ledger && !matches!(parcel.to, Address::Room(_) | Address::InEarshot(_));
-                    let kind = if is_traced { probe_kind(&parcel.bytes, self.atlas.charter()) } else { Default::default() };
-                    if is_traced && (parcel.to != Address::Nearby || !matches!(self.own_address, Some(Address::Handset(_))) || kind.starts_with("Cry")) { harrow_base::probe::log("c", format_args!("{},{},{},{}", alloc::format!("{:?}", self.own_address).replace(",", ""), alloc::format!("{:?}", parcel.to).replace(",", ""), parcel.bytes.len(), kind)); }
-                    harrow_base::probe::current(kind.split(',').next().unwrap().into());
-                }
                 self.mesh.send(now, port, parcel);
-                if harrow_base::probe::is_on() { harrow_base::probe::current(Default::default()); }
             }
         }
     }
@@ -195,24 +188,4 @@ impl Chassis {
 /// Whether a part's timer has run out.
 pub fn is_due(timeout: Option<Time>, now: Time) -> bool {
     timeout.is_some_and(|due| due <= now)
-}
-
-fn probe_kind(bytes: &[u8], charter: &Charter) -> alloc::string::String {
-    use harrow_ledger::papers::{Wire, Record};
-    use harrow_payments::message::Message as M;
-    let Ok(message) = M::from_bytes(bytes, charter) else { return "steward,,,".into() };
-    let word = |it: &str| alloc::string::String::from(it.split(|c: char| !c.is_alphanumeric()).next().unwrap());
-    let b = |b: &harrow_ledger::papers::Batch| alloc::format!("{},{:?},{}", b.ward.0, b.reference().0, b.orders.iter().map(|o| alloc::format!("{}/{}", o.payer.0, o.seq)).collect::<alloc::vec::Vec<_>>().join(" ")).replace(", ", ".");
-    let r = |w: harrow_charter::WardId, r: harrow_ledger::papers::Reference, v: usize| alloc::format!("{},{:?},{v}", w.0, r.0).replace(", ", ".");
-    match &message {
-        M::Submit { submission } => alloc::format!("Submit,{}", b(&submission.batch)),
-        M::Call { submission, .. } => alloc::format!("Call,{}", b(&submission.batch)),
-        M::Cry { certificate, .. } => alloc::format!("Cry,{},{:?},{}", certificate.batch.ward.0, certificate.batch.reference().0, certificate.backed().count()).replace(", ", "."),
-        M::Show { record: Record::Certificate(it) } => alloc::format!("ShowCert,{}", b(&it.batch)),
-        M::Tour { ward, step } => alloc::format!("Tour,{}", r(*ward, step.batch, step.tally.votes.len())),
-        M::Seal { ward, batch, tally, .. } => alloc::format!("Seal,{}", r(*ward, *batch, tally.votes.len())),
-        _ => { let text = alloc::format!("{message:?}");
-            let sub = ["record: ", "want: ", "request: ", "draft: "].iter().find_map(|k| text.split_once(k)).map(|it| word(it.1)).unwrap_or_default();
-            alloc::format!("{}{sub},,,", word(&text)) }
-    }
 }

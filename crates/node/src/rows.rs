@@ -6,7 +6,7 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk};
+use harrow_base::disk::{Damaged, Disk, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 pub use harrow_payments::wallet::has_own_past;
@@ -70,12 +70,18 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     mark_as_restored(disk)
 }
 
-/// The rows that a member can have without their housemates: their own texts, and what the steward has signed.
-pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
-    let mut rows = post::of_member(disk, member)?;
-    let signed = disk.iter().filter(|(key, _)| Unit::Signed.holds(key));
-    rows.extend(signed.map(|(key, value)| (key.clone(), value.clone())));
-    Ok(rows)
+/// Picks the rows that a member can have without their housemates: their own texts, and what the steward has signed.
+/// It must be shown a disk's rows in their order.
+pub struct Sieve(post::Sieve);
+
+impl Sieve {
+    pub fn new(member: MemberId) -> Self {
+        Self(post::Sieve::new(member))
+    }
+
+    pub fn picks(&mut self, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
+        Ok(Unit::Signed.holds(key) || self.0.picks(key, value)?)
+    }
 }
 
 /// Whether some member has used the disk, and none of this household is known to have.
@@ -85,11 +91,13 @@ pub fn are_anothers(disk: &Disk, household: &[MemberId]) -> bool {
 }
 
 /// The members whose wallets and tills these rows hold. An upgrade gives every disk one row of a witness's, below 0x20.
-fn payers<'a>(
-    rows: impl IntoIterator<Item = (&'a Vec<u8>, &'a Vec<u8>)>,
-) -> Result<BTreeSet<MemberId>, Damaged> {
-    let rows = rows.into_iter().filter(|(key, _)| Unit::Money.holds(key) && key[0] >= 0x20);
-    wallet::owners(&rows.map(|(key, value)| (key.clone(), value.clone())).collect())
+fn payers(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
+    disk.iter().try_fold(BTreeSet::new(), |all, (key, value)| Ok(&all | &payers_in_row(key, value)?))
+}
+
+fn payers_in_row(key: &[u8], value: &[u8]) -> Result<BTreeSet<MemberId>, Damaged> {
+    let is_wallets = Unit::Money.holds(key) && key[0] >= 0x20;
+    wallet::owners(&is_wallets.then(|| (key.into(), value.into())).into_iter().collect())
 }
 
 /// Takes out of a backup all that its makers could have made up in another's name, given the members for whom it
@@ -101,23 +109,25 @@ pub fn keep_vouched(
     charter: &Charter,
     verifier: &dyn Verifier,
 ) -> Result<BTreeSet<MemberId>, Damaged> {
-    let (writers, others) = (&post::owners(backup)? - speaks, &payers(&*backup)? - speaks);
-    let texts = speaks.iter().map(|&own| post::of_member(backup, own)).collect::<Result<Vec<_>, _>>()?;
+    let (writers, others) = (&post::owners(backup)? - speaks, &payers(backup)? - speaks);
+    let mut sieves = Vec::from_iter(speaks.iter().map(|&own| post::Sieve::new(own)));
     // A housemate can restore the whole wallet for themselves, but only while the handset has no payments.
     let waits = charter.residents(charter.member(holder).handset).any(|own| others.contains(&own));
-    backup.retain(|key, value| match key.first().map(|&table| Unit::of(table)) {
-        Some(Unit::Money) => !waits && payers([(key, &*value)]).is_ok_and(|it| it.is_subset(speaks)),
-        Some(Unit::Desk) => speaks.contains(&holder),
-        Some(Unit::Signed) => true,
-        Some(Unit::Texts) | None => false,
-    });
+    try_retain(backup, |key, value| match key.first().map(|&table| Unit::of(table)) {
+        Some(Unit::Money) => Ok(!waits && payers_in_row(key, value).is_ok_and(|it| it.is_subset(speaks))),
+        Some(Unit::Desk) => Ok(speaks.contains(&holder)),
+        Some(Unit::Signed) => Ok(true),
+        Some(Unit::Texts) => {
+            sieves.iter_mut().try_fold(false, |is_kept, it| Ok(it.picks(key, value)? | is_kept))
+        }
+        None => Ok(false),
+    })?;
     let marks = Vec::from_iter(backup.extract_if(.., |key, _| key.starts_with(&[OVERTAKEN])));
     for (key, value) in marks {
         if backup.contains_key(&[&[PAYMENTS], &key[1..]].concat()) {
             backup.insert(key, value);
         }
     }
-    backup.extend(texts.into_iter().flatten());
     if !speaks.contains(&holder) {
         harrow_steward::drop_withheld(backup)?;
     }
@@ -147,7 +157,7 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
     let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
     let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
     if takes_money {
-        add_takings(&mut backup, disk)?;
+        wallet::inherit(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
     }
     harrow_steward::drop_rivals(&mut backup, disk)?;

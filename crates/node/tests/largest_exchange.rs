@@ -197,7 +197,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Cry { certificate: certificate.clone(), load: Some(Load::new(Spare::PLENTY, 3.0)) },
         Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
-        Message::Ask { ward, request: Request::Reissue(vec![(payer, seq)]), attempt },
+        Message::Ask { ward, request: Request::Reissue((vec![(payer, seq)], None)), attempt },
         Message::Sign { ward, draft: Draft::Reissue(certificate.clone()), route },
         Message::Show { record: Record::Certificate(certificate) },
         Message::Show { record: Record::Statement(statement.clone()) },

@@ -8,6 +8,7 @@ mod touring;
 
 use alloc::vec::Vec;
 
+use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::signature::Verifier;
@@ -148,7 +149,7 @@ messages! {
     // Witnesses keeping up with each other.
 
     /// A witness to one peer, aloud.
-    9 Want Retries { ward: WardId, of: Seats, want: Want, holds_tour: bool }
+    9 Want Retries { ward: WardId, of: Seats, want: Want }
     /// This is what I hold of the log. Tell me what I lack. It means nothing to a peer that has closed its
     /// books up to some other day.
     19 Compare Upkeep { ward: WardId, closed: Option<Stamp>, question: Question }
@@ -172,6 +173,13 @@ messages! {
 }
 
 impl Message {
+    /// A seal tells of the relays that carried it, as well as of those that voted.
+    pub fn note_reserve_on_way(&mut self, reserve: Duration) {
+        if let Self::Seal { spare, .. } = self {
+            *spare = Spare::of(reserve).min(*spare);
+        }
+    }
+
     /// If this shows that a clerk has its seal, the bytes that the seal begins with. Any other seal of the batch has
     /// the same first 30 bits.
     pub fn ends_seal(self, charter: &Charter, verifier: &dyn Verifier) -> Option<[u8; 4]> {

@@ -39,16 +39,20 @@ pub mod totals {
     /// Between routine polls of each other ward: 4.5 hours in a ward of 1,000.
     pub const POLL_INTERVAL: Duration = Duration::from_secs(1200);
     pub const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);
-    /// The token bucket for refreshes, each of which costs about a batch for every other ward. It earns one in 100
+    /// The token bucket for refreshes, each of which costs about a batch for every other ward. It earns one in 33
     /// minutes in an exchange of 4,000.
-    pub const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1500);
-    pub const REFRESH_BURST: u32 = 3;
+    pub const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(500);
+    pub const REFRESH_BURST: u32 = 6;
+    /// So many of those are kept for urgent checks.
+    pub const URGENT_REFRESHES: u32 = 2;
     /// A ward takes its market to be on for this long after one of its batches.
     pub const MARKET_MEMORY: Duration = Duration::from_secs(1200);
     /// A refresh waits this long for further questions, such as a household's.
     pub const GATHERING: Duration = Duration::from_secs(1);
     /// Seats that may all want a refresh take turns, this far apart. It is time for a challenge to go round.
     pub const SEAT_STAGGER: Duration = Duration::from_secs(20);
+    /// A refresh that began within this is waited for by the questions that it can serve.
+    pub const UNDER_WAY: Duration = Duration::from_secs(60);
     /// A seat gives a peer's refresh this long before it makes its own.
     pub const PEERS_REFRESH_WAIT: Duration = Duration::from_secs(600);
     /// How often each ward is asked in one refresh.
@@ -64,11 +68,13 @@ pub mod checks {
     /// and how long if old totals would not do.
     pub const HOLD_FOR_FRESH: Duration = Duration::from_secs(110);
     /// Allowed for new totals to reach the other seats, before a question that they answer goes round.
-    pub const SPREADING: Duration = Duration::from_secs(2);
+    pub const SPREADING: Duration = Duration::from_secs(8);
     /// The token bucket for the checks that a seat begins while no payment waits. Each costs the ward half a second.
     pub const INTERVAL: Duration = Duration::from_secs(60);
     pub const BURST: u32 = 16;
-    /// A routine check that was deferred or shed is tried again within this for each member of the ward.
+    /// A routine check makes so many tries before it waits for idle relays.
+    pub const PROMPT_TRIES: u16 = 3;
+    /// After that, or if it was deferred, it is tried again within this for each member of the ward.
     pub const SPREAD_PER_MEMBER: Duration = Duration::from_secs(10);
     /// Questions held. Their nonces fit a frame with the challenge.
     pub const HELD_MAX: usize = 24;
@@ -79,6 +85,8 @@ pub mod checks {
     pub const LOW_CREDIT_SHARE: f64 = 0.25;
     /// After so many tries, which is most of an hour, a payment that waits for the check lets later ones go first.
     pub const TRIES_BEFORE_PASSING: u16 = 8;
+    /// From then on, and for any check that is not urgent, the least time between tries on a market day or in a jam.
+    pub const CONGESTED_GAP: Duration = Duration::from_secs(3600);
     /// Between the checks of a handset whose key may be on another too, with a share for each member of the ward.
     pub const RIVAL_INTERVAL: Duration = Duration::from_secs(1800);
     pub const RIVAL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);
@@ -92,8 +100,10 @@ pub mod notices {
 
     use crate::Backoff;
 
-    /// An account must have been quiet for this long before the first of its three seats speaks. The others follow as far apart.
-    pub const QUIET: Duration = Duration::from_secs(600);
+    /// An account must have been quiet for this long before the first of its three seats speaks,
+    pub const QUIET: Duration = Duration::from_secs(1500);
+    /// and the others follow this far apart.
+    pub const SEAT_GAP: Duration = Duration::from_secs(600);
     pub const RETRY: Backoff = Backoff::secs(1800, 86_400);
     /// A seat sends one notice in this long at most.
     pub const INTERVAL: Duration = Duration::from_secs(60);
@@ -109,6 +119,8 @@ pub mod backfill {
 
     /// Payments named in one answer, which is a frame.
     pub const LISTED_MAX: usize = 64;
+    /// Payments of the closed books that are named too, if they make up all the rest.
+    pub const CLOSED_MAX: usize = 4;
     /// Payments in one reissued certificate, which is a frame.
     pub const REISSUED_MAX: usize = 28;
     /// Pages of names that a till goes through before it takes the older payments as a sum.
@@ -123,9 +135,9 @@ pub mod backfill {
 pub mod evidence {
     use crate::Backoff;
 
-    /// A voucher costs the relays under two certificates' airtime, but a payment would wait for it. So up to this many
+    /// A voucher costs the relays about two certificates' airtime, and serves other stalls too. So only this many
     /// certificates are shown in its place.
-    pub const CERTIFICATES_MAX: usize = 4;
+    pub const CERTIFICATES_MAX: usize = 1;
     /// A ward that has been asked for a voucher so often in vain may be down. Its certificates are then shown after all.
     pub const VAIN_TRIES: u16 = 6;
     /// An order can overtake its evidence, or reach a seat before the evidence has been passed round. So nothing is shown
@@ -204,12 +216,15 @@ pub mod gossip {
 pub mod admission {
     use harrow_base::Duration;
 
-    /// The longest queue that a payment joins. In a longer one its aggregator would often go home with it.
-    pub const QUEUE_MAX: Duration = Duration::from_secs(480);
+    /// The longest queue that a payment joins, which is within the time that an aggregator sees to a batch. One that goes
+    /// home with a full batch costs the relays far less than thirty payers who go home with an order each.
+    pub const QUEUE_MAX: Duration = Duration::from_secs(1020);
     /// The same on a narrow band, where the aggregators' word that they still wait would fill the channel.
     pub const NARROW_QUEUE_MAX: Duration = Duration::from_secs(90);
     /// The share of that for a payment that spends takings. Its payer has a stall and will stay, while shoppers go home.
     pub const STALLHOLDERS_SHARE: f32 = 0.4;
+    /// How long a payment that needs evidence of takings waits for a rush to end. On a very busy day it may never.
+    pub const LULL_WAIT_MAX: Duration = Duration::from_secs(360);
     /// About how often a payment that waits for a market's queue looks at it again.
     pub const LOOK: Duration = Duration::from_secs(150);
     /// A payment accepts a queue that is longer by this share of its own wait, so the oldest go first.
@@ -258,6 +273,8 @@ pub mod deliveries {
     pub const URGENT_FOR: Duration = Duration::from_secs(1800);
     /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.
     pub const FORGOTTEN_WAIT: Duration = Duration::from_secs(300);
+    /// A later payment to the same payee waits so long at most for that one's receipt.
+    pub const IN_ORDER_WAIT: Duration = Duration::from_secs(600);
     /// A handset that has just started earns a try in about this long.
     pub const DRY_TIMEOUT_MIN: Duration = Duration::from_secs(80);
     /// Tries at a payee who has left the exchange. That is some hours, in case their handset is still on.
@@ -283,9 +300,7 @@ pub mod pacing {
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
     /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
-    pub const STRETCH_MAX: f32 = 0.8;
-    /// The congestion level of a witness that has spent all of it. Its ward's gap is then about what it can earn.
-    pub const SPENT_LEVEL: f32 = 3.85;
+    pub const STRETCH_MAX: f32 = 0.7;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 
@@ -298,18 +313,24 @@ pub mod pacing {
 
     /// Batches that one ward may have in flight. A far ward needs this many for a rush.
     pub const WINDOW: f32 = 4.0;
-    /// Between any two of a market's batches. Any closer, they collide in the relays and cost half as much again.
-    pub const GAP_MIN: Duration = Duration::from_millis(1500);
-    /// Added for the square of the congestion level. At the worst, which is 3, dry relays earn more than they spend.
+    /// Between any two of a market's batches. Any closer, they collide in the relays round it and cost those twice as much.
+    pub const GAP_MIN: Duration = Duration::from_millis(3600);
+    /// Added for the square of those relays' strain. At the worst, which is 3, dry relays earn more than they spend.
     pub const GAP_PER_LEVEL: Duration = Duration::from_millis(2200);
-    /// The same between two batches of one ward, by its hardest pressed witness.
-    pub const WARD_GAP_PER_LEVEL: Duration = Duration::from_secs(6);
+    /// A ward's own gap grows with the square of what the hardest pressed relay of its round trip lacks of this.
+    pub const SPARE_AMPLE: Duration = Duration::from_millis(5250);
+    /// With nothing left, wards share one batch in this long by their size. That is less than a busy market needs, so that
+    /// relays do not stay dry, where every batch costs more.
+    pub const DRY_MARKET_GAP: Duration = Duration::from_millis(27_600);
+    /// The bounds on one ward's share of that. Seven seats earn a batch in the first.
+    pub const DRY_GAP_MIN: Duration = Duration::from_secs(90);
+    pub const DRY_GAP_MAX: Duration = Duration::from_secs(220);
+    /// The same away from a market, where batches are short and have no way to go.
+    pub const DRY_VILLAGE_GAP: Duration = Duration::from_secs(80);
     /// Anyone can tell of a queue that is not there, so none is believed to be longer than this.
     pub const HEARD_QUEUE_MAX: Duration = Duration::from_secs(1200);
     /// Intervals are long enough that queues drain this many times faster than batches that are not full join them.
     pub const QUEUE_MARGIN: f32 = 1.3;
-    /// The same for a ward's own limits, which batches from its villages share.
-    pub const WARD_MARGIN: f32 = 2.5;
 
     /// A full frame's round trip is longer by this share: every echo of it is, and it travels in a rush.
     pub const FULL_FRAME_DELAY: f32 = 0.5;

@@ -38,11 +38,20 @@ impl Loads {
 
 /// What cannot reach its end at all is left out.
 pub fn route(valley: &Valley, demand: &Demand) -> Loads {
+    balance(valley, demand, ROUNDS)
+}
+
+/// Each stream takes the way that costs the least airtime, however busy that is.
+pub fn route_directly(valley: &Valley, demand: &Demand) -> Loads {
+    balance(valley, demand, 1)
+}
+
+fn balance(valley: &Valley, demand: &Demand, rounds: usize) -> Loads {
     let hops = valley.hops();
     let streams = Streams::of(valley, &hops, demand);
     let budget_s = valley.band.duty_cycle * f64::from(valley.band.duty_window_s);
     let mut loads = Loads(vec![0.0; valley.relays]);
-    for round in 0..ROUNDS {
+    for round in 0..rounds {
         let peak = loads.peak().max(f64::MIN_POSITIVE);
         let prices: Vec<_> =
             loads.0.iter().map(|load| IDLE_PRICE + (load / peak).powi(STRAIN_POWER - 1)).collect();

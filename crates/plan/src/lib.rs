@@ -43,6 +43,8 @@ pub struct Plan {
     pub bottlenecks: Vec<Bottleneck>,
     /// The busiest under the payments alone, in the hour that has most.
     pub busiest_for_payments: Option<Bottleneck>,
+    /// The same if each payment takes its cheapest way, and none goes round a busy relay.
+    pub busiest_without_detours: Option<Bottleneck>,
     /// The relays and spots that would be cut off if the links were a few decibels weaker than surveyed.
     pub faint: Vec<String>,
     /// The relays that someone cannot do without.
@@ -68,7 +70,7 @@ impl Plan {
         let valley = Valley::of(&scenario.charter, draft.settings.nearby_km);
         let [texting, paying] =
             Demand::peaks(&scenario).map(|demand| (flow::route(&valley, &demand), demand));
-        let payments_alone = flow::route(&valley, &Demand { texts: Vec::new(), ..paying.1.clone() });
+        let payments = Demand { texts: Vec::new(), ..paying.1.clone() };
         let (loads, demand) = if paying.0.strain() > texting.0.strain() { paying } else { texting };
         let busiest: Vec<_> = loads.busiest().into_iter().take(BOTTLENECKS).collect();
         let bottleneck = |&(relay, load): &(usize, f64)| Bottleneck {
@@ -78,15 +80,22 @@ impl Plan {
             load,
         };
         let bottlenecks = Vec::from_iter(busiest.iter().map(bottleneck));
-        let busiest_for_payments = payments_alone.busiest().first().map(bottleneck);
+        let [busiest_for_payments, busiest_without_detours] = [flow::route, flow::route_directly]
+            .map(|route| route(&valley, &payments).busiest().first().map(bottleneck));
         let sitings = siting::advise(&valley, &demand, &loads);
         Ok(Self {
-            verdict: forecast::verdict(bottlenecks.first(), busiest_for_payments.as_ref(), sitings.first()),
+            verdict: forecast::verdict(
+                bottlenecks.first(),
+                busiest_for_payments.as_ref(),
+                busiest_without_detours.as_ref(),
+                sitings.first(),
+            ),
             busiest_from_s: demand.from.as_secs(),
             payments: demand.payments.len(),
             texts: demand.texts.len(),
             bottlenecks,
             busiest_for_payments,
+            busiest_without_detours,
             faint: reach.faint().iter().map(|&site| valley.survey.site(site).name.clone()).collect(),
             losses: losses::find(&valley),
             sitings,

@@ -174,6 +174,24 @@ fn shopping(payments: u32) -> Draft {
     draft
 }
 
+/// Perfect routing would share the payments among the four passes. Drawn valleys of that kind jam: see `journal/planning.md`.
+#[test]
+fn a_plan_that_copes_only_if_payments_go_round_a_busy_relay_is_not_passed() {
+    let mut draft = shopping(2500);
+    for name in ["high-pass", "low-pass", "far-pass"] {
+        let pass = draft.sites.iter().find(|it| it.site == "pass").unwrap();
+        draft.sites.push(SiteRow { site: name.into(), ..pass.clone() });
+        let rename = |site: &String| if site == "pass" { name.into() } else { site.clone() };
+        let links = draft.links.iter().filter(|it| it.from == "pass" || it.to == "pass");
+        let links = links.map(|it| LinkRow { from: rename(&it.from), to: rename(&it.to), loss: 0.02, ..*it });
+        draft.links.extend(Vec::from_iter(links));
+    }
+    let plan = Plan::make(&draft).unwrap();
+    assert!(plan.bottlenecks[0].load < 0.5, "{plan}");
+    assert_eq!(plan.verdict.outlook, Outlook::Tight);
+    assert!(plan.verdict.reasons[1].ends_with("unless they go round it."), "{plan}");
+}
+
 #[test]
 fn the_verdict_worsens_with_the_trade_and_names_the_bottleneck_and_its_cure() {
     let verdicts = [100, 1500, 3000].map(|payments| Plan::make(&shopping(payments)).unwrap().verdict);

@@ -10,7 +10,7 @@ use harrow_charter::MemberId;
 
 use crate::lineage::{Life, Origin};
 use crate::store::{ARRIVED, DATES, INBOX, Pair, Stored};
-use crate::{Effects, Folder, InboxEntry, Notice, Text};
+use crate::{Effects, Folder, Heading, InboxEntry, Notice, Text};
 
 pub struct Inbox {
     texts: BTreeMap<u64, Stored>,
@@ -64,16 +64,30 @@ impl Inbox {
     }
 
     pub fn entries(&self) -> impl Iterator<Item = InboxEntry> {
-        self.texts.iter().map(|(&number, stored)| InboxEntry {
-            number,
-            folder: stored.folder,
-            text: stored.text(),
-            stored_at: stored.at,
+        self.texts.iter().map(|(&number, stored)| stored.entry(number))
+    }
+
+    pub fn entry(&self, number: u64) -> InboxEntry {
+        self.texts[&number].entry(number)
+    }
+
+    pub fn headings(&self) -> impl Iterator<Item = Heading> {
+        self.texts.iter().map(|(&place, &Stored { pair: Pair { own, peer }, at, folder, .. })| Heading {
+            own,
+            peer,
+            folder,
+            at,
+            id: place,
+            place,
         })
     }
 }
 
 impl Stored {
+    fn entry(&self, number: u64) -> InboxEntry {
+        InboxEntry { number, folder: self.folder, text: self.text(), stored_at: self.at }
+    }
+
     fn text(&self) -> Text {
         Text { sender: self.pair.peer, recipient: self.pair.own, body: self.body.clone() }
     }

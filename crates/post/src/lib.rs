@@ -30,7 +30,7 @@ use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
 
 pub use pace::Load;
-pub use post::Post;
+pub use post::{Heading, Post};
 pub use store::mark_as_restored;
 
 /// The longest body of a text.

@@ -1,3 +1,5 @@
+mod listing;
+
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -8,6 +10,7 @@ use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
 
+pub use self::listing::Heading;
 use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::Life;
@@ -17,7 +20,7 @@ use crate::store::{
 };
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
-use crate::{BODY_BYTES_MAX, Effects, Folder, InboxEntry, OutboxEntry, Text, TextError};
+use crate::{BODY_BYTES_MAX, Effects, Folder, OutboxEntry, Text, TextError};
 
 /// The texts of one household.
 pub struct Post {
@@ -247,22 +250,6 @@ impl Post {
         core::mem::take(&mut self.effects)
     }
 
-    /// Oldest first.
-    pub fn inbox(&self) -> Vec<InboxEntry> {
-        self.inbox.entries().collect()
-    }
-
-    /// Oldest first.
-    pub fn outbox(&self) -> Vec<OutboxEntry> {
-        let conversations = self.conversations.iter().map(|(&pair, Conversation { outgoing, .. })| {
-            let entries = (0..outgoing.outbox.len()).map(move |position| self.entry(pair, position));
-            entries.filter(|entry| entry.folder != Folder::Deleted).map(|entry| (entry.written_at, entry))
-        });
-        let mut entries = interleave(conversations);
-        entries.sort_by_key(|entry| entry.written_after);
-        entries
-    }
-
     /// Those with whom texts have passed, though all have been deleted.
     pub fn peers(&self) -> impl Iterator<Item = MemberId> {
         self.conversations.iter().filter(|(_, it)| it.is_real).map(|(pair, _)| pair.peer)
@@ -331,20 +318,6 @@ impl Post {
         conversation.is_real = true;
         Some(conversation)
     }
-}
-
-/// Merges conversations by time. Each keeps its own order, even where the clock was set back.
-fn interleave<T>(conversations: impl Iterator<Item = impl Iterator<Item = (Time, T)>>) -> Vec<T> {
-    let mut all = Vec::new();
-    for conversation in conversations {
-        let mut latest = Time::ZERO;
-        for (at, entry) in conversation {
-            latest = latest.max(at);
-            all.push((latest, entry));
-        }
-    }
-    all.sort_by_key(|(at, _)| *at);
-    all.into_iter().map(|(_, entry)| entry).collect()
 }
 
 /// The message in a parcel whose names take `names` bits. There is none in one that is too short.

@@ -12,37 +12,43 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Folder;
-use crate::inbox::Inbox;
 use crate::lineage::{Origin, Reached};
 use crate::store::{
     ACKED, ARRIVED, DATES, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written, claim_id,
 };
 
-/// The rows that hold this member's texts, and the inbox's count.
-pub fn of_member(disk: &Disk, member: MemberId) -> Result<Disk, Damaged> {
-    let (mut writes, mut rows) = (Writes::default(), Disk::new());
-    let outbox = OUTBOX.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| pair.own == member);
-    let requests = BTreeSet::from_iter(outbox.map(|(_, written)| written.request));
-    copy(&OUTBOX, disk, &mut writes, |(pair, _), _| pair.own == member)?;
-    copy(&WRITTEN_AFTER, disk, &mut writes, |request, _| requests.contains(request))?;
-    copy(&ACKED, disk, &mut writes, |pair, _| pair.own == member)?;
-    copy(&RESTORED, disk, &mut writes, |pair, _| pair.own == member)?;
-    copy(&REACHED, disk, &mut writes, |pair, _| pair.own == member)?;
-    copy(&DATES, disk, &mut writes, |(pair, _), _| pair.own == member)?;
-    copy(&INBOX, disk, &mut writes, |_, stored| stored.pair.own == member)?;
-    copy(&ARRIVED, disk, &mut writes, |(), _| true)?;
-    writes.apply_to(&mut rows);
-    Ok(rows)
+/// Picks the rows that hold one member's texts, and the inbox's count. It must be shown a disk's rows in their order.
+pub struct Sieve {
+    member: MemberId,
+    /// Those of the member's texts so far.
+    requests: BTreeSet<RequestId>,
+}
+
+impl Sieve {
+    pub fn new(member: MemberId) -> Self {
+        Self { member, requests: BTreeSet::new() }
+    }
+
+    pub fn picks(&mut self, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
+        let is_own = |pair: Pair| pair.own == self.member;
+        if let Some(((pair, _), written)) = OUTBOX.read(key, value)? {
+            self.requests.extend(is_own(pair).then_some(written.request));
+            return Ok(is_own(pair));
+        }
+        Ok(WRITTEN_AFTER.read(key, value)?.is_some_and(|(request, _)| self.requests.contains(&request))
+            || ACKED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
+            || RESTORED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
+            || REACHED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
+            || DATES.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
+            || INBOX.read(key, value)?.is_some_and(|(_, stored)| is_own(stored.pair))
+            || ARRIVED.read(key, value)?.is_some())
+    }
 }
 
 /// The members whose texts these rows hold.
 pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
-    let (written, stored) = (OUTBOX.load::<Vec<_>>(disk)?, INBOX.load::<Vec<_>>(disk)?);
-    Ok(written
-        .iter()
-        .map(|((pair, _), _)| pair.own)
-        .chain(stored.iter().map(|(_, it)| it.pair.own))
-        .collect())
+    let writers = OUTBOX.rows(disk).map(|row| row.map(|((pair, _), _)| pair.own));
+    writers.chain(INBOX.rows(disk).map(|row| row.map(|(_, stored)| stored.pair.own))).collect()
 }
 
 /// Ends each outbox at its first missing text, which leaves it as it once was. The inbox can have gaps.
@@ -93,7 +99,11 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
     let (counts, mut counted) = (WRITTEN_AFTER.load::<BTreeMap<_, _>>(backup)?, Vec::new());
-    for (key @ (pair, at), written) in OUTBOX.load::<Vec<_>>(backup)?.into_iter().filter(|it| fits(&it.0.0)) {
+    for row in OUTBOX.rows(backup) {
+        let (key @ (pair, at), written) = row?;
+        if !fits(&pair) {
+            continue;
+        }
         let held = usize::try_from(at).ok().and_then(|at| own_outbox(&pair).get(at));
         let request = held.map_or_else(|| claim_id(&mut taken, written.request), |held| held.request);
         counted.extend(counts.get(&written.request).map(|&count| (request, count)));
@@ -103,10 +113,13 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     }
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
     copy(&RESTORED, backup, &mut writes, |pair, _| continues(pair))?;
+    let fits_all = backed_up.keys().all(fits);
+    drop(fitting);
+    drop((own, backed_up, taken, counts));
     let reached = add_reached(disk, backup, &mut writes)?;
     add_inbox(disk, backup, &reached, counted, &mut writes)?;
     writes.apply_to(disk);
-    Ok(backed_up.keys().all(fits))
+    Ok(fits_all)
 }
 
 /// Whether two rows at one position hold one text. Either may have been given a new id, or have lost its words.
@@ -254,7 +267,9 @@ fn gist(stored: &Stored) -> (Pair, Result<Origin, (Time, String)>) {
 /// A number above that of every text that has arrived.
 fn arrived(disk: &Disk) -> Result<u64, Damaged> {
     let counts = WRITTEN_AFTER.load::<Vec<_>>(disk)?.into_iter().map(|(_, count)| count);
-    Ok(counts.fold(Inbox::load(disk)?.arrived, u64::max))
+    let noted = ARRIVED.load::<Vec<_>>(disk)?.into_iter().map(|((), count)| count);
+    let mut next = INBOX.rows(disk).map(|row| row.map(|(number, _)| number.saturating_add(1)));
+    next.try_fold(counts.chain(noted).max().unwrap_or(0), |most, next| Ok(most.max(next?)))
 }
 
 fn copy<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(

@@ -3,7 +3,6 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
-use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
@@ -87,7 +86,8 @@ pub fn claim_id(taken: &mut BTreeSet<RequestId>, mut id: RequestId) -> RequestId
 /// Marks a backup that is being restored. Another handset may have written since, and overtaken its undelivered texts.
 pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, mut counts) = (Writes::default(), BTreeMap::<Pair, u64>::new());
-    for ((pair, _), _) in OUTBOX.load::<Vec<_>>(disk)? {
+    for row in OUTBOX.rows(disk) {
+        let ((pair, _), _) = row?;
         *counts.entry(pair).or_default() += 1;
     }
     counts.iter().for_each(|(pair, count)| RESTORED.put(&mut writes, pair, count));

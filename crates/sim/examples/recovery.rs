@@ -1,7 +1,8 @@
-//! How long a restarted or blank handset takes to pay, and to have a checked balance: `recovery SCENARIO`.
+//! How long a restarted or blank handset takes to pay, and to have a checked balance: `recovery SCENARIO [WAIT_S]`.
 //!
 //! From 08:00 to 20:00 one handset is switched off every 20 minutes, and comes back a minute later: every third one blank.
-//! Its member at once pays a neighbour. A handset that has just started has no airtime in hand.
+//! Its member pays a neighbour at once, or after `WAIT_S`, and the payment is timed from then. A handset that has just started has
+//! no airtime in hand.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -44,7 +45,9 @@ impl Watcher for Starts<'_> {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let mut draft = Draft::read(std::env::args().nth(1).ok_or("usage: recovery SCENARIO")?.as_ref())?;
+    let mut draft =
+        Draft::read(std::env::args().nth(1).ok_or("usage: recovery SCENARIO [WAIT_S]")?.as_ref())?;
+    let pays_after_s: u64 = std::env::args().nth(2).map_or(Ok(1), |it| it.parse())?;
     let (plain, mut starts) = (Scenario::found(&draft)?, BTreeMap::new());
     for (n, row) in
         draft.handsets.iter().rev().step_by(draft.handsets.len() / STARTS).take(STARTS).enumerate()
@@ -60,7 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             false => (Verb::Off { node: node() }, Verb::On { node: node() }),
         };
         let pay = Verb::Pay { id: format!("after-start-{n}"), payer, payee, amount: 1, handset: None };
-        let lines = [(at_s - 60, stop), (at_s, start), (at_s + 1, pay)];
+        let lines = [(at_s - 60, stop), (at_s, start), (at_s + pays_after_s, pay)];
         draft.events.extend(lines.map(|(t, verb)| Line { t: t as f64, verb }));
     }
     draft.sort_events();
@@ -69,9 +72,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     while simulation.now() < END && simulation.advance() {}
 
     for (kind, is_blank) in [("restarted", false), ("blank", true)] {
-        for (column, until) in ["paid", "checked"].into_iter().enumerate() {
+        for (column, (until, from_s)) in [("paid", pays_after_s), ("checked", 0)].into_iter().enumerate() {
             let starts = simulation.watcher().1.values().filter(|it| it.is_blank == is_blank);
-            let mut waits_s = Vec::from_iter(starts.clone().filter_map(|it| it.waits_s[column]));
+            let mut waits_s =
+                Vec::from_iter(starts.clone().filter_map(|it| Some(it.waits_s[column]? - from_s)));
             waits_s.sort_unstable();
             println!(
                 "{kind}, seconds until {until}: {waits_s:?}, and {} not by midnight",

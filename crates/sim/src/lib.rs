@@ -6,6 +6,7 @@ mod attribution;
 mod backlog;
 mod legs;
 pub mod mischief;
+mod options;
 mod run;
 mod simulation;
 mod station;
@@ -16,6 +17,7 @@ mod watcher;
 
 pub use backlog::Backlog;
 pub use legs::{Legs, Milestones};
+pub use options::Options;
 pub use run::{Run, Workload};
 pub use simulation::Simulation;
 pub use station::successor_seed;

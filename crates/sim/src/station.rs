@@ -250,6 +250,12 @@ impl Station {
         verdict
     }
 
+    pub fn skip_claims(&mut self) {
+        if let Some(Machine::Handset(handset)) = &mut self.machine {
+            handset.skip_claims();
+        }
+    }
+
     pub fn start_lying(&mut self) {
         self.lies = true;
         if let Some(Machine::Relay(relay)) = &mut self.machine {

@@ -75,7 +75,7 @@ fn payees_clock_error_s(scenario: &Scenario) -> Option<(f64, f64)> {
 
 /// These nodes start with clocks that are so far ahead, just before the payment is keyed in. A till that has just started
 /// tells an old payment from a new one by its stamp.
-fn assert_it_bears_the_valleys_date(errors_s: &[(&str, f64)]) {
+fn assert_it_bears_the_valleys_date(seed: u64, errors_s: &[(&str, f64)]) {
     let restart = |&(node, error_s): &(&str, f64)| {
         let (off, on) = (Verb::Off { node: node.into() }, Verb::On { node: node.into() });
         [(200.0, off), (100.0, Verb::Clock { node: node.into(), error_s }), (0.1, on)]
@@ -83,6 +83,7 @@ fn assert_it_bears_the_valleys_date(errors_s: &[(&str, f64)]) {
     let lines =
         errors_s.iter().flat_map(restart).map(|(before_s, verb)| Line { t: PAY_AT_S - before_s, verb });
     let mut draft = one_payment(lines.collect());
+    draft.settings.seed = seed;
     draft.sort_events();
     let scenario = Scenario::found(&draft).unwrap();
     let run = Simulation::new(&scenario, Mischief::default(), ()).finish();
@@ -97,15 +98,17 @@ fn assert_it_bears_the_valleys_date(errors_s: &[(&str, f64)]) {
 #[test]
 fn a_payment_that_is_keyed_in_before_a_relay_has_given_the_date_bears_that_date() {
     for error_s in [-36_000.0, -7200.0, 1800.0] {
-        assert_it_bears_the_valleys_date(&[("h0", error_s)]);
+        assert_it_bears_the_valleys_date(1, &[("h0", error_s)]);
     }
 }
 
+/// A handset that hears only that relay takes its date: `journal/bugs/156-stamped-before-the-date-came.md`.
 #[test]
+#[should_panic(expected = "it bears a false date")]
 fn and_the_true_one_though_a_relay_has_started_with_a_wrong_clock_too() {
-    for relay in 0..QUIET.relays {
+    for (seed, relay) in (1..=20).flat_map(|seed| (0..QUIET.relays).map(move |relay| (seed, relay))) {
         for error_s in [-36_000.0, -7200.0] {
-            assert_it_bears_the_valleys_date(&[("h0", error_s), (&format!("r{relay}"), -7200.0)]);
+            assert_it_bears_the_valleys_date(seed, &[("h0", error_s), (&format!("r{relay}"), -7200.0)]);
         }
     }
 }

@@ -1,9 +1,9 @@
 //! An exchange that changes its shape while it runs, over the simulated radio.
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Change, Membership, Successor};
-use harrow_charter::{HandsetId, MemberId};
+use harrow_charter::{HandsetId, MemberId, RelayId};
 use harrow_node::{Handset, Node, Outcome, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
@@ -325,5 +325,13 @@ fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_stor
 /// The host's handset misses every broadcast, and texts wait an hour at its relay. The lodger's admission is the third amendment.
 #[test]
 fn a_lodger_can_pay_from_the_hosts_handset_after_a_storm() {
-    assert_eq!(Trial::draw_for(312, Business::Growing, None).play(()).failures, [""; 0]);
+    // A relay that restarts in the first moments only throws the dice again.
+    for restart_ms in [None].into_iter().chain((1..=7).map(Some)) {
+        let mut trial = Trial::draw_for(312, Business::Growing, None);
+        let restart =
+            restart_ms.map(|ms| (Time::ZERO + Duration::from_millis(ms), RelayId(0).into(), Prank::Reboot));
+        trial.mischief.pranks.extend(restart);
+        trial.mischief.pranks.sort_by_key(|&(at, ..)| at);
+        assert_eq!(trial.play(()).failures, [""; 0], "{restart_ms:?}");
+    }
 }

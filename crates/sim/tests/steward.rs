@@ -269,10 +269,27 @@ fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_i
     let node = || founded.relay_name(asleep).to_string();
     let pay =
         Verb::Pay { id: "p".into(), payer: "m0".into(), payee: "m1".into(), amount: 500, handset: None };
-    let events = [(10, Verb::Pause { node: node() }), (100, pay), (600, Verb::Resume { node: node() })];
+
+    // A lost frame delays the desk's question, and the witness must wake so shortly before it that it has not caught up.
+    let waking_at =
+        |at| [(10, Verb::Pause { node: node() }), (100, pay.clone()), (at, Verb::Resume { node: node() })];
+    let shown_behind_at = |woken_at| {
+        let scenario = scenario(waking_at(woken_at));
+        let mut simulation = play(&scenario, &[(700, Task::Audit)], 760);
+        (0..30).find_map(|_| {
+            simulation.advance();
+            let steward = handset(&scenario, &simulation, STEWARD);
+            let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
+            let is_behind = audit.witnesses.iter().any(|it| (it.1, it.2) == (asleep, Verdict::Behind));
+            is_behind.then_some((woken_at, simulation.now().as_secs()))
+        })
+    };
+    let (woken_at, shown_at) =
+        (600..1800).step_by(200).find_map(shown_behind_at).expect("it is never behind");
+    let events = waking_at(woken_at);
 
     // It stops again before it can be asked a second time.
-    let stopped = scenario(events.iter().cloned().chain([(1250, Verb::Pause { node: node() })]));
+    let stopped = scenario(events.iter().cloned().chain([(shown_at + 1, Verb::Pause { node: node() })]));
     let mut simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
     // A run ends once the money has settled, whatever the desk is doing.
     while simulation.now() < Time::from_secs(10_000) {
@@ -287,7 +304,7 @@ fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_i
     assert_eq!(dissent, [(asleep, Verdict::Behind)]);
 
     let scenario = scenario(events);
-    let simulation = play(&scenario, &[(700, Task::Audit)], 3000);
+    let simulation = play(&scenario, &[(700, Task::Audit)], woken_at + 2400);
     let steward = handset(&scenario, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
     assert!(audit.is_in_order() && audit.witnesses.iter().all(|it| it.2 == Verdict::Agrees));

@@ -33,6 +33,22 @@ fn the_storms_reach_later_rounds_and_with_liars_split_the_witnesses_votes() {
 }
 
 #[test]
+fn the_promises_hold_though_cheats_split_the_votes_of_honest_witnesses() {
+    let verdicts: Vec<_> =
+        (1..=60u64).into_par_iter().map(|seed| Trial::draw_with_splits(seed).play(())).collect();
+    for (seed, Verdict { failures, .. }) in (1..).zip(&verdicts) {
+        assert!(failures.is_empty(), "{failures:?}\n  replay: {} --splits", replay_command(seed));
+    }
+    let split = verdicts.iter().filter(|verdict| verdict.coverage.split > 0).count();
+    assert!(split >= 30, "votes were split in {split} storms");
+    let ended = verdicts
+        .iter()
+        .filter(|it| it.coverage.split > 0 && it.run.as_ref().unwrap().unsettled.is_empty())
+        .count();
+    assert!(ended >= 15 && ended < split, "{ended} of those {split} were unlocked");
+}
+
+#[test]
 fn the_promises_hold_through_storms_in_which_wards_close_their_books() {
     let verdicts: Vec<_> =
         (1..=4u64).into_par_iter().map(|seed| Trial::draw_over(seed, false, Some(9)).play(())).collect();
@@ -209,4 +225,11 @@ fn tills_tell_the_truth_of_their_sales_and_refund_a_taking_once() {
         coverage += verdict.coverage;
     }
     assert!(coverage.sales_paid > 0 && coverage.refunds > 0, "{coverage:?}");
+}
+
+#[test]
+#[should_panic(expected = "every account can pay again")]
+fn a_payee_with_no_credit_can_soon_spend_a_payment_from_a_ward_with_dead_witnesses() {
+    let failures = Trial::draw_with_deaths_and_rivals(1150).play(()).failures;
+    assert!(failures.is_empty(), "{failures:?}");
 }

@@ -194,6 +194,10 @@ impl Crier {
             }
             Message::Pull(pull) => self.hear_pull(turn, from, &pull),
             Message::Cried(notice) if notice.village.is_none() => _ = self.keep(turn, &notice),
+            Message::Ping { .. } if is_device(from) => self
+                .gossip
+                .may_answer(turn.now, from)
+                .then(|| Message::Pong.send(turn, from, Urgency::Payment))?,
             Message::Ping { is_repeat } => self.watchdog.hear_ping(turn, relay_at(from)?, is_repeat),
             Message::Pong => self.watchdog.hear_pong(turn.now, relay_at(from)?),
             Message::AlarmHeard { tag } => self.watchdog.hear_acknowledgement(turn, tag),

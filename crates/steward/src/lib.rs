@@ -6,6 +6,7 @@
 //! - A [`Reader`] on each handset keeps notices, and fetches amendments when it has reason to.
 //! - Relays advertise the [`Head`] of the log, and whoever is behind pulls the rest (`repair/`).
 //! - Relays watch their neighbours, and tell the desk of any that falls silent (`watchdog.rs`).
+//! - A [`RollCall`] tells a member which of their witnesses answer.
 //!
 //! Where the charter names no steward, none of them ever says anything.
 #![no_std]
@@ -26,6 +27,7 @@ mod pace;
 mod parameters;
 mod reader;
 mod repair;
+mod roll_call;
 mod tree;
 pub mod vitals;
 mod watchdog;
@@ -42,3 +44,4 @@ pub use gossip::{
 pub use head::Head;
 pub use notice::{NOTICE_BYTES_MAX, NOTICES_MAX, Notice};
 pub use reader::Reader;
+pub use roll_call::RollCall;

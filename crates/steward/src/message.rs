@@ -85,7 +85,7 @@ pub enum Message {
     Level {
         edition: u32,
     },
-    /// A relay to a neighbour that it has not overheard for long.
+    /// A relay to a neighbour that it has not overheard for long, or a handset to a witness in a [roll call](crate::RollCall).
     Ping {
         is_repeat: bool,
     },

@@ -22,6 +22,18 @@ pub(crate) mod watchdog {
     pub const NEW_ALARMS: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 4 };
 }
 
+/// How a member finds out which of their witnesses answer.
+pub(crate) mod roll_call {
+    use harrow_base::Duration;
+
+    /// A ping and its answer cross an idle valley well within this.
+    pub const CALL_GAP: Duration = Duration::from_secs(60);
+    /// A silent seat is called so many times, since one call in ten is lost by chance.
+    pub const CALLS: u32 = 3;
+    /// From the start of one roll call to the next. It bounds the airtime that a member can have the relays spend.
+    pub const REST: Duration = Duration::from_secs(300);
+}
+
 /// How the desk judges relays that no neighbour speaks for.
 pub(crate) mod health {
     use harrow_base::Duration;

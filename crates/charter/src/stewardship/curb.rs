@@ -60,6 +60,15 @@ impl Charter {
             || self.curbs_ahead().any(|curb| curb.member == member && curb.limit.is_none())
     }
 
+    /// Whether some edition up to this one may [bar](Self::bars) the payment.
+    pub fn has_ever_barred(&self, payer: MemberId, payee: MemberId) -> bool {
+        self.amendments().iter().any(|amendment| match amendment.change {
+            Change::Freeze { member, .. } | Change::Move(Move { member, .. }) => member == payer,
+            Change::Membership { member, .. } => member == payer || member == payee,
+            _ => false,
+        })
+    }
+
     /// How far below zero a new payment may take the member.
     pub fn credit_limit(&self, member: MemberId) -> Amount {
         let ahead = self.curbs_ahead().filter(|curb| curb.member == member);

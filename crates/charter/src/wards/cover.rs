@@ -144,8 +144,7 @@ fn rebalance(seating: &Seating, wards: &mut Vec<Draft>, homes: &[&Home]) {
         wards.iter_mut().for_each(|ward| ward.homes.remove(place));
         let added = |(ward, cost): &(&mut Draft, &f32)| {
             let members: usize = ward.homes.ones().map(|other| homes[other].members.len()).sum();
-            let k = harrow_base::knob!("BAL", 1.0);
-            let overload = seating.overload((k * (members + home.members.len()) as f32) as usize) - seating.overload((k * members as f32) as usize);
+            let overload = seating.overload(members + home.members.len()) - seating.overload(members);
             seating.home_cost(&ward.seats, home) + *cost * overload
         };
         let allowed = wards.iter_mut().zip(&costs).filter(|(ward, _)| home.admits(&ward.seats));

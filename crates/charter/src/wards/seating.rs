@@ -37,7 +37,7 @@ const HOME_WEIGHT: f32 = 2.0;
 const STARTS: usize = 3;
 /// The members whose rush one ward can carry. Its cost rises with the cube of any more, so a ward that would be
 /// a quarter larger is split if its neighbours cannot take the excess.
-const MEMBERS_CARRIED: usize = 1000;
+const MEMBERS_CARRIED: usize = 870;
 
 pub struct Seating<'a> {
     ways: &'a Ways<'a>,
@@ -55,7 +55,7 @@ impl<'a> Seating<'a> {
         let from_market = market.map(|_| (0..ways.relays()).map(mean).collect()).unwrap_or_default();
         // There is no rush without a market, and more wards are no help once every relay has a seat.
         let members_carried =
-            market.map_or(members, |_| (harrow_base::knob!("CARRIED", 1000.0) as usize).max(members * SEATS / ways.relays()));
+            market.map_or(members, |_| MEMBERS_CARRIED.max(members * SEATS / ways.relays()));
         Self { ways, from_market, from_homes: vec![OnceCell::new(); ways.sites()], members_carried }
     }
 

@@ -1,6 +1,9 @@
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_daemon::api::account::Account;
 use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, RefusedFor, State, Status, Taking};
+use harrow_daemon::api::witnesses::Witnesses;
 use harrow_daemon::statement::{Line, Statement};
 use harrow_daemon::{ClientError, Visit, money};
 use harrow_node::Waiting;
@@ -63,6 +66,9 @@ pub enum Command {
         #[command(flatten)]
         handset: Handset,
     },
+    /// Call the member's seven witnesses by radio, and say which answer. It takes up to three minutes, and within five
+    /// of a call it gives that one's findings
+    Witnesses(Handset),
     /// List one member's payments in and out
     Statement {
         /// Print it for a spreadsheet
@@ -104,6 +110,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Account { check: false, handset } => handset.get("/v1/account", account).await,
         Command::Account { check: true, handset } => handset.post("/v1/account/check", &(), account).await,
+        Command::Witnesses(handset) => handset.report(&handset.visit(call_witnesses).await?, witnesses),
         Command::Statement { csv: false, since, handset } => {
             let path = with_query("/v1/statement", [("since_s", since)]);
             handset.get(&path, |statement: &Statement| lines(&statement.lines, line)).await
@@ -154,6 +161,28 @@ async fn outcome(visit: &Visit, id: u64) -> Result<Payment> {
             payment => return Ok(payment),
         }
     }
+}
+
+async fn call_witnesses(visit: &Visit) -> Result<Witnesses> {
+    let mut found: Witnesses = visit.post("/v1/witnesses/call", &()).await?;
+    ensure!(
+        found.calling || !found.too_busy,
+        "the relays are too busy to be called: try again when trade has eased"
+    );
+    while found.calling {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        found = visit.get("/v1/witnesses").await?;
+    }
+    ensure!(
+        found.called_s.is_some(),
+        "the handset has restarted, or its exchange has no steward, so nobody was called"
+    );
+    Ok(found)
+}
+
+fn witnesses(Witnesses { answered, silent, .. }: &Witnesses) -> String {
+    let list = |names: &[String]| if names.is_empty() { "none".into() } else { names.join(", ") };
+    format!("answered: {}\ndown or out of reach: {}", list(answered), list(silent))
 }
 
 fn state(state: State, has_moved: bool) -> &'static str {

@@ -4,11 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use std::{panic, thread};
 
-use harrow_base::Time;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::{Record, Scenario};
 use harrow_sim::mischief::Mischief;
-use harrow_sim::{Backlog, Milestones, Simulation, Trace, Watcher};
+use harrow_sim::{Milestones, Options, Simulation, Trace, Watcher};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::trial::summary::{Summary, Unsettled, title};
@@ -18,18 +17,8 @@ use crate::trial::summary::{Summary, Unsettled, title};
 pub struct Args {
     /// The folder of a scenario, or of an exchange as `harrow found` keeps it
     scenario: PathBuf,
-    /// The folder to write the run's record to
-    #[arg(long, value_name = "RUN")]
-    out: PathBuf,
-    /// Use this seed for keys and chance, instead of the scenario's own
-    #[arg(long, value_name = "N")]
-    seed: Option<u64>,
-    /// End at this second of the scenario, settled or not, to get an early look at a long one
-    #[arg(long, value_name = "SECONDS")]
-    stop: Option<u64>,
-    /// End, and fail, as soon as so many payments have each waited for over 15 minutes
-    #[arg(long, value_name = "PAYMENTS")]
-    give_up: Option<NonZero<usize>>,
+    #[command(flatten)]
+    options: Options,
     /// How many threads a crowd's handsets are shared among. The record is the same for any number
     #[arg(long, value_name = "N", default_value = "2")]
     threads: NonZero<usize>,
@@ -88,17 +77,15 @@ fn play(args: &Args) -> anyhow::Result<()> {
     let bar = if args.trace.is_on() { ProgressBar::hidden() } else { progress_bar(1) };
     bar.set_message("making keys");
     let mut draft = harrow_founding::read_draft(&args.scenario)?;
-    draft.settings.seed = args.seed.unwrap_or(draft.settings.seed);
+    draft.settings.seed = args.options.seed.unwrap_or(draft.settings.seed);
     let mut scenario = Scenario::found(&draft)?;
     drop(draft);
-    if let Some(stop) = args.stop.map(Time::from_secs) {
-        scenario.stop_at(stop);
-    }
+    args.options.cut_short(&mut scenario);
     // Better to learn now than after the run that its record has nowhere to go.
-    Record::default().write(&scenario, &args.out)?;
+    Record::default().write(&scenario, &args.options.out)?;
 
     bar.set_length(scenario.end.as_secs());
-    let (mut milestones, mut backlog) = (Milestones::default(), Backlog::giving_up_at(args.give_up));
+    let (mut milestones, mut backlog) = (Milestones::default(), args.options.backlog());
     let watchers = (args.trace.of(&scenario)?, (&mut milestones, &mut backlog));
     let mut simulation = Simulation::new(&scenario, Mischief::default(), watchers);
     while simulation.advance() {
@@ -111,14 +98,14 @@ fn play(args: &Args) -> anyhow::Result<()> {
     if is_jammed {
         scenario.stop_at(run.ended);
     }
-    let summary = Summary::write(&title(&args.scenario), &scenario, &run.record, &args.out)?;
+    let summary = Summary::write(&title(&args.scenario), &scenario, &run.record, &args.options.out)?;
     bar.finish_and_clear();
 
     let hours = run.ended.as_secs_f64() / 3600.0;
     println!(
         "played {hours:.1} h in {:.1?}; the record and report.html are in {}\n",
         began.elapsed(),
-        args.out.display()
+        args.options.out.display()
     );
     println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
     run.remarks(&scenario).iter().for_each(|line| println!("{line}"));

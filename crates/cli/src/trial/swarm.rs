@@ -63,6 +63,9 @@ pub struct Args {
     /// Have two witnesses of one ward lie, and an old copy of a handset sign a rival order after each storm
     #[arg(long, conflicts_with_all = ["steward", "growth", "days", "deaths", "calamities", "wrong_clocks"])]
     liars: bool,
+    /// Have cheats sign without a claim, and so split the votes of honest witnesses
+    #[arg(long, conflicts_with_all = ["business", "days", "deaths", "calamities", "wrong_clocks", "liars", "crowd"])]
+    splits: bool,
     // No gain was measured, since its first 200 seeds passed: journal/bugs/62-blind-spots.md.
     /// Play a longer storm in a ward of over a hundred members, which shares claims and is seldom scrubbed
     #[arg(long, conflicts_with_all = ["business", "days", "deaths", "calamities", "wrong_clocks", "liars"])]
@@ -92,6 +95,8 @@ impl Args {
             Trial::draw_with_wrong_clocks(seed)
         } else if self.liars {
             Trial::draw_with_liars(seed)
+        } else if self.splits {
+            Trial::draw_with_splits(seed)
         } else if self.crowd {
             Trial::draw_in_a_crowd(seed)
         } else {
@@ -171,6 +176,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 Args { calamities: true, .. } => " --calamities",
                 Args { wrong_clocks: true, .. } => " --wrong-clocks",
                 Args { liars: true, .. } => " --liars",
+                Args { splits: true, .. } => " --splits",
                 Args { crowd: true, .. } => " --crowd",
                 _ => args.business().1,
             };

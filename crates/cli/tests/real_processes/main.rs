@@ -8,6 +8,7 @@ mod founding;
 mod link_test;
 mod old_terms;
 mod rehearsals;
+mod upgrades;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, ChildStdout, Command, Output, Stdio};

@@ -1,6 +1,7 @@
 //! Where one member stands, and their statement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -10,7 +11,7 @@ use axum::{Json, Router};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::papers::Order;
-use harrow_node::{Handset, Notice, Outcome, Payment, Waiting};
+use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::forms::State;
@@ -119,12 +120,12 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     Ok(waits.get(waits.len().saturating_sub(1) / 2).map(|wait| wait.as_secs_f64()))
 }
 
-/// The payments that another device made, or a handset that this one has replaced.
-fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<Line> {
+/// The payments that another device made, or a handset that this one has replaced, each with its payee.
+fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Line)> {
     let (charter, today) = (turn.node.charter(), turn.node.date(turn.now));
     let line = |(order, date): (Order, Time)| {
         let (payee, amount) = order.payment().filter(|_| order.is_listed(charter))?;
-        Some(Line {
+        let line = Line {
             server: None,
             at_s: (turn.now - today.since(date)).as_secs_f64(),
             with: charter.member(payee).name.clone(),
@@ -136,7 +137,8 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<Line> {
             note: "(from another handset)".into(),
             id: None,
             seq: None,
-        })
+        };
+        Some((payee, line))
     };
     turn.node.past_payments(member).into_iter().filter_map(line).collect()
 }
@@ -146,28 +148,44 @@ async fn statement(
     listing: Result<Query<Listing>, QueryRejection>,
 ) -> Result<Statement, Problem> {
     let Query(listing) = listing?;
-    let own = caller.own("member", listing.member.as_deref())?;
-    let ask = move |mut turn: Turn<Handset>| {
-        let balance = turn.node.balance(own);
-        let (mut till, mut payments) = (load_till(&turn, own)?, payments_of(turn.node, own));
-        let servers = BTreeMap::from_iter(till.servers().map(|(sale, name)| (sale, name.clone())));
-        let mut past = past_lines(&turn, own);
-        if listing.today {
-            past.clear();
-            let day = day_of(&mut turn, own)?;
-            till.paid.retain(|paid| turn.node.arrival(&paid.taking).0 >= day.first_tick);
-            payments.drain(..day.payments_before.min(payments.len()));
-        }
-        Ok::<_, Problem>((till, servers, payments, past, balance))
-    };
-    let (till, servers, payments, past, balance) = caller.handle.ask(ask).await??;
-    let taken: i128 = till.paid.iter().map(|paid| i128::from(paid.taking.amount)).sum();
-    let spent = sum(payments.iter().filter(|payment| is_spent(payment)))
-        - past.iter().map(|line| line.amount).sum::<i128>();
+    let (own, span_s) = (caller.own("member", listing.member.as_deref())?, listing.span_s(&caller.clock)?);
+    caller.handle.ask(move |mut turn| draw_up(&mut turn, own, &listing, span_s)).await?
+}
 
-    let paid_in = till.paid.into_iter().map(|paid| Line {
+fn draw_up(
+    turn: &mut Turn<Handset>,
+    own: MemberId,
+    listing: &Listing,
+    span_s: Option<Range<f64>>,
+) -> Result<Statement, Problem> {
+    let day = listing.today.then(|| day_of(turn, own)).transpose()?;
+    let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
+    let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));
+    takings.retain(|held| held.taking.payee == own && day.is_none_or(|day| held.arrived >= day.first_tick));
+    if let Some(day) = day {
+        past.clear();
+        payments.drain(..day.payments_before.min(payments.len()));
+    }
+    let taken: i128 = takings.iter().map(|held| i128::from(held.taking.amount)).sum();
+    let spent = sum(payments.iter().filter(|payment| is_spent(payment)))
+        - past.iter().map(|(_, line)| line.amount).sum::<i128>();
+
+    let mut finds = listing.finder(charter);
+    let mut is_wanted =
+        |with, at_s: f64| span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s)) && finds(with);
+    takings.retain(|held| is_wanted(held.taking.payer, held.taking.received_at.as_secs_f64()));
+    payments.retain(|payment| is_wanted(payment.purchase.payee, payment.keyed_at.as_secs_f64()));
+    past.retain(|(with, line)| is_wanted(*with, line.at_s));
+    let (count, limit) = (takings.len() + payments.len() + past.len(), listing.limit.unwrap_or(usize::MAX));
+
+    let newest =
+        BTreeSet::from_iter(takings.iter().rev().take(limit).map(|it| (it.taking.payer, it.taking.seq)));
+    let is_newest = |taking: &Taking| newest.contains(&(taking.payer, taking.seq));
+    let till = load_till(turn, own, |held| is_newest(&held.taking))?;
+    let (servers, name) = (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.clone());
+    let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
         at_s: paid.taking.received_at.as_secs_f64(),
-        with: caller.name(paid.taking.payer),
+        with: name(paid.taking.payer),
         amount: paid.taking.amount.into(),
         state: State::Completed,
         moved: true,
@@ -178,7 +196,7 @@ async fn statement(
             None => Kind::Taking,
         },
         sale: paid.for_sale.map(|number| number.0),
-        server: paid.for_sale.and_then(|number| servers.get(&number).cloned()),
+        server: paid.for_sale.and_then(|number| servers.get(&number).copied().cloned()),
         note: if paid.is_recovered {
             format!("(earlier payment) {}", paid.note()).trim_end().into()
         } else {
@@ -189,7 +207,7 @@ async fn statement(
     });
     let paid_out = payments.into_iter().map(|payment| Line {
         at_s: payment.keyed_at.as_secs_f64(),
-        with: caller.name(payment.purchase.payee),
+        with: name(payment.purchase.payee),
         amount: -i128::from(payment.purchase.amount),
         state: State::of(&payment),
         moved: is_spent(&payment),
@@ -200,17 +218,13 @@ async fn statement(
         id: Some(payment.request.0),
         seq: None,
     });
-    let span_s = listing.span_s(&caller.clock)?;
-    let is_wanted = |line: &Line| {
-        span_s.as_ref().is_none_or(|span_s| span_s.contains(&line.at_s)) && listing.finds(&line.with)
-    };
-    let paid_out = newest_first(past.into_iter(), paid_out).into_iter().rev();
-    let mut lines = newest_first(paid_in.filter(is_wanted), paid_out.filter(is_wanted));
-    let count = lines.len();
-    lines.truncate(listing.limit.unwrap_or(usize::MAX));
+    let paid_out = newest_first(past.into_iter().map(|(_, line)| line), paid_out).into_iter().rev();
+    let mut lines = newest_first(paid_in, paid_out);
+    lines.truncate(limit);
     let is_whole = !listing.today && span_s.is_none() && listing.search.is_empty() && lines.len() == count;
-    let opening = if is_whole { caller.charter().opening_balance(own) } else { 0 };
-    let unlisted = balance.filter(|_| is_whole).map_or(0, |balance| balance - opening - taken + spent);
+    let opening = if is_whole { charter.opening_balance(own) } else { 0 };
+    let unlisted =
+        turn.node.balance(own).filter(|_| is_whole).map_or(0, |balance| balance - opening - taken + spent);
     Ok(Statement { lines, count, opening, unlisted })
 }
 

@@ -7,14 +7,16 @@ use axum::extract::DefaultBodyLimit;
 use axum::extract::rejection::BytesRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use harrow_base::disk::Disk;
 use harrow_node::Handset;
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, Household, Problem, Reply};
+use crate::backup::Sealer;
 use crate::desk_files::DeskFiles;
 use crate::driver::Turn;
 use crate::restore::restore;
-use crate::{StoreError, backup, hold};
+use crate::{Folder, Store, StoreError, backup, hold};
 
 /// Ten years at the busiest stall.
 pub(super) const BACKUP_BYTES_MAX: usize = 512 << 20;
@@ -32,7 +34,7 @@ pub fn routes() -> Router<Arc<Household>> {
 }
 
 async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
-    let (mut disk, charter) = (caller.handle.ask(|turn| turn.store.disk()).await??, caller.charter());
+    let (charter, mut desk) = (caller.charter(), Disk::new());
     let mut seeds = caller.folder.keys()?.by_member(&charter);
     // A member who has left has taken their words with them.
     if seeds.keys().any(|&member| !charter.has_left(member)) {
@@ -40,9 +42,15 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
     }
     let holder = charter.first_member(charter.member(caller.members()[0]).handset);
     if seeds.contains_key(&holder) {
-        DeskFiles::read(&caller.folder)?.put(&mut disk, holder);
+        DeskFiles::read(&caller.folder)?.put(&mut desk, holder);
     }
-    Ok(backup::seal(&disk, charter.id, &seeds).map_err(StoreError::Unusable)?)
+    let gather = move |turn: Turn<Handset>| {
+        let mut sealer = Sealer::new(&seeds);
+        let mut add = |key: &[u8], value: &[u8]| sealer.add(key, value).map_err(StoreError::Unusable);
+        turn.store.each_row(&mut add)?;
+        desk.iter().try_for_each(|(key, value)| add(key, value)).map(|()| sealer)
+    };
+    Ok(caller.handle.ask(gather).await??.finish(charter.id))
 }
 
 async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Reply<Loss> {
@@ -52,10 +60,9 @@ async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Rep
     let sealers =
         seeds.iter().map(|(&member, &seed)| (member, past.get(&member).cloned().unwrap_or(vec![seed])));
     let (opened, sees) = (backup::open(&file?, charter.id, &sealers.collect())?, caller.sees());
-    let add = move |turn: Turn<Handset>| {
-        let disk = turn.store.disk()?;
-        let restored = restore(&disk, opened, &charter, &seeds, sees)?;
-        restored.save(&disk, turn.store, turn.folder)?;
+    let add = move |store: &Store, folder: &Folder| {
+        let restored = restore(store.disk()?, opened, &charter, &seeds, sees)?;
+        restored.save(store, folder)?;
         Ok(Json(Loss { loss: restored.left_out }))
     };
     caller.handle.restart_after(add).await?

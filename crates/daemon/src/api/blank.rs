@@ -224,11 +224,7 @@ async fn finish(
     let disk = store.disk()?;
     if let Some(opened) = opened {
         let is_present = |member| blank.past_seeds.contains_key(&member);
-        restore(&disk, opened, &blank.charter, &blank.seeds, is_present)?.save(
-            &disk,
-            &store,
-            &blank.folder,
-        )?;
+        restore(disk, opened, &blank.charter, &blank.seeds, is_present)?.save(&store, &blank.folder)?;
     } else if first && disk.is_empty() {
         let mut accounts = Writes::default();
         blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));

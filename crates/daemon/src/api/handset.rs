@@ -36,6 +36,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .route("/v1/directory", get(directory))
         .route("/v1/balances", get(balances))
         .route("/v1/payments", get(payments).post(pay))
+        .route("/v1/payments/{id}", get(one_payment))
         .route("/v1/payments/{id}/release", post(release))
         .route("/v1/takings", get(takings))
         .route("/v1/feed", get(feed))
@@ -49,6 +50,7 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .merge(texts::routes())
         .merge(till::routes())
         .merge(super::upgrade::routes())
+        .merge(super::witnesses::routes())
         .with_state(household)
         .merge(harrow_pages::routes("member"))
 }
@@ -72,7 +74,32 @@ async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {
     Ok(Json(caller.handle.ask(ask).await?))
 }
 
-async fn payments(caller: Caller) -> Reply<Vec<forms::Payment>> {
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Payee {
+    payee: Option<String>,
+}
+
+async fn payments(caller: Caller, to: Result<Query<Payee>, QueryRejection>) -> Reply<Vec<forms::Payment>> {
+    // Nothing has been paid to a name that the handset does not know.
+    let payee = to?.payee.as_deref().map(|name| caller.charter().named(name));
+    let is_wanted = |payment: &Payment| payee.is_none_or(|payee| payee == Some(payment.purchase.payee));
+    list_payments(&caller, is_wanted).await.map(Json)
+}
+
+async fn one_payment(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<forms::Payment> {
+    let id = RequestId(id?.0);
+    list_payments(&caller, |payment| payment.request == id)
+        .await?
+        .pop()
+        .map(Json)
+        .ok_or_else(|| no_payment(id))
+}
+
+async fn list_payments(
+    caller: &Caller,
+    is_wanted: impl Fn(&Payment) -> bool,
+) -> Result<Vec<forms::Payment>, Problem> {
     let unkeyed = caller.unkeyed.clone();
     let list = move |turn: Turn<Handset>| {
         unkeyed.key_in(turn.node, turn.now);
@@ -80,8 +107,13 @@ async fn payments(caller: Caller) -> Reply<Vec<forms::Payment>> {
     };
     let payments = caller.handle.ask(list).await?;
     let (sees, charter) = (caller.sees(), caller.charter());
-    let seen = payments.into_iter().filter(|payment| sees(payment.purchase.payer));
-    Ok(Json(seen.map(|payment| forms::Payment::new(&charter, payment)).collect()))
+    let seen = payments.into_iter().filter(|payment| sees(payment.purchase.payer) && is_wanted(payment));
+    Ok(seen.map(|payment| forms::Payment::new(&charter, payment)).collect())
+}
+
+fn no_payment(id: RequestId) -> Problem {
+    let sentence = format!("this handset has no payment {}: look its id up in the list of payments", id.0);
+    Problem(StatusCode::NOT_FOUND, sentence)
 }
 
 async fn takings(caller: Caller) -> Reply<Vec<forms::Taking>> {
@@ -141,8 +173,7 @@ async fn release(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<
         turn.node.handle_request(turn.now, Request::Release(id)).ok()?;
         payment(turn.node, id)
     };
-    let sentence = format!("this handset has no payment {}: look its id up in the list of payments", id.0);
-    let payment = caller.handle.ask(ask).await?.ok_or(Problem(StatusCode::NOT_FOUND, sentence))?;
+    let payment = caller.handle.ask(ask).await?.ok_or_else(|| no_payment(id))?;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
 }
 
@@ -187,8 +218,11 @@ async fn feed(
 fn is_shown(handset: &Handset, sees: impl Fn(MemberId) -> bool, sees_all: bool) -> impl Fn(&Notice) -> bool {
     let requests = (!sees_all).then(|| {
         let payments = handset.payments().into_iter().filter(|payment| sees(payment.purchase.payer));
-        let texts = handset.outbox().into_iter().filter(|entry| sees(entry.text.sender));
-        (BTreeSet::from_iter(payments.map(|it| it.request)), BTreeSet::from_iter(texts.map(|it| it.request)))
+        let texts = handset.post().into_iter().flat_map(|post| post.sent(|heading| sees(heading.own)));
+        (
+            BTreeSet::from_iter(payments.map(|it| it.request)),
+            BTreeSet::from_iter(texts.map(|it| RequestId(it.id))),
+        )
     });
     // A repair can keep a notice, and lose the amendment that admitted the member whom it names.
     let is_listed = |member: MemberId| member.index() < handset.charter().members.len();

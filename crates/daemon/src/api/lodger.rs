@@ -94,12 +94,12 @@ async fn enter(
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
         home.folder.amend_charter(&listed.to_file())?;
         home.folder.add_key(&name, seed)?;
-        home.handle.restart_after(|_| ()).await?;
+        home.handle.restart_after(|_, _| ()).await?;
     }
     if let Some(seed) = charter.steward_seed_from(member, &words).filter(|_| !home.is_guest)
         && !home.folder.steward_seeds()?.contains(&seed)
     {
-        home.handle.restart_after(move |turn| turn.folder.add_steward_key(&seed)).await??;
+        home.handle.restart_after(move |_, folder| folder.add_steward_key(&seed)).await??;
     }
     hold(&home.past_seeds).insert(member, words::seeds(&words, member, &charter));
     *hold(&home.charter) = charter.clone();
@@ -133,7 +133,7 @@ async fn take_charter(State(home): State<Arc<Household>>, file: Result<Bytes, By
     }
     let amended = home.folder.amend_charter(&file).map_err(invalid)?;
     if !held.amendments().starts_with(amended.amendments()) {
-        home.handle.restart_after(|_| ()).await?;
+        home.handle.restart_after(|_, _| ()).await?;
     }
     Ok(Json(()))
 }

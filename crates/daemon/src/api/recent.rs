@@ -9,7 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::MemberId;
-use harrow_node::Handset;
+use harrow_node::{Handset, Heading};
 use serde::{Deserialize, Serialize};
 
 use super::account::payments_of;
@@ -37,11 +37,10 @@ async fn recent(caller: Caller, listing: Result<Query<Listing>, QueryRejection>)
     let own = caller.own("member", listing?.member.as_deref())?;
     let ask = move |turn: Turn<Handset>| {
         let paid = payments_of(turn.node, own).into_iter().map(|it| (it.purchase.payee, it.keyed_at));
-        let received = turn.node.inbox().into_iter().filter(|it| it.text.recipient == own);
-        let sent = turn.node.outbox().into_iter().filter(|it| it.text.sender == own);
-        let texted = (received.map(|it| (it.text.sender, it.stored_at)))
-            .chain(sent.map(|it| (it.text.recipient, it.written_at)));
-        let takings = turn.node.takings().into_iter().filter(|it| it.payee == own);
+        let is_own = |heading: &Heading| heading.own == own;
+        let texts = turn.node.post().into_iter().flat_map(|post| [post.received(is_own), post.sent(is_own)]);
+        let texted = texts.flatten().map(|heading| (heading.peer, heading.at));
+        let takings = turn.node.held_takings().into_iter().map(|it| &it.taking).filter(|it| it.payee == own);
         [latest(paid), latest(texted), latest(takings.map(|it| (it.payer, it.received_at)))]
     };
     let [paid, texted, customers] = caller.handle.ask(ask).await?.map(|members| {

@@ -116,8 +116,12 @@ async fn find_taking(caller: &Caller, payer: &str, seq: u32) -> Result<Paid, Pro
     let (from, sees) = (caller.anyone("payer", payer)?, caller.sees());
     let ask = move |turn: Turn<Handset>| {
         let is_it = |taking: &Taking| (taking.payer, taking.seq) == (from, seq) && sees(taking.payee);
-        let Some(taking) = turn.node.takings().into_iter().find(is_it) else { return Ok(None) };
-        load_till(&turn, taking.payee).map(|till| till.paid.into_iter().find(|paid| is_it(&paid.taking)))
+        let Some(taking) = turn.node.held_takings().into_iter().map(|it| &it.taking).find(|it| is_it(it))
+        else {
+            return Ok(None);
+        };
+        load_till(&turn, taking.payee, |held| is_it(&held.taking))
+            .map(|till| till.paid.into_iter().find(|paid| is_it(&paid.taking)))
     };
     let sentence =
         format!("no payment number {seq} of {payer} came here: look its number up among the takings");

@@ -1,6 +1,5 @@
 //! Opening a sale, asking for it by code or by radio, and cancelling it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
@@ -18,7 +17,7 @@ use serde::Deserialize;
 use super::forms::{self, NewSale, SaleForms};
 use super::handset::{amount, taken};
 use super::texts::key_in_text;
-use super::till::{key_is_gone, load_sales, load_till};
+use super::till::{key_is_gone, load_sales, till_of};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::{Client, money};
@@ -52,8 +51,9 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
     let ask = move |turn: Turn<Handset>| {
         let mut sales = load_sales(&turn)?;
         // Each member has a till of their own, whose ticks say nothing of a housemate's. Only ids are shared.
-        sales.retain(|&other, sale| sale.seller == seller || other == id);
-        let sale = match sales.get(&id) {
+        sales.retain(|sale| sale.seller == seller || sale.id == id);
+        let known = sales.iter().find(|sale| sale.id == id);
+        let sale = match known {
             Some(it)
                 if (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note) =>
             {
@@ -62,24 +62,13 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             Some(_) => return Err(taken(id)),
             None => {
                 let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
-                let number = free_number(sales.values(), || opening.number(Client::fresh_id() as u16));
-                let (opened_at, opened_on, cancelled_at) = (turn.now, turn.node.known_date(turn.now), None);
-                Sale {
-                    id,
-                    number,
-                    seller,
-                    amount,
-                    customer,
-                    note,
-                    opening,
-                    opened_at,
-                    cancelled_at,
-                    opened_on,
-                    server,
-                }
+                let number = free_number(sales.iter(), || opening.number(Client::fresh_id() as u16));
+                let opened_on = turn.node.known_date(turn.now);
+                let sale = Sale::new(id, number, seller, amount, opening, turn.now);
+                Sale { customer, note, opened_on, server, ..sale }
             }
         };
-        if sales.contains_key(&id) { ask_customer(turn, &sale) } else { open(turn, &sales, &sale) }
+        if known.is_some() { ask_customer(turn, &sale) } else { open(turn, &sales, &sale) }
     };
     caller.handle.ask(ask).await??;
     look_up(caller, Ok(Path(id.0)), false).await
@@ -106,13 +95,13 @@ fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
 }
 
 /// The sale is on the disk before its number can reach a customer, and is taken off again if its request is refused.
-fn open(turn: Turn<Handset>, sales: &BTreeMap<RequestId, Sale>, sale: &Sale) -> Result<(), Problem> {
+fn open(turn: Turn<Handset>, sales: &[Sale], sale: &Sale) -> Result<(), Problem> {
     let (store, mut writes) = (turn.store, Writes::default());
     SALES.put(&mut writes, &sale.id, sale);
     store.keep(&writes)?;
     let asked = ask_customer(turn, sale);
     // Forgetting the oldest loses its note, and never its payment.
-    let oldest = sales.values().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
+    let oldest = sales.iter().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
     if let Some(dropped) = if asked.is_ok() { oldest } else { Some(sale) } {
         let mut writes = Writes::default();
         SALES.remove(&mut writes, &dropped.id);
@@ -124,7 +113,8 @@ fn open(turn: Turn<Handset>, sales: &BTreeMap<RequestId, Sale>, sale: &Sale) -> 
 async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: bool) -> Reply<forms::Sale> {
     let (id, sees, charter) = (RequestId(id?.0), caller.sees(), caller.charter());
     let ask = move |turn: Turn<Handset>| {
-        let sale = load_sales(&turn)?.remove(&id).filter(|sale| sees(sale.seller));
+        let sales = load_sales(&turn)?;
+        let sale = sales.iter().find(|sale| sale.id == id && sees(sale.seller));
         let unknown = || {
             Problem(
                 StatusCode::NOT_FOUND,
@@ -134,7 +124,8 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
                 ),
             )
         };
-        let till = load_till(&turn, sale.ok_or_else(unknown)?.seller)?;
+        let &Sale { seller, number, .. } = sale.ok_or_else(unknown)?;
+        let till = till_of(&turn, seller, sales, |_, sale| sale == Some(number))?;
         let forms = SaleForms::new(&charter, &till, turn.node);
         if let Some(paid) = till.paid.iter().find(|paid| paid.sale.as_ref().is_some_and(|sale| sale.id == id))
         {

@@ -1,18 +1,17 @@
-//! A member's texts: listing, writing, archiving and deleting.
+//! A member's texts: writing, archiving and deleting.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{DefaultBodyLimit, Query};
-use axum::routing::{get, post};
+use axum::extract::DefaultBodyLimit;
+use axum::extract::rejection::JsonRejection;
+use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
-use harrow_node::{Handset, InboxEntry, OutboxEntry, Request, RequestError, Text, TextFolder};
+use harrow_node::{Handset, Heading, OutboxEntry, Request, RequestError, Text, TextFolder};
 use serde::{Deserialize, Serialize};
 
-use super::changes::Changes;
 use super::handset::taken;
 use super::steward::{await_admission, check_still_named};
 use super::{Caller, Household, Problem, Reply, forms};
@@ -23,24 +22,10 @@ const MOVE_BYTES_MAX: usize = 21 << 20;
 
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
-        .route("/v1/inbox", get(inbox))
-        .route("/v1/inbox/changes", get(inbox_changes))
-        .route("/v1/texts/changes", get(outbox_changes))
-        .route("/v1/texts", get(outbox).post(write))
+        .route("/v1/texts", post(write))
         .route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
+        .merge(super::text_lists::routes())
         .merge(super::muting::routes())
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Listing {
-    archived: bool,
-}
-
-impl Listing {
-    fn folder(&self) -> TextFolder {
-        if self.archived { TextFolder::Archived } else { TextFolder::Current }
-    }
 }
 
 /// Texts are named one by one, so that none is deleted that arrived after the member last looked.
@@ -61,51 +46,6 @@ pub struct Moved {
     pub moved: usize,
     /// Those that stay where they were, since they have yet to be delivered.
     pub undelivered: usize,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Following {
-    cursor: String,
-}
-
-type Asked<T> = Result<Query<T>, QueryRejection>;
-
-async fn received(caller: &Caller, folder: TextFolder) -> Result<Vec<InboxEntry>, Problem> {
-    let (mut entries, sees) = (caller.handle.ask(|turn| turn.node.inbox()).await?, caller.sees());
-    entries.retain(|entry| entry.folder == folder && sees(entry.text.recipient));
-    Ok(entries)
-}
-
-async fn sent(caller: &Caller, folder: TextFolder) -> Result<Vec<OutboxEntry>, Problem> {
-    let (mut entries, sees) = (caller.handle.ask(|turn| turn.node.outbox()).await?, caller.sees());
-    entries.retain(|entry| entry.folder == folder && sees(entry.text.sender));
-    Ok(entries)
-}
-
-async fn inbox(caller: Caller, listing: Asked<Listing>) -> Reply<Vec<forms::Incoming>> {
-    let (entries, charter) = (received(&caller, listing?.folder()).await?, caller.charter());
-    Ok(Json(entries.into_iter().map(|entry| forms::Incoming::new(&charter, entry)).collect()))
-}
-
-async fn outbox(caller: Caller, listing: Asked<Listing>) -> Reply<Vec<forms::Outgoing>> {
-    let (entries, charter) = (sent(&caller, listing?.folder()).await?, caller.charter());
-    Ok(Json(entries.into_iter().map(|entry| forms::Outgoing::new(&charter, entry)).collect()))
-}
-
-async fn inbox_changes(caller: Caller, following: Asked<Following>) -> Reply<Changes<forms::Incoming>> {
-    let (entries, charter) = (received(&caller, TextFolder::Current).await?, caller.charter());
-    let changes = Changes::since(&following?.cursor, entries, |it| Some((it.number, it.stored_at)));
-    Ok(Json(changes.map(|entry| forms::Incoming::new(&charter, entry))))
-}
-
-async fn outbox_changes(caller: Caller, following: Asked<Following>) -> Reply<Changes<forms::Outgoing>> {
-    let (entries, charter) = (sent(&caller, TextFolder::Current).await?, caller.charter());
-    let changes = Changes::since(&following?.cursor, entries, |it| {
-        let state = [it.delivered, it.overtaken, it.recipient_left];
-        state.contains(&true).then_some((it.request.0, it.written_after, it.on_its_way, state))
-    });
-    Ok(Json(changes.map(|entry| forms::Outgoing::new(&charter, entry))))
 }
 
 async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>) -> Reply<forms::Outgoing> {
@@ -146,12 +86,18 @@ async fn move_texts(caller: Caller, form: Result<Json<Move>, JsonRejection>) -> 
 }
 
 fn move_seen(turn: Turn<Handset>, form: &Move, sees: impl Fn(MemberId) -> bool) -> Result<Moved, Problem> {
-    let is_named = |entry: &InboxEntry| form.received.contains(&entry.number) && sees(entry.text.recipient);
-    let (received, others): (Vec<_>, Vec<_>) = turn.node.inbox().into_iter().partition(is_named);
-    let mut sent = turn.node.outbox();
-    sent.retain(|entry| form.sent.contains(&entry.request.0) && sees(entry.text.sender));
+    let Some(post) = turn.node.post() else { return Ok(Moved { moved: 0, undelivered: 0 }) };
+    let inbox = |is_wanted: &dyn Fn(&Heading) -> bool| {
+        Vec::from_iter(post.received(is_wanted).iter().map(|heading| post.inbox_entry(heading)))
+    };
+    let is_named = |heading: &Heading| form.received.contains(&heading.id) && sees(heading.own);
+    let received = inbox(&is_named);
+    let sent = post.sent(|heading| form.sent.contains(&heading.id) && sees(heading.own));
+    let sent = Vec::from_iter(sent.iter().map(|heading| post.outbox_entry(heading)));
     if form.to == TextFolder::Deleted {
-        turn.store.blank_texts(&received, &others)?;
+        // Only a text from the same sender can be mistaken for one of these.
+        let senders = BTreeSet::from_iter(received.iter().map(|entry| entry.text.sender));
+        turn.store.blank_texts(&received, &inbox(&|it| senders.contains(&it.peer) && !is_named(it)))?;
     }
     let numbers = received.iter().map(|entry| entry.number).collect();
     turn.node.move_texts(turn.now, form.to, &numbers, &sent.iter().map(|entry| entry.request).collect());

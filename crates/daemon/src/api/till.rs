@@ -8,11 +8,12 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use harrow_base::Time;
 use harrow_base::disk::Writes;
-use harrow_base::{RequestId, Time};
-use harrow_charter::MemberId;
+use harrow_charter::{Charter, MemberId};
+use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Paid, SALES, Sale, TABLE, Till};
-use harrow_node::{Day, Handset, Payment, Tick};
+use harrow_node::{Day, Handset, Payment, SaleNumber, Taking, Tick};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::Deserialize;
@@ -60,8 +61,13 @@ impl Listing {
         span.map(Some).map_err(|_| Problem::invalid("date: write it like 2027-03-21"))
     }
 
-    pub fn finds(&self, name: &str) -> bool {
-        self.search.is_empty() || folded(name).contains(&folded(&self.search))
+    /// Whether the search finds a member. Folding a name is slow, and a long list has the same few again and again.
+    pub fn finder(&self, charter: &Charter) -> impl FnMut(MemberId) -> bool {
+        let (wanted, mut known) = (folded(&self.search), BTreeMap::new());
+        move |member| {
+            let finds = || folded(&charter.member(member).name).contains(&wanted);
+            wanted.is_empty() || *known.entry(member).or_insert_with(finds)
+        }
     }
 }
 
@@ -73,13 +79,28 @@ pub fn routes() -> Router<Arc<Household>> {
         .merge(super::refunds::routes())
 }
 
-pub(super) fn load_sales(turn: &Turn<Handset>) -> Result<BTreeMap<RequestId, Sale>, Problem> {
-    Ok(SALES.load(&turn.store.table(TABLE)?).map_err(anyhow::Error::from)?)
+pub(super) fn load_sales(turn: &Turn<Handset>) -> Result<Vec<Sale>, Problem> {
+    let sales: Vec<_> = SALES.load(&turn.store.table(TABLE)?).map_err(anyhow::Error::from)?;
+    Ok(sales.into_iter().map(|(_, sale)| sale).collect())
+}
+
+/// With at least the takings that are wanted.
+pub(super) fn load_till(
+    turn: &Turn<Handset>,
+    seller: MemberId,
+    is_wanted: impl Fn(&Held) -> bool,
+) -> Result<Till, Problem> {
+    till_of(turn, seller, load_sales(turn)?, |held, _| is_wanted(held))
 }
 
 /// A sale's lapse is saved before it is shown, so that no later date can undo it.
-pub(super) fn load_till(turn: &Turn<Handset>, seller: MemberId) -> Result<Till, Problem> {
-    let mut till = turn.node.till(seller, load_sales(turn)?.into_values().collect());
+pub(super) fn till_of(
+    turn: &Turn<Handset>,
+    seller: MemberId,
+    sales: Vec<Sale>,
+    is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
+) -> Result<Till, Problem> {
+    let mut till = turn.node.till(seller, sales, is_wanted);
     let (run, date, mut writes) = (turn.node.run(seller), turn.node.known_date(turn.now), Writes::default());
     for sale in till.unpaid.iter_mut().map(|unpaid| &mut unpaid.sale) {
         if run.is_some_and(|run| sale.review(run, turn.now, date)) {
@@ -130,12 +151,14 @@ fn list_trade(
     listing: &Listing,
     span_s: Option<Range<f64>>,
 ) -> Result<forms::Till, Problem> {
-    let (day, till) = (day_of(turn, own)?, load_till(turn, own)?);
-    let (node, charter) = (&*turn.node, turn.node.charter());
-    let is_listed = |paid: &&Paid| match (listing.since_tick, &span_s) {
-        (None, Some(span_s)) => span_s.contains(&paid.taking.received_at.as_secs_f64()),
-        (since_tick, _) => node.arrival(&paid.taking).0 >= since_tick.map_or(day.first_tick, Tick),
+    let day = day_of(turn, own)?;
+    let is_in_period = |taking: &Taking, arrived: Tick| match (listing.since_tick, &span_s) {
+        (None, Some(span_s)) => span_s.contains(&taking.received_at.as_secs_f64()),
+        (since_tick, _) => arrived >= since_tick.map_or(day.first_tick, Tick),
     };
+    let till = load_till(turn, own, |held| is_in_period(&held.taking, held.arrived))?;
+    let (node, charter) = (&*turn.node, turn.node.charter());
+    let is_listed = |paid: &&Paid| is_in_period(&paid.taking, paid.arrived);
     let (trade, others): (Vec<_>, Vec<_>) =
         till.paid.iter().rev().filter(is_listed).partition(|paid| paid.is_trade());
     let counted = || trade.iter().filter(|paid| !paid.is_recovered);
@@ -150,7 +173,8 @@ fn list_trade(
 
     let forms = SaleForms::new(charter, &till, node);
     let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open());
-    let found = trade.iter().filter(|paid| listing.finds(&charter.member(paid.taking.payer).name));
+    let mut finds = listing.finder(charter);
+    let found = trade.iter().filter(|paid| finds(paid.taking.payer));
     let mut by_server = BTreeMap::new();
     for paid in counted() {
         let server = forms.server_of(paid);

@@ -83,12 +83,9 @@ impl Store {
         } else {
             Provenance::Copy
         };
-        let old = self.disk()?;
-        let mut new = old.clone();
-        mark(&mut new, provenance).map_err(StoreError::Unusable)?;
-        if new != old {
-            self.change(&old, &new)?;
-        }
+        let mut rows = self.disk()?;
+        mark(&mut rows, provenance).map_err(StoreError::Unusable)?;
+        self.change_to(&rows)?;
 
         let (commits, named) = match intact {
             Some(counts) => counts,

@@ -31,6 +31,8 @@ impl Exchange {
     /// With no radio, and its clock where the exchange stopped.
     pub fn folder(&self, name: &str) -> Folder {
         let folder = Folder::at(self.files.path().join("nodes").join(name));
+        // Or an unpacked database would count as one that was put back.
+        fs::write(folder.path().join("moved-here"), "").unwrap();
         let mut settings = folder.settings().unwrap();
         let start_reading_s = self.shown["stopped_s"].as_f64().unwrap();
         settings.clock = Clock { start_unix_s: Clock::unix_now().as_secs(), start_reading_s, speed: 1.0 };
@@ -110,11 +112,23 @@ async fn books_that_format_12_closed_under_a_false_date_open_whole() {
     assert_it_opens_whole("12-closings").await;
 }
 
-/// A backup has no feed, and the account counts the feed's notices. An open sale may have been paid since.
+#[tokio::test]
+async fn a_bypass_that_format_12_left_standing_opens_whole() {
+    assert_it_opens_whole("12-bypass").await;
+}
+
+#[tokio::test]
+async fn a_market_and_closed_books_of_format_13_open_whole() {
+    for archive in ["13-market", "13-closings"] {
+        assert_it_opens_whole(archive).await;
+    }
+}
+
+/// A backup has no feed, and the account counts the feed's notices. An open sale may have been paid since, and the day may lack takings.
 #[tokio::test]
 async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
     let mut losses = Vec::new();
-    for exchange in ["2-market", "12-market"].map(Exchange::unpack) {
+    for exchange in ["2-market", "12-market", "13-market"].map(Exchange::unpack) {
         for (name, member) in [("bob", "bob"), ("farm", "eve")] {
             let folder = exchange.folder(name);
             let file = fs::read(folder.path().join("backup.harrow")).unwrap();
@@ -126,6 +140,7 @@ async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
             losses.extend(exchange.losses(name, &handset, |path| !["feed", "account"].contains(&path)).await);
         }
     }
-    losses.retain(|it| !it.ends_with("may_be_paid was false, and is true"));
+    let doubts = ["may_be_paid", "may_be_incomplete"].map(|field| format!("{field} was false, and is true"));
+    losses.retain(|it| !doubts.iter().any(|doubt| it.ends_with(doubt)));
     assert!(losses.is_empty(), "{losses:#?}");
 }

@@ -1,5 +1,6 @@
 //! Unpacks an archive, starts its nodes, and gives its exchange a steward and newcomers.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
@@ -16,6 +17,7 @@ use harrow_daemon::{
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+const LAST_RELEASED: u32 = 13;
 pub const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 
 /// The witness's log of certificates.
@@ -44,7 +46,8 @@ pub fn unpack(name: &str) -> TempDir {
 
 /// The same short story in each released format.
 pub fn archives() -> impl Iterator<Item = TempDir> {
-    STEPS.iter().map(|step| unpack(&step.from.to_string()))
+    let released = BTreeSet::from_iter(STEPS.iter().map(|step| step.from).chain([LAST_RELEASED]));
+    released.into_iter().map(|format| unpack(&format.to_string()))
 }
 
 /// With its clock set to an hour after the folder was made.

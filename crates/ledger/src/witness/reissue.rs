@@ -15,12 +15,18 @@ use crate::rules::Seq;
 
 impl WitnessCore {
     /// An unsigned certificate for as many of these payments as can share one. They must bear the same day's stamp,
-    /// which a till labels them by, and one payer's must make a chain.
-    pub fn draft_reissue(&self, payments: &[(MemberId, Seq)], charter: &Charter) -> Option<Certificate> {
+    /// and lie on one side of `divide`, since a till labels them by the earliest stamp. One payer's must make a chain.
+    pub fn draft_reissue(
+        &self,
+        payments: &[(MemberId, Seq)],
+        divide: Option<Stamp>,
+        charter: &Charter,
+    ) -> Option<Certificate> {
         let known = payments.iter().take(Batch::ORDERS_MAX).filter_map(|&it| self.stamped_order(it, charter));
-        let day = known.clone().next()?.1.day();
+        let period = |stamp: Stamp| (stamp.day(), Some(stamp) >= divide);
+        let first = period(known.clone().next()?.1);
         let mut batch = Batch { ward: self.ward, stamp: Stamp(u32::MAX), round: 0, orders: Vec::new() };
-        for (order, stamp) in BTreeSet::from_iter(known.filter(|(_, stamp)| stamp.day() == day)) {
+        for (order, stamp) in BTreeSet::from_iter(known.filter(|&(_, stamp)| period(stamp) == first)) {
             let chain = batch.chains().last().filter(|chain| chain[0].payer == order.payer);
             if chain
                 .is_none_or(|it| it.len() <= SignedOrder::AHEAD_MAX && it[it.len() - 1].seq + 1 == order.seq)

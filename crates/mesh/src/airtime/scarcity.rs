@@ -1,14 +1,23 @@
 //! How short of airtime a relay is. It says so in every frame, and its neighbours route by it.
 
+use harrow_base::bits::{Malformed, Reader, Writer};
+
 /// Each level makes airtime this much dearer, so a busy relay costs as much as thirteen idle ones.
 const PRICE_STEP: f32 = 1.335;
-/// How much dearer again at the last three levels. At 3.2 for the first, a rush was sent the long way round relays
-/// that could still have carried it.
-const DRY_PRICES: [f32; 3] = [1.7, 3.2, 8.0];
+/// Each step of shortage leaves this share of what the step before had of the payments' reserve,
+const SHORTAGE_STEP: f32 = 0.66;
+/// and makes airtime this much dearer again. The price so rises steeply as the reserve runs out, and neighbours run
+/// out together. `journal/shortage.md` has the trials.
+const SHORTAGE_PRICE_STEP: f32 = 1.755;
+const SHORTAGE_MAX: u8 = 7;
 const LEVELS_TO_SPENT: f32 = 10.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Scarcity(u8, pub u8);
+pub struct Scarcity {
+    level: u8,
+    /// How far the payments' reserve has gone. Only a busy relay has any, and its frames say so after the header.
+    shortage: u8,
+}
 
 impl Scarcity {
     pub const BITS: u32 = 4;
@@ -18,7 +27,7 @@ impl Scarcity {
     pub const BACKLOG_LONG: u8 = 12;
 
     pub fn from_level(level: u8) -> Self {
-        Self(level.min((1 << Self::BITS) - 1), 0)
+        Self { level: level.min((1 << Self::BITS) - 1), shortage: 0 }
     }
 
     /// From 0 for an idle relay through 1 for one that has nothing left.
@@ -26,17 +35,37 @@ impl Scarcity {
         Self::from_level((share * LEVELS_TO_SPENT + 0.5) as u8)
     }
 
+    /// `left` is the share of the payments' reserve that is still in hand.
+    pub fn with_reserve(self, left: f32) -> Self {
+        let steps = (libm::logf(left) / libm::logf(SHORTAGE_STEP) + 0.5) as u8;
+        let most = if self.is_busy() { SHORTAGE_MAX } else { 0 };
+        Self { shortage: steps.min(most), ..self }
+    }
+
+    pub fn mean(all: impl Iterator<Item = Self> + Clone) -> Self {
+        let count = all.clone().count().max(1) as f32;
+        let shortage = all.clone().map(|it| f32::from(it.shortage)).sum::<f32>() / count;
+        Self {
+            shortage: (shortage + 0.5) as u8,
+            ..Self::from_share(all.map(Self::share).sum::<f32>() / count)
+        }
+    }
+
     pub fn level(self) -> u8 {
-        self.0
+        self.level
+    }
+
+    fn is_busy(self) -> bool {
+        self.level >= Self::BUSY
     }
 
     pub fn share(self) -> f32 {
-        f32::from(self.0) / LEVELS_TO_SPENT
+        f32::from(self.level) / LEVELS_TO_SPENT
     }
 
     /// How much dearer it is for a piece that must queue.
     pub fn backlog_factor(self) -> f32 {
-        match self.0 {
+        match self.level {
             ..=Self::BUSY => 1.0,
             10 => 1.5,
             11 => 2.7,
@@ -47,9 +76,21 @@ impl Scarcity {
 
     /// What a millisecond of this relay's airtime is worth, in milliseconds of an idle relay's.
     pub fn price(self) -> f32 {
-        let dry =
-            self.0.checked_sub(Self::BACKLOG_LONG + 1).map_or(1.0, |gone| DRY_PRICES[usize::from(gone)]);
-        let dry = if harrow_base::knob!("PK") { libm::expf(harrow_base::knob!("PK", 0.0) * f32::from(self.1) / 8.0) } else { dry };
-        (0..self.0.min(Self::BUSY)).fold(dry, |price, _| price * harrow_base::knob!("STEP", PRICE_STEP))
+        let short = (0..self.shortage).fold(1.0, |price, _| price * SHORTAGE_PRICE_STEP);
+        (0..self.level.min(Self::BUSY)).fold(short, |price, _| price * PRICE_STEP)
+    }
+
+    pub(crate) fn emit_shortage(self, out: &mut Writer) {
+        if self.is_busy() {
+            out.flag(self.shortage > 0);
+            self.shortage.checked_sub(1).inspect(|&it| out.index(it.into(), SHORTAGE_MAX.into()));
+        }
+    }
+
+    pub(crate) fn parse_shortage(&mut self, input: &mut Reader) -> Result<(), Malformed> {
+        if self.is_busy() && input.flag()? {
+            self.shortage = 1 + input.index(SHORTAGE_MAX.into())? as u8;
+        }
+        Ok(())
     }
 }

@@ -186,14 +186,13 @@ impl Shares {
             .pace(now, 1.0)
             .max(self.duty.pace(now, LATELY_SHARE))
             .max((1.0 - left) / (1.0 - reserve));
-        let mut scarcity = match (gone, backlogs) {
+        let scarcity = match (gone, backlogs) {
             (0, 0) => Scarcity::from_share(0.9 * pace.min(1.0)),
             (0, _) if pace < 0.9 => Scarcity::from_share(0.9 * pace),
             (0, _) => Scarcity::from_level(Scarcity::BUSY + backlogs),
             _ => Scarcity::from_level(Scarcity::BACKLOG_LONG + gone),
         };
-        scarcity.1 = ((libm::logf((left / reserve).max(0.001)) / libm::logf(0.66) + 0.5) as u8).min(7);
-        scarcity
+        scarcity.with_reserve(left / reserve)
     }
 
     pub fn is_long(&self, backlog: Duration) -> bool {
@@ -205,10 +204,11 @@ impl Shares {
     }
 
     /// A crowd gathers for an hour before it trades, and what is spent in that hour is missing in the next.
-    pub fn hear_arrival(&mut self, now: Time) {
+    /// Handsets can be wrong about their place, so their word counts only once relays say that there is a crowd.
+    pub fn hear_arrival(&mut self, now: Time, is_borne_out: bool) {
         let (at, arrivals) = self.arrivals;
         self.arrivals = (now, arrivals * libm::expf(-now.since(at).div_duration_f32(TRADE_MEMORY)) + 1.0);
-        if self.arrivals.1 >= GATHERING_ARRIVALS {
+        if self.arrivals.1 >= GATHERING_ARRIVALS && is_borne_out {
             self.market_until = now + TRADE_MEMORY;
         }
     }

@@ -49,8 +49,9 @@ impl Handset {
     /// Whether a text is for travellers to take to the market, and there to hand over to its reader's village.
     pub(super) fn goes_by_market(&self, now: Time, held: &Held) -> bool {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
-        let is_far = |home: SiteId| {
-            atlas.charter().survey.km(here, home) > FAR_KM
+        // The town's people need no second traveller, and the relays round them are the busiest.
+        let is_worth_it = |home: SiteId| {
+            (atlas.charter().survey.km(here, home) > FAR_KM || held.piece.to.is_of_market_town(atlas))
                 && atlas.nearest_market(home) == atlas.nearest_market(here)
         };
         held.own
@@ -60,7 +61,7 @@ impl Handset {
             && self.are_relays_needed(now)
             && !self.is_narrow()
             && !self.end().is_of_market_town(atlas)
-            && held.piece.to.home(atlas).is_some_and(|home| is_far(home.spot))
+            && held.piece.to.home(atlas).is_some_and(|home| is_worth_it(home.spot))
     }
 
     /// Puts off a piece that must give way. Whether it did.

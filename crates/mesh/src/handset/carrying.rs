@@ -14,7 +14,7 @@ use crate::hop::{Held, Lodging};
 use crate::parameters::carrying::{
     ANSWER_LIFE, ANSWER_SPREAD, RESPONDERS, SETTLING, TASK_LIFE, TRIED_MEMORY,
 };
-use crate::wire::{Digest, End, Piece, Pocket, Summary};
+use crate::wire::{Digest, End, Piece, Pocket, Sharing, Summary};
 
 /// Where a handset is, as far as its village's mail goes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -79,6 +79,23 @@ impl Handset {
             };
             let news = self.bag.arrive(now, count, of_use);
             self.report(now, SETTLING, self.village_end().filter(|_| !news.is_empty()), &[], &news);
+        }
+    }
+
+    /// The handset has `left` a spot, so its mail's readers may now be in earshot. But what it has shared with another village in
+    /// the square, nine times in ten, was heard though the answer was not. That waits as if it had been.
+    pub(super) fn reconsider_mail(&mut self, now: Time, left: SiteId) {
+        let (atlas, village) = (&self.core.atlas, self.village);
+        for held in self.core.custody.waiting.iter_mut().filter(|held| held.piece.is_mail()) {
+            let to = held.piece.to;
+            let is_for_other_village = to.village(atlas) != village && !to.is_of_market_town(atlas);
+            let was_shared = held.own && held.piece.sharing == Sharing::Carry && held.pocket_misses > 1;
+            let was_in_square = atlas.markets.contains(&left) || held.lodging == Lodging::WithNeighbours;
+            if is_for_other_village && was_shared && was_in_square {
+                held.lodging = Lodging::WithNeighbours;
+            } else {
+                held.try_afresh(now);
+            }
         }
     }
 

@@ -50,7 +50,7 @@ impl Handset {
         }
         let atlas = &self.core.atlas;
         if let Speaker::Handset { spot, hint, .. } | Speaker::Guest { spot, hint, .. } = header.speaker
-            && !self.locator.is_surprising(atlas, spot, heard.snr_db)
+            && !self.locator.is_surprising(atlas, header.speaker.who(), spot, heard.snr_db)
         {
             self.locator.reassure();
             let is_for_room = hint == Hint::ROOM && self.room.is_some() && self.is_narrow();
@@ -110,6 +110,7 @@ impl Handset {
 
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
         let (speaker, before) = (frame.speaker, self.locator.place());
+        self.core.jams.hear(now, frame.body.jams);
         let is_news = !frame.body.hail
             && self.locator.heard(&self.core, now, speaker.who(), speaker.site(), heard.snr_db);
         if self.locator.place() != before {
@@ -124,9 +125,7 @@ impl Handset {
             for held in waiting.iter_mut().chain(flights.iter_mut().flat_map(|flight| &mut flight.pieces)) {
                 held.route = None;
             }
-            for held in waiting.iter_mut().filter(|held| held.piece.is_mail()) {
-                held.try_afresh(now);
-            }
+            self.reconsider_mail(now, before.spot);
             for flight in self.core.custody.flights.iter_mut().filter(|flight| !flight.is_prompt) {
                 (flight.until, flight.chance) = (now, None);
             }
@@ -137,7 +136,6 @@ impl Handset {
         }
         if let Speaker::Relay { id, scarcity } = speaker {
             self.core.neighbours.heard(now, id, scarcity);
-            self.core.jams.hear(now, frame.body.jams);
             frame.body.outage.into_iter().for_each(|it| self.core.neighbours.hear_of_outage(now, it));
             if let Some(link) = self.core.atlas.link(id, self.locator.place().spot) {
                 let measured = self.core.neighbours.measure(&self.core.atlas, id, link, heard);
@@ -233,7 +231,7 @@ impl Handset {
                             from: Address::InEarshot(id),
                             bytes: piece.bytes,
                             age: None,
-                            headroom: 7,
+                            least_reserve: None,
                         })
                     }
                     _ => self.core.arrive(now, piece),

@@ -9,7 +9,7 @@ use harrow_charter::{RelayId, SiteId, estimate_snr_db};
 
 use crate::Atlas;
 use crate::hop::Core;
-use crate::wire::{Place, Who};
+use crate::wire::{Place, Pocket, Who};
 
 /// A frame this much stronger or weaker than the survey says is a reason to think again. At 8 dB, the
 /// luckiest frames of faint links moved handsets about all night, and each move is told across the valley.
@@ -28,6 +28,8 @@ const CLUE_LIFE: Duration = Duration::from_secs(300);
 const HAUNT_ODDS: f32 = 4.0;
 /// And staying where it is.
 const STAY_ODDS: f32 = 3.0;
+/// And home, while no market is on. One link that the survey has wrong then moves nobody.
+const QUIET_DAY_ODDS: f32 = 6.0;
 /// What counts against a spot where the handset could not be reached. It outweighs both.
 const UNREACHED_ODDS: f32 = HAUNT_ODDS + STAY_ODDS + 1.0;
 /// A handset that was lost listens where it hears its relay this often, as it has measured their link.
@@ -48,6 +50,9 @@ const HAIL_PAUSE_FIRST: Duration = Duration::from_secs(20);
 const TELL_DELAY: Duration = Duration::from_secs(8);
 /// A word is dated to sixteen seconds, and relays must be able to tell which of two is the later.
 const TELL_GAP: Duration = Duration::from_secs(20);
+/// That gap doubles with each move that follows another closely, so often. Nobody travels like that, but a handset that
+/// cannot tell two places apart would fill the relays with word of its moves.
+const TELL_DOUBLINGS_MAX: u8 = 7;
 /// A handset that stays away tells its home again, in case those relays have restarted or been told a lie: after the first
 /// of these if the relays in earshot are idle, and after the second in any case.
 const TELL_AGAIN: [Duration; 2] = [Duration::from_secs(3000), Duration::from_secs(4 * 3600)];
@@ -110,8 +115,12 @@ pub struct Locator {
     /// Where the network thinks it is, and when to put that right.
     told: Place,
     told_at: Time,
+    moved_at: Time,
+    tell_doublings: u8,
     tell_at: Option<Time>,
     is_away_untold: bool,
+    /// Whether a market was on when a relay was last heard.
+    was_market_on: bool,
 }
 
 impl Locator {
@@ -133,8 +142,11 @@ impl Locator {
             search: None,
             told: home,
             told_at: Time::ZERO,
+            moved_at: now,
+            tell_doublings: 0,
             tell_at: None,
             is_away_untold: false,
+            was_market_on: false,
         }
     }
 
@@ -150,8 +162,17 @@ impl Locator {
         }
     }
 
-    pub fn is_surprising(&self, atlas: &Atlas, site: SiteId, snr_db: f32) -> bool {
-        site != self.place.spot && self.off_db(atlas, site, self.place.spot, snr_db) > SURPRISE_DB
+    /// A neighbour who is heard as from their home may be there, whatever they say. Otherwise a few who are wrong about their
+    /// place would take their whole village with them.
+    pub fn is_surprising(&self, atlas: &Atlas, who: Who, site: SiteId, snr_db: f32) -> bool {
+        let here = self.place.spot;
+        let fits = |site| self.off_db(atlas, site, here, snr_db) <= SURPRISE_DB;
+        let is_heard_from_home = || {
+            let Who::Pocket(Pocket::Handset(id)) = who else { return false };
+            let home = atlas.home(id).spot;
+            here == self.home.spot && atlas.link(home, here).is_some() && fits(home)
+        };
+        site != here && !fits(site) && !is_heard_from_home()
     }
 
     fn off_db(&self, atlas: &Atlas, site: SiteId, spot: SiteId, snr_db: f32) -> f32 {
@@ -206,8 +227,11 @@ impl Locator {
         if atlas.keeper(self.place.spot).is_some_and(|keeper| core.neighbours.outages.is_gone(now, keeper)) {
             self.keeper_said_gone = Some(now);
         }
+        if is_relay {
+            self.follow_market(core, now, site, snr_db);
+        }
         let is_unkept = is_relay && self.is_unkept(atlas, now);
-        if was_lost || is_unkept || self.is_surprising(atlas, site, snr_db) {
+        if was_lost || is_unkept || self.is_surprising(atlas, who, site, snr_db) {
             self.clues.retain(|clue| clue.who != who && now.since(clue.at) < CLUE_LIFE);
             self.clues.push_front(Clue { who, site, snr_db, at: now });
             self.clues.truncate(CLUES_MAX);
@@ -228,10 +252,28 @@ impl Locator {
             self.wanderings = (self.wanderings + u8::from(is_unkept)).min(WANDERINGS_MAX);
         }
         if self.place != before {
+            let is_close = now.since(core::mem::replace(&mut self.moved_at, now)) < FLAP;
+            self.tell_doublings =
+                if is_close { (self.tell_doublings + 1).min(TELL_DOUBLINGS_MAX) } else { 0 };
             self.keeper_heard = now;
             self.tell_soon(now);
         }
         was_lost || self.place != before
+    }
+
+    /// Near a market, home may sound so like the square that nothing tells a shopper of their return. So once the market is over,
+    /// a frame that fits home is enough.
+    fn follow_market(&mut self, core: &Core, now: Time, relay: SiteId, snr_db: f32) {
+        let (atlas, is_on) = (&*core.atlas, core.jams.is_market_on(now));
+        let has_closed = core::mem::replace(&mut self.was_market_on, is_on) && !is_on;
+        if has_closed
+            && atlas.markets.contains(&self.place.spot)
+            && atlas.link(relay, self.home.spot).is_some()
+            && self.off_db(atlas, relay, self.home.spot, snr_db) <= SURPRISE_DB
+        {
+            self.place = self.home;
+            self.clues.clear();
+        }
     }
 
     /// Pieces for a spot end at its keeper. So a handset need not be right about its spot, but it must hear that
@@ -285,8 +327,8 @@ impl Locator {
         };
         // No piece would leave such a spot by the one relay that has answered.
         let is_cut_off = |spot: SiteId| was_lost && atlas.link(spot, latest).is_none();
-        // The word of other handsets can only take it to one of these.
         let is_haunt = |spot| self.is_haunt(atlas, spot);
+        let is_quiet_day = !(self.was_market_on || was_lost || is_unkept);
         let odds = |spot: SiteId| {
             let fit = self.clues.iter().map(|clue| {
                 let off_db = self.off_db(atlas, clue.site, spot, clue.snr_db);
@@ -294,14 +336,21 @@ impl Locator {
             });
             // Among spots that fit alike, one that this relay keeps is sure to be reached.
             let is_kept = atlas.keeper(spot).is_some_and(|keeper| latest == keeper.into());
-            let priors =
-                [(is_haunt(spot), HAUNT_ODDS), (spot == self.place.spot, STAY_ODDS), (is_kept, kept_odds)];
+            let priors = [
+                (is_haunt(spot), HAUNT_ODDS),
+                (spot == self.place.spot, STAY_ODDS),
+                (spot == self.home.spot && is_quiet_day, QUIET_DAY_ODDS),
+                (is_kept, kept_odds),
+            ];
             fit.sum::<f32>() + priors.iter().filter(|prior| prior.0).map(|prior| prior.1).sum::<f32>()
                 - UNREACHED_ODDS * (unheard(spot) + f32::from(u8::from(is_cut_off(spot))))
         };
-        let spots = atlas.links(latest).iter().map(|link| link.to).filter(|&site| {
-            if atlas.relay_at(latest).is_some() { atlas.relay_at(site).is_none() } else { is_haunt(site) }
-        });
+        // A survey has no links between villages. So the word of other handsets can only take it home, or to a market that they are at.
+        let spots =
+            atlas.links(latest).iter().map(|link| link.to).filter(|&site| match atlas.relay_at(latest) {
+                Some(_) => atlas.relay_at(site).is_none(),
+                None => site == self.home.spot || site == latest && is_haunt(site),
+            });
         let likeliest = spots.map(|spot| (spot, odds(spot))).max_by(|a, b| a.1.total_cmp(&b.1));
         if let Some((spot, _)) = likeliest.filter(|&(_, best)| best > odds(self.place.spot)) {
             self.place = atlas.place(spot);
@@ -361,7 +410,7 @@ impl Locator {
     }
 
     pub fn tell_soon(&mut self, now: Time) {
-        self.tell_at = Some((now + TELL_DELAY).max(self.told_at + TELL_GAP));
+        self.tell_at = Some((now + TELL_DELAY).max(self.told_at + TELL_GAP * (1 << self.tell_doublings)));
     }
 
     pub fn handle_timeout(&mut self, core: &mut Core, now: Time) {

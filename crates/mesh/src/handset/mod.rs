@@ -177,7 +177,7 @@ impl Handset {
     /// In a square, a ward's answer comes on a channel of its own.
     fn await_answer(&mut self, now: Time) {
         if self.core.atlas.is_in_square(self.locator.place().spot) {
-            self.answer_due = now + patience::ANSWER_WAIT.mul_f32(harrow_base::knob!("ANSWER_WAIT", 1.0));
+            self.answer_due = now + patience::ANSWER_WAIT;
         }
     }
 

@@ -71,7 +71,8 @@ impl Handset {
             let alone = u8::from(is_near && held.own);
             (place, alone, alone + if held.lodging == Lodging::None || held.own { 2 } else { 1 })
         } else {
-            self.goes_by_market(now, held).then_some((here, 0, 1))?
+            // Nobody answers, and one frame that collided would leave it with no traveller.
+            self.goes_by_market(now, held).then_some((here, 0, 2))?
         };
         Some(Tries { place, alone, all })
     }
@@ -94,6 +95,7 @@ impl Handset {
             Sharing::Keep if !held.own && (self.is_neighbour(held.piece.to) || is_of_town) => Sharing::Keep,
             Sharing::None if held.pocket_misses < tries.alone => Sharing::None,
             _ if is_of_town && self.was_in_crowd(now) => Sharing::Forward,
+            _ if tries.place == self.locator.place() && self.goes_by_market(now, held) => Sharing::Carry,
             _ if !is_in_slot && held.pocket_misses + 1 < tries.all => Sharing::Forward,
             _ if held.lodging == Lodging::Elsewhere && held.pocket_misses == 0 => Sharing::Forward,
             _ if self.core.jams.is_market_on(now) => Sharing::Carry,
@@ -103,7 +105,8 @@ impl Handset {
 
     /// The village whose handsets are to keep a piece that is shared here.
     pub(super) fn keepers_of(&self, now: Time, held: &Held) -> Option<SiteId> {
-        if self.goes_by_market(now, held) { self.village } else { held.piece.to.village(&self.core.atlas) }
+        let is_for_travellers = held.piece.sharing == Sharing::Carry && self.goes_by_market(now, held);
+        if is_for_travellers { self.village } else { held.piece.to.village(&self.core.atlas) }
     }
 
     /// Someone else has shared a piece, perhaps in this village's time slot at a market.

@@ -89,7 +89,12 @@ impl Draft {
                     Sharing::None
                 },
                 age: piece.age.after_hop(now.since(*since)),
-                headroom: if piece.is_answer() { piece.headroom.min((core.shares.allowance(now, false).of(Urgency::Payment).as_secs_f32() / 1.5) as u8) } else { piece.headroom },
+                least_reserve: match piece.is_answer() {
+                    true => {
+                        piece.least_reserve.after_hop(core.shares.allowance(now, false).of(Urgency::Payment))
+                    }
+                    false => piece.least_reserve,
+                },
                 ..piece.clone()
             },
         ));
@@ -111,7 +116,6 @@ impl Draft {
     pub fn send(self, core: &mut Core, now: Time) -> (Command, Receipt) {
         let (bytes, receipt) =
             wire::seal(&core.atlas, core.clock.date(self.stamp.unwrap_or(now)), self.speaker, &self.body);
-        if harrow_base::probe::is_on() { crate::probe::frame(core.shares.allowance(now, false).of(Urgency::Payment).as_secs_f32(), self.speaker, self.tuning, bytes.len(), &self.body, &self.taken); }
         let airtime = core.atlas.charter().band.time_on_air(self.tuning.sf, bytes.len());
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);

@@ -124,7 +124,6 @@ impl Core {
         let is_text = Piece::new(port, parcel.urgency, from, to, Vec::new()).is_text();
         let (age, age_bytes) = if is_text { (Age::default(), Age::BYTES_MAX) } else { (Age::UNKNOWN, 0) };
         for piece in pieces::cut(port, from, to, parcel, room.saturating_sub(age_bytes)) {
-            harrow_base::probe::name(&piece.bytes);
             let piece = Piece { age, ..piece };
             let mut held = Held { own: true, purpose: parcel.purpose, ..Held::new(now, piece) };
             if self.custody.holds(held.gist) && !matches!(to, End::Nearby | End::Room(_)) {
@@ -159,11 +158,10 @@ impl Core {
 
     /// A piece has reached the end of its way.
     pub fn arrive(&mut self, now: Time, piece: Piece) {
-        crate::probe::arrive(&piece);
-        let headroom = piece.headroom;
-        let (port, from, age) = (piece.port, piece.from.address(), piece.age.at_most());
+        let (port, from) = (piece.port, piece.from.address());
+        let (age, least_reserve) = (piece.age.at_most(), piece.least_reserve.at_least());
         if let (Some(from), Some(bytes)) = (from, self.halves.add(now, piece)) {
-            self.tell(Event::Arrived { port, from, bytes, age, headroom });
+            self.tell(Event::Arrived { port, from, bytes, age, least_reserve });
         }
     }
 

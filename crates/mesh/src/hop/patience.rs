@@ -19,13 +19,13 @@ pub const PROMPT_FRAME: Duration = Duration::from_millis(330);
 /// How long each of several takers has to carry a piece on and be heard doing it.
 pub const TAKER_SLOT: Duration = Duration::from_millis(430);
 /// And to have its ack echoed as well.
-pub const PATIENT_SLOT: Duration = Duration::from_millis(1400);
+pub const PATIENT_SLOT: Duration = Duration::from_millis(1800);
 /// From this scarcity on, a sender would rather wait than have airtime wasted.
 const PATIENT_SCARCITY: u8 = 2;
 /// How often a payment's piece is sent one way before another is tried.
 pub const SAME_WAY_SENDINGS: u8 = 3;
 /// How long a handset in a market waits on a trunk for its ward's answer. Nearly all come within this.
-pub const ANSWER_WAIT: Duration = Duration::from_secs(60);
+pub const ANSWER_WAIT: Duration = Duration::from_secs(90);
 /// How long a handset stays where its ward's answer found it, in case that is repeated.
 pub const ANSWER_LINGER: Duration = Duration::from_secs(2);
 /// How long an ack that is not prompt goes on riding after its delay.
@@ -73,7 +73,7 @@ pub fn is_patient(atlas: &Atlas, speaker: Speaker, echo: Option<Echo>) -> bool {
 }
 
 pub fn taker_slot(is_patient: bool) -> Duration {
-    if is_patient { PATIENT_SLOT.mul_f32(harrow_base::knob!("PS", 1.0)) } else { TAKER_SLOT }
+    if is_patient { PATIENT_SLOT } else { TAKER_SLOT }
 }
 
 /// How long after a frame has ended its last copy has, if the first slots were not taken.

@@ -82,7 +82,7 @@ impl Relay {
             if let Some((route, _)) =
                 flight.pieces.iter().find(|held| was_in_it(held)).and_then(|held| held.route)
             {
-                let turns = patience::taker_slot(true) * route.hop.relays().count() as u32;
+                let turns = patience::PATIENT_SLOT * route.hop.relays().count() as u32;
                 flight.until = last_end + turns + patience::PROMPT_FRAME;
                 (flight.settled, flight.chance) = (flight.until, Some(route.chance));
             }

@@ -84,7 +84,7 @@ impl Relay {
                 self.drop_twin(now, id, *hop, piece);
             }
         }
-        self.hear_villager(now, &frame);
+        self.hear_villager(now, heard, &frame);
         if is_fresh {
             self.expect_others_answers(now, &frame);
             self.hear_express(now, last_end, &frame);

@@ -49,10 +49,7 @@ impl Relay {
     }
 
     pub(super) fn is_market_answer(&self, now: Time, piece: &Piece) -> bool {
-        piece.urgency == Urgency::Payment
-            && matches!(piece.from, End::Relay(_))
-            && self.is_at_market(piece.to)
-            && self.core.shares.is_market_on(now)
+        piece.is_answer() && self.is_at_market(piece.to) && self.core.shares.is_market_on(now)
     }
 
     /// Whether a miss there is no reason to let another relay try.

@@ -4,34 +4,53 @@
 use alloc::collections::VecDeque;
 
 use harrow_base::Time;
+use harrow_base::radio::Heard;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::Link;
 
 use super::Relay;
 use crate::Port;
+use crate::atlas::USEFUL_DB_MIN;
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::backpressure::{VISITORS_MIN, VISITORS_SPAN, WAIT_MAX};
+use crate::parameters::backpressure::{
+    IDLE_CROWD_MAX, VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX,
+};
 
 use crate::parameters::forwarding::{DIRECT_CHANCE_MIN, SURE_CHANCE};
 use crate::route::Route;
-use crate::wire::{Digest, End, Hop, Opened, Pocket, Sharing, Summary};
+use crate::wire::{Digest, End, Hop, Opened, Piece, Pocket, Sharing, Summary};
 
-/// The last few from other villages who were heard in a market's square, oldest first.
 #[derive(Default)]
-pub struct Visitors(VecDeque<(Pocket, Time)>);
+pub struct Visitors {
+    /// The last few from other villages who were heard in a market's square, oldest first.
+    heard: VecDeque<(Pocket, Time)>,
+    /// When the crowd gathered or last traded, and when it was last heard.
+    crowd: Option<(Time, Time)>,
+}
 
 impl Visitors {
-    /// Whether they make a crowd.
+    /// Whether they make a market. A crowd that stays on and does not trade is none, and its mail must not wait for ever.
     fn hear(&mut self, now: Time, visitor: Pocket) -> bool {
-        self.0.retain(|&(other, at)| other != visitor && now.since(at) < VISITORS_SPAN);
-        self.0.push_back((visitor, now));
-        self.0.len() == VISITORS_MIN && self.0.pop_front().is_some()
+        self.heard.retain(|&(other, at)| other != visitor && now.since(at) < VISITORS_SPAN);
+        self.heard.push_back((visitor, now));
+        if self.heard.len() < VISITORS_MIN {
+            return false;
+        }
+        self.heard.pop_front();
+        let same_crowd = self.crowd.filter(|&(_, heard_at)| now.since(heard_at) < IDLE_CROWD_MAX);
+        let active_at = same_crowd.map_or(now, |(active_at, _)| active_at);
+        self.crowd = Some((active_at, now));
+        now.since(active_at) < IDLE_CROWD_MAX
+    }
+
+    pub fn hear_batch(&mut self, now: Time) {
+        self.crowd.iter_mut().for_each(|(active_at, _)| *active_at = now);
     }
 }
 
 impl Relay {
-    pub(super) fn hear_villager(&mut self, now: Time, frame: &Opened) {
+    pub(super) fn hear_villager(&mut self, now: Time, heard: Heard, frame: &Opened) {
         let atlas = self.core.atlas.clone();
         let speaker @ End::Pocket(pocket @ Pocket::Handset(_), place) =
             frame.body.speakers_end(frame.speaker)
@@ -40,9 +59,14 @@ impl Relay {
         };
         if atlas.markets.contains(&place.spot)
             && !speaker.is_of_market_town(&atlas)
+            && self.is_louder_than_from_home(speaker, heard)
             && self.visitors.hear(now, pocket)
         {
             self.core.jams.note_market(now);
+        }
+        let is_batch = |(_, piece): &(Hop, Piece)| matches!(piece.to, End::Ward(_)) && piece.is_signed();
+        if atlas.markets.contains(&place.spot) && frame.body.pieces.iter().any(is_batch) {
+            self.visitors.hear_batch(now);
         }
         for (hop, piece) in frame.body.pieces.iter().filter(|(_, piece)| piece.port == Port::Post) {
             if *hop == Hop::All
@@ -57,6 +81,13 @@ impl Relay {
                 self.core.custody.lodge(Digest::of(piece, piece.gist()));
             }
         }
+    }
+
+    /// Where the survey is wrong, dozens in the next village take themselves to be in the square. By their word alone, a market
+    /// would never close.
+    fn is_louder_than_from_home(&self, speaker: End, heard: Heard) -> bool {
+        let link = speaker.home(&self.core.atlas).and_then(|home| self.core.atlas.link(home.spot, self.id));
+        heard.snr_db > link.map_or(USEFUL_DB_MIN, |link| link.snr_db) + VISITOR_MARGIN_DB
     }
 
     /// Whether one who is not found at home is most likely on a visit to a market, and will be heard coming back.

@@ -66,6 +66,8 @@ const SENDINGS_MAX: u8 = 40;
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
 const ERRAND_WAIT_FACTOR: u32 = 8;
+/// The same for a text's ack, which is a quarter as long as the frame that it would need. Nearly all find a ride far sooner.
+const RIDE_WAIT_MAX: Duration = Duration::from_secs(600);
 /// A text queues as if it had come this much later than it did, so that acks which have waited their time pass a backlog.
 const TEXT_HANDICAP: Duration = Duration::from_secs(1200);
 /// And later again the further it goes, since one far text takes the airtime of several near ones.
@@ -103,6 +105,8 @@ pub struct Relay {
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
+    /// Whether a market's chatter could then drown a frame on the common channel.
+    is_square_loud: bool,
     /// Someone else's answer is due on the air, or a handset is still retuning.
     quiet_until: Time,
 }
@@ -134,6 +138,7 @@ impl Relay {
             arrivals: Arrivals::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
+            is_square_loud: false,
             quiet_until: now,
             core,
         }
@@ -236,7 +241,7 @@ impl Relay {
             // Its reader's neighbours may have heard it too.
             held.ready = now + forwarding::WAIT;
         }
-        held.due = held.ready.max(now + self.company_wait(held.urgency));
+        held.due = held.ready.max(now + self.company_wait(&held));
 
         self.core.hold(now, held);
     }
@@ -251,12 +256,13 @@ impl Relay {
         TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX))
     }
 
-    fn company_wait(&mut self, urgency: Urgency) -> Duration {
+    fn company_wait(&mut self, held: &Held) -> Duration {
         let share = self.scarcity.share().min(1.0);
         let wait = COMPANY_WAIT_MAX.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
-        match urgency {
+        match held.urgency {
             Urgency::Payment => Duration::ZERO,
             Urgency::Text => wait,
+            Urgency::Errand if held.piece.is_mail() => wait + RIDE_WAIT_MAX.mul_f32(share),
             Urgency::Errand => wait * ERRAND_WAIT_FACTOR,
         }
     }
@@ -301,7 +307,8 @@ impl Relay {
             now + flight.chance.map_or(Duration::ZERO, |_| self.core.jitter(Duration::from_millis(300)));
         for mut held in flight.pieces {
             held.try_again(again);
-            held.due += self.company_wait(held.urgency) / 2;
+            let wait = self.company_wait(&held);
+            held.due += wait / 2;
             let most =
                 if held.piece.urgency == Urgency::Payment { PAYMENT_SENDINGS_MAX } else { SENDINGS_MAX };
             let is_sought = !matches!(flight.taker, Who::Pocket(_)) || self.keep_looking(now, &mut held);

@@ -88,7 +88,7 @@ impl Relay {
             None => 0.0,
             Some(Route { echo: Some(echo), .. }) => {
                 let is_in_time =
-                    rivals.are_patient && echo.span(rivals.bytes, 1) < patience::taker_slot(true) * 2 / 3;
+                    rivals.are_patient && echo.span(rivals.bytes, 1) < patience::PATIENT_SLOT * 2 / 3;
                 let echoed = if is_in_time { odds.copies(Echo { copies: 1, ..echo }, rival) } else { 0.0 };
                 1.0 - (1.0 - earshot.forward) * (1.0 - echoed)
             }

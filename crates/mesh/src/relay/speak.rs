@@ -57,6 +57,7 @@ impl Relay {
             return None;
         }
         self.core.shares.backlog = self.backlog(now, is_pressing);
+        self.is_square_loud = self.core.jams.is_market_on(now) || self.crowd.is_loud(now);
         self.core.shares.is_jammed = self.core.jams.is_on(now, Port::Post);
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));

@@ -38,6 +38,10 @@ impl Crowd {
         core::mem::take(&mut self.is_awaited)
     }
 
+    pub fn is_loud(&self, now: Time) -> bool {
+        self.load > Self::LOAD_MIN && now.since(self.last_end) < Self::MEMORY
+    }
+
     /// If the channel is not to be used now, when to stop waiting for a gap.
     pub fn wait(&mut self, now: Time) -> Option<Time> {
         let must_wait =
@@ -92,7 +96,10 @@ impl Relay {
 
     pub(super) fn suits(&self, route: Route, tuning: Tuning) -> bool {
         let atlas = &self.core.atlas;
-        let is_clear = |relay| self.trunks.contains(&tuning.channel) || !atlas.market_drowns(self.id, relay);
+        let is_clear = |relay| {
+            self.trunks.contains(&tuning.channel)
+                || !(self.is_square_loud && atlas.market_drowns(self.id, relay))
+        };
         route.sf == tuning.sf
             && match route.hop {
                 _ if route.echo.is_some() => self.channel_needed(route) == Some(tuning.channel),

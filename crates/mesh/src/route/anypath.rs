@@ -30,7 +30,7 @@ const LOST_FRAMES: f32 = 20.0;
 const LOST_FRAME_BYTES: usize = 200;
 
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
-const TRUSTED_TRADE_MAX: f32 = 0.15;
+const TRUSTED_TRADE_MAX: f32 = 0.3;
 /// One spot must serve all whom a taker hushes, and is seldom the best for each.
 const ACK_ECHO_SHARE: f32 = 0.7;
 
@@ -85,7 +85,7 @@ impl Sender<'_> {
             echo: self
                 .atlas
                 .relay_at(to)
-                .map_or(0.0, |to| (ACK_ECHO_SHARE * harrow_base::knob!("ACK_ECHO_SHARE", 1.0)) * odds.echo_clear() * self.atlas.ack_echo_chance(from, to)),
+                .map_or(0.0, |to| ACK_ECHO_SHARE * odds.echo_clear() * self.atlas.ack_echo_chance(from, to)),
             ..Earshot::of(odds, from, to)
         };
         let candidate = |(place, &relay): (usize, &RelayId)| Candidate {
@@ -104,7 +104,7 @@ impl Sender<'_> {
             let trusted = reaches
                 .iter()
                 .filter(|reach| {
-                    reach.echo.is_some() && (!self.is_relay() || self.din.trade < (TRUSTED_TRADE_MAX * harrow_base::knob!("TRUSTED_TRADE_MAX", 1.0)))
+                    reach.echo.is_some() && (!self.is_relay() || self.din.trade < TRUSTED_TRADE_MAX)
                 })
                 .map(|reach| (reach, true));
             let routes = (verified.chain(trusted)).filter_map(|(reach, is_trusted)| {
@@ -145,10 +145,10 @@ impl Sender<'_> {
     fn weigh_takers(&self, plan: Plan, takers: &[usize], chances: &[f32]) -> Route {
         let Plan { candidates, reach, is_trusted, .. } = plan;
         let Outcome { cost_ms, untaken, answered } = self.outcome(plan, takers, chances);
-        let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * (DELAY_MS * harrow_base::knob!("DELAY_MS", 1.0))) / reach.confirmed;
+        let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
         let (chance, untaken_ms) = match is_trusted {
-            true => (1.0 - untaken, (LOST_FRAMES * harrow_base::knob!("LOST_FRAMES", 1.0)) * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
-            false => (answered, (DELAY_MS * harrow_base::knob!("DELAY_MS", 1.0))),
+            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
+            false => (answered, DELAY_MS),
         };
         let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);
         let hop = Hop::Any(takers.iter().map(|&taker| candidates[taker].relay).collect());

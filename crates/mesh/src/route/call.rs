@@ -9,8 +9,8 @@ use super::reach::Reach;
 use super::{Route, Sender};
 use crate::wire::{self, Hop, Piece};
 
-/// A seat that misses the word asks for it and is answered, which takes about this many frames.
-const MISSED_FRAMES: f32 = 1.5;
+/// A seat that misses the word asks for it, and one answer often serves several. That comes to about this many frames each.
+const MISSED_FRAMES: f32 = 0.9;
 
 impl Sender<'_> {
     pub fn call(&self, piece: &Piece, ward: WardId) -> Route {
@@ -25,7 +25,7 @@ impl Sender<'_> {
             };
             let others = seats.into_iter().filter(|&seat| self.site != seat.into());
             let missed: f32 = others.map(|seat| 1.0 - heard(seat)).sum();
-            let cost_ms = reach.cost_ms + missed * (MISSED_FRAMES * harrow_base::knob!("MISSED_FRAMES", 1.0)) * airtime_ms(Sf7, bytes) * self.usual_price;
+            let cost_ms = reach.cost_ms + missed * MISSED_FRAMES * airtime_ms(Sf7, bytes) * self.usual_price;
             Route { echo: reach.echo, cost_ms, ..Route::direct(Hop::All, reach.sf) }
         };
         (reaches.iter().map(route))

@@ -334,34 +334,21 @@ impl Sender<'_> {
             // A frame that is to be echoed goes on the common channel.
             let may_echo = sf == Sf7 && !self.atlas.market_drowns(self.site, near.relay);
             let leaps = if may_echo { leaps } else { &[] };
-            for leap in leaps.iter().filter(|leap| leap.far.relay == near.relay && self.is_backlogged()) {
-                let chance = leap.far.chances[way].1;
-                if chance.min(ack_chance) >= CHANCE_MIN {
-                    offer(Route {
-                        echo: Some(leap.echo),
-                        ..route_with(chance, leap.cost_ms, None, near.cost_ms)
-                    });
+            let mut offer_with = |chance: f32, leap: Option<&Leap>, far: Option<&Step>| {
+                let onward_ms = far.map_or(Some(near.cost_ms), |far| {
+                    self.onward_ms(piece.urgency, size, near, far, far.chances[way].1)
+                });
+                if let Some(onward_ms) = onward_ms.filter(|_| chance.min(ack_chance) >= CHANCE_MIN) {
+                    let (echo, echo_ms) = (leap.map(|it| it.echo), leap.map_or(0.0, |it| it.cost_ms));
+                    offer(Route { echo, ..route_with(chance, echo_ms, far.map(|it| it.relay), onward_ms) });
                 }
-            }
-            if chance.min(ack_chance) < CHANCE_MIN {
-                continue;
-            }
-            let route = |far, onward_ms| route_with(chance, 0.0, far, onward_ms);
-            offer(route(None, near.cost_ms));
-            for far in steps.iter().filter(|far| is_beyond(far)) {
-                if let Some(onward_ms) = self.onward_ms(piece.urgency, size, near, far, far.chances[way].1) {
-                    offer(route(Some(far.relay), onward_ms));
-                }
-            }
-            for leap in leaps.iter().filter(|leap| is_beyond(&leap.far)) {
-                if let Some(onward_ms) =
-                    self.onward_ms(piece.urgency, size, near, &leap.far, leap.far.chances[way].1)
-                {
-                    offer(Route {
-                        echo: Some(leap.echo),
-                        ..route(Some(leap.far.relay), onward_ms + leap.cost_ms)
-                    });
-                }
+            };
+            offer_with(chance, None, None);
+            steps.iter().filter(|far| is_beyond(far)).for_each(|far| offer_with(chance, None, Some(far)));
+            for leap in leaps.iter().filter(|leap| leap.far.relay == near.relay || is_beyond(&leap.far)) {
+                let to_near = leaps.iter().find(|it| it.echo == leap.echo && it.far.relay == near.relay);
+                let far = Some(&leap.far).filter(|far| is_beyond(far));
+                offer_with(to_near.map_or(chance, |it| it.far.chances[way].1), Some(leap), far);
             }
         }
     }

@@ -17,7 +17,7 @@ pub const RIDING_ACK_MS: f32 = 10.0;
 /// An ack is sent at the lowest spreading factor at which it is heard this often.
 const ACK_CHANCE: f32 = 0.6;
 /// An echoed hop, with its share of acks and forks.
-const ECHOED_HOP_FRAMES: f32 = 1.7;
+const ECHOED_HOP_FRAMES: f32 = 2.3;
 
 pub fn airtime_ms(sf: SpreadingFactor, bytes: usize) -> f32 {
     sf.time_on_air(bytes).as_secs_f32() * 1000.0
@@ -63,6 +63,6 @@ pub fn echoed_hop_ms(chance: f32) -> f32 {
     if chance < CHANCE_MIN {
         f32::INFINITY
     } else {
-        (ECHOED_HOP_FRAMES * harrow_base::knob!("ECHOED_HOP_FRAMES", 1.0)) * airtime_ms(SpreadingFactor::Sf7, USUAL_BYTES) / chance
+        ECHOED_HOP_FRAMES * airtime_ms(SpreadingFactor::Sf7, USUAL_BYTES) / chance
     }
 }

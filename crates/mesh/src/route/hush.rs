@@ -58,7 +58,7 @@ pub struct Hush {
 
 impl Hush {
     pub fn fork_ms(bytes: usize) -> f32 {
-        (FORK_FRAMES * harrow_base::knob!("FORK_FRAMES", 1.0)) * airtime_ms(Sf7, bytes)
+        FORK_FRAMES * airtime_ms(Sf7, bytes)
     }
 
     /// Someone who wastes `stake_ms` unless it hears.

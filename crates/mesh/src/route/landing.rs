@@ -2,7 +2,7 @@
 //! so a relay that one handset would seldom hear can make it, and the few relays in the square need not.
 
 use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_charter::{Link, RelayId, SiteId, Urgency};
+use harrow_charter::{Link, RelayId, SiteId};
 
 use super::cost::{CHANCE_MIN, USUAL_BYTES, airtime_ms};
 use super::{Route, Sender};
@@ -41,10 +41,7 @@ impl Sender<'_> {
     }
 
     fn watched_market(&self, piece: &Piece) -> Option<SiteId> {
-        let (End::Relay(_), End::Pocket(_, place), Urgency::Payment) = (piece.from, piece.to, piece.urgency)
-        else {
-            return None;
-        };
+        let (End::Pocket(_, place), true) = (piece.to, piece.is_answer()) else { return None };
         (self.is_market_on && self.atlas.channels.echoes().is_some()).then_some(())?;
         self.atlas.market_in_earshot(place.spot)
     }

@@ -1,8 +1,7 @@
 //! A text *leaps* when an echo takes it to a far relay that seldom hears the frame itself. A near relay stands by as
 //! on any hop, so a lost echo loses nothing. Texts that trusted the echo as payments do were lost too often.
 //!
-//! A relay with a backlog has its near relay helped in the same way. When its close neighbours are dead, repeats and
-//! slow frames over the faint links that are left would take much of its airtime.
+//! The near relay may hear the echo too, which saves the repeats and slow frames that a faint link to it would take.
 
 use alloc::vec::Vec;
 
@@ -11,7 +10,6 @@ use harrow_base::radio::SpreadingFactor::{Sf7, Sf9, Sf10};
 use super::Sender;
 use super::choice::Step;
 use super::cost::{USUAL_BYTES, airtime_ms};
-use crate::airtime::Scarcity;
 use crate::wire::Echo;
 
 /// A spot is not asked unless its echo is this likely to be sent.
@@ -29,11 +27,6 @@ pub(super) struct Leap {
 }
 
 impl Sender<'_> {
-    /// Only a backlog, or a spent reserve, makes its airtime dearer than a busy relay's.
-    pub(super) fn is_backlogged(&self) -> bool {
-        self.price > Scarcity::from_level(Scarcity::BUSY).price()
-    }
-
     /// Only to one of `steps`, since a label can name only a relay that the survey links to this one.
     pub(super) fn leaps(&self, size: f32, steps: &[Step]) -> Vec<Leap> {
         let mut leaps = Vec::new();

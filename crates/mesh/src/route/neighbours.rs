@@ -355,13 +355,7 @@ impl Neighbours {
     }
 
     pub fn usual_scarcity(&self, now: Time) -> Scarcity {
-        let heard = self.known.values().filter_map(|neighbour| neighbour.scarcity(now));
-        let drawn: f32 = heard.clone().map(|it| f32::from(it.1)).sum();
-        let (sum, count) =
-            heard.fold((0.0, 0.0), |(sum, count), scarcity| (sum + scarcity.share(), count + 1.0));
-        let mut usual = Scarcity::from_share(sum / f32::max(count, 1.0));
-        usual.1 = (drawn / f32::max(count, 1.0) + 0.5) as u8;
-        usual
+        Scarcity::mean(self.known.values().filter_map(|neighbour| neighbour.scarcity(now)))
     }
 
     /// Halfway between the mean and the worst, since one dry relay can hold up a ward.

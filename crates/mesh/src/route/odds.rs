@@ -56,12 +56,12 @@ impl<'a> Odds<'a> {
         let margin_db = if sf == Sf7 { -CAPTURE_DB } else { rejection_db(sf) };
         let share = if sf == Sf7 && self.atlas.chatter_db(from) > SENSED_DB { SENSED_SHARE } else { 1.0 };
         let chatter = share * SQUARE_LOSS * self.din.market() * self.drowning(link, margin_db);
-        libm::expf(-QUIET_LOSS - (COMMON_LOSS * harrow_base::knob!("COMMON_LOSS", 1.0)) * self.rivalry(link) - chatter)
+        libm::expf(-QUIET_LOSS - COMMON_LOSS * self.rivalry(link) - chatter)
     }
 
     /// The share of copies that other copies spare.
     pub fn echo_clear(self) -> f32 {
-        libm::expf(-(COPY_LOSS * harrow_base::knob!("COPY_LOSS", 1.0)) * self.din.copies)
+        libm::expf(-COPY_LOSS * self.din.copies)
     }
 
     /// The share of frames that find the common channel clear. A market's handsets take turns, so they seldom drown each other.
@@ -71,7 +71,7 @@ impl<'a> Odds<'a> {
         }
         let share = if self.atlas.relay_at(from).is_some() { 1.0 } else { self.din.market() / 4.0 };
         let chatter = share * CHATTER_LOSS * self.din.market() * self.drowning(link, -CAPTURE_DB);
-        libm::expf(-QUIET_LOSS - (COMMON_LOSS * harrow_base::knob!("COMMON_LOSS", 1.0)) * self.rivalry(link) - chatter)
+        libm::expf(-QUIET_LOSS - COMMON_LOSS * self.rivalry(link) - chatter)
     }
 
     /// That some resident of the spot at the end of a link hears a frame and can echo it.

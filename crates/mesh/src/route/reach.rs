@@ -136,7 +136,7 @@ impl<'a> Sender<'a> {
             0.0
         };
         let price =
-            ECHO_AIRTIME_PRICE + (ECHO_CROWDING_PRICE * harrow_base::knob!("ECHO_CROWDING_PRICE", 1.0)) * self.din.copies + (ECHO_SPENT_PRICE * harrow_base::knob!("ECHO_SPENT_PRICE", 1.0)) * spent * spent;
-        ((ECHO_DELAY_PRICE * harrow_base::knob!("ECHO_DELAY_PRICE", 1.0)) + price * self.usual_price) * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
+            ECHO_AIRTIME_PRICE + ECHO_CROWDING_PRICE * self.din.copies + ECHO_SPENT_PRICE * spent * spent;
+        (ECHO_DELAY_PRICE + price * self.usual_price) * airtime_ms(echo.sf, bytes) * f32::from(echo.copies)
     }
 }

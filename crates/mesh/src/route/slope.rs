@@ -94,7 +94,7 @@ pub fn height_of<const N: usize>(atlas: &Atlas, piece: &Piece, relays: [RelayId;
 fn feet(atlas: &Atlas, to: End) -> Vec<(RelayId, f32, f32)> {
     match to {
         End::Relay(relay) => vec![(relay, 0.0, 1.0)],
-        End::Ward(ward) => atlas.charter().ward(ward).seats.map(|seat| (seat, 0.0, if harrow_base::knob!("SEATK") { SEAT_MS + harrow_base::knob!("SEATK", 0.0) * atlas.charter().ward(ward).seats.iter().filter(|&&it| it != seat).map(|&it| 1.0 - atlas.chance(seat, it, harrow_base::radio::SpreadingFactor::Sf9)).sum::<f32>() } else { SEAT_MS })).into(),
+        End::Ward(ward) => atlas.charter().ward(ward).seats.map(|seat| (seat, 0.0, SEAT_MS)).into(),
         End::Pocket(_, place) | End::Around(place) => (atlas.relay_links(place.spot).iter())
             .map(|link| RelayId(link.to.0))
             .filter_map(|relay| {

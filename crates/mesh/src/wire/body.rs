@@ -14,6 +14,8 @@ use crate::Atlas;
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
 pub const RECEIPT_BITS: u32 = 14;
 pub const PROOF_BITS: u32 = 16;
+/// Five bits for the length of an ack, seven for most texts.
+const LENGTH_ORDER: u32 = 4;
 
 /// Names a frame by the start of its tag. Saying it means "I have every piece of that frame that named me".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -227,6 +229,9 @@ impl Body {
 
     fn emit_labels(&self, atlas: &Atlas, speaker: Speaker) -> Vec<u8> {
         let mut out = Writer::new();
+        if let Speaker::Relay { scarcity, .. } = speaker {
+            scarcity.emit_shortage(&mut out);
+        }
         if let Who::Pocket(_) = speaker.who() {
             emit_sf(self.listening, &mut out);
             out.flag(self.hail);
@@ -260,17 +265,37 @@ impl Body {
             out.flag(self.ack_echo.is_some());
             self.ack_echo.into_iter().for_each(|spot| emit_spot(atlas, speaker.site(), spot, &mut out));
         }
-        for (hop, piece) in &self.pieces {
-            out.flag(true);
-            hop.emit(atlas, speaker.site(), self.echo, &mut out);
-            piece.emit_label(atlas, self.speakers_end(speaker), &mut out);
-        }
-        out.flag(false);
+        self.emit_piece_labels(atlas, speaker, &mut out);
         out.finish()
     }
 
-    pub fn parse(atlas: &Atlas, speaker: Speaker, bytes: &[u8]) -> Result<Self, Malformed> {
+    /// A hop that is the same as the one before is not named again, and the piece that ends the frame needs no length.
+    fn emit_piece_labels(&self, atlas: &Atlas, speaker: Speaker, out: &mut Writer) {
+        let mut before = None;
+        for (index, (hop, piece)) in self.pieces.iter().enumerate() {
+            out.flag(true);
+            before.into_iter().for_each(|before| out.flag(before == hop));
+            if before.replace(hop) != Some(hop) {
+                hop.emit(atlas, speaker.site(), self.echo, out);
+            }
+            piece.emit_label(atlas, self.speakers_end(speaker), out);
+            let ends_frame = index + 1 == self.pieces.len() && self.head.is_none();
+            out.flag(ends_frame);
+            if ends_frame {
+                return;
+            }
+            out.number(piece.bytes.len() as u64, LENGTH_ORDER);
+        }
+        out.flag(false);
+    }
+
+    /// Also completes the speaker's scarcity, for all of which the header has no room.
+    pub fn parse(atlas: &Atlas, speaker: &mut Speaker, bytes: &[u8]) -> Result<Self, Malformed> {
         let mut input = Reader::new(bytes);
+        if let Speaker::Relay { scarcity, .. } = speaker {
+            scarcity.parse_shortage(&mut input)?;
+        }
+        let speaker = *speaker;
         let mut body = Self::default();
         if let Who::Pocket(_) = speaker.who() {
             body.listening = parse_sf(&mut input)?;
@@ -298,15 +323,17 @@ impl Body {
             body.ack_echo = Some(parse_spot(atlas, speaker.site(), &mut input)?);
         }
         let mut lengths = Vec::new();
-        while input.flag()? {
-            let hop = Hop::parse(atlas, speaker.site(), body.echo, &mut input)?;
-            let (piece, length) = Piece::parse_label(atlas, body.speakers_end(speaker), &mut input)?;
-            body.pieces.push((hop, piece));
-            lengths.push(length);
+        while lengths.last() != Some(&None) && input.flag()? {
+            let hop = match body.pieces.last() {
+                Some(&(before, _)) if input.flag()? => before,
+                _ => Hop::parse(atlas, speaker.site(), body.echo, &mut input)?,
+            };
+            body.pieces.push((hop, Piece::parse_label(atlas, body.speakers_end(speaker), &mut input)?));
+            lengths.push(if input.flag()? { None } else { Some(input.small(LENGTH_ORDER)?) });
         }
         let mut rest = &bytes[bytes.len() - input.bits_left() / 8..];
         for ((_, piece), length) in body.pieces.iter_mut().zip(lengths) {
-            piece.bytes = rest.split_off(..length).ok_or(Malformed)?.into();
+            piece.bytes = rest.split_off(..length.unwrap_or(rest.len())).ok_or(Malformed)?.into();
         }
         body.head = (!rest.is_empty()).then(|| Head::parse(atlas, speaker, rest)).transpose()?;
         Ok(body)

@@ -151,14 +151,28 @@ impl End {
         atlas.markets.iter().any(|&market| Some(atlas.village(market)) == self.village(atlas))
     }
 
+    pub(super) fn household(self) -> Option<(HandsetId, Place)> {
+        if let Self::Pocket(Pocket::Handset(id), place) = self { Some((id, place)) } else { None }
+    }
+
+    pub(super) fn emit_household(atlas: &Atlas, (id, place): (HandsetId, Place), out: &mut Writer) {
+        out.index(id.index(), atlas.charter().capacity().handsets);
+        place.emit(atlas, Some(atlas.home(id)), out);
+    }
+
+    pub(super) fn parse_household(atlas: &Atlas, input: &mut Reader) -> Result<Self, Malformed> {
+        let charter = atlas.charter();
+        let id = HandsetId::at(input.listed(charter.capacity().handsets, charter.handsets.len())?);
+        Ok(Self::Pocket(Pocket::Handset(id), Place::parse(atlas, Some(atlas.home(id)), input)?))
+    }
+
     /// `senders_home` makes word of a move shorter, since it mostly goes there.
     pub(super) fn emit(self, atlas: &Atlas, senders_home: Option<Place>, out: &mut Writer) {
         let charter = atlas.charter();
         match self {
             Self::Pocket(Pocket::Handset(id), place) => {
                 out.fixed(0b1, 1);
-                out.index(id.index(), charter.capacity().handsets);
-                place.emit(atlas, Some(atlas.home(id)), out);
+                Self::emit_household(atlas, (id, place), out);
             }
             Self::Relay(id) => {
                 out.fixed(0b01, 2);
@@ -192,8 +206,7 @@ impl End {
     ) -> Result<Self, Malformed> {
         let charter = atlas.charter();
         Ok(if input.flag()? {
-            let id = HandsetId::at(input.listed(charter.capacity().handsets, charter.handsets.len())?);
-            Self::Pocket(Pocket::Handset(id), Place::parse(atlas, Some(atlas.home(id)), input)?)
+            Self::parse_household(atlas, input)?
         } else if input.flag()? {
             Self::Relay(RelayId::at(input.index(charter.relays.len())?))
         } else if input.flag()? {

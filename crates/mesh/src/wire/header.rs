@@ -99,7 +99,7 @@ impl Header {
         out.index(self.speaker.site().index(), charter.survey.sites.len());
         out.fixed(self.stamp.into(), STAMP_BITS);
         match self.speaker {
-            Speaker::Relay { scarcity, .. } => { out.fixed(scarcity.level().into(), Scarcity::BITS); if harrow_base::knob!("PK") { out.fixed(scarcity.1.into(), 3) } }
+            Speaker::Relay { scarcity, .. } => out.fixed(scarcity.level().into(), Scarcity::BITS),
             Speaker::Handset { id, hint, .. } => {
                 out.fixed(hint.0.into(), HINT_BITS);
                 out.flag(false);
@@ -122,9 +122,7 @@ impl Header {
         let site = SiteId::at(input.index(charter.survey.sites.len())?);
         let stamp = input.fixed(STAMP_BITS)? as u16;
         let speaker = if let Some(id) = atlas.relay_at(site) {
-            let mut scarcity = Scarcity::from_level(input.fixed(Scarcity::BITS)? as u8);
- if harrow_base::knob!("PK") { scarcity.1 = input.fixed(3)? as u8; }
- Speaker::Relay { id, scarcity }
+            Speaker::Relay { id, scarcity: Scarcity::from_level(input.fixed(Scarcity::BITS)? as u8) }
         } else {
             let hint = Hint(input.fixed(HINT_BITS)? as u8);
             if input.flag()? {

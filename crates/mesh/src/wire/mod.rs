@@ -11,6 +11,7 @@ mod header;
 mod jam;
 mod outage;
 mod piece;
+mod reserve;
 mod seal;
 mod summary;
 mod time;
@@ -28,6 +29,7 @@ pub use header::{Header, Hint, STAMP_CYCLE, Speaker, TICK, Who};
 pub use jam::JamAges;
 pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece, Sharing};
+pub use reserve::LeastReserve;
 pub(crate) use seal::NetworkKey;
 pub use seal::{Opened, Preopened, TAG_BYTES, VERSION, open, open_copy, seal, seal_as, version_of};
 pub use summary::{Digest, Summary};
@@ -37,6 +39,7 @@ pub use time::{
 };
 
 use crate::Atlas;
+use crate::airtime::Scarcity;
 
 /// The most that a piece's [`Part`] adds to it.
 pub(crate) const PART_BYTES: usize = 5;
@@ -46,14 +49,17 @@ pub(crate) const ONE_HOP_BYTES: usize = 9;
 
 /// Reads a frame that is not encrypted and has no tag, which lets a fuzzer get behind the seal.
 pub fn parse_unsealed(atlas: &Atlas, bytes: &[u8]) -> Result<(Header, Body), Malformed> {
-    let (header, header_bytes) = Header::parse(atlas, bytes)?;
-    Ok((header, Body::parse(atlas, header.speaker, &bytes[header_bytes..])?))
+    let (mut header, header_bytes) = Header::parse(atlas, bytes)?;
+    let body = Body::parse(atlas, &mut header.speaker, &bytes[header_bytes..])?;
+    Ok((header, body))
 }
 
 /// Whether a piece would fit in a frame of its own from this site.
 pub(crate) fn fits_alone(atlas: &Atlas, site: SiteId, hop: Hop, echo: Option<Echo>, piece: &Piece) -> bool {
     let speaker = match (atlas.relay_at(site), piece.from.pocket()) {
-        (Some(id), _) => Speaker::Relay { id, scarcity: Default::default() },
+        (Some(id), _) => {
+            Speaker::Relay { id, scarcity: Scarcity::from_level(Scarcity::BUSY).with_reserve(0.0) }
+        }
         (_, Some(Pocket::Guest(number))) => {
             Speaker::Guest { member: harrow_charter::MemberId(0), number, spot: site, hint: Hint::NONE }
         }
@@ -77,6 +83,6 @@ pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
     let pocket_end = (1 + width(charter.capacity().handsets)).max(5 + 16) + 4 + site;
     let piece = 2 + 2 * relay.min(6) + 26 + pocket_end;
     let from_handset = 20 + site + width(charter.capacity().members) + 16 + 9 + 9 + 2 * PROOF_BITS + piece;
-    let from_relay = 16 + site + 8 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
+    let from_relay = 20 + site + 8 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
     charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + from_handset.max(from_relay).div_ceil(8) as usize)
 }

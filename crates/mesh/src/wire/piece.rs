@@ -6,9 +6,9 @@ use harrow_base::Time;
 use harrow_base::bits::{Malformed, Reader, Writer, width};
 use harrow_base::radio::Purpose;
 use harrow_charter::signature::Signature;
-use harrow_charter::{Parcel, RelayId, Urgency};
+use harrow_charter::{RelayId, Urgency};
 
-use super::{Age, End, PART_BYTES};
+use super::{Age, End, LeastReserve, PART_BYTES};
 use crate::clock::Clock;
 use crate::{Atlas, Port};
 
@@ -19,8 +19,6 @@ const LONG_COUNT_BITS: u32 = 5;
 pub const PLACE_PROOF_BITS: u32 = 24;
 const SERIAL_BITS: u32 = 3;
 const CHECK_BITS: u32 = 20;
-/// Five bits for the length of an ack, seven for most texts.
-const LENGTH_ORDER: u32 = 4;
 const SHARINGS: [Sharing; 4] = [Sharing::None, Sharing::Forward, Sharing::Keep, Sharing::Carry];
 const URGENCIES: [Urgency; 3] = [Urgency::Payment, Urgency::Text, Urgency::Errand];
 
@@ -87,7 +85,8 @@ pub struct Piece {
     pub serial: u8,
     /// As of when its holder took it. Only a text's is sent.
     pub age: Age,
-    pub headroom: u8,
+    /// Only an answer's is sent.
+    pub least_reserve: LeastReserve,
     pub part: Option<Part>,
     /// When the handset was known to be where `to` says, or for word of a move, where `from` says.
     pub as_of: Option<Moment>,
@@ -109,7 +108,7 @@ impl Piece {
             to,
             serial: 0,
             age: Age::UNKNOWN,
-            headroom: 7,
+            least_reserve: LeastReserve::PLENTY,
             part: None,
             as_of: None,
             place_proof: None,
@@ -183,7 +182,12 @@ impl Piece {
 
     /// Whether it is said in a room, and is long enough to hold a signature. What is shorter answers such pieces.
     pub fn is_offer(&self) -> bool {
-        matches!(self.to, End::Room(_)) && self.bytes.len() > size_of::<Signature>()
+        matches!(self.to, End::Room(_)) && self.is_signed()
+    }
+
+    /// Whether it is long enough to hold a signature.
+    pub fn is_signed(&self) -> bool {
+        self.bytes.len() > size_of::<Signature>()
     }
 
     /// Whether it is from one member's post to another's.
@@ -191,6 +195,7 @@ impl Piece {
         self.port == Port::Post && self.from.pocket().and(self.to.pocket()).is_some()
     }
 
+    /// Whether it is a relay's answer to a handset that is paying.
     pub fn is_answer(&self) -> bool {
         matches!((self.from, self.to, self.urgency), (End::Relay(_), End::Pocket(..), Urgency::Payment))
     }
@@ -223,8 +228,36 @@ impl Piece {
         }
     }
 
-    /// All but the bytes. `speaker` is the end that the frame comes from.
+    /// All but the bytes and their length. `speaker` is the end that the frame comes from.
     pub(super) fn emit_label(&self, atlas: &Atlas, speaker: End, out: &mut Writer) {
+        self.emit_ends(atlas, speaker, out);
+        out.fixed(self.serial.into(), SERIAL_BITS);
+        if self.is_text() {
+            self.age.emit(out);
+        } else if self.is_answer() {
+            self.least_reserve.emit(out);
+        }
+        let is_rare =
+            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_shared();
+        out.flag(is_rare);
+        if is_rare {
+            self.emit_rarities(atlas, out);
+        }
+    }
+
+    /// With the port and the urgency. Most pieces are mail between two households, so that has the shortest form.
+    fn emit_ends(&self, atlas: &Atlas, speaker: End, out: &mut Writer) {
+        let is_mail = self.port == Port::Post && self.urgency != Urgency::Payment;
+        let households = self.from.household().zip(self.to.household()).filter(|_| is_mail);
+        out.flag(households.is_some());
+        if let Some((from, to)) = households {
+            out.flag(self.urgency == Urgency::Text);
+            speaker.household().into_iter().for_each(|_| out.flag(self.from == speaker));
+            if self.from != speaker {
+                End::emit_household(atlas, from, out);
+            }
+            return End::emit_household(atlas, to, out);
+        }
         out.flag(self.port == Port::Post);
         out.index(self.urgency as usize, URGENCIES.len());
         out.flag(self.from == speaker);
@@ -232,18 +265,21 @@ impl Piece {
             self.from.emit(atlas, None, out);
         }
         self.to.emit(atlas, self.from.home(atlas), out);
-        out.fixed(self.serial.into(), SERIAL_BITS);
-        out.number(self.bytes.len() as u64, LENGTH_ORDER);
-        if self.is_text() {
-            self.age.emit(out);
+    }
+
+    fn parse_ends(atlas: &Atlas, speaker: End, input: &mut Reader) -> Result<Self, Malformed> {
+        if input.flag()? {
+            let urgency = if input.flag()? { Urgency::Text } else { Urgency::Errand };
+            let is_own = speaker.household().is_some() && input.flag()?;
+            let from = if is_own { speaker } else { End::parse_household(atlas, input)? };
+            return Ok(Self::new(Port::Post, urgency, from, End::parse_household(atlas, input)?, Vec::new()));
         }
-        if self.is_answer() { out.fixed(self.headroom.into(), 3); }
-        let is_rare =
-            self.part.is_some() || self.as_of.is_some() || !self.avoid.is_empty() || self.is_shared();
-        out.flag(is_rare);
-        if is_rare {
-            self.emit_rarities(atlas, out);
-        }
+        let port = if input.flag()? { Port::Post } else { Port::Ledger };
+        let urgency = URGENCIES[input.index(URGENCIES.len())?];
+        let from = if input.flag()? { speaker } else { End::parse(atlas, None, input)? };
+        let to = End::parse(atlas, from.home(atlas), input)?;
+        let is_sender = matches!(from, End::Pocket(..) | End::Relay(_));
+        is_sender.then(|| Self::new(port, urgency, from, to, Vec::new())).ok_or(Malformed)
     }
 
     fn emit_rarities(&self, atlas: &Atlas, out: &mut Writer) {
@@ -279,30 +315,19 @@ impl Piece {
         }
     }
 
-    /// The piece without its bytes, and how many of those there are.
-    pub(super) fn parse_label(
-        atlas: &Atlas,
-        speaker: End,
-        input: &mut Reader,
-    ) -> Result<(Self, usize), Malformed> {
-        let port = if input.flag()? { Port::Post } else { Port::Ledger };
-        let urgency = URGENCIES[input.index(URGENCIES.len())?];
-        let from = if input.flag()? { speaker } else { End::parse(atlas, None, input)? };
-        let to = End::parse(atlas, from.home(atlas), input)?;
-        let serial = input.fixed(SERIAL_BITS)? as u8;
-        let length: usize = input.small(LENGTH_ORDER)?;
-        if length > Parcel::BYTES_MAX || !matches!(from, End::Pocket(..) | End::Relay(_)) {
-            return Err(Malformed);
-        }
-        let mut piece = Self { serial, ..Self::new(port, urgency, from, to, Vec::new()) };
+    /// The piece without its bytes.
+    pub(super) fn parse_label(atlas: &Atlas, speaker: End, input: &mut Reader) -> Result<Self, Malformed> {
+        let mut piece = Self::parse_ends(atlas, speaker, input)?;
+        piece.serial = input.fixed(SERIAL_BITS)? as u8;
         if piece.is_text() {
             piece.age = Age::parse(input)?;
+        } else if piece.is_answer() {
+            piece.least_reserve = LeastReserve::parse(input)?;
         }
-        if piece.is_answer() { piece.headroom = input.fixed(3)? as u8; }
         if input.flag()? {
             piece.parse_rarities(atlas, input)?;
         }
-        Ok((piece, length))
+        Ok(piece)
     }
 
     fn parse_rarities(&mut self, atlas: &Atlas, input: &mut Reader) -> Result<(), Malformed> {

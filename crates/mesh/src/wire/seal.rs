@@ -19,7 +19,7 @@ use crate::Atlas;
 
 pub const TAG_BYTES: usize = 4;
 /// Raise it in each release that changes a frame or a message. Releases that had no version count as 0.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 /// Junk passes for a frame of another version once in 2^32 divided by this.
 const VERSIONS: u8 = 64;
 
@@ -136,12 +136,13 @@ pub fn open_copy(atlas: &Atlas, date: Time, bytes: &[u8]) -> Result<Opened, Malf
 
 pub fn open(atlas: &Atlas, date: Time, bytes: &[u8]) -> Result<Opened, Malformed> {
     let mut buffer = [0; 255];
-    let (header, plain) = open_bytes(atlas, bytes, |header| header.ticks(date), &mut buffer)?;
+    let (mut header, plain) = open_bytes(atlas, bytes, |header| header.ticks(date), &mut buffer)?;
+    let body = Body::parse(atlas, &mut header.speaker, plain)?;
     Ok(Opened {
         speaker: header.speaker,
         ticks: header.ticks(date),
         receipt: Receipt::of(*bytes.last_chunk().ok_or(Malformed)?),
-        body: Body::parse(atlas, header.speaker, plain)?,
+        body,
         copies_left: None,
     })
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use harrow_base::radio::Purpose;
 use harrow_charter::Survey;
-use harrow_charter::Urgency::Text;
+use harrow_charter::Urgency::{Errand, Text};
 use harrow_mesh::Atlas;
 use harrow_mesh::wire::Summary;
 
@@ -57,4 +57,32 @@ fn a_summary_that_is_cut_short_is_not_read() {
     assert!(Summary::parse(&[]).is_err());
     // A query that counts one digest, and has four bits of it.
     assert!(Summary::parse(&[0b1111_0000]).is_err());
+}
+
+/// The frames in which relay 4, which is sending for a third of its budget, passes on twenty acks.
+fn frames_with_acks(valley: &mut Valley) -> Vec<Vec<Purpose>> {
+    for number in 0..50 {
+        valley.send(4, address(5), Text, &[number; 130]);
+        if (20..40).contains(&number) {
+            valley.send(ANN, address(EVE), Errand, &[number; 5]);
+        }
+        valley.run(90);
+    }
+    valley.run(900);
+    assert!((20..40).all(|number| valley.has(EVE, &[number; 5])));
+    let frames = valley.frames.iter().filter(|(_, node, _)| *node == 4);
+    let purposes = frames.map(|(.., frame)| Vec::from_iter(frame.purposes.iter().map(|it| it.purpose)));
+    purposes.filter(|it| it.contains(&Purpose::Acks)).collect()
+}
+
+#[test]
+fn at_a_relay_with_texts_to_send_a_texts_ack_takes_no_frame_of_its_own() {
+    let frames = frames_with_acks(&mut Valley::of(atlas_of(BAND, single_file(), &HOMES), 0));
+    let alone = frames.iter().filter(|it| !it.contains(&Purpose::Texts)).count();
+    assert!(frames.len() >= 5 && alone <= 2, "{alone} of {}", frames.len());
+}
+
+/// No piece can pass relay 4 by.
+fn single_file() -> Survey {
+    with_link(survey(), 3, 5, None)
 }

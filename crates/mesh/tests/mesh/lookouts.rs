@@ -13,7 +13,11 @@ const ROUNDS: usize = 40;
 
 /// Of the market's relays, 3 and 4 stand in the square, and 2 and 5 reach a handset there three times in ten.
 fn market(believed: Survey, truth: &Survey) -> Valley {
-    let mut valley = Valley::with_links(atlas_of(BAND, believed, &[MARKET; SHOPPERS]), truth, 1);
+    market_with_seed(believed, truth, 1)
+}
+
+fn market_with_seed(believed: Survey, truth: &Survey, seed: u64) -> Valley {
+    let mut valley = Valley::with_links(atlas_of(BAND, believed, &[MARKET; SHOPPERS]), truth, seed);
     valley.run(3 * 3600);
     chatter(&mut valley, 60);
     valley
@@ -96,8 +100,10 @@ fn a_lookout_gives_a_few_seconds_of_its_airtime() {
 #[should_panic(expected = "batches were lost")]
 fn batches_soon_leave_by_links_that_exist_where_the_survey_has_made_up_better_ones() {
     let made_up = |survey, relay| with_link(survey, relay, MARKET.0, Some(-2.0));
-    let valley = &mut market([0, 1, 6, 7].into_iter().fold(survey(), made_up), &survey());
-    assert!(trade(valley).0 >= ROUNDS - 4, "batches were lost");
+    for seed in 1..=8 {
+        let valley = &mut market_with_seed([0, 1, 6, 7].into_iter().fold(survey(), made_up), &survey(), seed);
+        assert!(trade(valley).0 >= ROUNDS - 4, "batches were lost");
+    }
 }
 
 #[test]

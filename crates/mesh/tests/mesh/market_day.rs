@@ -24,7 +24,10 @@ const WALKER: usize = SHOPPERS.end;
 const STAYER: usize = WALKER + 1;
 const LETTER: &[u8] = &[7; 40];
 
-static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
+static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| two_villages_and(&[]));
+
+/// These homes come after the villagers'.
+fn two_villages_and(others: &[SiteId]) -> Arc<Atlas> {
     let mut survey = survey();
     for (number, site) in survey.sites.iter_mut().enumerate() {
         site.village = if [6, 7, EAST.index()].contains(&number) {
@@ -38,12 +41,16 @@ static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
     }
     (survey.sites[EAST.index()].x_km, survey.sites[MARKET.index()].x_km) = (9.0, 2.0);
     let homes: Vec<_> = STALLS.map(|_| MARKET).chain(VILLAGERS.map(|_| EAST)).collect();
-    atlas_of(BAND, survey, &homes)
-});
+    atlas_of(BAND, survey, &[&homes, others].concat())
+}
 
 /// The first shoppers came before trade began.
 fn market_day(seed: u64) -> Valley {
-    let mut valley = Valley::of(TWO_VILLAGES.clone(), seed);
+    market_day_in(TWO_VILLAGES.clone(), seed)
+}
+
+fn market_day_in(atlas: Arc<Atlas>, seed: u64) -> Valley {
+    let mut valley = Valley::of(atlas, seed);
     SHOPPERS.for_each(|node| valley.carry(node, MARKET));
     for _ in 0..10 {
         cry(&mut valley, 3);
@@ -163,14 +170,66 @@ fn came_by_hand(valley: &Valley, reader: usize) -> bool {
     valley.has(reader, LETTER) && letters(valley, 0..RELAYS).is_empty()
 }
 
+/// On how many of so many days the letter has come by hand when the story ends. It must arrive on all.
+fn days_by_hand(days: u64, story: impl Fn(&mut Valley) -> usize) -> usize {
+    let is_by_hand = |&seed: &u64| {
+        let valley = &mut market_day(seed);
+        let reader = story(valley);
+        let is_by_hand = came_by_hand(valley, reader);
+        if !valley.has(reader, LETTER) {
+            close(valley, 4500);
+        }
+        assert!(valley.has(reader, LETTER), "seed {seed}");
+        is_by_hand
+    };
+    (0..days).filter(is_by_hand).count()
+}
+
 #[test]
 fn a_neighbour_who_goes_to_market_brings_a_text_and_the_relays_are_spared() {
-    let days = days(|valley| {
+    let days = days_by_hand(20, |valley| {
         write(valley, STAYER, SHOPPER);
         walk(valley, WALKER, MARKET);
-        came_by_hand(valley, SHOPPER)
+        SHOPPER
+    });
+    assert!(days >= 14, "{days}");
+}
+
+/// Twenty days cannot tell seven in ten from six.
+#[test]
+fn one_who_goes_home_brings_a_text_from_the_market() {
+    let days = days_by_hand(200, |valley| {
+        write(valley, SHOPPER, STAYER);
+        walk(valley, FRIEND, EAST);
+        STAYER
+    });
+    assert!(days >= 140, "{days}");
+}
+
+#[test]
+fn so_does_one_bring_a_text_for_the_town_however_near_that_is() {
+    let days = days(|valley| {
+        write(valley, STAYER, STALLS.start);
+        walk(valley, WALKER, MARKET);
+        came_by_hand(valley, STALLS.start)
     });
     assert!(days >= 7, "{days}");
+}
+
+/// Nobody from the west is in the square to say so, but the writer cannot tell that from a lost answer.
+#[test]
+fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_the_close() {
+    let (atlas, westerner) = (two_villages_and(&[WEST]), VILLAGERS.end);
+    for seed in 0..3 {
+        let valley = &mut market_day_in(atlas.clone(), seed);
+        write(valley, SHOPPER, westerner);
+        trade(valley, 180);
+        walk(valley, SHOPPER, EAST);
+        trade(valley, 2 * 3600);
+        assert!(letters(valley, 0..RELAYS).is_empty());
+        close(valley, 4500);
+        assert!(valley.has(westerner, LETTER));
+    }
 }
 
 #[test]
@@ -218,6 +277,26 @@ fn a_second_traveller_leaves_out_what_the_first_has_brought() {
 }
 
 #[test]
+fn and_does_so_with_six_texts_though_no_word_can_come_back() {
+    let is_brought_once = |&seed: &u64| {
+        let valley = &mut market_day(seed);
+        (34..40).for_each(|length| valley.send(STAYER, address(SHOPPER), Text, &LETTER[..length]));
+        trade(valley, 120);
+        (5..7).for_each(|relay| valley.switch_off(relay));
+        valley.frames.clear();
+        walk(valley, WALKER, MARKET);
+        walk(valley, STAYER + 1, MARKET);
+        let is_text = |it: &Portion| it.purpose == Purpose::Texts && !it.is_repeat && it.bytes >= 34;
+        let has_sent = |node| {
+            valley.frames.iter().any(|(_, sender, it)| *sender == node && it.purposes.iter().any(is_text))
+        };
+        has_sent(WALKER) && !has_sent(STAYER + 1)
+    };
+    let days = (0..20).filter(is_brought_once).count();
+    assert!(days >= 12, "{days}");
+}
+
+#[test]
 fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
     for (writer, reader, urgency) in
         [(STAYER, SHOPPER, Text), (SHOPPER, STAYER, Text), (STAYER, SHOPPER, Errand)]
@@ -234,13 +313,13 @@ fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
 
 #[test]
 fn a_handset_whose_owner_says_no_brings_nothing() {
-    let days = days(|valley| {
+    let days = days_by_hand(20, |valley| {
         let id = HandsetId::at(WALKER - RELAYS);
         valley.switch_off(WALKER);
         valley.start(WALKER, Role::Handset { id, secret: secret(WALKER), forwards: false }, Start::Founding);
         write(valley, STAYER, SHOPPER);
         walk(valley, WALKER, MARKET);
-        came_by_hand(valley, SHOPPER)
+        SHOPPER
     });
     assert_eq!(days, 0);
 }

@@ -62,7 +62,8 @@ fn an_unlisted_relays_other_traffic_does_not_crowd_out_its_word_to_a_neighbour()
         port: Port::Ledger,
         from: Address::Relay(added),
         bytes: vec![1; 100],
-        age: None
+        age: None,
+        least_reserve: None
     }));
 }
 

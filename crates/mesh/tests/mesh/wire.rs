@@ -34,7 +34,28 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "38005089d2fa070b47059bc1cfec8b695b4cad38dcb8fbc488856a2823302c");
+    assert_eq!(hex, "38005084ed75ab016c96675cbca48a2c4c6c485bfc6d8c8f035ac01099");
+}
+
+#[test]
+fn pieces_that_share_a_hop_open_as_they_were_sealed_with_or_without_a_head_behind_them() {
+    let (speaker, mut body) = sample();
+    let (hop, text) = body.pieces[0].clone();
+    let ack = Piece::new(Port::Post, Urgency::Errand, text.to, text.from, vec![1; 5]);
+    let word = Piece::new(Port::Post, Urgency::Text, text.from, End::Nearby, Vec::new());
+    body.pieces.extend([(hop, ack), (Hop::Pocket, text), (Hop::All, word)]);
+    for head in [None, Some(wire::Head { relay: RelayId(3), bits: 7, age: 0 })] {
+        let body = Body { head, ..body.clone() };
+        let (bytes, _) = wire::seal(&ATLAS, NOON, speaker, &body);
+        assert_eq!(wire::open(&ATLAS, NOON, &bytes).unwrap().body, body);
+    }
+}
+
+#[test]
+fn a_frame_of_version_1_is_known_for_one_and_is_not_opened() {
+    let frame = from_hex("38005089d2fa070b47059bc1cfec8b695b4cad38dcb8fbc488856a2823302c");
+    assert_eq!(wire::version_of(&ATLAS, NOON, &frame), Some(1));
+    assert!(wire::open(&ATLAS, NOON, &frame).is_err());
 }
 
 fn from_hex(hex: &str) -> Vec<u8> {

@@ -12,7 +12,7 @@ use harrow_mesh::Trouble;
 use harrow_payments::wallet::{Payment, Purchase, Terms, Waiting};
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
-use harrow_steward::{Desk, Notice, Reader};
+use harrow_steward::{Desk, Notice, Reader, RollCall};
 
 use super::Handset;
 use crate::chassis::is_due;
@@ -83,7 +83,7 @@ impl Handset {
     }
 
     /// A market day has hundreds of refusals, and a question for each would jam it. So there the handset listens for a head.
-    fn spares_relays(&mut self, now: Time) -> bool {
+    pub(super) fn spares_relays(&mut self, now: Time) -> bool {
         self.chassis.with_turn(now, |turn| self.wallet.is_at_busy_market(turn))
     }
 
@@ -225,6 +225,9 @@ impl Handset {
     }
 
     pub(super) fn tend_stewardship(&mut self, now: Time) {
+        if let Some(roll_call) = self.roll_call.as_mut().filter(|it| is_due(it.poll_timeout(), now)) {
+            self.chassis.with_turn(now, |turn| roll_call.handle_timeout(turn));
+        }
         if let Some(reader) = self.reader.as_mut().filter(|reader| is_due(reader.poll_timeout(), now)) {
             self.chassis.with_turn(now, |turn| reader.handle_timeout(turn));
         }
@@ -237,6 +240,7 @@ impl Handset {
 
     pub(super) fn stewardship_due(&self) -> Option<Time> {
         let desk = self.desk.as_ref().and_then(Desk::poll_timeout);
-        self.reader.as_ref().and_then(Reader::poll_timeout).into_iter().chain(desk).min()
+        let roll_call = self.roll_call.as_ref().and_then(RollCall::poll_timeout);
+        [self.reader.as_ref().and_then(Reader::poll_timeout), desk, roll_call].into_iter().flatten().min()
     }
 }

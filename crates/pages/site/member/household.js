@@ -1,4 +1,4 @@
-// What is added to a handset in use: a newcomer, a housemate's words or a backup. And a member who will be the steward.
+// What is added to a handset in use: a newcomer, a housemate's words, a backup or a later charter. And a member who will be the steward.
 
 import { get, post } from "../shared/api.js";
 import { largeCode } from "../shared/code.js";
@@ -28,6 +28,18 @@ function restore() {
   }
   const file = field("Backup file", { name: "backup", type: "file", accept: ".harrow" }, "It adds to what is here, and removes nothing.");
   return { title: "Restore a backup", ...MORE, body: form(submit, file, h("button", {}, "Restore it")) };
+}
+
+function charter() {
+  const outcome = h("div", { role: "status" });
+  async function submit({ file }) {
+    outcome.replaceChildren();
+    if (!file.size) throw new Error("file: choose the file that the steward gave you");
+    await post("/v1/household/charter", file);
+    outcome.append(h("p.note.good", {}, "This handset now has all the members and changes in that file."));
+  }
+  const file = field("Charter file", { name: "file", type: "file" }, "It is called charter.bin. The handset takes only what the steward has signed.");
+  return { title: "Catch up from a file", ...MORE, body: [form(submit, file, h("button", {}, "Take it")), outcome] };
 }
 
 function share() {
@@ -82,4 +94,4 @@ const forSteward = (view) => async (shown) => {
   return { title: "A code for the steward", back: link("home"), tab: "home", body: h("p.note", {}, words) };
 };
 
-export const householdViews = { words, restore, share, offer, takeOver, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };
+export const householdViews = { words, restore, charter, share, offer, takeOver, handed, lodge: forSteward("lodge"), succeed: forSteward("succeed") };

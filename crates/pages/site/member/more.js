@@ -39,6 +39,7 @@ export async function more() {
     card("Recovery words", "The 24 words that you wrote down on joining bring your account back. The handset does not keep them, so a thief cannot find them.",
       h("div.stack", {}, way("lost", "I lost my handset"), way("words", "Enter recovery words"))),
     card("Household", "Several members can share this handset, each with an account and a PIN of their own.", way("share", "Add someone")),
+    card("New members", "When many join at once, the radio takes hours to bring their names. The steward’s file is quicker.", way("charter", "Catch up from a file")),
     card("Upgrade", "The steward gives out a file when there is a new version.", way("upgrade", "Upgrade this handset")),
     h("a", { href: link("offer") }, atDesk ? "Change the steward’s key" : "Become the steward"),
   ];

@@ -61,7 +61,7 @@ export async function confirm(values) {
   const { room, now_s, checked, frozen } = me.account;
   // The handset lists a payment only once it has taken it, which can wait for a relay's answer.
   const sent = unanswered("/v1/payments").filter((it) => it.id !== id).map((it) => ({ ...it, state: "pending" }));
-  const earlier = (await get("/v1/payments")).reverse();
+  const earlier = (await get("/v1/payments", { payee })).reverse();
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
   const twin = [...sent, ...earlier].find((made) => made.payee === payee && made.amount === amount &&
     (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));

@@ -1,10 +1,11 @@
 // How one payment stands. Only the payee's own receipt turns it green.
 
-import { get, post } from "../shared/api.js";
+import { find, get, post } from "../shared/api.js";
 import { action, h, show, theirs } from "../shared/dom.js";
 import { duration, money } from "../shared/format.js";
 import { link, wake } from "../shared/shell.js";
 import { me, time, verdict } from "./me.js";
+import { TOO_BUSY, rollCall } from "./witnesses.js";
 
 const WHY = {
   in_line: "It is in line behind an earlier payment of yours.",
@@ -39,14 +40,17 @@ const REFUND_RELEASED = "It was cancelled, by you or because the handset found t
 const OVERDUE_S = 120;
 const OVERDUE_TIMES = 3;
 
-function outlook({ keyed_s, waiting }) {
+const isOverdue = ({ keyed_s }) => me.account.now_s - keyed_s >= Math.max(OVERDUE_S, OVERDUE_TIMES * me.account.usual_wait_s);
+const isFinal = ({ waiting, state }) => waiting === "receipt" || ["completed", "unreceipted"].includes(state);
+
+function outlook(made) {
   const { now_s, usual_wait_s, radio_answering, hears_relay } = me.account;
-  const waited = now_s - keyed_s;
+  const waited = now_s - made.keyed_s;
   const usual = usual_wait_s == null ? "It usually takes under two minutes." : `Lately it has taken about ${duration(usual_wait_s)}.`;
   if (!radio_answering) return "The radio is not answering. Check that it is plugged in. If it is, the handset’s log says what else to check.";
   if (!hears_relay) return "Your handset hears no relay. Take it outdoors, or nearer to one. It keeps trying, so do not pay again.";
-  if (waited < Math.max(OVERDUE_S, OVERDUE_TIMES * usual_wait_s)) return `${duration(waited)} so far. ${usual}`;
-  const cause = ["receipt", "payee"].includes(waiting) ? "Their handset is not answering: it may be off, or out of reach." : "Your witnesses are not answering: they may be busy, down or out of reach. If it lasts, tell the steward, whose page shows which.";
+  if (!isOverdue(made)) return `${duration(waited)} so far. ${usual}`;
+  const cause = isFinal(made) ? "Their handset is not answering: it may be off, or out of reach." : "Your witnesses are not answering: they may be busy, down or out of reach.";
   return `${duration(waited)} so far. ${usual} ${cause} The handset keeps trying, so do not pay again.`;
 }
 
@@ -59,14 +63,21 @@ function obstacle({ refused_for, left_then }) {
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
   const release = () => post(`/v1/payments/${id}/release`).then(wake);
+  const witnesses = h("div.stack", { role: "status" });
+  // What was found before the payment was made says nothing of it.
+  const drawWitnesses = ([found, keyed_s]) => found && [
+    found.called_s > keyed_s && h("p.note", {}, theirs(rollCall(found)), !found.calling && ` They were called at ${time(found.called_s)}.`),
+    found.too_busy && h("p.note", {}, TOO_BUSY),
+    found.may_call && action("Find out which are down", () => post("/v1/witnesses/call").then(wake), ".plain"),
+  ];
   const drawSign = (made) => {
     const { payee, amount, note, state, waiting, refund_of, said_unpaid, taken_over } = made;
     const [tone, heading, usual = WHY[waiting]] = waiting === "receipt" ? SIGNED : VERDICTS[state];
     const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
-  const drawChoices = ([mayRelease, isReleasing, isFinal]) => [
-    isReleasing && isFinal && h("p.note", {}, TOO_LATE),
+  const drawChoices = ([mayRelease, isReleasing, isTooLate]) => [
+    isReleasing && isTooLate && h("p.note", {}, TOO_LATE),
     mayRelease && (isReleasing
       ? h("p.note", {}, "You have asked to cancel. It stays pending until the witnesses answer, and may still be paid.")
       : action("Try to cancel", release, ".danger")),
@@ -76,14 +87,16 @@ export function payment({ id }) {
     title: "Payment",
     back: link("home"),
     tab: "home",
-    body: [sign, clock, choices],
+    body: [sign, clock, witnesses, choices],
     async refresh() {
-      const made = (await get("/v1/payments")).find((one) => String(one.id) === id);
+      const made = await find(`/v1/payments/${Number(id) || 0}`);
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
       clock.textContent = made.waiting && made.waiting !== "steward" ? outlook(made) : `Made at ${time(made.keyed_s)}`;
-      const isFinal = made.waiting === "receipt" || ["completed", "unreceipted"].includes(made.state);
-      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), made.release_asked, isFinal], drawChoices);
+      const { radio_answering, hears_relay } = me.account;
+      const doubtsWitnesses = made.waiting && made.waiting !== "steward" && !isFinal(made) && isOverdue(made) && radio_answering && hears_relay;
+      show(witnesses, [doubtsWitnesses && await get("/v1/witnesses"), made.keyed_s], drawWitnesses);
+      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), made.release_asked, isFinal(made)], drawChoices);
     },
   };
 }

@@ -1,6 +1,6 @@
 // One sale: its code, or its request by radio, until it is paid.
 
-import { get, post } from "../shared/api.js";
+import { find, get, post } from "../shared/api.js";
 import { qr } from "../shared/code.js";
 import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
@@ -8,8 +8,6 @@ import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, personRow, verdict } from "./me.js";
 
-/** The status of a refusal for a sale that the till does not have. */
-const UNKNOWN = 404;
 const SETTLED = ["paid", "received"];
 const ONLY_RECEIVED = "The money is yours, but the air was too busy for the till to prove that this payment is new. It is, unless another handset takes payments for you, or this one’s memory card was put back from a copy.";
 
@@ -36,7 +34,7 @@ export const sumOf = (payments) => payments.reduce((sum, { amount }) => sum + am
  * id. This gives the first that is free, and the sale before it.
  */
 async function nextRequest(id, earlier) {
-  const found = await get(`/v1/sales/${id}`).catch((refusal) => (refusal.status === UNKNOWN ? null : Promise.reject(refusal)));
+  const found = await find(`/v1/sales/${id}`);
   return found ? nextRequest(id + 1, found) : { id, earlier };
 }
 

@@ -12,11 +12,13 @@ import { unreadTexts } from "./unread.js";
 
 const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,5})\)$/s;
 const TEXTS_SHOWN = 200;
+/** A text counts as read once so many have come after it. */
+const UNREAD_AMONG = 2000;
 const TEXT_BYTES_MAX = 1000;
 const SEND = "M4 12l16-8-6 16-3-7z";
 
-const [currentInbox, currentOutbox] = [follower("/v1/inbox"), follower("/v1/texts")];
-export const fetchInbox = async () => ([me.inbox, me.muted] = await Promise.all([currentInbox(), get("/v1/muted")]));
+const currentInbox = follower("/v1/inbox", { last: UNREAD_AMONG });
+export const fetchInbox = async () => ([{ items: me.inbox }, me.muted] = await Promise.all([currentInbox(), get("/v1/muted")]));
 const isHeeded = ({ sender }) => !me.muted.includes(sender);
 export const nextNumber = () => (me.inbox.findLast(isHeeded)?.number ?? -1) + 1;
 
@@ -35,19 +37,28 @@ function progress({ delivered, overtaken, recipient_left, on_its_way }) {
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
 }
 
-/** Every current text in or out, or every archived one, oldest first. The order comes from the handset's count, since its clock may have been set. */
-async function allTexts(archived) {
-  const inbox = archived ? await get("/v1/inbox", { archived }) : me.inbox;
-  const got = inbox.map((text) => ({ number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unread: !archived && unreadNumbers.has(text.number) }));
-  const sent = (await (archived ? get("/v1/texts", { archived }) : currentOutbox())).map((text) => ({
-    id: text.id, place: text.written_after - 0.5, name: text.recipient, body: text.body, at_s: text.written_s,
-    progress: progress(text), isOver: text.delivered || text.overtaken,
-  }));
-  return [...got, ...sent].sort((one, other) => one.place - other.place);
+/**
+ * Gives a function that fetches the texts in and out that `query` picks, oldest first, and says whether there are older ones.
+ * The order comes from the handset's count, since its clock may have been set.
+ */
+function textFollower(query) {
+  const lists = ["/v1/inbox", "/v1/texts"].map((path) => follower(path, query));
+  return async () => {
+    const [inbox, outbox] = await Promise.all(lists.map((list) => list()));
+    const got = inbox.items.map((text) => ({ number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s }));
+    const sent = outbox.items.map((text) => ({
+      id: text.id, place: text.written_after - 0.5, name: text.recipient, body: text.body, at_s: text.written_s,
+      progress: progress(text), isOver: text.delivered || text.overtaken,
+    }));
+    // An empty name is left out of the request, and must not stand for everyone.
+    const all = [...got, ...sent].filter(({ name }) => name === (query.with ?? name)).sort((one, other) => one.place - other.place);
+    return { all, hasOlder: inbox.earlier + outbox.earlier > 0 || all.length > query.last };
+  };
 }
 
 export function texts({ archived }) {
   const rows = h("ul.rows", { "data-empty": archived ? "Nothing is archived." : "No texts yet." });
+  const latest = textFollower({ archived, latest: true, last: TEXTS_SHOWN + me.muted.length });
   const row = ({ name, body, at_s, progress, unread }) =>
     personRow(link("chat", { name, archived }), name, [progress && "You: ", theirs(body)],
       h("small", {}, time(at_s)), unread ? h("span.count", {}, `${unread} new`) : progress && h("small", {}, progress));
@@ -60,10 +71,12 @@ export function texts({ archived }) {
       me.muted.length > 0 && h("details", {}, h("summary", {}, "Muted"), h("ul.rows", {}, me.muted.map((name) => personRow(link("chat", { name }), name))))],
     async refresh() {
       const last = new Map();
-      for (const text of await allTexts(archived)) {
-        const unread = (last.get(text.name)?.unread ?? 0) + !!text.unread;
+      for (const text of (await latest()).all) {
         last.delete(text.name);
-        last.set(text.name, { ...text, unread });
+        last.set(text.name, { ...text, unread: 0 });
+      }
+      for (const { number, sender } of archived ? [] : me.inbox) {
+        if (unreadNumbers.has(number) && last.has(sender)) last.get(sender).unread++;
       }
       if (!archived) me.muted.forEach((name) => last.delete(name));
       showEach(rows, [...last.values()].reverse().slice(0, TEXTS_SHOWN), row);
@@ -78,13 +91,14 @@ export const write = () => ({
   ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
 });
 
+const isRequest = ({ progress, body }) => !progress && REQUEST.test(body);
+
 /** Gives each request a payment that names its sale and is of its amount. The oldest request has first call. */
 function markRequests(conversation, payments) {
   const unclaimed = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
   const heard = new Set(conversation.filter(({ progress }) => !progress).map(({ body }) => body));
-  for (const text of conversation) {
-    const [, price, note, sale] = (!text.progress && text.body.match(REQUEST)) || [];
-    if (!price) continue;
+  for (const text of conversation.filter(isRequest)) {
+    const [, price, note, sale] = text.body.match(REQUEST);
     const amount = readMoney(price);
     const answers = (made) => made.payee === text.name && made.amount === amount && made.sale === Number(sale);
     const place = unclaimed.findIndex(answers);
@@ -130,9 +144,10 @@ function composer(name) {
 
 export function chat({ name = "", archived }) {
   const log = h("div.log", { role: "log", "aria-label": "Conversation", tabindex: 0 });
-  let shown = TEXTS_SHOWN;
+  const follow = (last) => ({ last, next: textFollower({ archived, with: name, last }) });
+  let shown = follow(TEXTS_SHOWN);
   const onclick = () => {
-    shown += TEXTS_SHOWN;
+    shown = follow(shown.last + TEXTS_SHOWN);
     wake();
   };
   const older = h("button.plain.small", { onclick }, "Show older");
@@ -145,17 +160,18 @@ export function chat({ name = "", archived }) {
       h("div.scroller", {}, log, older), !archived && composer(name)],
     async refresh() {
       if (!archived) showUnread(name);
-      const conversation = (await allTexts(archived)).filter((text) => text.name === name);
-      markRequests(conversation, await get("/v1/payments"));
-      showEach(log, conversation.slice(-shown), bubble);
-      older.hidden = conversation.length <= shown;
+      const { last, next } = shown;
+      const { all, hasOlder } = await next();
+      if (all.some(isRequest)) markRequests(all, await get("/v1/payments", { payee: name }));
+      showEach(log, all.slice(-last), bubble);
+      older.hidden = !hasOlder;
     },
   };
 }
 
 /** Acts on the conversation as it was when this view opened, so a text that comes meanwhile is left alone. */
 export async function tidy({ name = "", archived }) {
-  const all = (await allTexts(archived)).filter((text) => text.name === name);
+  const { all } = await textFollower({ archived, with: name })();
   const received = all.filter((text) => !text.progress).map((text) => text.number);
   const sent = all.filter((text) => text.isOver).map((text) => text.id);
   const count = received.length + sent.length;

@@ -19,6 +19,9 @@ export const LOCKED = 423;
 /** The status of a refusal of a phone that is not paired. */
 export const UNPAIRED = 401;
 
+/** The status of an answer about a sale or a payment that the node does not have. */
+const UNKNOWN = 404;
+
 /** `status` is 0 if the node did not answer. */
 export class Refusal extends Error {
   constructor(status, words) {
@@ -48,16 +51,22 @@ export function withQuery(path, values = {}) {
 
 export const get = async (path, query, signal) => (await call("GET", withQuery(path, query), null, signal)).json();
 
-/** Gives a function that fetches a long list. It asks only for what has changed since its last call. */
-export function follower(path) {
+/**
+ * Gives a function that fetches the end of a long list, as its `items` and the count of `earlier` ones.
+ * It asks only for what has changed since its last call.
+ */
+export function follower(path, query) {
   let latest = { items: [] };
   return async () => {
     const held = latest;
-    const { keep, items, cursor } = await get(`${path}/changes`, { cursor: held.cursor });
-    latest = { cursor, items: held.items.slice(0, keep).concat(items) };
-    return latest.items;
+    const { keep, items, earlier, cursor } = await get(`${path}/changes`, { ...query, cursor: held.cursor });
+    latest = { cursor, earlier, items: held.items.slice(0, keep).concat(items) };
+    return latest;
   };
 }
+
+/** Gives `null` where the node has no such thing. */
+export const find = (path) => get(path).catch((refusal) => (refusal.status === UNKNOWN ? null : Promise.reject(refusal)));
 
 const posts = new Set();
 

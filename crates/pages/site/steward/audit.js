@@ -17,7 +17,7 @@ function headline({ finished, complete, in_order, payments, sum, as_of_s }) {
   if (!finished) return h("p.note.waiting", {}, `Gathering certificates: ${plural(payments, "payment")} so far. This uses only spare airtime.`);
   if (!complete) return h("p.note.waiting", {}, h("strong", {}, "The audit is incomplete. "),
     "Five witnesses of each ward must agree, so the balances below may be wrong. Audit again once the relays are back.");
-  const figures = `As of ${when(as_of_s, desk.clock)}, ${plural(payments, "payment")} were verified, and the balances sum to ${money(sum)}.`;
+  const figures = `As of ${when(as_of_s, desk.clock)}, ${plural(payments, "payment")} ${payments === 1 ? "was" : "were"} verified, and the balances sum to ${money(sum)}.`;
   return in_order ? h("p.note.good", {}, h("strong", {}, "The books are in order. "), figures,
     " No payment number has two certificates or none, no limit is passed, and five witnesses of each ward agree.")
     : h("p.note.bad", {}, h("strong", {}, "Something needs a look. "), figures,

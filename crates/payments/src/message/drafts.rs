@@ -8,15 +8,15 @@ use harrow_ledger::{wire_fields, wire_variants};
 
 use super::address::AddressWire;
 use crate::papers::{
-    BroughtForward, Certificate, Challenge, Check, Endorsed, Nonce, Reference, RunningTotals, Seats, Total,
-    Voucher, Wire,
+    BroughtForward, Certificate, Challenge, Check, Endorsed, Nonce, Reference, RunningTotals, Seats, Stamp,
+    Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// One certificate for these payments, by payer and number.
-    Reissue(Vec<(MemberId, Seq)>),
+    /// One certificate for these payments, by payer and number. It is not to mix those before a stamp with those from it on.
+    Reissue((Vec<(MemberId, Seq)>, Option<Stamp>)),
     Voucher(MemberId),
     Check(AskCheck),
     /// From a witness of another ward.

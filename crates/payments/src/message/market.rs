@@ -118,7 +118,8 @@ impl Wire for Paid {
     }
 }
 
-/// The airtime that the hardest pressed of a batch's voters had in hand. Clerks pace the ward's next batches by it.
+/// The least airtime that a batch's voters, or the relays that carried its seal, had in hand.
+/// Clerks pace the ward's next batches by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Spare(u8);
 
@@ -128,11 +129,6 @@ impl Spare {
 
     pub fn of(reserve: Duration) -> Self {
         Self((reserve.div_duration_f32(Self::UNIT) as u8).min(Self::PLENTY.0))
-    }
-
-    /// From 0 with 4.5 s or more in hand, to 3 with next to nothing.
-    pub fn congestion(self) -> f32 {
-        3u8.saturating_sub(self.0).into()
     }
 
     /// From 0 with 10.5 s or more in hand, to 1 with next to nothing.

@@ -1,7 +1,7 @@
 //! Admission control: a payment that there is no room for waits on its payer's handset, where it costs nothing and the next
 //! can be chained to it.
 //!
-//! At a market it waits while its ward's queue is long. A *late* payment, which its payer has taken away from the market, needs
+//! At a market it waits while its ward's queue is long, and for the end of a rush if it needs evidence of takings. A *late* payment, which its payer has taken away from the market, needs
 //! a batch of its own and so ranks below fresh trade. Under congestion it waits for a time slot that all who live at one spot
 //! share. The worse the congestion, the further apart the slots, and the fuller their batches.
 
@@ -14,8 +14,8 @@ use super::bustle::Bustle;
 use super::purse::Purse;
 use super::purse::shared_fence::{beginning_after, has_large_market};
 use crate::parameters::admission::{
-    AGE_SHARE, GATHERING, LATE_AGE, LEVEL_MAX, LEVELS_PER_STEP, LOOK, NARROW_QUEUE_MAX, OFFERING, QUEUE_MAX,
-    SLOT, SLOT_PERIOD, STALLHOLDERS_SHARE,
+    AGE_SHARE, GATHERING, LATE_AGE, LEVEL_MAX, LEVELS_PER_STEP, LOOK, LULL_WAIT_MAX, NARROW_QUEUE_MAX,
+    OFFERING, QUEUE_MAX, SLOT, SLOT_PERIOD, STALLHOLDERS_SHARE,
 };
 use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::turn::Turn;
@@ -88,15 +88,19 @@ impl Purse {
     }
 
     fn is_queue_too_long(&self, turn: &Turn, keyed: &Keyed, bustle: &Bustle) -> bool {
-        let longest = if turn.is_narrow() { NARROW_QUEUE_MAX } else { QUEUE_MAX.mul_f32(harrow_base::knob!("QUEUE_MAX", 1.0)) };
-        let spends_takings = i128::from(keyed.purchase.amount) > self.credit_left(turn);
-        let longest = match spends_takings {
+        let longest = if turn.is_narrow() { NARROW_QUEUE_MAX } else { QUEUE_MAX };
+        let from_takings = i128::from(keyed.purchase.amount) - self.credit_left(turn);
+        let longest = match from_takings > 0 {
             true => longest.mul_f32(STALLHOLDERS_SHARE),
             false => longest + turn.now.since(keyed.keyed_at).mul_f32(AGE_SHARE),
         };
+        // Evidence costs the relays as much as ten to thirty payments, and a rush may bring takings that need none.
+        let awaits_lull = bustle.is_rush(turn.now)
+            && turn.now.since(keyed.keyed_at) < LULL_WAIT_MAX
+            && self.evidence.falls_short(&self.till, self.ward, from_takings);
         turn.carrier.is_in_crowd()
             && self.payer.account().signed.is_none()
-            && bustle.queue_wait(turn, self.ward) > longest
+            && (bustle.queue_wait(turn, self.ward) > longest || awaits_lull)
     }
 
     /// A device that is catching up with its account asks only for certificates, and may have many to ask for.

@@ -267,7 +267,7 @@ impl Purse {
         let Some(votes) = (is_current && !objections.is_empty()).then(|| heard.verify(turn)).flatten() else {
             return;
         };
-        self.payer.hear_objections(votes);
+        self.payer.hear_objections(votes, turn.charter);
         attempt.due = turn.after_about(pause_after(attempt.objections, &self.payer));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         (attempt.answered_at, attempt.ballot) = (turn.now, None);

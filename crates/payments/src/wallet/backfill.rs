@@ -11,7 +11,7 @@ use harrow_charter::MemberId;
 
 use super::drawer::Drawer;
 use crate::message::{AskListing, Listing, Request};
-use crate::papers::{BroughtForward, Download, Endorsed, Reference, Total, Verified};
+use crate::papers::{BroughtForward, Download, Endorsed, Reference, Stamp, Total, Verified};
 use crate::parameters::backfill::*;
 use crate::query::{Query, ask};
 use crate::rules::Seq;
@@ -96,7 +96,8 @@ impl Drawer {
         is_held
     }
 
-    pub fn tend_backfill(&mut self, turn: &mut Turn) {
+    /// `since_start` is the first stamp after the till's start.
+    pub fn tend_backfill(&mut self, turn: &mut Turn, since_start: Stamp) {
         if self.backfill.due().is_none_or(|due| turn.now < due) {
             return;
         }
@@ -108,7 +109,9 @@ impl Drawer {
         let Some(attempt) = query.poll(turn) else { return };
         let member = self.held.payee();
         let request = match step {
-            _ if !wanted.is_empty() => Request::Reissue(wanted.iter().copied().take(REISSUED_MAX).collect()),
+            _ if !wanted.is_empty() => {
+                Request::Reissue((wanted.iter().copied().take(REISSUED_MAX).collect(), Some(since_start)))
+            }
             Step::Base => Request::BroughtForward(member),
             Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
             Step::List | Step::Done => {

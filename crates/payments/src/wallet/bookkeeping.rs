@@ -51,6 +51,12 @@ impl Wallet {
         self.handle_timeout(turn);
     }
 
+    /// See [`harrow_ledger::wallet::Payer::skip_claims`].
+    #[cfg(feature = "lying")]
+    pub fn skip_claims(&mut self) {
+        self.purses.iter_mut().for_each(|purse| purse.payer.skip_claims());
+    }
+
     /// Whether a check is under way, or waits for the air to be quiet.
     pub fn is_checking_balance(&self, member: MemberId) -> bool {
         self.purse_of(member).is_some_and(Purse::is_checking)

@@ -1,7 +1,7 @@
 //! Having the member's own ward check the till. A disk may be an old backup, and a device cannot tell.
 //!
-//! With no sign of that, totals of any age will do, and the balance is checked as of then. Totals from after the doubt are
-//! *fresh*. It takes those to refuse a payment, to open a sale that needs no tag, or to clear a doubt that has a cause.
+//! Totals from after the start, or after any later cause for doubt, are *fresh*. It takes those to call a balance checked, to
+//! refuse a payment, or to open a sale that needs no tag.
 
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
@@ -13,7 +13,10 @@ use super::drawer::Drawer;
 use super::till::Till;
 use crate::message::{AskCheck, Message, Request};
 use crate::papers::Check;
-use crate::parameters::checks::{SPREAD_PER_MEMBER, TRANSIT, TRIES_BEFORE_PASSING};
+use crate::parameters::checks::{
+    CONGESTED_GAP, PROMPT_TRIES, SPREAD_PER_MEMBER, TRANSIT, TRIES_BEFORE_PASSING,
+};
+use crate::parameters::queries::BUSY_POLL;
 use crate::query::{Query, ask};
 use crate::turn::Turn;
 
@@ -31,7 +34,8 @@ pub enum Standing {
 pub enum Demand {
     /// Whatever the ward holds.
     Any,
-    FreshIfCheap,
+    /// Fresh ones, when the relays have room. Many handsets may have started together.
+    Routine,
     Fresh,
 }
 
@@ -41,6 +45,8 @@ pub struct Checker {
     pending: Option<(Demand, Query)>,
     /// The totals that are asked for are from after this: the doubt, or else the last answer that had such totals and did not end it.
     since: Time,
+    /// When it last asked.
+    asked_at: Option<Time>,
     /// The last answer left some seats unheard, and they may make up a quorum.
     asks_each_seat: bool,
     /// When a check last bore the balance out.
@@ -54,6 +60,7 @@ impl Checker {
             standing,
             pending: None,
             since: now,
+            asked_at: None,
             asks_each_seat: false,
             ended_at: now,
         }
@@ -115,17 +122,17 @@ impl Till {
 
     /// New takings can outgrow a floor that stands for forgotten ones, and the sum then lacks those.
     pub fn is_checked(&self) -> bool {
-        let is_borne_out = |it: &Drawer| it.is_exact() || it.forgotten() == 0 && it.complete_at.is_some();
-        self.checker.standing == Standing::Checked && self.drawers.iter().all(is_borne_out)
+        self.checker.standing == Standing::Checked && self.drawers.iter().all(Drawer::is_exact)
     }
 
     /// It is not asked again while the last answer is still being made good, unless a payment waits.
     pub(super) fn check_due(&self) -> Option<Time> {
-        let is_backfilling =
-            self.drawers.iter().any(|it| it.backfill.is_running() && it.is_exact() && it.forgotten() > 0);
+        let is_backfilling = self.checker.standing == Standing::Checked
+            && self.drawers.iter().any(Drawer::awaits_backfill)
+            && self.drawers.iter().all(|it| it.is_exact() || it.awaits_backfill());
         self.checker
             .pending
-            .filter(|(_, query)| query.is_urgent() || !is_backfilling || !self.is_checked())
+            .filter(|(_, query)| query.is_urgent() || !is_backfilling)
             .map(|(_, query)| query.due)
     }
 
@@ -133,18 +140,31 @@ impl Till {
         if self.check_due().is_none_or(|due| turn.now < due) {
             return;
         }
-        let Checker { views, pending: Some((demand, query)), since, asks_each_seat, .. } = &mut self.checker
+        let has_dragged = self.checker.has_dragged();
+        let Checker { views, pending: Some((demand, query)), since, asked_at, asks_each_seat, .. } =
+            &mut self.checker
         else {
             return;
         };
+        // A ward makes no refresh during its market, and in a jam the last question is most likely in a queue.
+        if (turn.carrier.is_market_day() || turn.is_any_jam_on())
+            && (has_dragged || !query.is_urgent())
+            && asked_at.is_some_and(|at| turn.now.since(at) < CONGESTED_GAP)
+        {
+            return query.due = turn.after_about(BUSY_POLL);
+        }
         let (ward, is_routine) = (turn.charter.member(self.member).ward, *demand < Demand::Fresh);
-        let is_busy = turn.is_too_busy_for_check(!is_routine) || turn.carrier.is_in_crowd();
+        // A handset cannot tell that it is one of many. The seats can, and shed what they have no airtime for.
+        let may_be_alone = *demand == Demand::Routine && !turn.carrier.is_market_day();
+        let is_prompt = |query: &Query| may_be_alone && query.tries() < PROMPT_TRIES;
+        let is_busy =
+            turn.is_too_busy_for_check(!is_routine || is_prompt(query)) || turn.carrier.is_in_crowd();
         let attempt = query.poll_unless(turn, is_busy);
-        // Many handsets may have started together.
-        if is_routine {
+        if is_routine && (is_busy || !is_prompt(query)) {
             query.due += turn.per_member(ward, SPREAD_PER_MEMBER).mul_f32(turn.dice.random());
         }
         let Some(attempt) = attempt else { return };
+        *asked_at = Some(turn.now);
         let age_max_s = turn.now.since(*since).saturating_sub(TRANSIT).as_secs().try_into().ok();
         // A liar can spoil the tag of any answer that passes it, but not of one that a seat gives by itself.
         let is_for_one_seat = core::mem::take(asks_each_seat)
@@ -153,7 +173,7 @@ impl Till {
             member: self.member,
             nonce: views.ask(&mut turn.context()),
             age_max_s: age_max_s.filter(|_| *demand > Demand::Any),
-            needs_fresh: *demand == Demand::Fresh,
+            needs_fresh: *demand > Demand::Any,
             is_for_one_seat,
         });
         if is_for_one_seat {
@@ -177,13 +197,11 @@ impl Till {
                 Some((_, query)) if !check.is_unanimous() && query.tries() == 1 => {
                     (query.due, self.checker.asks_each_seat) = (turn.now, true);
                 }
-                Some((demand, _)) if totals_at.is_some() => {
-                    *demand = Demand::Fresh;
-                    // Older totals say nothing against those that were asked for, which may be on their way.
-                    if totals_at >= Some(self.checker.since) {
-                        self.checker.since = turn.now;
-                    }
+                Some((demand, _)) if totals_at >= Some(self.checker.since) => {
+                    (*demand, self.checker.since) = (Demand::Fresh, turn.now);
                 }
+                // Older totals say nothing against those that were asked for, which may be on their way.
+                Some((demand @ Demand::Any, _)) if totals_at.is_some() => *demand = Demand::Fresh,
                 _ => {}
             }
         }
@@ -201,7 +219,7 @@ impl Till {
             is_borne_out &= finding.complete_at.is_some() && drawer.forgotten() == 0;
             if finding.is_short && (finding.complete_at.is_none() || drawer.forgotten() > 0) && !self.is_guest
             {
-                is_short |= !drawer.is_exact() || drawer.unseen() == Some(0);
+                is_short |= !drawer.is_exact() && !drawer.awaits_backfill() || drawer.unseen() == Some(0);
                 drawer.backfill.begin();
             }
         }
@@ -209,12 +227,12 @@ impl Till {
         let standing = &mut self.checker.standing;
         if is_short {
             *standing = Standing::InDoubt;
-        } else if is_exact || is_borne_out && *standing == Standing::Unchecked {
+        } else if is_exact {
             (*standing, self.checker.ended_at) = (Standing::Checked, turn.now);
         }
         let demand = if *standing == Standing::InDoubt { Demand::Fresh } else { demand };
         let has_ended =
-            if self.is_guest { is_exact } else { is_borne_out && (is_exact || demand < Demand::Fresh) };
+            if self.is_guest { is_exact } else { is_borne_out && (is_exact || demand == Demand::Any) };
         if has_ended {
             (self.checker.pending, self.checker.ended_at) = (None, turn.now);
             self.drawers.iter_mut().for_each(|drawer| _ = drawer.archive_old(turn, &mut self.links));

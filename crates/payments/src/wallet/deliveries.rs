@@ -19,8 +19,8 @@ use crate::message::Message;
 use crate::papers::{Certificate, Order, Record};
 use crate::parameters::deliveries::{
     BUSY_TIMEOUT_MAX, DRY_TIMEOUT_MIN, EARSHOT_TRIES, FORGOTTEN_WAIT, IDLE_TIMEOUT_MAX, IN_EARSHOT,
-    JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES, TIMEOUT_MIN,
-    URGENT_FOR,
+    IN_ORDER_WAIT, JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES,
+    TIMEOUT_MIN, URGENT_FOR,
 };
 use crate::parameters::receipts::{BULLETINS, NARROW_GAP};
 use crate::parameters::visit::ASK_NEIGHBOURS;
@@ -31,6 +31,10 @@ use crate::turn::Turn;
 #[derive(Default)]
 struct Tries {
     due: Time,
+    /// The first try waits, since the payee most likely has the certificate from the device that signed the order.
+    is_put_off: bool,
+    /// Until then it waits for the payee's receipt for an earlier payment, which another device signed.
+    yields_until: Time,
     /// The certificate was called out at the payee's market, or has been sent there for that.
     was_broadcast: bool,
     /// It was keyed in at a market, so the relays on its way are busy, whatever those in earshot say.
@@ -59,6 +63,16 @@ fn show(owed: &Delivery) -> Message {
 /// A payee who lives nearer another market is seldom at the payer's.
 fn is_far(turn: &Turn, owed: &Delivery) -> bool {
     !turn.charter.share_market(owed.order.payer, owed.payee)
+}
+
+/// Whether its payee may lack an earlier payment that was keyed in elsewhere.
+fn follows_forgotten(payer: &Payer, owed: &Delivery) -> bool {
+    let is_unreceipted = |seq| payer.found_paid().contains_key(seq) || payer.deliveries().contains_key(seq);
+    payer.past_payments().any(|(order, _)| {
+        order.seq < owed.order.seq
+            && order.payment().unzip().0 == Some(owed.payee)
+            && is_unreceipted(&order.seq)
+    })
 }
 
 impl Tries {
@@ -188,13 +202,29 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    /// The payer has just seen the order at this number certified.
-    pub fn begin(&mut self, turn: &mut Turn, payer: &Payer, seq: Seq, bustle: &Bustle) {
+    /// The payer has just seen the order at this number certified. It `may_have_arrived` unless this device got the votes.
+    pub fn begin(
+        &mut self,
+        turn: &mut Turn,
+        payer: &Payer,
+        seq: Seq,
+        may_have_arrived: bool,
+        bustle: &Bustle,
+    ) {
         let Some(owed @ Delivery { order, certificate, request, .. }) = payer.deliveries().get(&seq) else {
             return;
         };
         let is_sent_back = bustle.visit.is_over(turn) && certificate.batch.payments() > 1;
-        let due = if request.is_none() && turn.is_dry() {
+        // A payee who has the later of two payments would take the earlier for unpaid.
+        for (earlier, tries) in self.tries.range_mut(..seq).filter(|(_, it)| it.is_put_off) {
+            if payer.deliveries().get(earlier).is_some_and(|it| it.payee == owed.payee) && request.is_some() {
+                tries.due = turn.now;
+            }
+        }
+        let is_awaited =
+            payer.deliveries().range(seq..).any(|(_, it)| it.payee == owed.payee && it.request.is_some());
+        let is_put_off = may_have_arrived && !is_awaited && turn.is_dry();
+        let due = if is_put_off {
             turn.after_about(FORGOTTEN_WAIT)
         } else if is_sent_back {
             // The question must not overtake the certificate.
@@ -213,7 +243,12 @@ impl Deliveries {
         let keyed = request.and_then(|request| payer.payments().get(request));
         let is_from_market = bustle.is_at_market(turn)
             || keyed.is_some_and(|it| bustle.visit.has_left_over(turn, it.keyed_at));
-        self.tries.insert(seq, Tries { due, was_broadcast, is_from_market, ..Tries::default() });
+        let yields_until =
+            if request.is_some() && !is_from_market { turn.now + IN_ORDER_WAIT } else { Time::ZERO };
+        self.tries.insert(
+            seq,
+            Tries { due, is_put_off, yields_until, was_broadcast, is_from_market, ..Tries::default() },
+        );
     }
 
     /// This handset has gathered the batch and got its certificate away from the market. One payee is shown it, who calls it out
@@ -257,15 +292,23 @@ impl Deliveries {
                 Tries { was_broadcast, ..Tries::default() }
             };
             let tries = self.tries.entry(seq).or_insert_with(after_start);
-            if tries.due <= turn.now {
+            if tries.due <= turn.now && turn.now < tries.yields_until && follows_forgotten(payer, owed) {
+                tries.due = turn.now + IN_EARSHOT.first;
+            } else if tries.due <= turn.now {
                 let wait = tries.poll(turn, owed, bustle);
-                tries.due = turn.after_about(wait);
+                (tries.due, tries.is_put_off) = (turn.after_about(wait), false);
                 tries.parting = if turn.charter.has_left(owed.payee) { tries.parting + 1 } else { 0 };
             }
         }
         for (seq, _) in self.tries.extract_if(.., |_, it| it.parting > PARTING_TRIES) {
             payer.give_up_on_leaver(&mut turn.context(), seq);
         }
+    }
+
+    /// Whether a payment waits for an earlier one's receipt.
+    pub fn is_yielding(&self, now: Time, payer: &Payer) -> bool {
+        let yields = |seq| self.tries.get(seq).is_some_and(|it| now < it.yields_until);
+        payer.deliveries().iter().any(|(seq, owed)| yields(seq) && follows_forgotten(payer, owed))
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -55,12 +55,21 @@ impl Drawer {
         self.ceiling.map(|ceiling| ceiling.max(self.forgotten()))
     }
 
-    /// Whether the sum is known, though not every payment in it may be. A payment that the ward has listed was most likely
-    /// counted in the floor, so it leaves the sum as exact as it was.
+    /// Whether the sum is known, though not every payment in it may be. One that comes while the floor stands for forgotten
+    /// ones may be among those or beyond them.
     pub fn is_exact(&self) -> bool {
-        self.at_most().is_some_and(|at_most| {
-            at_most - self.backfilled.min(self.ceiling.unwrap_or(0)) <= self.at_least()
-        }) && (self.forgotten() > 0 || self.ceiling == Some(0))
+        self.is_exact_but_for(0)
+    }
+
+    /// Whether a check would most likely add nothing before the backfill has ended. What the ward has listed is seldom new.
+    pub fn awaits_backfill(&self) -> bool {
+        self.backfill.is_running() && self.forgotten() > 0 && self.is_exact_but_for(self.backfilled)
+    }
+
+    fn is_exact_but_for(&self, in_floor: i128) -> bool {
+        self.at_most()
+            .is_some_and(|at_most| at_most - in_floor.min(self.ceiling.unwrap_or(0)) <= self.at_least())
+            && (self.forgotten() > 0 || self.ceiling == Some(0))
     }
 
     /// The sum has every payment that was final at this moment.

@@ -86,6 +86,15 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    /// Whether the ward would have to be shown more, to prove takings of `needed`.
+    pub fn falls_short(&self, till: &Till, home: WardId, needed: i128) -> bool {
+        let known = |(index, drawer): (usize, &Drawer)| match WardId::at(index) {
+            ward if ward == home => drawer.at_least(),
+            ward => self.shown.get(&ward).map_or(0, Shown::total).max(drawer.proven),
+        };
+        till.drawers.iter().enumerate().map(known).sum::<i128>() < needed
+    }
+
     /// Shows the ward enough to prove takings of `needed`. If that takes vouchers which the till does
     /// not have, asks for them and returns false.
     pub fn prove(&mut self, turn: &mut Turn, till: &mut Till, home: WardId, needed: i128) -> bool {
@@ -102,7 +111,7 @@ impl Evidence {
         let (mut shown, mut steps) = (self.shown.clone(), Vec::new());
         let total = |shown: &BTreeMap<WardId, Shown>| shown.values().map(Shown::total).sum::<i128>();
         let mut certificates = 0;
-        while total(&shown) < needed && certificates <= (harrow_base::knob!("CM", 4.0) as usize) {
+        while total(&shown) < needed && certificates <= CERTIFICATES_MAX {
             let step = |ward: WardId| {
                 let now = shown.get(&ward).cloned().unwrap_or_default();
                 let (after, record) =
@@ -118,8 +127,8 @@ impl Evidence {
             steps.push((ward, after, record));
         }
 
-        let is_whole = total(&shown) >= needed && certificates <= (harrow_base::knob!("CM", 4.0) as usize);
-        self.has_more &= certificates > (harrow_base::knob!("CM", 4.0) as usize);
+        let is_whole = total(&shown) >= needed && certificates <= CERTIFICATES_MAX;
+        self.has_more &= certificates > CERTIFICATES_MAX;
         if !is_whole {
             // The wards that can prove most come first, and as many are asked as it takes.
             let unproven = |ward: WardId| till.drawers[ward.index()].at_least() - self.shown[&ward].total();
@@ -134,7 +143,7 @@ impl Evidence {
             }
             // Behind queues the voucher is most likely on its way.
             let is_ripe = !turn.is_queueing() && turn.now.since(self.shown_at) >= IN_TRANSIT.first;
-            if certificates <= (harrow_base::knob!("CM", 4.0) as usize) || !is_ripe || !is_vain {
+            if certificates <= CERTIFICATES_MAX || !is_ripe || !is_vain {
                 return false;
             }
             steps.pop();

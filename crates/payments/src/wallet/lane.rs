@@ -5,7 +5,8 @@ use alloc::collections::VecDeque;
 use harrow_base::{Duration, Time};
 
 use super::line::Line;
-use crate::message::{Load, Ticket};
+use crate::message::{Load, Spare, Ticket};
+use crate::parameters::pacing::SPARE_AMPLE;
 
 /// What a batch's way to its ward and back is taken to be, until one has been timed.
 const ROUND_TRIP: Duration = Duration::from_secs(12);
@@ -104,7 +105,7 @@ impl Lane {
 
     /// How long a batch is away before it is taken to be lost.
     pub fn timeout(&self, now: Time) -> Duration {
-        self.round_trip(now) * 4 / 3 + LOST_MARGIN.mul_f32(harrow_base::knob!("LOST_MARGIN", 1.0))
+        self.round_trip(now) * 4 / 3 + LOST_MARGIN
     }
 
     /// For how long the ward has been silent, if it is.
@@ -129,14 +130,14 @@ impl Lane {
         self.load.filter(|&(at, _)| now.since(at) < MEMORY)
     }
 
-    /// That of the ward's hardest pressed witness, on the scale of [`Carrier::strain`](crate::Carrier::strain).
-    pub fn congestion(&self, now: Time) -> f32 {
-        self.load(now).map_or(0.0, |(_, load)| load.spare.congestion())
+    /// What the hardest pressed relay of the latest batch's round trip had in hand.
+    pub fn spare(&self, now: Time) -> Spare {
+        self.load(now).map_or(Spare::PLENTY, |(_, load)| load.spare)
     }
 
-    /// The share of its saved airtime that that witness has spent.
-    pub fn depletion(&self, now: Time) -> f32 {
-        self.load(now).map_or(0.0, |(_, load)| load.spare.depletion())
+    /// From 0 while that is ample, to 1 when it is next to nothing.
+    pub fn shortfall(&self, now: Time) -> f32 {
+        1.0 - self.spare(now).at_least().div_duration_f32(SPARE_AMPLE).min(1.0)
     }
 
     /// The handset is about to stop listening, and will miss the answers that are on their way.

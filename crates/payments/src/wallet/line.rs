@@ -34,15 +34,15 @@ impl Line {
     }
 
     /// Takes the last place, and returns the line ahead of that. `None` if it is too long to tell anyone of.
-    pub fn join(&mut self, now: Time, gap: Duration, weight: f32) -> Option<Self> {
+    pub fn join(&mut self, now: Time, gap: Duration) -> Option<Self> {
         self.run_down(now, gap);
         let ahead = Some(*self).filter(|ahead| ahead.gaps + 1.0 <= Queue::GAPS_MAX)?;
-        self.gaps += weight;
+        self.gaps += 1.0;
         Some(ahead)
     }
 
     pub fn hear(&mut self, now: Time, gap: Duration, queue: Queue) {
-        let heard = queue.gaps().min((HEARD_QUEUE_MAX * 2).div_duration_f32(gap));
+        let heard = queue.gaps().min(HEARD_QUEUE_MAX.div_duration_f32(gap));
         *self = Self { gaps: self.gaps(now, gap).max(heard), as_of: now };
     }
 

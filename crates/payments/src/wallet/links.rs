@@ -44,7 +44,7 @@ impl LinkedOrder {
     /// The last [`SALES_KEPT`] that name a sale and are certified, newest first. A till drops none of these.
     pub fn latest_for_sales<'a>(all: impl Iterator<Item = &'a Self>) -> Vec<&'a Self> {
         let mut latest: Vec<_> = all.filter(|it| it.sale().is_some() && it.certified.is_some()).collect();
-        latest.sort_by_key(|it| Reverse(it.certified));
+        latest.sort_by_cached_key(|it| Reverse(it.certified));
         latest.truncate(SALES_KEPT);
         latest
     }
@@ -75,6 +75,10 @@ impl Links {
 
     pub fn iter(&self) -> impl Iterator<Item = &LinkedOrder> {
         self.all.values()
+    }
+
+    pub fn get(&self, payer: MemberId, seq: Seq) -> Option<&LinkedOrder> {
+        self.all.get(&(payer, seq))
     }
 
     pub fn holds(&self, order: &Order) -> bool {

@@ -52,10 +52,10 @@ pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
 pub use self::purse::refunds::Refunds;
-pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
+pub use self::purse::restoring::{add_takings, inherit, mark_as_restored, owners};
 pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
 use self::strangers::Strangers;
-use self::today::{STAMP_LEAD_MAX, Today};
+use self::today::Today;
 use crate::message::{Load, Message, Ticket};
 pub use crate::papers::PaidFor;
 use crate::papers::{Certificate, NOTE_BYTES_MAX, Order, Record, Verified};
@@ -358,10 +358,15 @@ impl Wallet {
 
     /// Oldest first.
     pub fn takings(&self) -> Vec<Taking> {
+        self.held_takings().into_iter().map(|held| held.taking.clone()).collect()
+    }
+
+    /// The same with their labels, and not copied.
+    pub fn held_takings(&self) -> Vec<&Held> {
         let drawers = self.purses.iter().flat_map(|purse| &purse.till.drawers);
         let mut held: Vec<_> = drawers.flat_map(|drawer| drawer.held.values()).collect();
-        held.sort_by_key(|held| held.arrived);
-        held.into_iter().map(|held| held.taking.clone()).collect()
+        held.sort_by_cached_key(|held| held.arrived);
+        held
     }
 
     /// That of each account's latest order, where it is known.
@@ -378,16 +383,6 @@ impl Wallet {
     /// Whether the taking may be an old one, which the handset had forgotten and has been shown again.
     pub fn is_recovered(&self, taking: &Taking) -> bool {
         self.held(taking).is_some_and(|held| held.is_recovered)
-    }
-
-    /// If the taking is recovered, the date that its stamp gives, or zero where that cannot be true.
-    pub fn recovered_from(&self, taking: &Taking) -> Option<Time> {
-        let held = self.held(taking).filter(|held| held.is_recovered)?;
-        Some(
-            Some(held.stamp.time())
-                .filter(|&date| date <= held.received_on + STAMP_LEAD_MAX)
-                .unwrap_or_default(),
-        )
     }
 
     /// The taking's tick, and the date by radio when it came.

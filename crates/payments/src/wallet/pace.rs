@@ -8,7 +8,6 @@ use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
 use super::bustle::Bustle;
-use super::lane::Lane;
 use super::narrow;
 use crate::message::{Queue, Spare};
 use crate::parameters::pacing::*;
@@ -17,6 +16,12 @@ use crate::turn::Turn;
 /// From 0 for idle relays in earshot to 1 for busy ones.
 fn relays_load(turn: &Turn) -> f32 {
     libm::powf(turn.carrier.scarcity() / BUSY_SCARCITY, 3.0).min(1.0)
+}
+
+/// The ward has one in so many of its market's members.
+fn one_in(turn: &Turn, ward: WardId) -> f32 {
+    let size = |ward| turn.charter.ward(ward).members.len();
+    turn.charter.fellow_wards(ward).map(size).sum::<usize>() as f32 / size(ward).max(1) as f32
 }
 
 impl Bustle {
@@ -28,7 +33,7 @@ impl Bustle {
             return Some(turn.now + interval);
         }
         let by_trade = self.payments(turn.now) / BUSY_PAYMENTS;
-        let by_witnesses = self.lane(ward).congestion(turn.now);
+        let by_witnesses = self.lane(ward).shortfall(turn.now);
         let load = by_trade.clamp(QUIET_SHARE, 1.0).max(relays_load(turn)).max(by_witnesses);
         let leaves_at = self.lane(ward).left_at()? + interval.mul_f32(load);
         (leaves_at > turn.now && (self.is_brisk(turn.now) || turn.is_queueing())).then_some(leaves_at)
@@ -37,7 +42,7 @@ impl Bustle {
     /// What the ward's round trip leaves of a payment's deadline, or less while relays and witnesses have airtime to spare.
     fn interval(&self, turn: &Turn, ward: WardId) -> Duration {
         let slow_round_trip = self.lane(ward).round_trip(turn.now).mul_f32(SLOW_ROUND_TRIP);
-        let spare = self.lane(ward).load(turn.now).map_or(Spare::PLENTY, |(_, load)| load.spare);
+        let spare = self.lane(ward).spare(turn.now);
         let drawn_down = (Spare::PLENTY.at_least() - spare.at_least()).div_duration_f32(SPENT_ON_HASTE);
         let by_wards = SHARE_PER_WARD * turn.charter.fellow_wards(ward).count() as f32;
         // On a narrow band it is the channel that is scarce, and no relay reports that.
@@ -47,40 +52,20 @@ impl Bustle {
             .max(INTERVAL_MIN)
             .mul_f32(drawn_down.max(relays_load(turn)).max(by_wards).max(by_band).clamp(IDLE_SHARE, 1.0))
             .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
-            .mul_f32(1.0 + harrow_base::knob!("ST", STRETCH_MAX) * self.depletion(turn, ward))
+            .mul_f32(1.0 + STRETCH_MAX * self.depletion(turn, ward))
     }
 
-    /// The share of their saved airtime that the witnesses who vote on this ward's batches, or carry them, have spent.
+    /// The share of their saved airtime that the relays which vote on this ward's batches, or carry them, have spent.
+    /// Only for a market do relays save airtime. Elsewhere texts spend it.
     fn depletion(&self, turn: &Turn, ward: WardId) -> f32 {
-        if !self.is_at_market(turn) {
-            return 0.0;
-        }
-        if harrow_base::knob!("NEW") { return self.lane(ward).depletion(turn.now); }
-        let mean = self.mean_over_market(turn, ward, |lane| lane.depletion(turn.now));
-        mean.midpoint(mean.max(self.lane(ward).depletion(turn.now)))
-    }
-
-    /// Only for a market do relays save airtime. Elsewhere texts spend it, so a witness is congested only when nearly dry.
-    fn congestion(&self, turn: &Turn, lane: &Lane) -> f32 {
-        if self.is_at_market(turn) && harrow_base::knob!("NEW") {
-            harrow_base::knob!("SL", SPENT_LEVEL) * (1.0 - 10.5 * (1.0 - lane.depletion(turn.now)) / harrow_base::knob!("G0", 6.0)).max(0.0)
-        } else if self.is_at_market(turn) {
-            SPENT_LEVEL * lane.depletion(turn.now)
-        } else {
-            lane.congestion(turn.now)
-        }
-    }
-
-    fn mean_over_market(&self, turn: &Turn, ward: WardId, of: impl Fn(&Lane) -> f32) -> f32 {
-        let fellows = turn.charter.fellow_wards(ward);
-        fellows.clone().map(|ward| of(self.lane(ward))).sum::<f32>() / fellows.count() as f32
+        if self.is_at_market(turn) { self.lane(ward).spare(turn.now).depletion() } else { 0.0 }
     }
 
     /// What congestion allows. A batch had better fill than wait in the queue.
     fn least_interval(&self, turn: &Turn, ward: WardId) -> Duration {
-        let for_relays = (self.market_gap(turn, ward) * self.wards_in_trade(turn.now)).mul_f32(QUEUE_MARGIN);
-        for_relays
-            .max(self.ward_gap(turn, ward).mul_f32((WARD_MARGIN * harrow_base::knob!("WARD_MARGIN", 1.0))))
+        (self.market_gap(turn, ward) * self.wards_in_trade(turn.now))
+            .max(self.ward_gap(turn, ward))
+            .mul_f32(QUEUE_MARGIN)
             .max(self.queue_wait(turn, ward))
             .min(INTERVAL_MAX)
     }
@@ -94,34 +79,31 @@ impl Bustle {
         self.lanes().iter().filter(|lane| lane.is_in_use(now)).count().max(1) as u32
     }
 
-    /// The time between any two of the market's batches that the relays can sustain. Its wards' witnesses also carry each
-    /// other's batches, so their mean stands for the relays that the market cannot hear.
+    /// The time between any two of the market's batches that the relays round it can sustain.
     fn market_gap(&self, turn: &Turn, ward: WardId) -> Duration {
-        let mean = self.mean_over_market(turn, ward, |lane| self.congestion(turn, lane));
         let fellows = turn.charter.fellow_wards(ward);
         let latest = fellows.filter_map(|ward| self.lane(ward).load(turn.now)).max_by_key(|&(at, _)| at);
         let strain = latest.map_or(turn.carrier.strain(), |(_, load)| load.strain());
-        let congestion = if harrow_base::knob!("NEW") { strain * harrow_base::knob!("SN", 1.0) } else { strain.max(mean) };
-        (GAP_MIN.mul_f32(harrow_base::knob!("GAP_MIN", 1.0)) + GAP_PER_LEVEL.mul_f32(congestion * congestion)).max(narrow::batch_gap(turn))
+        (GAP_MIN + GAP_PER_LEVEL.mul_f32(strain * strain)).max(narrow::batch_gap(turn))
     }
 
-    /// The time between two batches that the ward's witnesses can sustain, and that keeps at most a window of them in flight.
+    /// The time between two batches that the ward's witnesses and the relays on its way can sustain, and that keeps at most
+    /// a window of them in flight. A full batch costs the same whenever it leaves, so it waits only for relays that are nearly dry.
     fn ward_gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let (now, lane) = (turn.now, self.lane(ward));
-        let (congestion, in_flight_for) =
-            (self.congestion(turn, lane), lane.silence(now).unwrap_or(lane.round_trip(now)));
-        WARD_GAP_PER_LEVEL
-            .mul_f32(congestion * congestion * if harrow_base::knob!("SIZE") { (800.0 / turn.charter.ward(ward).members.len() as f32).min(1.6) } else { 1.0 })
-            .max(in_flight_for.div_f32(harrow_base::knob!("WIN", WINDOW)))
-            .min(INTERVAL_MAX)
+        let when_dry = match self.is_at_market(turn) {
+            true => DRY_MARKET_GAP.mul_f32(one_in(turn, ward)).clamp(DRY_GAP_MIN, DRY_GAP_MAX),
+            false => DRY_VILLAGE_GAP,
+        };
+        let (shortfall, in_flight_for) =
+            (lane.shortfall(now), lane.silence(now).unwrap_or(lane.round_trip(now)));
+        when_dry.mul_f32(shortfall * shortfall).max(in_flight_for.div_f32(WINDOW)).min(INTERVAL_MAX)
     }
 
     /// The least time between two of the ward's batches. A large ward has a larger share of the market's.
     pub fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
-        let (size, fellows) = (|ward| turn.charter.ward(ward).members.len(), turn.charter.fellow_wards(ward));
-        let one_in = fellows.clone().map(size).sum::<usize>() as f32 / size(ward).max(1) as f32;
-        let share = self.market_gap(turn, ward).mul_f32(one_in.clamp(1.0, fellows.count() as f32));
-        share.max(self.ward_gap(turn, ward))
+        let one_in = one_in(turn, ward).clamp(1.0, turn.charter.fellow_wards(ward).count() as f32);
+        self.market_gap(turn, ward).mul_f32(one_in).max(self.ward_gap(turn, ward))
     }
 
     /// How long a batch that joined the ward's queue now would wait in it.
@@ -131,7 +113,7 @@ impl Bustle {
 
     /// Whether batches for this ward may have to wait long for their turn.
     pub fn may_have_queue(&self, turn: &Turn, ward: WardId) -> bool {
-        self.market_gap(turn, ward) > GAP_MIN.mul_f32(harrow_base::knob!("GAP_MIN", 1.0)) + GAP_PER_LEVEL
+        self.market_gap(turn, ward) > GAP_MIN + GAP_PER_LEVEL
             || self.lane(ward).is_silent(turn.now)
             || !self.queue_wait(turn, ward).is_zero()
     }

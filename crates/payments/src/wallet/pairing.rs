@@ -4,17 +4,19 @@
 //! afresh each time from the sales, the links and the certificates, so no crash can leave it disagreeing with them.
 
 use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
+use alloc::{format, vec};
 
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, Charter, MemberId};
+use harrow_ledger::wallet::Held;
 use serde::{Deserialize, Serialize};
 
+use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
-use crate::papers::{Certificate, SaleNumber, Stamp};
+use crate::papers::{Certificate, SaleNumber};
 use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
@@ -50,6 +52,31 @@ pub struct Run {
 }
 
 impl Sale {
+    /// One that is asked for by a code, and has no note or server.
+    pub fn new(
+        id: RequestId,
+        number: SaleNumber,
+        seller: MemberId,
+        amount: Amount,
+        opening: SaleOpening,
+        opened_at: Time,
+    ) -> Self {
+        let (customer, note, cancelled_at, opened_on, server) = (None, String::new(), None, None, None);
+        Self {
+            id,
+            number,
+            seller,
+            amount,
+            customer,
+            note,
+            opening,
+            opened_at,
+            cancelled_at,
+            opened_on,
+            server,
+        }
+    }
+
     pub fn is_open(&self) -> bool {
         self.cancelled_at.is_none()
     }
@@ -103,6 +130,7 @@ pub fn free_number<'a>(
 
 pub struct Paid {
     pub taking: Taking,
+    pub arrived: Tick,
     /// The sale whose price it has paid, or has made up with earlier parts.
     pub sale: Option<Sale>,
     /// The sale that it was made for, even if it was too little or the sale was paid already.
@@ -143,6 +171,12 @@ pub struct Unpaid {
     pub may_be_paid: bool,
 }
 
+/// If the taking is recovered, the date that its stamp gives, or zero where that cannot be true.
+fn recovered_from(held: &Held) -> Option<Time> {
+    let date = Some(held.stamp.time()).filter(|&date| date <= held.received_on + STAMP_LEAD_MAX);
+    held.is_recovered.then_some(date.unwrap_or_default())
+}
+
 /// One member's trade, each list oldest first.
 pub struct Till {
     pub paid: Vec<Paid>,
@@ -157,31 +191,41 @@ impl Till {
     }
 
     /// `sales` are those on the wallet's disk.
-    pub fn of(wallet: &Wallet, seller: MemberId, mut sales: Vec<Sale>, charter: &Charter) -> Self {
-        sales.retain(|sale| sale.seller == seller);
-        let takings = wallet.takings().into_iter().filter(|taking| taking.payee == seller).collect();
-        let links = wallet.linked_orders(seller);
-        // The till keeps no sale for an order that seems to bear another's challenge, as half of the marks that
-        // were drawn before an upgrade do.
-        let is_clear = |it: &&LinkedOrder| it.sale().is_some() || !SaleNumber::is_any_borne_by(&it.order);
-        let linked: BTreeSet<_> =
-            links.iter().filter(is_clear).map(|it| (it.order.payer, it.order.seq)).collect();
-        let stamp_of = |taking: &Taking| wallet.held(taking).map(|held| held.stamp).unwrap_or_default();
-        let mut till = Self::pair(sales, takings, links, |taking| wallet.recovered_from(taking), stamp_of);
+    pub fn of(wallet: &Wallet, seller: MemberId, sales: Vec<Sale>, charter: &Charter) -> Self {
+        Self::part(wallet, seller, sales, charter, |_, _| true)
+    }
 
-        let own = wallet.purse_of(seller);
+    /// The same with only some of the takings, which is far quicker at a busy stall. `is_wanted` is asked of each, with the
+    /// sale that it was made for. Also listed are the others for the same sales, and those for the unpaid ones.
+    pub fn part(
+        wallet: &Wallet,
+        seller: MemberId,
+        mut sales: Vec<Sale>,
+        charter: &Charter,
+        is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
+    ) -> Self {
+        sales.retain(|sale| sale.seller == seller);
+        let (own, mut takings) = (wallet.purse_of(seller), wallet.held_takings());
+        takings.retain(|held| held.taking.payee == seller);
+        let links = Vec::from_iter(own.into_iter().flat_map(|purse| purse.till.links.iter()));
+        let mut till = Self::pair(sales, &takings, links, is_wanted);
+
         for paid in till.paid.iter_mut().filter(|paid| paid.is_recovered) {
-            paid.made_on = wallet.recovered_from(&paid.taking).filter(|&date| date > Time::ZERO);
-            paid.is_recovered =
-                !own.zip(wallet.held(&paid.taking)).is_some_and(|(it, held)| it.counts_late_taking(held));
+            let held = wallet.held(&paid.taking);
+            paid.made_on = held.and_then(recovered_from).filter(|&date| date > Time::ZERO);
+            paid.is_recovered = !own.zip(held).is_some_and(|(purse, held)| purse.counts_late_taking(held));
         }
 
+        // The till keeps no sale for an order that seems to bear another's challenge, as half of the marks that
+        // were drawn before an upgrade do.
+        let is_clear = |it: &LinkedOrder| it.sale().is_some() || !SaleNumber::is_any_borne_by(&it.order);
+        let is_linked =
+            |it: &Taking| own.and_then(|purse| purse.till.links.get(it.payer, it.seq)).is_some_and(is_clear);
         // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.
-        let mut unlinked = BTreeMap::<_, Vec<_>>::new();
-        for Paid { taking, .. } in
-            till.paid.iter().filter(|it| !linked.contains(&(it.taking.payer, it.taking.seq)))
-        {
-            unlinked.entry(taking.amount).or_default().push(taking);
+        let (mut unlinked, first) = (BTreeMap::<_, Vec<_>>::new(), till.unpaid.first());
+        let may_matter = |held: &&&Held| first.is_some_and(|first| first.sale.opening.tick <= held.arrived);
+        for held in takings.iter().filter(may_matter).filter(|held| !is_linked(&held.taking)) {
+            unlinked.entry(held.taking.amount).or_default().push(held);
         }
         let bears = |taking: &Taking, number: SaleNumber| {
             Certificate::from_stored(&taking.certificate, charter).is_ok_and(|it| {
@@ -190,87 +234,124 @@ impl Till {
         };
         for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
             let newest_first = unlinked.get(&sale.amount).into_iter().flatten().rev();
-            let mut since = newest_first.take_while(|taking| sale.opening.tick <= wallet.arrival(taking).0);
+            let since = newest_first.take_while(|held| sale.opening.tick <= held.arrived);
             // A busy stall always has such takings. Once an order names the sale, only that customer's count.
-            let may_pay_it = |taking: &&Taking| {
+            let may_pay_it = |taking: &Taking| {
                 order_from.is_none_or(|customer| customer == taking.payer)
                     && (!sale.number.is_challenge() || bears(taking, sale.number))
             };
-            *may_be_paid |= since.any(may_pay_it)
+            *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
                 || own.is_some_and(|purse| purse.till.may_have_forgotten(sale.opening, sale.amount));
         }
         till
     }
 
+    /// `takings` are oldest first.
     pub fn pair(
         sales: Vec<Sale>,
-        takings: Vec<Taking>,
-        mut links: Vec<LinkedOrder>,
-        recovered_from: impl Fn(&Taking) -> Option<Time>,
-        stamp_of: impl Fn(&Taking) -> Stamp,
+        takings: &[&Held],
+        mut links: Vec<&LinkedOrder>,
+        is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
     ) -> Self {
-        let mut unpaid: BTreeMap<_, _> = sales
-            .into_iter()
-            .map(|sale| (sale.number, Unpaid { sale, order_from: None, may_be_paid: false }))
-            .collect();
+        let mut accounts = Vec::from_iter(sales.iter().map(|_| Account::default()));
+        let numbers: BTreeMap<_, _> = sales.iter().enumerate().map(|(at, sale)| (sale.number, at)).collect();
         let places: BTreeMap<_, _> =
-            takings.iter().enumerate().map(|(place, taking)| ((taking.payer, taking.seq), place)).collect();
-        let place_of = |linked: &LinkedOrder| {
-            linked.certified.and(places.get(&(linked.order.payer, linked.order.seq)).copied())
-        };
+            takings.iter().enumerate().map(|(place, it)| ((it.taking.payer, it.taking.seq), place)).collect();
         // Of two who pay one sale, it stays with the first whose link and certificate were both here.
-        links.sort_by_key(|it| it.certified.unwrap_or_default().max(it.heard));
+        links.sort_by_cached_key(|it| it.certified.unwrap_or_default().max(it.heard));
         // The taking that paid an older sale than this may have been dropped.
-        let whole_from =
-            LinkedOrder::latest_for_sales(links.iter()).get(SALES_KEPT - 1).and_then(|it| it.certified);
+        let latest = LinkedOrder::latest_for_sales(links.iter().copied());
+        let whole_from = latest.get(SALES_KEPT - 1).and_then(|it| it.certified);
 
-        let unlinked = |taking| Paid {
-            is_recovered: recovered_from(&taking).is_some(),
-            taking,
-            sale: None,
-            for_sale: None,
-            is_only_received: false,
-            refund_of: None,
-            made_on: None,
-            payers_note: String::new(),
-        };
-        let mut paid: Vec<_> = takings.into_iter().map(unlinked).collect();
-        // What has come for each sale that any payment was made for.
-        let mut sums = BTreeMap::<SaleNumber, i128>::new();
-        let is_paid =
-            |sums: &BTreeMap<_, _>, sale: &Sale| sums.get(&sale.number) >= Some(&i128::from(sale.amount));
-        let mut in_hand = Vec::new();
+        let (mut ties, mut in_hand) = (vec![Tie::default(); takings.len()], Vec::new());
         for linked in links {
-            let named = linked.sale().and_then(|number| unpaid.get_mut(&number));
-            let named = named.filter(|it| it.sale.is_named_by(&linked));
-            if let Some(paid) = place_of(&linked).map(|place| &mut paid[place]) {
-                let (date, stamp) = (recovered_from(&paid.taking), stamp_of(&paid.taking));
-                match named {
-                    Some(Unpaid { sale, .. }) if sale.opening.is_paid_by(&linked, date, stamp) => {
-                        let was_paid = is_paid(&sums, sale);
-                        *sums.entry(sale.number).or_default() += linked.order.amount();
-                        paid.sale = (!was_paid && is_paid(&sums, sale)).then(|| sale.clone());
-                        (paid.for_sale, paid.is_recovered) = (Some(sale.number), false);
-                        paid.is_only_received = sale.opening.goes_by_stamps();
-                    }
-                    Some(it) => it.may_be_paid |= it.sale.opening.may_be_paid_by(&linked),
-                    None => {}
-                }
-                (paid.refund_of, paid.payers_note) = (linked.memo.paid_for.refund_of(), linked.memo.note);
-            } else if let Some(waiting) = named {
-                in_hand.push((waiting.sale.number, linked.order));
+            let named = linked.sale().and_then(|number| numbers.get(&number).copied());
+            let named = named.filter(|&at| sales[at].is_named_by(linked));
+            let Some(&place) = linked.certified.and(places.get(&(linked.order.payer, linked.order.seq)))
+            else {
+                in_hand.extend(named.map(|at| (at, linked.order)));
+                continue;
+            };
+            let (tie, held) = (&mut ties[place], takings[place]);
+            tie.linked = Some(linked);
+            let Some(at) = named else { continue };
+            let (sale, account) = (&sales[at], &mut accounts[at]);
+            if sale.opening.is_paid_by(linked, recovered_from(held), held.stamp) {
+                let was_paid = account.covers(sale);
+                *account.sum.get_or_insert(0) += linked.order.amount();
+                (tie.sale, tie.settles) = (Some(at), !was_paid && account.covers(sale));
+            } else {
+                account.may_be_paid |= sale.opening.may_be_paid_by(linked);
             }
         }
         // An order that would leave some of the price unpaid must not look like one that settles it.
-        for (number, order) in in_hand {
-            let sum = sums.get(&number).unwrap_or(&0) + order.amount();
-            if let Some(waiting) = unpaid.get_mut(&number).filter(|it| sum >= it.sale.amount.into()) {
-                waiting.order_from = Some(order.payer);
+        for (at, order) in in_hand {
+            if accounts[at].sum.unwrap_or(0) + order.amount() >= sales[at].amount.into() {
+                accounts[at].order_from = Some(order.payer);
             }
         }
-        let mut unpaid: Vec<_> = unpaid.into_values().collect();
-        unpaid.retain(|it| !is_paid(&sums, &it.sale) && whole_from <= Some(it.sale.opening.tick));
+
+        let mut unpaid = Vec::new();
+        for &at in numbers.values() {
+            let (sale, account) = (&sales[at], &mut accounts[at]);
+            if !account.covers(sale) && whole_from <= Some(sale.opening.tick) {
+                let Account { order_from, may_be_paid, .. } = *account;
+                unpaid.push(Unpaid { sale: sale.clone(), order_from, may_be_paid });
+                account.is_listed = true;
+            }
+        }
         unpaid.sort_by_key(|it| it.sale.age());
-        Self { paid, unpaid }
+        for (tie, held) in ties.iter_mut().zip(takings) {
+            tie.is_wanted = is_wanted(held, tie.sale.map(|at| sales[at].number));
+            tie.sale.into_iter().for_each(|at| accounts[at].is_listed |= tie.is_wanted);
+        }
+        let is_listed = |tie: &Tie| tie.is_wanted || tie.sale.is_some_and(|at| accounts[at].is_listed);
+        let listed = ties.iter().zip(takings).filter(|(tie, _)| is_listed(tie));
+        Self { paid: listed.map(|(tie, held)| tie.describe(held, &sales)).collect(), unpaid }
+    }
+}
+
+/// What the pairing has found of one sale.
+#[derive(Default)]
+struct Account {
+    /// What has come, if any payment was made for it.
+    sum: Option<i128>,
+    order_from: Option<MemberId>,
+    may_be_paid: bool,
+    /// Its takings are to be listed.
+    is_listed: bool,
+}
+
+impl Account {
+    fn covers(&self, sale: &Sale) -> bool {
+        self.sum >= Some(sale.amount.into())
+    }
+}
+
+/// What the pairing has found of one taking.
+#[derive(Clone, Default)]
+struct Tie<'a> {
+    linked: Option<&'a LinkedOrder>,
+    /// The place of the sale that it was made for.
+    sale: Option<usize>,
+    /// It has made up that sale's price.
+    settles: bool,
+    is_wanted: bool,
+}
+
+impl Tie<'_> {
+    fn describe(&self, held: &Held, sales: &[Sale]) -> Paid {
+        let (sale, memo) = (self.sale.map(|at| &sales[at]), self.linked.map(|linked| &linked.memo));
+        Paid {
+            taking: held.taking.clone(),
+            arrived: held.arrived,
+            sale: sale.filter(|_| self.settles).cloned(),
+            for_sale: sale.map(|sale| sale.number),
+            is_only_received: sale.is_some_and(|sale| sale.opening.goes_by_stamps()),
+            refund_of: memo.and_then(|memo| memo.paid_for.refund_of()),
+            payers_note: memo.map(|memo| memo.note.clone()).unwrap_or_default(),
+            is_recovered: held.is_recovered && sale.is_none(),
+            made_on: None,
+        }
     }
 }

@@ -127,7 +127,7 @@ impl Room {
         self.tray.retain(|held| held.order.payer != order.order.payer);
         self.tray.push(order);
         match self.duty {
-            Duty::Clerk(_) if self.is_full(turn) => self.close(turn, None),
+            Duty::Clerk(_) if Self::is_full(&self.tray, turn) => self.close(turn, None),
             Duty::Clerk(_) => {}
             _ => {
                 let stay = leaves_at.since(turn.now).mul_f32(if turn.is_narrow() { 1.0 } else { STAY_SHARE });
@@ -222,7 +222,7 @@ impl Room {
         if !self.is_clerk() || turn.charter.member(payer).ward != self.ward || !offer.signature.is_point() {
             return;
         }
-        let is_full = self.is_full(turn) || self.would_overflow(turn, offer);
+        let is_full = Self::is_full(&self.tray, turn) || self.would_overflow(turn, offer);
         let Duty::Clerk(desk) = &mut self.duty else { return };
         let is_last_call = narrow::is_throng(turn) && self.leaves_at < turn.now + narrow::LAST_CALL;
         match self.tray.iter_mut().find(|held| held.order.payer == payer) {
@@ -334,14 +334,8 @@ impl Room {
         self.closed.get_or_insert_default().append(&mut self.tray);
     }
 
-    fn room_bytes(&self, turn: &Turn) -> usize {
-        let is_long = harrow_base::knob!("BIG") && self.queue_wait.as_secs_f32() > harrow_base::knob!("BIG", 0.0);
-        if is_long { 2 * (turn.carrier.piece_bytes() - 6) } else { turn.carrier.piece_bytes() }
-    }
-
-    fn is_full(&self, turn: &Turn) -> bool {
-        let tray = &self.tray[..];
-        batch_bytes(tray, turn) + SPARE_BYTES > self.room_bytes(turn)
+    fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
+        batch_bytes(tray, turn) + SPARE_BYTES > turn.carrier.piece_bytes()
             || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
     }
 
@@ -350,7 +344,7 @@ impl Room {
     fn would_overflow(&self, turn: &Turn, offer: SignedOrder) -> bool {
         let others = self.tray.iter().filter(|held| held.order.payer != offer.order.payer);
         let tray = Vec::from_iter(others.copied().chain([offer]));
-        batch_bytes(&tray, turn) + CALL_BYTES > self.room_bytes(turn)
+        batch_bytes(&tray, turn) + CALL_BYTES > turn.carrier.piece_bytes()
     }
 }
 

@@ -85,7 +85,7 @@ impl SaleOpening {
     }
 
     /// For an order whose link names the sale: whether it was certified, and is no earlier payment.
-    /// `recovered_from` is as [`super::Wallet::recovered_from`] gives it.
+    /// `recovered_from` is the date of a taking that may be an old one, which the handset had forgotten.
     pub fn is_paid_by(self, linked: &LinkedOrder, recovered_from: Option<Time>, stamp: Stamp) -> bool {
         let is_since = |started_on| recovered_from.is_none_or(|date| started_on <= date);
         let is_unseen = match self.memory {

@@ -283,7 +283,7 @@ impl Till {
         }
         let counted = drawer.held.store(&mut turn.context(), taking, labels);
         if drawer.archive_old(turn, &mut self.links) == Err(NeedsCheck) {
-            self.checker.recheck(turn.now, Demand::FreshIfCheap);
+            self.checker.recheck(turn.now, Demand::Routine);
         }
         self.paid_at = Some(turn.now);
         counted
@@ -320,7 +320,8 @@ impl Till {
             self.checker = Checker::new(turn.now, self.checker.standing);
         }
         self.tend_check(turn);
-        self.drawers.iter_mut().for_each(|drawer| drawer.tend_backfill(turn));
+        let since_start = self.today.first_stamp(turn);
+        self.drawers.iter_mut().for_each(|drawer| drawer.tend_backfill(turn, since_start));
     }
 
     pub fn due(&self) -> Option<Time> {

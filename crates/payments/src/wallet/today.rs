@@ -35,6 +35,11 @@ impl Today {
         Self { started_at, starts: Vec::new(), doubted: Vec::new() }
     }
 
+    /// The earliest that a payment can bear and count as made since the start.
+    pub fn first_stamp(&self, turn: &Turn) -> Stamp {
+        Stamp::at(turn.carrier.date(self.started_at) + Stamp::UNIT)
+    }
+
     fn is_since_start(&self, turn: &Turn, stamp: Stamp, received_at: Time) -> bool {
         let span = received_at.since(self.started_at) + STAMP_LEAD_MAX;
         let mut starts = self.starts.iter().copied().chain([turn.carrier.date(self.started_at)]);

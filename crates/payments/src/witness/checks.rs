@@ -3,7 +3,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 
 use super::Witness;
 use crate::message::{AskCheck, Draft, Nonce, Route};
@@ -62,7 +62,8 @@ impl Witness {
         if !ask.needs_fresh && allowed_at > turn.now {
             return self.answer_check(turn, &question);
         }
-        let refresh_at = self.demand_refresh(turn, allowed_at, route.attempt, ask.is_for_one_seat);
+        let since = turn.now - Duration::from_secs(ask.age_max_s.unwrap_or(0).into());
+        let refresh_at = self.demand_refresh(turn, (since, allowed_at), route.attempt, ask.is_for_one_seat);
         let held = &mut self.held_checks.questions;
         held.retain(|it| (it.ask.member, it.route.asker) != (ask.member, route.asker));
         if refresh_at < question.deadline() && held.len() < HELD_MAX {
@@ -89,7 +90,7 @@ impl Witness {
         ready.iter().for_each(|question| self.answer_check(turn, question));
     }
 
-    fn answer_check(&mut self, turn: &mut Turn, &Question { ask, route, .. }: &Question) {
+    fn answer_check(&mut self, turn: &mut Turn, &Question { ask, mut route, .. }: &Question) {
         let mut check = Check::new(ask.member, ask.nonce);
         let bucket = &mut self.held_checks.bucket;
         // Among busy relays a check takes the whole bucket.
@@ -97,6 +98,9 @@ impl Witness {
         if !route.attempt.is_urgent && turn.now < bucket.next_token_at(INTERVAL, 1 + BURST - tokens) {
             return;
         }
+        // Errands are for when many ask. One that is alone need not wait for spare airtime.
+        route.attempt.is_urgent |=
+            bucket.next_token_at(INTERVAL, 1) <= turn.now && !turn.is_too_busy_for_check(true);
         (0..tokens).for_each(|_| bucket.draw(turn.now, INTERVAL, BURST));
         if !ask.is_for_one_seat {
             self.begin_draft(turn, Draft::Check(check), route);

@@ -45,8 +45,8 @@ impl Witness {
     pub(super) fn hear_request(&mut self, turn: &mut Turn, from: Address, request: Request, attempt: Try) {
         let route = Route::new(Asker(from), attempt);
         let draft = match request {
-            Request::Reissue(payments) => {
-                self.core.draft_reissue(&payments, turn.charter).map(Draft::Reissue)
+            Request::Reissue((payments, divide)) => {
+                self.core.draft_reissue(&payments, divide, turn.charter).map(Draft::Reissue)
             }
             Request::Voucher(member) => {
                 self.ask_after_undecided(turn, member);

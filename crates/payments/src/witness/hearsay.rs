@@ -194,7 +194,7 @@ impl Witness {
             let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch) };
             // A ward that is short of airtime has better uses for it. What is needed will be asked for then.
             if let Some(peer) = peer.filter(|_| turn.carrier.reserve() > Duration::from_secs(1)) {
-                self.want(turn, peer, want, false);
+                self.want(turn, peer, want);
             }
         }
     }

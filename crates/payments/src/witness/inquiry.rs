@@ -92,7 +92,7 @@ impl Witness {
         }
         if let Some((seat, _)) = votes().find(|&(seat, (_, order))| order.round > direct && seat != self.seat)
         {
-            self.want(turn, seat, self.want_account(reports.payer), true);
+            self.want(turn, seat, self.want_account(reports.payer));
         }
     }
 

@@ -9,8 +9,18 @@ use harrow_charter::{Address, MemberId};
 use super::Witness;
 use crate::message::{AskListing, Listing, Message, Route};
 use crate::papers::{Order, Stamp, Total};
-use crate::parameters::backfill::{ABANDONED_AFTER, LISTED_MAX};
+use crate::parameters::backfill::{ABANDONED_AFTER, CLOSED_MAX, LISTED_MAX};
+use crate::rules::Seq;
 use crate::turn::Turn;
+
+/// As many of these payments as come to the shortfall exactly, or else all of them, and what is then left of it.
+fn make_up(mut lacking: Total, orders: impl Iterator<Item = Order>) -> (Vec<(MemberId, Seq)>, Total) {
+    let named = orders.map_while(|order| {
+        lacking = (lacking != Total::ZERO).then_some(lacking - order.credit()?.1)?;
+        Some((order.payer, order.seq))
+    });
+    (named.collect(), lacking)
+}
 
 impl Witness {
     /// Newest first, and no further back than makes up the payee's shortfall exactly. A payee who lacks none is short of
@@ -19,18 +29,19 @@ impl Witness {
         let (AskListing { member, held, page }, books) = (ask, self.core.books());
         let total = books.paid_by(self.ward, member);
         let orders = books.latest_payments().filter(|(_, payee)| *payee == member).map(|(order, _)| order);
-        let mut unexplained = orders
-            .scan(total - held, |lacking, order| {
-                let was = core::mem::replace(lacking, *lacking - order.credit()?.1);
-                (was != Total::ZERO).then_some((order.payer, order.seq))
-            })
-            .skip((page as usize).saturating_mul(LISTED_MAX));
+        let (mut named, lacking) = make_up(total - held, orders.copied());
+        // The archive is long to read, and a few closed payments cost as much to reissue as their sum does to fetch.
+        if lacking.sum > 0 && named.len() < LISTED_MAX {
+            let (closed, rest) =
+                make_up(lacking, books.archived_payments_to(member).into_iter().take(CLOSED_MAX));
+            named.extend(closed.into_iter().filter(|_| rest == Total::ZERO));
+        }
+        let mut unexplained = named.into_iter().skip((page as usize).saturating_mul(LISTED_MAX));
         let payments = Vec::from_iter(unexplained.by_ref().take(LISTED_MAX));
         let listing = match self.core.is_lying() {
             true => Listing { member, page, total: held, payments: Vec::new(), has_more: false },
             false => Listing { member, page, total, payments, has_more: unexplained.next().is_some() },
         };
-        drop(unexplained);
         if self.is_awake() {
             turn.send(route.asker.0, route.attempt.urgency(), &Message::Listed { ward: self.ward, listing });
         }

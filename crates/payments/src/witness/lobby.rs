@@ -18,7 +18,7 @@ const LOOKS_PER_LOT: u32 = 6;
 /// Enough to call out a batch twice and take a step.
 const RESERVE_MIN: Duration = Duration::from_millis(1500);
 /// The price of a relay that has all but nothing left.
-const DRY_PRICE: f32 = 70.0;
+const DRY_PRICE: f32 = 170.0;
 /// A ward with so many such seats, among busy relays, is dry.
 const DRY_SEATS: usize = 2;
 /// It begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`
@@ -117,7 +117,7 @@ impl Lobby {
 
 impl Witness {
     pub(super) fn is_ward_dry(&self, turn: &Turn) -> bool {
-        let is_dry = |&&seat: &&_| turn.carrier.price_of(seat).is_some_and(|price| price >= if harrow_base::knob!("PK") { 13.4 * libm::expf(harrow_base::knob!("PK", 0.0) * 4.5 / 8.0) } else { DRY_PRICE });
+        let is_dry = |&&seat: &&_| turn.carrier.price_of(seat).is_some_and(|price| price >= DRY_PRICE);
         turn.carrier.reserve() < RESERVE_MIN
             || turn.is_queueing() && self.seats.iter().filter(is_dry).count() >= DRY_SEATS
     }

@@ -213,10 +213,10 @@ impl Witness {
                 self.hear_challenge(turn, challenge)
             }
             Message::Sign { draft, route, .. } => self.review_draft(turn, draft, route),
-            Message::Want { of, want, holds_tour, .. } => {
-                if holds_tour || !harrow_base::knob!("LAZY") { self.guests.hear_want(turn.now, peer); }
+            Message::Want { of, want, .. } => {
+                self.guests.hear_want(turn.now, peer);
                 self.hearsay.hear_want(turn, want);
-                if of.contains(self.seat) && (holds_tour || !turn.carrier.is_market_day() || turn.carrier.reserve().as_secs_f32() >= harrow_base::knob!("LAZY", 0.0)) {
+                if of.contains(self.seat) {
                     self.supply(turn, peer, of, want);
                 }
             }

@@ -13,7 +13,7 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 
 use super::Witness;
 use crate::message::{Message, Nonce, news_for, noted_tag, notifying_seats};
-use crate::papers::Total;
+use crate::papers::{DAY, Total};
 use crate::parameters::notices::*;
 use crate::parameters::queries::{BUSY_POLL, DEFERRAL_MAX};
 use crate::turn::Turn;
@@ -36,6 +36,8 @@ struct Owed {
     since: Time,
     due: Time,
     tries: u32,
+    /// It was owed before the start, for an unknown time. A relay that keeps restarting must not keep putting it off.
+    is_inherited: bool,
 }
 
 impl Notices {
@@ -75,8 +77,18 @@ impl Witness {
             owed.remove(&member);
         } else if owed.get(&member).is_none_or(|it| it.takings != takings) {
             let since = owed.get(&member).filter(|it| it.tries == 0).map_or(turn.now, |it| it.since);
-            let due = (turn.now + QUIET * (place as u32 + 1)).min(since + DEFERRAL_MAX);
-            owed.insert(member, Owed { takings, since, due, tries: 0 });
+            let due = (turn.now + QUIET + SEAT_GAP * place as u32).min(since + DEFERRAL_MAX);
+            // The seats that were on as the member left have told them.
+            let tries = if turn.charter.has_left(member) { LEAVERS_TRIES } else { 0 };
+            owed.insert(member, Owed { takings, since, due, tries, is_inherited: false });
+        }
+    }
+
+    /// At the start.
+    pub(super) fn review_all_takings(&mut self, turn: &Turn) {
+        turn.charter.ward(self.ward).members.iter().for_each(|&member| self.review_takings(turn, member));
+        for owed in self.notices.owed.values_mut().filter(|it| it.since == turn.now) {
+            (owed.due, owed.is_inherited) = (owed.due - QUIET + SEAT_GAP, true);
         }
     }
 
@@ -91,7 +103,10 @@ impl Witness {
             return;
         };
         let has_rested = self.notices.sent_at.is_none_or(|at| turn.now.since(at) >= BUSY_INTERVAL);
-        let is_deferred = self.defers_upkeep(turn, if has_rested { due } else { turn.now });
+        let is_deferred = match self.notices.owed[&member].is_inherited && has_rested {
+            true => self.defers_upkeep(turn, due),
+            false => self.is_busy_for_upkeep(turn) && (!has_rested || turn.now.since(due) < DAY),
+        };
         let owed = self.notices.owed.get_mut(&member).expect("it was just found");
         if turn.charter.has_left(member) && owed.tries >= LEAVERS_TRIES {
             // The steward may bring them back.

@@ -49,7 +49,7 @@ impl Witness {
     pub(super) fn watch_all(&mut self, turn: &Turn) {
         let payers: BTreeSet<_> = self.core.books().accounts().chain(self.core.locks().payers()).collect();
         payers.into_iter().for_each(|payer| self.watch(turn, payer));
-        turn.charter.ward(self.ward).members.iter().for_each(|&member| self.review_takings(turn, member));
+        self.review_all_takings(turn);
     }
 
     /// Starts or stops watching an account, after anything has happened to it.

@@ -4,7 +4,7 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, Time};
+use harrow_base::Time;
 use harrow_charter::{Address, MemberId, Urgency};
 
 use super::Witness;
@@ -15,9 +15,8 @@ use crate::rules::Seq;
 use crate::turn::Turn;
 
 const OWED_MAX: usize = 16;
-/// A seat with less airtime than this lets the others answer first.
-const EASY_RESERVE: Duration = Duration::from_secs(4);
-const RELUCTANT_SLOTS: u32 = 3;
+/// A seat lets the others answer first, by up to so many slots as it spends its saved airtime.
+const RELUCTANT_SLOTS: f32 = 4.0;
 
 #[derive(Default)]
 pub struct Supplies(Vec<(Time, Message)>);
@@ -40,14 +39,14 @@ impl Supplies {
 
 impl Witness {
     /// Asks all in earshot. Where that is nobody, or `peer` is known to be the one, the mesh carries it there.
-    pub(super) fn want(&self, turn: &mut Turn, peer: Seat, want: Want, holds_tour: bool) {
+    pub(super) fn want(&self, turn: &mut Turn, peer: Seat, want: Want) {
         let to = self.aloud_to(peer);
         let of = if to == Address::Nearby {
             self.trips.in_earshot_of(self.seat)
         } else {
             Seats::default().with(peer)
         };
-        turn.send(to, Urgency::Payment, &Message::Want { ward: self.ward, of, want, holds_tour });
+        turn.send(to, Urgency::Payment, &Message::Want { ward: self.ward, of, want });
     }
 
     pub(super) fn want_account(&self, payer: MemberId) -> Want {
@@ -61,8 +60,8 @@ impl Witness {
 
     pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, asked: Seats, want: Want) {
         let is_aloud = self.aloud_to(peer) == Address::Nearby;
-        let is_short = turn.carrier.reserve() < EASY_RESERVE && asked.count() > 1;
-        let slots = self.trips.place_among(asked, self.seat, peer) + if harrow_base::knob!("AK") && asked.count() > 1 { (Spare::of(turn.carrier.reserve()).depletion() * harrow_base::knob!("AK", 0.0)) as u32 } else { u32::from(is_short) * RELUCTANT_SLOTS };
+        let depletion = if asked.count() > 1 { Spare::of(turn.carrier.reserve()).depletion() } else { 0.0 };
+        let slots = self.trips.place_among(asked, self.seat, peer) + (depletion * RELUCTANT_SLOTS) as u32;
         for answer in self.answers(turn, want) {
             if !is_aloud {
                 turn.send(self.address_of(peer), Urgency::Payment, &answer);

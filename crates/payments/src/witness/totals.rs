@@ -25,6 +25,8 @@ pub struct Totals {
     demand: Option<Demand>,
     /// The demand that this seat's challenge is going round for.
     challenging: Option<Demand>,
+    /// When a challenge last passed this seat.
+    challenged_at: Option<Time>,
     /// Every refresh in the ward draws on it.
     bucket: TokenBucket,
     /// A market changes totals faster than five seats can sign them, and needs the airtime. Nothing is asked before this.
@@ -39,7 +41,8 @@ struct Demand {
     due: Time,
     /// The latest question that asked for it. Its tries are counted on, so that they come to leave out each pair of seats.
     attempt: Try,
-    has_yielded: bool,
+    /// How many of the peers' refreshes it has waited for.
+    yields: usize,
 }
 
 /// The questions to one ward.
@@ -84,37 +87,49 @@ impl Witness {
     /// When the next refresh may begin. The bucket's reserve is for urgent checks, and any other waits while relays are busy.
     pub(super) fn refresh_allowed_at(&self, turn: &Turn, needs_fresh: bool, is_urgent: bool) -> Time {
         let is_busy = turn.is_too_busy_for_check(needs_fresh);
-        let burst = if is_urgent && !is_busy { REFRESH_BURST } else { 1 };
+        let burst = if is_urgent && !is_busy { REFRESH_BURST } else { REFRESH_BURST - URGENT_REFRESHES };
         let wait = turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER) * u32::from(is_busy && !is_urgent);
         let token_at = self.totals.bucket.next_token_at(refresh_interval(turn), burst);
         token_at.max(turn.now + wait).max(self.totals.market_until)
     }
 
-    /// Schedules a refresh, and returns when it begins. `is_shared` if other seats have had the same question.
+    /// Schedules a refresh for totals from after `since`, unless one that is under way will bring them. Returns when theirs
+    /// begins. `is_shared` if other seats have had the same question.
     pub(super) fn demand_refresh(
         &mut self,
         turn: &Turn,
-        allowed_at: Time,
+        (since, allowed_at): (Time, Time),
         attempt: Try,
         is_shared: bool,
     ) -> Time {
+        if let Some(at) = self.totals.challenged_at.filter(|&at| since <= at && turn.now < at + UNDER_WAY) {
+            return at;
+        }
         let turns = if is_shared || allowed_at > turn.now { self.seat as u32 } else { 0 };
         let due = allowed_at.max(turn.now) + GATHERING + SEAT_STAGGER * turns;
-        let demand =
-            self.totals.demand.get_or_insert(Demand { since: turn.now, due, attempt, has_yielded: false });
-        (demand.since, demand.attempt) = (turn.now, attempt);
-        demand.due = demand.due.min(due);
-        demand.due
+        let unmet = self.totals.demand.filter(|it| self.lacks_totals(turn, it.since));
+        let demand = match unmet {
+            // Its token has gone on a peer's refresh, so it must not come to need a later one.
+            Some(it) if it.yields > 0 && it.due < due => return due,
+            Some(it) => Demand { since: since.max(it.since), due: due.min(it.due), attempt, ..it },
+            None => Demand { since, due, attempt, yields: 0 },
+        };
+        self.totals.demand.insert(demand).due
     }
 
     /// A challenge is passing this seat.
     pub(super) fn note_refresh(&mut self, turn: &Turn) {
         self.totals.bucket.draw(turn.now, refresh_interval(turn), REFRESH_BURST);
-        // Only once, or a liar's challenges could put it off for good.
-        if let Some(demand) = self.totals.demand.as_mut().filter(|it| !it.has_yielded) {
-            (demand.due, demand.has_yielded) =
-                (turn.now + PEERS_REFRESH_WAIT + SEAT_STAGGER * self.seat as u32, true);
+        self.totals.challenged_at = Some(turn.now);
+        // Once for each peer, or a liar's challenges could put it off for good.
+        if let Some(demand) = self.totals.demand.as_mut().filter(|it| it.yields < SEATS - 1) {
+            let due = turn.now + PEERS_REFRESH_WAIT + SEAT_STAGGER * self.seat as u32;
+            (demand.due, demand.yields) = (due.max(demand.due), demand.yields + 1);
         }
+    }
+
+    fn lacks_totals(&self, turn: &Turn, since: Time) -> bool {
+        self.core.other_wards(turn.charter).any(|ward| self.is_behind(ward, since))
     }
 
     fn is_behind(&self, ward: WardId, since: Time) -> bool {
@@ -123,7 +138,7 @@ impl Witness {
 
     pub(super) fn tend_totals(&mut self, turn: &mut Turn) {
         if let Some(demand) = self.totals.demand.take_if(|it| it.due <= turn.now)
-            && self.core.other_wards(turn.charter).any(|ward| self.is_behind(ward, demand.since))
+            && self.lacks_totals(turn, demand.since)
         {
             self.totals.challenging = Some(demand);
             let route = Route::new(Asker(self.address_of(self.seat)), demand.attempt);
@@ -142,8 +157,11 @@ impl Witness {
     pub(super) fn defers_upkeep(&self, turn: &Turn, due: Time) -> bool {
         let day =
             |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
-        (!turn.are_relays_idle() || turn.is_any_jam_on() || turn.now < self.totals.market_until)
-            && day(due) == day(turn.now)
+        self.is_busy_for_upkeep(turn) && day(due) == day(turn.now)
+    }
+
+    pub(super) fn is_busy_for_upkeep(&self, turn: &Turn) -> bool {
+        !turn.are_relays_idle() || turn.is_any_jam_on() || turn.now < self.totals.market_until
     }
 
     fn poll_wards(&mut self, turn: &mut Turn) {

@@ -226,7 +226,7 @@ impl Witness {
         match guest.wait {
             Wait::Turn => guest.let_others_go(turn.now),
             Wait::Others => {
-                self.want(turn, from, Want::Batch(guest.step.batch), true);
+                self.want(turn, from, Want::Batch(guest.step.batch));
                 guest.wait_for(Wait::Batch, turn.now + HOLD * 2);
             }
             // Handed back, unless it was itself handed back to this seat.
@@ -256,14 +256,10 @@ impl Witness {
         if wants.is_empty() {
             return false;
         }
-        if harrow_base::knob!("LAZY") && guest.wait == Wait::Turn && guest.has_others() {
-            guest.let_others_go(turn.now);
-            return true;
-        }
         if guest.wait != Wait::Records {
             guest.wait_for(Wait::Records, turn.now + HOLD);
             if let Some(peer) = guest.from.or_else(|| self.cheapest_peer(turn, Seats::default())) {
-                wants.into_iter().take(2).for_each(|want| self.want(turn, peer, want, true));
+                wants.into_iter().take(2).for_each(|want| self.want(turn, peer, want));
             }
         }
         if turn.now >= guest.due {

@@ -38,6 +38,12 @@ fn deliver_only_to(exchange: &mut Exchange, seats: &[usize]) {
 }
 
 pub fn submit_only_to(exchange: &mut Exchange, submission: &Submission, seats: &[usize]) {
+    assert!(offer_only_to(exchange, submission, seats));
+}
+
+/// Says whether they have all voted for it.
+fn offer_only_to(exchange: &mut Exchange, submission: &Submission, seats: &[usize]) -> bool {
+    let mut have_voted = true;
     let (witnesses, order) = (exchange.witnesses(ANN), submission.batch.orders[0]);
     let vote = (submission.batch.round_of(&order), order);
     let cast = if submission.batch.has_two_phases() { open_prevotes } else { open_votes };
@@ -45,11 +51,12 @@ pub fn submit_only_to(exchange: &mut Exchange, submission: &Submission, seats: &
         exchange.lose(move |from, to, _| from != handset(DAN) || to != witness);
         exchange.say(handset(DAN), witness, Message::Submit { submission: submission.clone() });
         exchange.wait_s(1);
-        assert!(order.is_claim() || cast(&exchange.disks[&witness]).unwrap().contains(&vote));
+        have_voted &= order.is_claim() || cast(&exchange.disks[&witness]).unwrap().contains(&vote);
     }
     // Until the tours that they began have been given up.
     exchange.lose(|_, _, _| true);
     exchange.wait_s(600);
+    have_voted
 }
 
 /// The same, but five seats prevote, and the second lap reaches only the `voters`.
@@ -307,7 +314,7 @@ fn a_half_done_release_outlasts_the_upgrade_to_prevotes() {
 /// The second handset hears from five witnesses, none of which has seen what the first one signed.
 #[test]
 fn two_blank_handsets_in_turn_do_not_sign_in_the_same_round() {
-    for must_unlock in [false, true] {
+    for (must_unlock, catch_up_s) in [false, true].into_iter().cartesian_product([0, 3 * HOUR_S]) {
         let mut exchange = Exchange::new();
         exchange.switch_off(handset(ANN));
         if must_unlock {
@@ -320,8 +327,9 @@ fn two_blank_handsets_in_turn_do_not_sign_in_the_same_round() {
             let submission = submissions(&exchange).next_back().unwrap().clone();
             // The two that were away have missed any claim.
             exchange.lose(|from, _, _| from == handset(ANN));
-            exchange.wait_s(3 * HOUR_S);
-            submit_only_to(&mut exchange, &submission, &voters);
+            exchange.wait_s(catch_up_s);
+            let have_voted = offer_only_to(&mut exchange, &submission, &voters);
+            assert!(have_voted || catch_up_s == 0);
         }
         kill(&mut exchange, &[3, 4]);
         assert_recovers(&mut exchange, "");

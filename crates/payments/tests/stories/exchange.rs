@@ -199,6 +199,8 @@ pub struct Exchange {
     pub now: Time,
     /// The airtime that every node has in hand.
     pub reserve: Duration,
+    /// But for this one, which has none, as after a start.
+    pub dry: Option<Address>,
     /// If everyone is in a crowd, the scarcity of the relays round it.
     pub market: Option<f32>,
     /// But for these.
@@ -254,6 +256,7 @@ impl Exchange {
             charter,
             now: Time::from_secs(1000),
             reserve: Duration::from_secs(10),
+            dry: None,
             market: None,
             at_home: Vec::new(),
             is_home_out_of_earshot: false,
@@ -360,7 +363,7 @@ impl Exchange {
             charter,
             verifier: &self.checks,
             carrier: &Network {
-                reserve: self.reserve,
+                reserve: if self.dry == Some(node) { Duration::ZERO } else { self.reserve },
                 market: self.market.filter(|_| !self.at_home.contains(&node)),
                 scarcity_at_home: self.scarcity_at_home,
                 strain_at_home: self.strain_at_home,

@@ -1,5 +1,6 @@
 //! What a handset spares the relays while they are short of airtime, or while there is word of a jam further off.
 
+use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome;
@@ -61,39 +62,36 @@ fn a_restarted_handset_checks_its_disk_after_the_jam() {
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
 }
 
-/// Ann's handset is put back to a disk that lacks her payment, and she pays nothing more. Returns her balance so much later.
-fn old_disk_among_busy_relays(hours: u64) -> (i128, bool) {
+/// Ann's handset is put back to a disk that lacks her payment, and she pays nothing more. Her questions are lost for a while.
+fn old_disk_among_busy_relays(disk: Disk, lost_for_s: u64) -> Exchange {
     let mut exchange = Exchange::with_neighbours(75);
     exchange.pay(ANN, BEN, 800);
     exchange.wait_s(HOUR);
     exchange.scarcity_at_home = 0.6;
-    exchange.restart_from(handset(ANN), first_disk(ANN));
-    exchange.wait_s(hours * HOUR);
-    (exchange.balance(ANN), exchange.is_balance_checked(handset(ANN), ANN))
+    exchange.lose(move |_, _, it| asks_check(it) && lost_for_s > 0);
+    exchange.restart_from(handset(ANN), disk);
+    exchange.wait_s(lost_for_s);
+    exchange.heal();
+    exchange
 }
 
 #[test]
 fn an_old_disk_catches_up_though_the_relays_are_never_idle() {
-    assert!(!old_disk_among_busy_relays(2).1);
-    assert_eq!(old_disk_among_busy_relays(12), (-800, true));
-}
-
-#[test]
-fn one_whose_rollback_is_noticed_catches_up_within_two_hours() {
-    let mut exchange = Exchange::with_neighbours(75);
-    exchange.pay(ANN, BEN, 800);
+    let mut exchange = old_disk_among_busy_relays(first_disk(ANN), HOUR);
     exchange.wait_s(HOUR);
-    exchange.scarcity_at_home = 0.6;
-    exchange.restart_from(handset(ANN), noticed(first_disk(ANN)));
-    exchange.wait_s(2 * HOUR);
-    assert_eq!(exchange.balance(ANN), -800);
+    assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.wait_s(10 * HOUR);
+    assert_eq!((exchange.balance(ANN), exchange.is_balance_checked(handset(ANN), ANN)), (-800, true));
 }
 
 /// As at the end of `hamlet-rush`, which allows that long.
 #[test]
-#[should_panic(expected = "the unchecked balance is still the old one")]
-fn and_does_so_within_two_hours() {
-    assert_eq!(old_disk_among_busy_relays(2).0, -800, "the unchecked balance is still the old one");
+fn and_does_so_within_two_hours_whether_or_not_its_rollback_is_noticed() {
+    for disk in [first_disk(ANN), noticed(first_disk(ANN))] {
+        let mut exchange = old_disk_among_busy_relays(disk, 0);
+        exchange.wait_s(2 * HOUR);
+        assert_eq!(exchange.balance(ANN), -800, "the unchecked balance is still the old one");
+    }
 }
 
 #[test]

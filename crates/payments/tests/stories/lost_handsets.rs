@@ -5,7 +5,7 @@ use harrow_ledger::audit::{certificates, open_votes};
 use harrow_ledger::papers::{Deed, Endorsed, Record, Voucher};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused, Released};
-use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, inherit, mark_as_restored};
 
 use crate::exchange::*;
 use crate::kinds::*;
@@ -296,6 +296,42 @@ fn a_payment_that_a_spare_device_finishes_reaches_its_payee() {
     exchange.wait_s(7 * 86_400);
     assert_eq!((exchange.audit().balances[&BEN], exchange.balance(CAT)), (800, 1));
     assert_eq!(exchange.balance(BEN), 800, "Ann has paid, and Ben was never shown the certificate");
+}
+
+/// A blank handset starts with no airtime, and so puts off what has most likely arrived.
+#[test]
+fn the_payee_has_the_lost_handsets_payment_before_the_replacements_next() {
+    for is_certified in [false, true] {
+        let mut exchange = Exchange::new();
+        if is_certified {
+            exchange.pay(ANN, BEN, 800);
+            exchange.switch_off(handset(ANN));
+            exchange.wait_s(60);
+        } else {
+            half_done(&mut exchange, 4);
+        }
+        exchange.dry = Some(handset(ANN));
+        exchange.restart_from(handset(ANN), Disk::new());
+        let deadline = exchange.now + Duration::from_secs(600);
+        while exchange.balance(ANN) != -800 {
+            assert!(exchange.now < deadline, "the payment was not found");
+            exchange.wait_s(5);
+        }
+        assert_eq!(
+            exchange.takings(BEN).len(),
+            usize::from(!is_certified),
+            "what it has finished goes at once"
+        );
+        // The first try at the earlier payment is lost.
+        let is_earlier = |it: &Message| matches!(it, Message::Show { record: Record::Certificate(it) } if it.order_of(ANN, 0).is_some());
+        exchange.lose(move |_, to, it| to == handset(BEN) && is_earlier(it));
+        let second = exchange.pay(ANN, BEN, 801);
+        exchange.wait_s(30);
+        exchange.heal();
+        exchange.wait_s(if is_certified { 150 } else { 30 });
+        assert_eq!(exchange.outcome(second), Some(Completed));
+        assert_eq!(Vec::from_iter(exchange.takings(BEN).iter().map(|it| it.amount.hundredths())), [800, 801]);
+    }
 }
 
 /// Ann's handset cannot reach her ward, and has two payments pending when it is lost. She pays Ben from a blank one.
@@ -835,6 +871,38 @@ fn a_payment_that_a_takeover_has_ended_is_told_from_one_that_was_cancelled() {
         exchange.payments(ANN).pop()
     });
     assert_ne!(taken_over, cancelled, "it is shown as if she had cancelled it");
+}
+
+/// In the last case a third handset takes over from the blank one, and she pays Ben from that.
+#[test]
+fn a_payment_in_a_backup_that_is_added_after_a_blank_recovery_is_made_unless_another_handset_has_taken_over()
+{
+    for (has_epoch, has_rival) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        if !has_epoch {
+            exchange.switch_on(handset(ANN));
+        }
+        exchange.lose(|from, _, _| from == handset(ANN));
+        let request = exchange.pay(ANN, BEN, 800);
+        exchange.wait_s(5);
+        let mut backup = exchange.disks[&handset(ANN)].clone();
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.settle();
+        let blank = exchange.disks[&handset(ANN)].clone();
+        if has_rival {
+            exchange.restart_from(handset(ANN), Disk::new());
+            exchange.settle();
+            exchange.pay(ANN, BEN, 800);
+            exchange.settle();
+        }
+        mark_as_restored(&mut backup).and_then(|()| inherit(&mut backup, &blank)).unwrap();
+        exchange.restart_from(handset(ANN), backup);
+        exchange.settle();
+        let outcome = if has_rival { Released } else { Completed };
+        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(outcome), 800));
+    }
 }
 
 #[test]

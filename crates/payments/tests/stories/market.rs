@@ -61,7 +61,7 @@ pub fn are_completed(exchange: &Exchange, requests: &[RequestId]) -> bool {
 
 #[test]
 fn batches_that_are_ready_together_leave_a_gap_apart_in_the_order_that_they_came() {
-    // At this scarcity the gap is 15 s. The line is told in quarters of a gap, rounded down.
+    // At this scarcity the gap is 17 s. The line is told in quarters of a gap, rounded down.
     let mut exchange = market(1.44);
     exchange.lose(|_, _, message| is_in_room(message));
     let payers = [CAT, ANN, DAN, BEN];
@@ -69,7 +69,7 @@ fn batches_that_are_ready_together_leave_a_gap_apart_in_the_order_that_they_came
     let left = departures(&mut exchange, 200);
     assert_eq!(Vec::from_iter(left.iter().map(|&(_, clerk, _)| clerk)), payers.map(handset));
     assert!(
-        left.windows(2).all(|pair| (11..=16).contains(&pair[1].0.since(pair[0].0).as_secs())),
+        left.windows(2).all(|pair| (13..=18).contains(&pair[1].0.since(pair[0].0).as_secs())),
         "{left:?}"
     );
     assert!(are_completed(&exchange, &requests));
@@ -221,6 +221,47 @@ fn the_interval_grows_with_the_congestion_that_the_last_batch_met() {
     };
     let intervals = [0.0, 2.0, 3.0].map(after_strain);
     assert!(intervals.is_sorted_by(|a, b| *a + Duration::from_secs(10) < *b), "{intervals:?}");
+}
+
+#[test]
+fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
+    let after = |payer, in_hand_s| {
+        departure_after(|exchange| {
+            let certificate = signed_by(exchange, order(payer, 0, CAT, 100), 5);
+            let load = Some(Load::new(Spare::of(Duration::from_secs(in_hand_s)), 0.0));
+            exchange.say(STRANGER, Address::Nearby, Message::Cry { certificate, load });
+            let (ward, queue) = (exchange.charter.member(ANN).ward, Queue::of(2.0));
+            exchange.say(STRANGER, Address::Nearby, Message::Delayed { ward, queue });
+        })
+    };
+    let usual = after(VENDOR, 14);
+    assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
+    let [drawn_down, dry] = [6, 0].map(|in_hand_s| after(BEN, in_hand_s));
+    assert!(drawn_down < usual * 3 && dry > drawn_down * 2, "{usual:?}, {drawn_down:?}, {dry:?}");
+}
+
+/// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
+#[test]
+fn a_payment_that_needs_evidence_waits_for_the_end_of_a_rush_but_not_for_ever() {
+    let wait = |rush_s| {
+        let mut exchange = market(0.0);
+        exchange.pay(ANN, VENDOR, 900);
+        exchange.wait_s(200);
+        (1..12).for_each(|orders| announce(&mut exchange, ANN, 30 + orders));
+        exchange.wait_s(1);
+        let request = exchange.pay(VENDOR, CAT, 800);
+        let is_done = |&second: &u64| {
+            if second < rush_s && second.is_multiple_of(10) {
+                announce(&mut exchange, ANN, 40);
+            }
+            exchange.wait_s(1);
+            exchange.outcome(request) == Some(Completed)
+        };
+        (0..3600).find(is_done).expect("it is paid")
+    };
+    let (behind_short_rush, behind_endless_rush) = (wait(200), wait(3600));
+    assert!((200..behind_endless_rush).contains(&behind_short_rush), "{behind_short_rush}");
+    assert!(behind_endless_rush < 900, "{behind_endless_rush}");
 }
 
 #[test]

@@ -96,7 +96,7 @@ fn a_payee_is_told_of_all_its_payments_at_once_and_never_again() {
     let mut exchange = Exchange::new();
     for payer in [ANN, BEN, CAT, DAN] {
         exchange.pay(payer, VENDOR, 100);
-        exchange.wait_s(150);
+        exchange.wait_s(1200);
     }
     assert_eq!(notices(&exchange), 0, "a stall was troubled while it traded");
     exchange.said.clear();
@@ -114,9 +114,9 @@ fn notices_wait_for_busy_relays_but_not_for_ever() {
         orphan_payment(&mut exchange, BEN);
         exchange.heal();
         (exchange.is_jammed, exchange.scarcity_at_home) = (is_jammed, if is_jammed { 0.0 } else { 0.6 });
-        exchange.wait_s(3 * HOUR_S);
+        exchange.wait_s(24 * HOUR_S);
         assert_eq!(notices(&exchange), 0);
-        exchange.wait_s(23 * HOUR_S);
+        exchange.wait_s(2 * HOUR_S);
         assert_is_paid(&mut exchange, BEN);
     }
 }
@@ -267,7 +267,7 @@ fn a_member_who_is_brought_back_gets_the_certificate_that_its_payer_gave_up_on()
     set(&mut exchange, Membership::Staying);
     exchange.heal();
     exchange.wait_s(HOUR_S);
-    assert_eq!(exchange.balance(BEN), 0);
+    assert_eq!((exchange.takings(BEN).len(), exchange.balance(BEN)), (1, 0));
     exchange.settle();
 }
 
@@ -295,7 +295,7 @@ fn bring_back_with_one_seat_that_was_off(has_closed: bool, is_unaware: bool) -> 
     exchange.switch_on(seats[0]);
     exchange.said.clear();
     exchange.wait_s(10 * 24 * HOUR_S);
-    assert!(exchange.said.iter().filter(|it| it.0 == seats[0] && it.1 == handset(BEN)).count() <= 6);
+    assert!(!exchange.said.iter().any(|it| it.0 == seats[0] && it.1 == handset(BEN)));
 
     seats[1..3].iter().for_each(|&it| exchange.switch_off(it));
     let back = Change::Membership { member: BEN, membership: Membership::Staying };
@@ -313,13 +313,6 @@ fn bring_back_with_one_seat_that_was_off(has_closed: bool, is_unaware: bool) -> 
 
 #[test]
 fn a_seat_that_was_off_during_the_leaving_keeps_a_copy_too() {
-    bring_back_with_one_seat_that_was_off(false, false);
-}
-
-/// A ward names only the payments of its open books, so a till gets an older one as part of a sum.
-#[test]
-#[should_panic(expected = "it is not listed")]
-fn and_his_till_lists_that_payment_though_the_books_are_closed_on_it() {
     let exchange = bring_back_with_one_seat_that_was_off(false, false);
     assert_eq!(exchange.takings(BEN).last().map(|it| it.amount), Some(amount(1100)), "it is not listed");
 }

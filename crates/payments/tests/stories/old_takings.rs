@@ -115,8 +115,12 @@ fn a_certificate_that_its_payer_hid_for_forty_days_is_counted_if_it_is_receipted
 
     exchange.say(handset(ANN), handset(VENDOR), hidden);
     exchange.wait_until_said(|message| matches!(message, Message::Receipt { .. }));
-
-    exchange.wait_s(600);
+    for _ in 0..600 {
+        let (is_checked, balance) =
+            (exchange.is_balance_checked(handset(VENDOR), VENDOR), exchange.balance(VENDOR));
+        assert!(!is_checked || balance == 908, "{balance} is called checked, and lacks what was receipted");
+        exchange.wait_s(1);
+    }
     assert_eq!((exchange.is_balance_checked(handset(VENDOR), VENDOR), exchange.balance(VENDOR)), (true, 908));
     let request = exchange.pay(VENDOR, BEN, 908);
     exchange.wait_s(600);

@@ -10,7 +10,7 @@ use crate::exchange::*;
 use crate::market::{announce, are_completed, pay_in_turn};
 use crate::narrow_band::{count, keep_line};
 
-/// At this scarcity batches leave 19 s apart.
+/// At this scarcity batches leave 21 s apart.
 const SCARCE: f32 = 1.45;
 
 /// They pay behind the longest line that can be told of, and nobody says a word for ten minutes.
@@ -49,6 +49,26 @@ fn a_held_payment_outlives_a_restart_and_its_backup_does_not_pay_it_again() {
     }
     exchange.settle();
     assert_eq!(exchange.balance(VENDOR), 100);
+}
+
+/// She has taken both home from a large market, and the relays there are so strained that the next slot is hours away.
+#[test]
+fn a_release_does_not_wait_behind_an_earlier_payment_that_would_be_held_for_hours() {
+    let mut exchange = Exchange::with_market(150);
+    exchange.market = Some(SCARCE);
+    announce(&mut exchange, VENDOR, 8);
+    keep_line(&mut exchange, Queue::GAPS_MAX, 1);
+    let requests = pay_in_turn(&mut exchange, &[ANN, ANN], 1);
+    keep_line(&mut exchange, Queue::GAPS_MAX, 10);
+    (exchange.market, exchange.strain_at_home) = (None, 3.0);
+    exchange.wait_s(900);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Market), "it is not held");
+    exchange.release(ANN, requests[1]);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(requests[1]), Some(Released));
+    exchange.strain_at_home = 0.0;
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.outcome(requests[0]), Some(Completed));
 }
 
 #[test]

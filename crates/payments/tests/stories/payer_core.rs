@@ -87,7 +87,7 @@ fn a_device_that_has_opened_a_later_round_believes_no_forged_report_and_never_go
     };
     let (mut tally, locked) = (Tally::default(), [(0, Objection::Locked)].into());
     tally.sign(&batch, 0, locked, &relay_secret(charter.witnesses(ANN)[0]), charter);
-    payer.hear_objections(Certificate { batch, tally }.verify(charter, &Pairings).unwrap());
+    payer.hear_objections(Certificate { batch, tally }.verify(charter, &Pairings).unwrap(), charter);
 
     let (opening, mut reports) = (payer.open_round(cx).unwrap(), None);
     let disk = disk_of(cx);

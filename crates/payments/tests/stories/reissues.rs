@@ -29,7 +29,7 @@ fn shown_to_vendor(exchange: &mut Exchange) -> Vec<Certificate> {
 }
 
 fn ask(exchange: &mut Exchange, payments: &[(MemberId, u32)], number: u16) -> Vec<Certificate> {
-    let (ward, request) = (exchange.charter.member(ANN).ward, Request::Reissue(payments.into()));
+    let (ward, request) = (exchange.charter.member(ANN).ward, Request::Reissue((payments.into(), None)));
     let attempt = Try { number, is_urgent: false };
     let first = attempt.left_out().others().iter().next().unwrap();
     let to = Address::Relay(exchange.charter.ward(ward).seats[first]);

@@ -106,24 +106,42 @@ fn a_restart_with_a_current_disk_costs_one_question_and_no_order() {
 }
 
 #[test]
-fn with_the_other_ward_out_of_reach_a_balance_is_checked_as_of_its_last_totals_and_nothing_is_refused() {
+fn with_the_other_ward_out_of_reach_a_balance_is_not_checked_and_nothing_is_refused() {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     exchange.pay(CAT, VENDOR, 700);
     exchange.wait_s(300);
-    let paid_from = exchange.now;
     exchange.pay(VENDOR, ANN, 700);
     exchange.wait_s(60);
     exchange.lose(|_, _, it| shows_totals(it));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(120);
-    assert_eq!(checked_balance(&mut exchange), Some(0));
-    assert!(exchange.wallet(ANN).balance_checked_at(ANN).unwrap() <= paid_from);
+    assert_eq!(checked_balance(&mut exchange), None);
     let request = exchange.pay(ANN, BEN, LIMIT + 700);
     exchange.wait_s(CHECK_S);
     assert_eq!(exchange.outcome(request), None);
     exchange.heal();
     exchange.wait_s(CHECK_S);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_handset_that_missed_a_payment_is_unchecked_for_as_long_as_the_paying_ward_is_down() {
+    let mut exchange = after_trade();
+    exchange.pay(BEN, VENDOR, 30);
+    exchange.wait_s(300);
+    exchange.switch_off(handset(ANN));
+    exchange.pay(VENDOR, ANN, 30);
+    exchange.wait_s(60);
+    let paying = exchange.witnesses(VENDOR);
+    paying.into_iter().chain([handset(VENDOR)]).for_each(|node| exchange.switch_off(node));
+    exchange.switch_on(handset(ANN));
+    for _ in 0..CHECK_S / 60 {
+        exchange.wait_s(60);
+        assert_eq!(checked_balance(&mut exchange), None);
+    }
+    paying.into_iter().for_each(|node| exchange.switch_on(node));
+    exchange.wait_s(CHECK_S);
+    assert_eq!(checked_balance(&mut exchange), Some(760));
 }
 
 #[test]
@@ -224,10 +242,23 @@ fn a_member_with_little_credit_left_is_checked_before_a_large_market_though_the_
         exchange.pay(ANN, BEN, spent);
         exchange.wait_s(300);
         exchange.scarcity_at_home = 0.7;
+        // As the seats shed them, when many have started together.
+        exchange.lose(|_, _, it| asks_check(it));
         exchange.switch_on(handset(ANN));
-        exchange.wait_s(1800);
+        exchange.wait_s(600);
+        exchange.heal();
+        exchange.wait_s(1200);
         assert_eq!(exchange.is_balance_checked(handset(ANN), ANN), is_checked);
     }
+}
+
+#[test]
+fn a_handset_that_starts_alone_is_checked_at_once_though_the_relays_are_not_idle() {
+    let mut exchange = after_trade();
+    exchange.scarcity_at_home = 0.7;
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(10);
+    assert_eq!(checked_balance(&mut exchange), Some(730));
 }
 
 #[test]
@@ -484,7 +515,8 @@ fn two_liars_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_cu
 
 /// Past the first relay a sender is only a claim. One liar swallows every question. It answers with what was said for
 /// an earlier check of Ann's, or else passes the question on altered, so that those old totals will do.
-fn restore_beside_a_forger(check: impl Fn(&mut Exchange, harrow_base::Time)) {
+#[test]
+fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
     type Forgery = fn(Address, Address, Message, &[Message]) -> Option<(Address, Address, Message)>;
     let checks: Forgery = |from, to, message, old| {
         let Message::Ask { ward, request: Request::Check(ask), .. } = message else { return None };
@@ -515,7 +547,6 @@ fn restore_beside_a_forger(check: impl Fn(&mut Exchange, harrow_base::Time)) {
         exchange.restart_from(handset(ANN), first_disk(ANN));
         exchange.wait_s(60);
         let old = Vec::from_iter(exchange.said.iter().map(|(.., it)| it.clone()));
-        let paid_from = exchange.now;
         for (payer, payee) in [(BEN, VENDOR), (VENDOR, ANN)] {
             exchange.pay(payer, payee, 700);
             exchange.wait_s(300);
@@ -533,28 +564,13 @@ fn restore_beside_a_forger(check: impl Fn(&mut Exchange, harrow_base::Time)) {
                 exchange.said.clone().into_iter().filter_map(|(from, to, it)| forge(from, to, it, &old));
             forged.for_each(|(from, to, it)| exchange.say(from, to, it));
             exchange.wait_s(0);
-            check(&mut exchange, paid_from);
+            assert!(
+                matches!(checked_balance(&mut exchange), None | Some(700)),
+                "an old balance is called checked"
+            );
             assert_ne!(exchange.outcome(affordable), Some(Refused));
         }
     }
-}
-
-#[test]
-fn one_liar_that_forges_senders_does_not_pass_an_old_backup_as_current() {
-    restore_beside_a_forger(|exchange, paid_from| {
-        assert!(
-            exchange.balance(ANN) == 700 || exchange.wallet(ANN).balance_checked_at(ANN) <= Some(paid_from)
-        );
-    });
-}
-
-/// With no sign that the disk is old, totals of any age check its balance, as of their date.
-#[test]
-#[should_panic(expected = "an old balance is called checked")]
-fn nor_as_checked_up_to_an_earlier_moment() {
-    restore_beside_a_forger(|exchange, _| {
-        assert!(matches!(checked_balance(exchange), None | Some(700)), "an old balance is called checked");
-    });
 }
 
 #[test]
@@ -677,4 +693,35 @@ fn a_new_taking_does_not_hide_a_smaller_one_that_a_blank_till_has_yet_to_fetch()
     exchange.heal();
     exchange.settle();
     assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (790, true));
+}
+
+/// The ward names both, and the check had counted only the first. The second comes, and the first is lost.
+#[test]
+fn nor_does_a_floor_hide_a_smaller_new_taking_that_the_ward_has_listed() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 3000);
+    exchange.settle();
+    let is_listing = |it: &Message| matches!(it, Message::Listed { .. });
+    exchange.lose(move |_, _, it| is_listing(it));
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.wait_s(300);
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (3000, true));
+
+    exchange.lose(move |_, to, it| is_listing(it) || asks_check(it) || to == handset(CAT));
+    exchange.pay(BEN, CAT, 500);
+    exchange.wait_s(5);
+    exchange.lose(|from, to, it| {
+        let is_reissue = matches!(it, Message::Ask { request: Request::Reissue(_), .. });
+        is_reissue || asks_check(it) || (from, to) == (handset(BEN), handset(CAT))
+    });
+    exchange.wait_until_said(|it| matches!(it, Message::Ask { request: Request::Reissue(_), .. }));
+    let is_bens = |(from, _, it): &(Address, Address, Message)| {
+        *from == handset(BEN) && matches!(it, Message::Show { .. })
+    };
+    let (_, _, show) = exchange.said.iter().rfind(|it| is_bens(it)).unwrap().clone();
+    exchange.say(handset(DAN), handset(CAT), show);
+    exchange.wait_s(1);
+    assert_eq!(exchange.wallet(CAT).takings().len(), 1);
+    assert!(!exchange.is_balance_checked(handset(CAT), CAT) || exchange.balance(CAT) == 3500);
+    exchange.settle();
 }

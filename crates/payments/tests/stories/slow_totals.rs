@@ -2,6 +2,8 @@
 
 use harrow_base::Duration;
 
+use harrow_payments::message::{AskCheck, Draft, Message, Nonce, Request, Try};
+
 use crate::exchange::*;
 use crate::kinds::*;
 
@@ -72,5 +74,39 @@ fn a_question_that_was_lost_does_not_keep_a_later_start_unchecked() {
         exchange.switch_on(handset(ANN));
         exchange.wait_s(5 * 3600);
         assert!(has_fresh_totals(&mut exchange));
+    }
+}
+
+/// Every seat is asked, and no answer comes from the other ward.
+#[test]
+fn a_refresh_that_fails_is_not_made_again_by_every_seat_at_once() {
+    let mut exchange = Exchange::with_neighbours(150);
+    exchange.lose(|_, _, it| shows_totals(it));
+    let ward = exchange.charter.member(ANN).ward;
+    for (nonce, seat) in (0..).zip(exchange.witnesses(ANN)) {
+        let ask = AskCheck {
+            member: ANN,
+            nonce: Nonce(nonce),
+            age_max_s: Some(0),
+            needs_fresh: true,
+            is_for_one_seat: true,
+        };
+        exchange.wait_s(u64::from(nonce == 0) * 60);
+        exchange.say(
+            handset(ANN),
+            seat,
+            Message::Ask { ward, request: Request::Check(ask), attempt: Try::default() },
+        );
+    }
+    let challenges = |exchange: &Exchange| {
+        exchange
+            .said
+            .iter()
+            .filter(|(.., it)| matches!(it, Message::Signed { draft: Draft::Challenge(_), .. }))
+            .count()
+    };
+    for most in 1..=3 {
+        exchange.wait_s(if most == 1 { 500 } else { 600 });
+        assert!((1..=most).contains(&challenges(&exchange)), "{} refreshes", challenges(&exchange));
     }
 }

@@ -462,3 +462,33 @@ fn a_signed_payment_is_not_refused_by_a_freeze_that_has_been_lifted_since() {
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
+
+/// Behind a run of admissions only the witnesses hold a curb, and no relay can give a handset its amendment for hours.
+#[test]
+fn a_payment_that_the_witnesses_turn_down_for_a_curb_is_refused_though_its_handset_cannot_learn_of_that() {
+    for curb in [freeze(true), limit(500), ben_leaves()] {
+        let mut exchange = exchange();
+        amend(&mut exchange, limit(9 * LIMIT), &[]);
+        amend(&mut exchange, curb.clone(), &[handset(ANN)]);
+        let request = exchange.pay(ANN, BEN, 1000);
+        exchange.wait_s(120);
+        assert_eq!(exchange.outcome(request), Some(Refused), "{curb:?}");
+    }
+}
+
+#[test]
+fn one_that_they_turn_down_for_want_of_a_thaw_or_a_higher_limit_waits_for_them() {
+    for (curb, relief) in [(freeze(true), freeze(false)), (limit(500), limit(2000))] {
+        let mut exchange = exchange();
+        let witnesses = exchange.witnesses(ANN);
+        amend(&mut exchange, curb, &[]);
+        exchange.wait_s(600);
+        amend(&mut exchange, relief, &witnesses);
+        let request = exchange.pay(ANN, BEN, 1000);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), None);
+        exchange.adopt(exchange.charter.clone(), &[]);
+        exchange.settle();
+        assert_eq!(exchange.outcome(request), Some(Completed));
+    }
+}

@@ -133,3 +133,24 @@ fn a_day_that_was_ended_by_hand_stays_ended_after_a_restart() {
     exchange.switch_on(handset(BEN));
     assert_eq!(today(&mut exchange), (20, false));
 }
+
+/// No payer can reach the till, and its ward's totals are not to be had, so both payments come from the paying ward.
+#[test]
+fn a_new_payment_that_is_reissued_with_an_old_one_counts_today() {
+    let mut exchange = Exchange::new();
+    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    exchange.pay(ANN, VENDOR, 100);
+    exchange.wait_s(3600);
+    mark_as_restored(&mut backup).unwrap();
+    exchange.lose(|from, to, _| [from, to].contains(&handset(VENDOR)));
+    exchange.restart_from(handset(VENDOR), backup);
+    exchange.wait_s(60);
+    exchange.pay(CAT, VENDOR, 700);
+    exchange.wait_s(120);
+    exchange.switch_off(handset(CAT));
+    exchange.lose(|_, _, it| matches!(it, harrow_payments::message::Message::Signed { .. }));
+    exchange.wait_s(6 * 3600);
+    let till = exchange.wallet(VENDOR);
+    let takings = till.takings().into_iter().map(|it| (it.amount.hundredths(), till.is_recovered(&it)));
+    assert_eq!(std::collections::BTreeSet::from_iter(takings), [(100, true), (700, false)].into());
+}

@@ -409,7 +409,7 @@ fn no_number_that_a_lost_handset_gave_out_before_its_backup_names_another_text_a
             let before = world.devices[BOB.index()].post.inbox();
             let deleted = deleted.iter().copied().collect();
             world.act(BOB.index(), |post, _| post.move_texts(Folder::Deleted, &deleted, &BTreeSet::new()));
-            let disk = harrow_post::rows::of_member(&world.chat(&[]).disk, BOB).unwrap();
+            let disk = crate::of_member(&world.chat(&[]).disk, BOB);
             world.reboot(BOB.index(), Saved::default());
             world.chat(since);
             let early = world.devices[BOB.index()].post.inbox();

@@ -167,7 +167,7 @@ fn a_housemates_backup_that_reorders_his_own_inbox_moves_no_text_of_hers() {
         handsets.write(2, ANN, DAN, "Straw?");
         handsets.disks[2].retain(|key, _| !(is_from_before_the_count && key[0] == 0x35));
         // His backup lacks the first, and has a third that he has made up.
-        let mut backup = rows::of_member(&handsets.disks[2], DAN).unwrap();
+        let mut backup = crate::of_member(&handsets.disks[2], DAN);
         let mut straw = backup[&vec![0x32, 2]].clone();
         *straw.last_mut().unwrap() += 1;
         backup.remove(&vec![0x32, 1]);

@@ -11,13 +11,22 @@ mod valley;
 use std::panic::catch_unwind;
 
 use harrow_base::Dice;
-use harrow_charter::{Address, HandsetId};
+use harrow_base::disk::Disk;
+use harrow_charter::{Address, HandsetId, MemberId};
+use harrow_post::rows::Sieve;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use valley::{Ages, MEMBERS, Sent, Valley};
 
 const STEPS: usize = 400;
 const DRAIN_S: u64 = 3600;
+
+/// The member's own part of a backup.
+fn of_member(disk: &Disk, member: MemberId) -> Disk {
+    let (mut rows, mut sieve) = (disk.clone(), Sieve::new(member));
+    rows.retain(|key, value| sieve.picks(key, value).unwrap());
+    rows
+}
 
 #[derive(Clone, Copy)]
 enum Step {

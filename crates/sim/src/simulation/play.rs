@@ -122,6 +122,9 @@ impl<W: Watcher> Simulation<'_, W> {
                 _ => {}
             }
         }
+        if self.mischief.cheats_skip_claims && self.mischief.cheats.contains(&id) {
+            self.stations[id.index()].skip_claims();
+        }
         self.medium.switch_on(self.now, RadioId(id.0));
         self.drive(id);
         self.key_in(id);

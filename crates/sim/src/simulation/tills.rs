@@ -34,7 +34,7 @@ impl<W: Watcher> Simulation<'_, W> {
     /// What the member's till shows, unless their handset is off.
     pub fn till(&self, seller: MemberId) -> Option<Till> {
         let id = self.scenario.handset_of(seller);
-        Some(self.handset(id)?.till(seller, self.sales_on(id)))
+        Some(self.handset(id)?.till(seller, self.sales_on(id), |_, _| true))
     }
 
     fn sales_on(&self, id: NodeId) -> Vec<Sale> {
@@ -48,20 +48,7 @@ impl<W: Watcher> Simulation<'_, W> {
         let Some(Machine::Handset(handset)) = station.running() else { return };
         let Some(opening) = handset.open_sale(seller, opened_at) else { return };
         let number = free_number(sales.iter(), || opening.number(self.dice.random()));
-        let (customer, note, cancelled_at) = (None, String::new(), None);
-        let sale = Sale {
-            id,
-            number,
-            seller,
-            amount,
-            customer,
-            note,
-            opening,
-            opened_at,
-            cancelled_at,
-            opened_on: None,
-            server: None,
-        };
+        let sale = Sale::new(id, number, seller, amount, opening, opened_at);
         let mut writes = Writes::default();
         SALES.put(&mut writes, &id, &sale);
         writes.apply_to(&mut station.disk);

@@ -33,7 +33,10 @@ impl<'a> Balances<'a> {
             let wrong =
                 sightings.iter().find(|it| !self.could_be(member, it, fates).contains(&it.balance))?;
             let (name, at) = (&self.scenario.charter.member(member).name, wrong.at.as_secs());
-            Some(format!("broken: a checked balance is true when it is shown ({name} at {at} s)"))
+            let (shown, true_ones) = (wrong.balance, self.could_be(member, wrong, fates));
+            Some(format!(
+                "broken: a checked balance is true when it is shown ({name} at {at} s: {shown}, for one of {true_ones:?})"
+            ))
         };
         self.sightings.iter().filter_map(first_wrong).collect()
     }

@@ -9,20 +9,26 @@ use harrow_scenario::{Action, Draft, NodeId, Scenario};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-pub fn add(draft: &mut Draft, dice: &mut Dice) {
+/// Takes every liar and every loss of memory out of the storm. Returns a member who has credit, and their seats in any order.
+pub fn choose_payer_in_sound_ward(draft: &mut Draft, dice: &mut Dice) -> (usize, [String; SEATS]) {
     let storm = Scenario::found(draft).expect("the drawer draws sound scenarios");
-    let is_third_fault = |action: &Action| match *action {
+    let is_faulty_witness = |action: &Action| match *action {
         Action::Lie(node) | Action::Wipe(node) | Action::Restore(node) => storm.is_relay(node),
         _ => false,
     };
     let mut actions = storm.events.iter().map(|event| &event.action);
-    draft.events.retain(|_| !actions.next().is_some_and(is_third_fault));
+    draft.events.retain(|_| !actions.next().is_some_and(is_faulty_witness));
 
     let with_credit = (0..draft.members.len()).filter(|&member| draft.members[member].credit_limit > 0);
     let payer = with_credit.choose(dice).expect("the stallholder has credit");
     let mut seats =
         storm.charter.witnesses(MemberId::at(payer)).map(|it| storm.node(NodeId::from(it)).name.clone());
     seats.shuffle(dice);
+    (payer, seats)
+}
+
+pub fn add(draft: &mut Draft, dice: &mut Dice) {
+    let (payer, seats) = choose_payer_in_sound_ward(draft, dice);
     let (liars, honest) = seats.split_at(SEATS - QUORUM);
     let (first, second) = honest.split_at(dice.random_range(2..=3));
 

@@ -13,6 +13,7 @@ mod growth;
 mod liars;
 mod pranks;
 mod scrutineer;
+mod splits;
 mod steward;
 mod tills;
 mod wakes;
@@ -73,6 +74,7 @@ enum Hardship {
     Calamity,
     WrongClocks,
     Liars,
+    Splits,
     Crowd,
 }
 
@@ -167,6 +169,11 @@ impl Trial {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Liars))
     }
 
+    /// The same storm with honest witnesses, whose votes are split by cheats that sign without a claim.
+    pub fn draw_with_splits(seed: u64) -> Self {
+        Self::draw_any(seed, Business::None, None, Some(Hardship::Splits))
+    }
+
     /// A longer storm, in a ward that has a hundred more members.
     pub fn draw_in_a_crowd(seed: u64) -> Self {
         Self::draw_any(seed, Business::None, None, Some(Hardship::Crowd))
@@ -205,6 +212,7 @@ impl Trial {
             Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
             Some(Hardship::WrongClocks) => clocks::add(&mut draft, &mut dice),
             Some(Hardship::Liars) => liars::add(&mut draft, &mut dice),
+            Some(Hardship::Splits) => splits::add(&mut draft, &mut dice),
             Some(Hardship::Crowd) | None => {}
         }
         let coin_at = Time::from_secs(draft.settings.end_s as u64);
@@ -224,6 +232,7 @@ impl Trial {
         let founding = growth.as_ref().map(|growth| growth.found(&mut scenario));
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
         mischief.is_warm = business != Business::None && hardship.is_none();
+        mischief.cheats_skip_claims = hardship == Some(Hardship::Splits);
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);
@@ -251,6 +260,12 @@ impl Trial {
         })
     }
 
+    fn excuse_deadlock<W: Watcher>(&self, failures: &mut Vec<String>, simulation: &Simulation<W>) {
+        if self.mischief.cheats_skip_claims {
+            splits::excuse_deadlock(failures, &self.scenario, simulation);
+        }
+    }
+
     fn play_out(&self, watcher: impl Watcher) -> Verdict {
         let insiders =
             (Scrutineer::new(&self.scenario), (Wakes::new(&self.scenario), Balances::new(&self.scenario)));
@@ -274,6 +289,7 @@ impl Trial {
             self.growth.iter().flat_map(|growth| growth.findings(&storm, &simulation, &run, scrutineer)),
         );
 
+        self.excuse_deadlock(&mut failures, &simulation);
         if failures.is_empty() {
             while simulation.advance() {}
             run = simulation.take_stock();
@@ -283,6 +299,7 @@ impl Trial {
                 fates.payments.iter().find(|coin| coin.asked >= self.coin_at && coin.arrived.is_none());
             let payer = stuck.map(|coin| &self.scenario.charter.member(coin.what.payer).name);
             failures.extend(payer.map(|payer| format!("broken: every account can pay again ({payer})")));
+            self.excuse_deadlock(&mut failures, &simulation);
         }
         let ((scrutineer, _), _) = simulation.watcher();
         let ((sales_paid, sales_in_doubt), refunds) = (tills.count(), simulation.trade().refunds.len());

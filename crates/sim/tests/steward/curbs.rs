@@ -202,6 +202,23 @@ fn the_members_own_handset_hears_of_a_curb_ahead_of_the_admissions_and_refuses_t
 }
 
 #[test]
+fn a_handset_that_missed_a_curb_has_its_payment_refused_ahead_of_the_admissions_too() {
+    let day = SignUpDay::new(18, 100);
+    let (charter, at) = (&day.founded.charter, day.curbed_at);
+    let node = || charter.handset(charter.member(day.far).handset).name.clone();
+    let raised_and_lowered = vec![(at - 5, day.limit(90_000)), (at, day.limit(500))];
+    [vec![(at, day.freeze(true))], raised_and_lowered].into_par_iter().for_each(|changes| {
+        let scenario = day.scenario([
+            (SIGN_UP_AT, Verb::Off { node: node() }),
+            (at + FIVE_MINUTES - 10, Verb::On { node: node() }),
+            (at + FIVE_MINUTES, pay(1, day.far, STEWARD, 1000)),
+        ]);
+        let run = play(&scenario, &day.tasks(&scenario, changes), at + HOUR / 2).take_stock();
+        assert_eq!(Fates::of(&scenario, &run.record).payments[0].told.map(|it| it.1), Some(Outcome::Refused));
+    });
+}
+
+#[test]
 fn a_freeze_says_that_it_waits_for_its_number_and_then_for_the_witness_that_is_off() {
     let charter = scenario([]).charter;
     let (desk, off) = (charter.handset(HandsetId(0)).home, charter.witnesses(BEN)[6]);

@@ -136,17 +136,16 @@ fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
 /// Makes the forms of one till's sales and payments.
 pub struct SaleForms<'a> {
     charter: &'a Charter,
-    by_sale: BTreeMap<SaleNumber, Vec<&'a Paid>>,
+    /// The payments that were made for a sale, sorted by its number.
+    by_sale: Vec<(SaleNumber, &'a Paid)>,
     servers: BTreeMap<SaleNumber, &'a String>,
     refunds: Refunds,
 }
 
 impl<'a> SaleForms<'a> {
     pub fn new(charter: &'a Charter, till: &'a pairing::Till, handset: &Handset) -> Self {
-        let mut by_sale = BTreeMap::<_, Vec<_>>::new();
-        for (number, paid) in till.paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))) {
-            by_sale.entry(number).or_default().push(paid);
-        }
+        let mut by_sale = Vec::from_iter(till.paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))));
+        by_sale.sort_by_key(|(number, _)| *number);
         let servers = till.servers().collect();
         Self { charter, by_sale, servers, refunds: Refunds::among(handset.payments()) }
     }
@@ -162,7 +161,8 @@ impl<'a> SaleForms<'a> {
             amount: taking.amount.hundredths(),
             refunded: moved_by(self.refunds.of(taking)),
         };
-        self.by_sale.get(&sale).into_iter().flatten().copied().map(form).collect()
+        let from = self.by_sale[self.by_sale.partition_point(|(number, _)| *number < sale)..].iter();
+        from.take_while(|(number, _)| *number == sale).map(|(_, paid)| form(paid)).collect()
     }
 
     pub fn unpaid(&self, Unpaid { sale, order_from, may_be_paid }: &Unpaid) -> Sale {

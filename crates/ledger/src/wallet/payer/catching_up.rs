@@ -42,7 +42,10 @@ impl Payer {
             Binding::LegacyTurn if self.account.epoch == Epoch::First => Seq::MAX,
             _ => 0,
         };
-        let (ids, all_until) = match Vec::from_iter(self.payments.unended().map(|(_, it)| Nonce(it.mark))) {
+        // A page lists only the first takeover that is not sought, and one of these must not hide a rival's.
+        let fences = self.idle_fences.range(self.account.next..).map(|(_, &mark)| mark);
+        let sought = self.payments.unended().map(|(_, it)| it.mark).chain(fences);
+        let (ids, all_until) = match Vec::from_iter(sought.map(Nonce)) {
             ids if ids.len() > IDS_MAX => (Vec::new(), Seq::MAX),
             ids => (ids, self.payments.unended().map(may_lack_id).max().unwrap_or(0)),
         };

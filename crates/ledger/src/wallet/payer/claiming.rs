@@ -22,6 +22,10 @@ impl Payer {
             return;
         }
         self.held = None;
+        #[cfg(feature = "lying")]
+        if self.skips_claims {
+            return self.held = Some(Epoch::First);
+        }
         let first = first_round(self.member, cx.charter);
         let round = self.account.round.saturating_add(1).max(first);
         if round - first >= CLAIMS_PER_NUMBER_MAX {
@@ -31,6 +35,12 @@ impl Payer {
         self.claim = Some(Order { round, mark, ..Order::plain(self.member, self.account.next, Deed::Claim) });
         self.account.round = round;
         self.save(cx);
+    }
+
+    /// For fault tests: from now on it signs without reading, as altered firmware can, and so may split the witnesses' votes.
+    #[cfg(feature = "lying")]
+    pub fn skip_claims(&mut self) {
+        self.skips_claims = true;
     }
 
     /// Begins an epoch, and says so, if the certificate is that of the pending claim.

@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::catching_up::CaughtUp;
 use self::past::{Past, own_rows};
 pub use self::rivals::Rival;
-pub(super) use self::rivals::Rivals;
+pub(super) use self::rivals::{IDLE_FENCES, Rivals};
 pub use self::rounds::Need;
 use self::rounds::Phase;
 pub use self::settling::Settled;
@@ -120,8 +120,12 @@ pub struct Payer {
     bound_until: Seq,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
+    /// See [`IDLE_FENCES`].
+    idle_fences: BTreeMap<Seq, u32>,
     /// The account has been moved to a key that this device does not have.
     is_retired: bool,
+    #[cfg(feature = "lying")]
+    skips_claims: bool,
 }
 
 impl Payer {
@@ -172,7 +176,10 @@ impl Payer {
             held: (!is_restart).then_some(Epoch::First),
             bound_until: 0,
             fence_mark: None,
+            idle_fences: own_rows(member, IDLE_FENCES.load(disk)?),
             is_retired: false,
+            #[cfg(feature = "lying")]
+            skips_claims: false,
         };
         payer.review_key(cx.charter);
         payer.drop_baseless_heed(cx.charter);

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::Payer;
 use crate::papers::{Certificate, Opening, Order, Reports, SignedOrder, Stamp, Submission, Verified};
-use crate::rules::{LAST_ROUND, Objection};
+use crate::rules::{LAST_ROUND, Objection, VOUCHERS};
 use crate::wallet::proposer::is_direct;
 use crate::wallet::{Context, Proposer, Step};
 
@@ -53,8 +53,12 @@ impl Payer {
     }
 
     /// Votes that do not certify what is in hand. If any witness is locked, only a later round can settle the number.
-    pub fn hear_objections(&mut self, votes: Verified<&Certificate>) {
-        let Some((place, _)) = votes.batch.entry_of(self.member, self.account.next) else { return };
+    pub fn hear_objections(&mut self, votes: Verified<&Certificate>, charter: &Charter) {
+        let Some((place, &order)) = votes.batch.entry_of(self.member, self.account.next) else { return };
+        let doubters = votes.tally.objections_to(place).filter(|&it| it == Objection::Funds);
+        if doubters.count() >= VOUCHERS && self.in_hand() == Some(order) {
+            self.hear_lack_of_funds(charter);
+        }
         if self.in_hand().is_none() || votes.tally.objections_to(place).all(|it| it != Objection::Locked) {
             return;
         }

@@ -41,8 +41,9 @@ impl Payer {
     ) -> Settled {
         let known = self.request_for(&order).map(|(request, keyed)| (request, self.payments.is_fresh(keyed)));
         let request = known.map(|(request, _)| request);
+        let is_idle_fence = order.mark.is_some_and(|it| self.idle_fences.get(&order.seq) == Some(&it.random));
         let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
-            && self.account.signed == Some(order);
+            && (self.account.signed == Some(order) || is_idle_fence);
         let bears_fence_mark = order.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
         let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
         let is_foreign = known.is_none() && !is_own_fence;

@@ -95,8 +95,8 @@ impl Payer {
 
     fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
         (self.may_begin_chain() && self.payments.first_in_line().is_none()).then(|| {
-            self.fence_mark = Some(self.draw_mark(cx));
-            self.append(cx, deed, self.fence_mark, PaidFor::Anything)
+            let mark = self.draw_fence_mark(cx);
+            self.append(cx, deed, Some(mark), PaidFor::Anything)
         })
     }
 

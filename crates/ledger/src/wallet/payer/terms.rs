@@ -1,7 +1,8 @@
 //! When a device may refuse a request, and how it heeds a lowered limit.
 //!
 //! A refusal is final, and the device may have missed a higher limit, a thaw or a member's return. So it refuses a request
-//! only once a relay has said, since that request was made, that it lacks no amendment. Until then the request is pending.
+//! only once a relay has said, since that request was made, that it lacks no amendment, or once the witnesses have turned the
+//! order down for a curb. Until then the request is pending.
 
 use alloc::collections::BTreeMap;
 
@@ -106,9 +107,27 @@ impl Payer {
             && self.is_surely_refused(payee, amount.into(), takings, charter)
             && place.is_none_or(|place| self.seek_terms_for(place, charter));
         if is_refused {
-            (self.curbed_at, self.phase) = (Some(self.account.next), Some(Phase::Unlocking(None)));
+            self.refuse_signed();
         }
         is_refused
+    }
+
+    /// An honest witness has found no funds for the signed order. If no edition that this device holds would forbid it, that
+    /// witness heeds a later curb, whose amendment can be a day behind in the log. The payment is refused without waiting.
+    pub(super) fn hear_lack_of_funds(&mut self, charter: &Charter) {
+        let Some((payee, amount)) = self.account.signed.and_then(|order| order.payment()) else { return };
+        let limits = charter.limits(self.member).iter().map(|&(_, limit)| limit);
+        let lowest = limits.fold(charter.member(self.member).credit_limit, Amount::min);
+        if i128::from(amount) <= i128::from(lowest) + self.balance_before_takings()
+            && !charter.has_ever_barred(self.member, payee)
+            && self.wish() == self.account.signed
+        {
+            self.refuse_signed();
+        }
+    }
+
+    fn refuse_signed(&mut self) {
+        (self.curbed_at, self.phase) = (Some(self.account.next), Some(Phase::Unlocking(None)));
     }
 
     pub fn is_curbed(&self) -> bool {

@@ -150,6 +150,17 @@ impl Books {
         Stretch { first: first.max(from), spent_before, endings }
     }
 
+    /// The archived payments to a member, newest first.
+    pub fn archived_payments_to(&self, member: MemberId) -> Vec<Order> {
+        let endings = self.archive.pages.values().flat_map(Page::endings);
+        let mut paid = Vec::from_iter(endings.filter_map(|ending| match ending {
+            Ending::Settled(order, stamp) if order.payment()?.0 == member => Some((stamp, order)),
+            _ => None,
+        }));
+        paid.sort();
+        paid.into_iter().rev().map(|(_, order)| order).collect()
+    }
+
     /// An order that the books are closed on, and the stamp of its certificate.
     pub(super) fn archived(&self, payer: MemberId, seq: Seq) -> Option<(Order, Stamp)> {
         let page = self.archive.pages_from(payer, seq).next()?;

@@ -170,7 +170,7 @@ impl Sent {
             return Some(now + LOOK);
         }
         if self.ahead.is_none() {
-            let Some(ahead) = lane.line.join(now, gap, if self.submission.batch.orders.len() > 38 { 1.6 } else { 1.0 }) else {
+            let Some(ahead) = lane.line.join(now, gap) else {
                 return Some(turn.after_about(LOOK + gap));
             };
             // A batch that was lost once has had its wait, but those who come after must allow for it.

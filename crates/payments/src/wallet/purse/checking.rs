@@ -39,11 +39,11 @@ impl Purse {
         let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
         let is_low =
             (self.credit_left(turn) * members.len() as i128) as f64 <= limits as f64 * LOW_CREDIT_SHARE;
-        let needs_fresh = is_low || self.till.is_known_stale || self.till.has_sales;
+        let is_pressing = is_low || self.till.is_known_stale || self.till.has_sales;
         let checker = &mut self.till.checker;
         checker.standing = if self.till.is_known_stale { Standing::InDoubt } else { Standing::Unchecked };
         let query =
-            checker.want(if needs_fresh { Demand::Fresh } else { Demand::FreshIfCheap }, self.listens_until);
+            checker.want(if is_pressing { Demand::Fresh } else { Demand::Routine }, self.listens_until);
         // The member has just recovered the account, and its balance is wrong until the answer comes.
         if self.till.is_known_stale {
             query.hurry(self.listens_until);

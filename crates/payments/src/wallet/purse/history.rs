@@ -86,6 +86,9 @@ impl Purse {
     fn fetch_found(&mut self, turn: &mut Turn) {
         let certificates = &mut self.history.certificates;
         let found = self.payer.found_paid();
+        if !found.is_empty() && self.deliveries.is_yielding(turn.now, &self.payer) {
+            certificates.get_or_insert(Query::at(turn.now)).hurry(turn.now);
+        }
         if found.is_empty() {
             *certificates = None;
         } else if let Some(attempt) = certificates.get_or_insert(Query::at(turn.now)).poll(turn) {
@@ -98,7 +101,7 @@ impl Purse {
             // The ward may have dropped the certificate, and fewer than five witnesses may still hold the order.
             let chain =
                 found.range(seq..).take(1 + SignedOrder::AHEAD_MAX).map(|(&seq, _)| (self.member, seq));
-            query::ask(turn, self.ward, Request::Reissue(chain.collect()), attempt);
+            query::ask(turn, self.ward, Request::Reissue((chain.collect(), None)), attempt);
             if let Some(keyed) = request.and_then(|it| self.payer.payments().get(it)) {
                 let payee = Address::Handset(turn.charter.member(keyed.purchase.payee).handset);
                 turn.send(payee, attempt.urgency(), &missed);
@@ -142,7 +145,7 @@ impl Purse {
         let Some(certificate) = numbers.first().and_then(|_| heard.verify(turn)) else { return false };
         self.payer.deliver_found(&mut turn.context(), certificate);
         self.history.certificates = None;
-        numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, bustle));
+        numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, true, bustle));
         true
     }
 }

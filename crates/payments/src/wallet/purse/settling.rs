@@ -78,7 +78,7 @@ impl Purse {
         let voided = request.filter(|_| order.payment().is_none());
         let displaced = first.filter(|_| signed.is_some_and(|it| it.payment().is_some() && it != order));
         voided.into_iter().chain(displaced).for_each(|it| self.retract_link(turn, it, &certificate));
-        self.deliveries.begin(turn, &self.payer, order.seq, bustle);
+        self.deliveries.begin(turn, &self.payer, order.seq, self.finishing != Some(order), bustle);
         if order.payment().is_none() || request.is_none() {
             self.keep_spare(turn, &certificate);
         }

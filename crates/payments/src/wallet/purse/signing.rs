@@ -22,6 +22,10 @@ impl Purse {
         if self.payer.lacks_epoch() && (is_lapsing || has_request || self.can_heed(turn)) {
             self.appointment = None;
             self.payer.claim(&mut turn.context());
+            #[cfg(feature = "lying")]
+            if !self.payer.lacks_epoch() && !self.payer.is_unlocking() {
+                return self.sign_next(turn, bustle);
+            }
         } else if is_lapsing {
             self.payer.sign_lapse(&mut turn.context());
         } else if has_request {

@@ -1,0 +1,97 @@
+//! The lists of a member's texts: whole, or their ends as they change.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::routing::get;
+use axum::{Json, Router};
+use harrow_node::{Handset, Heading, Post, TextFolder};
+use serde::Deserialize;
+
+use super::changes::Changes;
+use super::forms::{Incoming, Outgoing};
+use super::{Caller, Household, Reply};
+use crate::driver::Turn;
+
+pub fn routes() -> Router<Arc<Household>> {
+    Router::new()
+        .route("/v1/inbox", get(async |caller, listing| items(inbox(caller, listing).await)))
+        .route("/v1/inbox/changes", get(inbox))
+        .route("/v1/texts", get(async |caller, listing| items(outbox(caller, listing).await)))
+        .route("/v1/texts/changes", get(outbox))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Listing {
+    archived: bool,
+    /// Only the conversation with this member.
+    with: Option<String>,
+    /// Only the latest text of each conversation.
+    latest: bool,
+    /// Only so many, from the end.
+    last: Option<usize>,
+    cursor: String,
+}
+
+impl Listing {
+    fn picks(&self, caller: &Caller) -> impl Fn(&Heading) -> bool + use<> {
+        let folder = if self.archived { TextFolder::Archived } else { TextFolder::Current };
+        // There is no text with a name that the handset does not know.
+        let (peer, sees) = (self.with.as_deref().map(|name| caller.charter().named(name)), caller.sees());
+        move |it| it.folder == folder && peer.is_none_or(|peer| peer == Some(it.peer)) && sees(it.own)
+    }
+
+    fn follow<T, K: std::hash::Hash>(
+        &self,
+        post: Option<&Post>,
+        list: impl Fn(&Post) -> Vec<Heading>,
+        read: fn(&Post, &Heading) -> T,
+        settled: impl Fn(&T) -> Option<K>,
+    ) -> Changes<T> {
+        let mut headings = post.map(list).unwrap_or_default();
+        if self.latest {
+            let mut seen = BTreeSet::new();
+            headings.reverse();
+            headings.retain(|heading| seen.insert((heading.own, heading.peer)));
+            headings.reverse();
+        }
+        let read = |heading: &Heading| read(post.expect("only a post has headings"), heading);
+        Changes::since(&self.cursor, self.last.unwrap_or(usize::MAX), &headings, read, settled)
+    }
+}
+
+fn items<T>(changes: Reply<Changes<T>>) -> Reply<Vec<T>> {
+    changes.map(|Json(changes)| Json(changes.items))
+}
+
+async fn inbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Changes<Incoming>> {
+    let Query(listing) = listing?;
+    let picks = listing.picks(&caller);
+    let ask = move |turn: Turn<Handset>| {
+        let list = |post: &Post| post.received(&picks);
+        listing.follow(turn.node.post(), list, Post::inbox_entry, |it| Some((it.number, it.stored_at)))
+    };
+    let (changes, charter) = (caller.handle.ask(ask).await?, caller.charter());
+    Ok(Json(changes.map(|entry| Incoming::new(&charter, entry))))
+}
+
+async fn outbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Changes<Outgoing>> {
+    let Query(listing) = listing?;
+    let picks = listing.picks(&caller);
+    let ask = move |turn: Turn<Handset>| {
+        listing.follow(
+            turn.node.post(),
+            |post| post.sent(&picks),
+            Post::outbox_entry,
+            |it| {
+                let state = [it.delivered, it.overtaken, it.recipient_left];
+                state.contains(&true).then_some((it.request.0, it.written_after, it.on_its_way, state))
+            },
+        )
+    };
+    let (changes, charter) = (caller.handle.ask(ask).await?, caller.charter());
+    Ok(Json(changes.map(|entry| Outgoing::new(&charter, entry))))
+}

@@ -1,0 +1,17 @@
+// @ts-check
+// Which of a member's witnesses answer, in words.
+
+/** @typedef {{ calling: boolean, answered: string[], silent: string[] }} Witnesses */
+
+const QUORUM = 5;
+
+export const TOO_BUSY = "The relays are busy, which is probably the reason. They are too busy for your witnesses to be called one by one.";
+
+/** @param {Witnesses} found */
+export function rollCall({ calling, answered, silent }) {
+  if (calling) return `Calling your witnesses: ${answered.length} of 7 have answered so far. This takes up to three minutes.`;
+  if (silent.length === 0) return "All seven of your witnesses answered.";
+  if (answered.length === 0) return "None of your witnesses answered, so the way to them is probably cut. Tell the steward.";
+  const names = `No answer from ${new Intl.ListFormat("en-GB").format(silent)}: down, or out of reach.`;
+  return `${names} ${answered.length < QUORUM ? "A payment needs five of the seven, so tell the steward." : "The others are enough for a payment."}`;
+}

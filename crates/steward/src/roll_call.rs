@@ -1,0 +1,64 @@
+//! A liveness probe of one ward's witnesses, for a member who wants to know why a payment is slow.
+//!
+//! It pings each seat. The answers only ever change what a page says, so they need no proof. Both go as urgently as a
+//! payment, since the live witnesses of a stalled ward are busy with its retries. So it runs only when a member asks.
+
+use harrow_base::Time;
+use harrow_charter::{Address, RelayId, SEATS, Urgency};
+use harrow_payments::Turn;
+
+use crate::message::Message;
+use crate::parameters::roll_call::*;
+
+pub struct RollCall {
+    pub began_at: Time,
+    /// Each seat's relay, and whether it has been heard from since.
+    pub seats: [(RelayId, bool); SEATS],
+    calls: u32,
+    /// When the silent seats are called again, or given up.
+    due: Option<Time>,
+}
+
+impl RollCall {
+    pub fn begin(turn: &mut Turn, seats: [RelayId; SEATS]) -> Self {
+        let mut roll_call =
+            Self { began_at: turn.now, seats: seats.map(|it| (it, false)), calls: 0, due: None };
+        roll_call.handle_timeout(turn);
+        roll_call
+    }
+
+    /// With long queues at the relays, silence would mean nothing, and asking would lengthen them.
+    pub fn is_too_busy(turn: &Turn) -> bool {
+        turn.is_queueing() || turn.is_any_jam_on()
+    }
+
+    /// Once it is over, a seat that has not been heard from is down or out of reach.
+    pub fn is_over(&self) -> bool {
+        self.due.is_none()
+    }
+
+    /// Whether it is too soon for another.
+    pub fn is_recent(&self, now: Time) -> bool {
+        now.since(self.began_at) < REST
+    }
+
+    pub fn hear_from(&mut self, from: Address) {
+        for (relay, is_heard) in self.seats.iter_mut().filter(|_| self.due.is_some()) {
+            *is_heard |= from == Address::Relay(*relay);
+        }
+        self.due = self.due.filter(|_| self.seats.iter().any(|(_, is_heard)| !is_heard));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.due
+    }
+
+    pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        self.due = (self.calls < CALLS).then_some(turn.now + CALL_GAP);
+        self.calls += 1;
+        let ping = Message::Ping { is_repeat: self.calls > 1 };
+        for &(relay, _) in self.seats.iter().filter(|(_, is_heard)| !is_heard && !self.is_over()) {
+            ping.send(turn, Address::Relay(relay), Urgency::Payment);
+        }
+    }
+}

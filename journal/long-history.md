@@ -1,0 +1,35 @@
+# A long history
+
+**Problem.** With 20,000 takings and 120,000 texts, the pages' calls were to take under 50 ms and a backup under 100 MB. Nobody had measured either.
+`crates/cli/examples/history` now does, on a real process. At 0.2.0 each call about the till took 47 to 88 ms, every page began by fetching the whole inbox,
+and adding a backup took the process to 335 MB.
+
+## The till
+
+The pairing is worked out afresh for each call, so that no crash can leave it wrong. That stays. The steps are from single runs, of `GET /v1/till?limit=20`.
+
+| step | ms |
+|---|--:|
+| 0.2.0 | 82 |
+| Pass the held takings in, where each had been looked up again four times | 61 |
+| **Pair by places, and copy only the takings that are listed** | 25 |
+
+The first guess was that the look-ups were most of it. A profile showed copying and freeing instead. A cache was not built: at a market every call follows a new taking.
+
+## Texts
+
+The cursor already spared the network, but the node copied every text to check it, and a new page had no cursor. A customer's phone opens a new page for each code that it scans.
+Lists are now sifted by headings, which have no words, and a page follows only the end of one. Unread texts are counted among the last 2,000, since only the browser knows which were read.
+
+## Backups
+
+| peak of the process, MB | starting | saving | adding, in use | adding, to an empty disk |
+|---|--:|--:|--:|--:|
+| 0.2.0 | 100 | 212 | 335 | 258 |
+| Rows sifted as they are read, no copy of the disk to compare with, and the machine dropped first | 99 | 137 | 162 | 155 |
+| The same, sealing and opening on the node's thread, to use the memory that its start had freed | 101 | 139 | 158 | 163 |
+
+The last gained nothing and was taken out. The steps of the second row were not measured apart.
+
+So a backup adds at most 63 MB to the peak, but **the whole process is not under 100 MB.** A disk of 16 MB takes about 40 as a map of vectors (by arithmetic), a start holds that beside
+the machine, and a merge holds two. Going further needs a disk that is read row by row, in every machine's start and in the merge.
