@@ -1,6 +1,6 @@
 # The baseline, and what it showed
 
-`d44d5b49` was played on 17 days, three times each and alternately with `a3299287`. [The results](../docs/results.md#against-010-to-the-markets-close) have both.
+`d44d5b49` was played on 17 days, three times each and alternately with `a3299287`. `docs/results.md` at `f679b962` has both.
 A run to the close took 5 to 8 minutes on the old version and 6 to 9 on the new, with all 17 at once, so the aim of 3 minutes is missed.
 The days with faults, twice the trade, one channel and modems' timing were not played.
 
@@ -8,3 +8,9 @@ The days with faults, twice the trade, one channel and modems' timing were not p
 down to luck. Three alternating runs show that valleys 5 and 7 are worse in all six pairs, by 1.25 to 3.3 times, while valleys 6 and 40 are better. In valley 5 the p99 of the five furthest
 villages is 532 to 665 s, and no other village's is over 183 s. So one ward's queue in the rush makes the whole tail. [opening.md](opening.md) has a setting that
 cures it, and jams `real-day`. The next thing to try is to brake a ward early only by its own witnesses' savings.
+
+## The whole benchmark
+
+`d44d5b49` was later played three times on 24 days, with those of faults, twice the trade and one channel: [the results](../docs/results.md#against-010-to-the-markets-close). It has no settings for modems' timing.
+The hour allowed for the comparison ran out before the third run of `67c043f0`. Against 0.1.0, one channel has become several times slower. It had not been played since 0.1.0, so the change to blame is not known.
+Three held-back valleys jam, although no valley that [shortage.md](shortage.md) was tuned on does. They have not been traced.

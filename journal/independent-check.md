@@ -388,7 +388,7 @@ Of every changed test from f679b962 to 2e4b2fb5. Figures are from e4c34fce.
 ### After that check
 
 S3's breach was mended: a till names its start when it asks for a reissue, and the ward does not mix payments from either side of it. `a_new_payment_that_is_reissued_with_an_old_one…` fails without that.
-The faint link's test has the wider range that its second reader asked for, and is expected to fail again. A13 is in the known issues. A6's excuse and the excuse for deadlocks under `--splits` are unchanged, and the wider checks of S1 and A1 have had no second reader.
+The faint link's test has the wider range that its second reader asked for, and is expected to fail again. A13 is in the known issues. A6's excuse and the excuse for deadlocks under `--splits` are unchanged. The wider checks of S1 and A1 were read a second time: they allow parts and tips, and are as strict for a sale that is paid at its price.
 
 ## Not checked in the first six rounds
 
