@@ -10,7 +10,6 @@ mod board;
 
 use alloc::ffi::CString;
 use alloc::sync::Arc;
-use alloc::vec;
 use alloc::vec::Vec;
 use core::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -38,21 +37,20 @@ fn open(path: &str) -> File {
     File::open(CString::new(path).expect("a path has no NUL")).expect("the file can be read")
 }
 
+/// The emulator has loaded that file into the flash.
 fn read_atlas(path: &str) -> Atlas {
-    let mut file = open(path);
-    let mut bytes = vec![0; file.metadata().expect("the file has a length").len() as usize];
-    file.read_exact(&mut bytes).expect("the file can be read");
-    Atlas::new(Arc::new(Charter::from_file(&bytes).expect("the file is a charter")))
+    let length = open(path).metadata().expect("the file has a length").len() as usize;
+    let charter = Charter::in_place(&board::charter_flash()[..length]);
+    Atlas::new(Arc::new(charter.expect("the flash holds a charter's image")))
 }
 
 #[cortex_m_rt::entry]
 fn main() -> ! {
     board::start();
     let words = semihosting::experimental::env::args::<512>().expect("the arguments are short");
-    let [_, charter, tape] = Vec::from_iter((&words).flatten())[..] else { panic!("give CHARTER TAPE") };
+    let [_, charter, tape] = Vec::from_iter((&words).flatten())[..] else { panic!("give IMAGE TAPE") };
     let (atlas, starting) = board::count_instructions(|| read_atlas(charter));
-    // A real handset would read the charter's file from its flash, so the peak is counted from here.
-    let (charter_bytes, _) = (board::held(), board::take_peak());
+    let charter_bytes = board::held();
 
     let (checks, mut tape) = (Arc::new(Counted::default()), open(tape));
     let mut player = Player::new(Arc::new(atlas), checks.clone());

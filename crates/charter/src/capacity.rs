@@ -91,11 +91,15 @@ impl Charter {
                 *site = SiteId::at(site.index() + spare);
             }
         };
-        self.survey.sites.iter_mut().flat_map(|site| &mut site.links).for_each(|link| shift(&mut link.to));
-        self.handsets.iter_mut().for_each(|handset| shift(&mut handset.home));
+        self.survey
+            .sites
+            .iter_mut()
+            .flat_map(|site| site.links.to_mut())
+            .for_each(|link| shift(&mut link.to));
+        (0..self.handsets.len()).for_each(|handset| shift(&mut self.handsets.at_mut(handset).home));
         self.wards.iter_mut().filter_map(|ward| ward.market.as_mut()).for_each(shift);
         self.survey.sites.splice(first..first, alloc::vec![vacant_site(); spare]);
-        self.relays.resize(first + spare, Relay { key: PublicKey::nobodys() });
+        self.relays.to_mut().resize(first + spare, Relay { key: PublicKey::nobodys() });
         self.numbering.capacity.relays += spare;
         self.numbering.capacity.sites += spare;
     }
@@ -111,6 +115,6 @@ impl Charter {
 }
 
 fn vacant_site() -> Site {
-    let (name, village, links) = (String::new(), String::new(), Vec::new());
+    let (name, village, links) = (String::new(), String::new(), Vec::new().into());
     Site { name, village, x_km: 0.0, y_km: 0.0, is_market: false, market: None, links }
 }

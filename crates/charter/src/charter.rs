@@ -1,14 +1,17 @@
-use alloc::collections::BTreeMap;
+use alloc::borrow::Cow;
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::radio::{Band, TURNAROUND_MS};
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::image::Tables;
 use crate::keys::{Enrolment, PublicKey};
 use crate::stewardship::{Stewardship, Turnover};
 use crate::{
-    Amount, Counts, HandsetId, MemberId, Numbering, OpeningBalance, RelayId, SiteId, Survey, WardId, wards,
+    Amount, ByMember, Counts, Handset, HandsetId, HandsetRow, Member, MemberId, MemberRow, Numbering,
+    OpeningBalance, RelayId, Roster, SiteId, Survey, WardId, wards,
 };
 
 /// How many witnesses an account has.
@@ -25,9 +28,9 @@ pub struct Charter {
     pub network_key: [u8; 32],
     pub band: Band,
     pub survey: Survey,
-    pub relays: Vec<Relay>,
-    pub handsets: Vec<Handset>,
-    pub members: Vec<Member>,
+    pub relays: Cow<'static, [Relay]>,
+    pub handsets: Roster<HandsetRow>,
+    pub members: Roster<MemberRow>,
     pub wards: Vec<Ward>,
     /// Who may amend all this, and what they have amended.
     pub stewardship: Stewardship,
@@ -35,31 +38,18 @@ pub struct Charter {
     /// Since format 2. New fields go at the end, where an older file can be given their defaults.
     pub turnover: Turnover,
     /// Since format 3. Any other account begins at zero.
-    pub openings: BTreeMap<MemberId, OpeningBalance>,
+    pub openings: ByMember<OpeningBalance>,
     /// Since format 3. How long the slowest handset's modem takes from being handed a frame to sending it.
     pub turnaround_ms: u16,
+    /// See [`Self::intern`].
+    #[serde(skip)]
+    pub derived: Tables,
 }
 
 /// Its name and place are those of the site with the same number.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
 pub struct Relay {
-    pub key: PublicKey,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Handset {
-    pub name: String,
-    pub home: SiteId,
-    /// The household, in the order in which they joined it.
-    pub members: Vec<MemberId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Member {
-    pub name: String,
-    pub handset: HandsetId,
-    pub credit_limit: Amount,
-    pub ward: WardId,
     pub key: PublicKey,
 }
 
@@ -68,7 +58,7 @@ pub struct Member {
 pub struct Ward {
     pub seats: [RelayId; SEATS],
     /// In the order of their numbers.
-    pub members: Vec<MemberId>,
+    pub members: Cow<'static, [MemberId]>,
     /// The first spot of the market that they are taken to use, if the exchange has any.
     pub market: Option<SiteId>,
 }
@@ -123,7 +113,7 @@ impl Charter {
             return Err(TooFewRelays(relays.len()));
         }
         let mut handsets: Vec<_> =
-            handsets.into_iter().map(|(name, home)| Handset { name, home, members: Vec::new() }).collect();
+            handsets.into_iter().map(|(name, home)| HandsetRow { name, home, members: Vec::new() }).collect();
         let homes: Vec<_> = members.iter().map(|member| handsets[member.handset.index()].home).collect();
         let wards = wards::draw(&survey, &band, relays.len(), nearby_km, &homes);
         let numbering = Numbering::fixed(Counts {
@@ -132,13 +122,13 @@ impl Charter {
             handsets: handsets.len(),
             members: members.len(),
         });
-        let members = (members.into_iter().enumerate())
+        let members: Vec<_> = (members.into_iter().enumerate())
             .map(|(index, NewMember { name, handset, credit_limit, enrolment })| {
                 let id = MemberId::at(index);
                 handsets[handset.index()].members.push(id);
                 let ward = wards.iter().position(|ward| ward.members.binary_search(&id).is_ok());
                 let ward = WardId::at(ward.expect("every member is in a ward"));
-                Member { name, handset, credit_limit, ward, key: enrolment.key }
+                MemberRow { name, handset, credit_limit, ward, key: enrolment.key }
             })
             .collect();
         let relays = relays.into_iter().map(|enrolment| Relay { key: enrolment.key }).collect();
@@ -151,13 +141,14 @@ impl Charter {
             band,
             survey,
             relays,
-            handsets,
-            members,
+            handsets: handsets.into(),
+            members: members.into(),
             wards,
             stewardship,
             numbering,
             turnover: Turnover::default(),
-            openings: BTreeMap::new(),
+            openings: ByMember::default(),
+            derived: Tables::default(),
             turnaround_ms: TURNAROUND_MS,
         })
     }
@@ -172,12 +163,14 @@ impl Charter {
         self.id == derive_id(NEW_ID_CONTEXT, &self.network_key)
     }
 
-    pub fn member(&self, member: MemberId) -> &Member {
-        &self.members[member.index()]
+    #[inline]
+    pub fn member(&self, member: MemberId) -> Member<'_> {
+        self.members.at(member.index())
     }
 
-    pub fn handset(&self, handset: HandsetId) -> &Handset {
-        &self.handsets[handset.index()]
+    #[inline]
+    pub fn handset(&self, handset: HandsetId) -> Handset<'_> {
+        self.handsets.at(handset.index())
     }
 
     pub fn relay(&self, relay: RelayId) -> &Relay {

@@ -35,14 +35,14 @@ struct Member {
 impl Directory {
     pub fn of(charter: &Charter) -> Self {
         let ward = |ward| Ward {
-            members: charter.ward(ward).members.clone(),
+            members: charter.ward(ward).members.to_vec(),
             seats: charter.ward(ward).seats.map(|relay| charter.relay_name(relay).into()).into(),
             benches: (charter.benches(ward).iter())
                 .map(|bench| bench.iter().map(|key| hex(&key.signing.compressed())).collect())
                 .collect(),
         };
         let member =
-            |it: &crate::Member| Member { name: it.name.clone(), key: hex(&it.key.signing.compressed()) };
+            |it: crate::Member| Member { name: it.name.into(), key: hex(&it.key.signing.compressed()) };
         Self {
             exchange: charter.name.clone(),
             id: hex(&charter.id),

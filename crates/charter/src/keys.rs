@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 #[cfg(not(feature = "stand-in"))]
 use blst::min_sig;
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::signature::{self, Signature};
 #[cfg(feature = "stand-in")]
@@ -34,7 +35,7 @@ impl Secret {
     /// The public half. Whoever has the secret needs no proof of that.
     pub fn enrol(&self) -> Enrolment {
         let agreeing = x25519_dalek::PublicKey::from(&self.agreeing.0).to_bytes();
-        Enrolment { key: PublicKey { signing: SigningKey(self.signing.sk_to_pk()), agreeing } }
+        Enrolment { key: PublicKey { signing: SigningKey::of(self.signing.sk_to_pk()), agreeing } }
     }
 
     /// What shows others that somebody holds the secret of `own`.
@@ -66,26 +67,42 @@ impl AgreementKey {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, FromBytes, IntoBytes, Immutable, KnownLayout,
+)]
+#[repr(C)]
 pub struct PublicKey {
     pub signing: SigningKey,
     pub(crate) agreeing: [u8; 32],
 }
 
 /// A point of G2. It is stored uncompressed, so that reading a charter takes no square roots.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
 #[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
-pub struct SigningKey(pub(crate) min_sig::PublicKey);
+pub struct SigningKey([u8; 192]);
 
 impl SigningKey {
+    pub(crate) fn of(point: min_sig::PublicKey) -> Self {
+        Self(point.serialize())
+    }
+
+    pub(crate) fn point(&self) -> min_sig::PublicKey {
+        min_sig::PublicKey::deserialize(&self.0).expect("a key is checked when it is made")
+    }
+
+    pub fn uncompressed(&self) -> &[u8; 192] {
+        &self.0
+    }
+
     pub fn compressed(&self) -> [u8; 96] {
-        self.0.compress()
+        self.point().compress()
     }
 }
 
 impl From<SigningKey> for Vec<u8> {
     fn from(key: SigningKey) -> Self {
-        key.0.serialize().into()
+        key.0.into()
     }
 }
 
@@ -93,7 +110,7 @@ impl TryFrom<Vec<u8>> for SigningKey {
     type Error = &'static str;
 
     fn try_from(bytes: Vec<u8>) -> Result<Self, Self::Error> {
-        min_sig::PublicKey::deserialize(&bytes).map(Self).map_err(|_| "not a point of the curve")
+        min_sig::PublicKey::deserialize(&bytes).map(Self::of).map_err(|_| "not a point of the curve")
     }
 }
 
@@ -107,7 +124,7 @@ pub struct Enrolment {
 
 impl Enrolment {
     pub(crate) fn proven(key: PublicKey, proof: &Signature) -> Option<Self> {
-        let point = &key.signing.0;
+        let point = &key.signing.point();
         let verdict =
             proof.point()?.verify(true, &point.compress(), signature::POSSESSION_DOMAIN, &[], point, true);
         (verdict == blst::BLST_ERROR::BLST_SUCCESS).then_some(Self { key })

@@ -10,10 +10,13 @@ mod capacity;
 mod charter;
 mod directory;
 mod file;
+mod image;
 pub mod keys;
 mod numbers;
 mod opening;
 mod path_loss;
+mod people;
+mod roster;
 pub mod signature;
 #[cfg(feature = "stand-in")]
 mod stand_in;
@@ -24,11 +27,14 @@ pub mod wards;
 pub use address::{Address, Parcel, Urgency};
 pub use amount::Amount;
 pub use capacity::{Counts, Numbering};
-pub use charter::{Charter, Founding, Handset, Member, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
+pub use charter::{Charter, Founding, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
 pub use directory::Directory;
 pub use file::{FORMAT, FileError};
+pub use image::{BadImage, ImageWriter, Tables};
 pub use numbers::{HandsetId, MemberId, RelayId, SiteId, WardId};
 pub use path_loss::estimate_snr_db;
+pub use people::{Handset, HandsetRow, Member, MemberRow};
+pub use roster::{ByMember, Roster};
 pub use survey::{ESTIMATED_LOSS, Link, Site, Survey, heard_above};
 
 /// If not, this build is for simulations only, and anyone can forge its signatures.

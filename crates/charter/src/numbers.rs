@@ -1,11 +1,14 @@
 //! Short numbers for everything that the charter lists. Each is a place in one of its lists.
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($int:ty)) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(FromBytes, IntoBytes, Immutable)]
+        #[repr(transparent)]
         pub struct $name(pub $int);
 
         impl $name {

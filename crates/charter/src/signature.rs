@@ -77,8 +77,10 @@ pub struct Pairings;
 impl Verifier for Pairings {
     fn verify(&self, claims: &[Claim], signature: &Signature) -> bool {
         let summed = |claim: &Claim| {
-            let keys: Vec<_> = claim.signers.iter().map(|key| &key.0).collect();
-            min_sig::AggregatePublicKey::aggregate(&keys, false).ok().map(|sum| sum.to_public_key())
+            let keys: Vec<_> = claim.signers.iter().map(|key| key.point()).collect();
+            min_sig::AggregatePublicKey::aggregate(&Vec::from_iter(&keys), false)
+                .ok()
+                .map(|sum| sum.to_public_key())
         };
         let (Some(keys), Some(point)) =
             (claims.iter().map(summed).collect::<Option<Vec<_>>>(), signature.point())

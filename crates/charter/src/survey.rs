@@ -1,10 +1,12 @@
 //! Where radios can be, and how well those places hear each other.
 
+use alloc::borrow::Cow;
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::radio::SpreadingFactor;
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable};
 
 use crate::{SiteId, estimate_snr_db};
 
@@ -24,10 +26,11 @@ pub struct Site {
     /// The village whose market those who live here use, if the steward has said. Otherwise it is the nearest.
     pub market: Option<String>,
     /// Who hears this site, in the order of their numbers.
-    pub links: Vec<Link>,
+    pub links: Cow<'static, [Link]>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, FromBytes, Immutable)]
+#[repr(C)]
 pub struct Link {
     pub to: SiteId,
     pub snr_db: f32,

@@ -8,8 +8,8 @@ use harrow_charter::stewardship::{
     Amendment, AmendmentError, BadSlip, Change, Membership, Move, NewRelay, Slip, Steward, Successor,
 };
 use harrow_charter::{
-    Amount, Charter, FORMAT, FileError, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site,
-    SiteId, Survey, WardId,
+    Amount, BadImage, Charter, FORMAT, FileError, Founding, HandsetId, ImageWriter, Link, MemberId,
+    NewMember, OpeningBalance, RelayId, Site, SiteId, Survey, WardId,
 };
 
 const ANN: MemberId = MemberId(0);
@@ -29,7 +29,7 @@ fn charter() -> Charter {
         x_km: 0.0,
         y_km: 0.0,
         is_market: false,
-        links,
+        links: links.into(),
         market: None,
     };
     let enrolment = Secret::from_seed(&ANNS.seed(0)).enrol();
@@ -69,6 +69,35 @@ fn an_admission_fills_a_vacancy_and_changes_the_length_of_no_list() {
     assert_eq!((after.named("Ben"), after.seed_from(VACANCY, &BENS)), (Some(VACANCY), Some(BENS.seed(0))));
     assert_eq!((after.members.len(), after.handsets.len(), &after.wards), (3, 3, &before.wards));
     assert_eq!((before.vacancies().count(), after.vacancies().count()), (2, 1));
+}
+
+#[test]
+fn a_charter_that_is_read_in_place_is_amended_as_one_on_the_heap() {
+    let mut held = charter();
+    held.openings.insert(VACANCY, OpeningBalance { hundredths: 5, kept_for: Some("Ben".into()) });
+    let image = &*ImageWriter::new(&held).finish().leak();
+    let mut in_place = Charter::in_place(image).unwrap();
+    let (limit, application) = (Amount::ZERO, BENS.apply());
+    for change in [
+        Change::Join { member: VACANCY, household: HandsetId(0), name: "Ben".into(), limit, application },
+        Change::MakeRoom { home: SiteId(7), ward: WardId(0), count: 2 },
+        admit(MemberId(4), "Zoë", Words([3; 32]).apply()),
+        Change::Limit { member: ANN, limit: 9.try_into().unwrap() },
+        Change::Move(Move::sign(ANN, 1, &ANNS, &held)),
+    ] {
+        (held, in_place) = (amend(&held, change.clone()).unwrap(), amend(&in_place, change).unwrap());
+        assert_eq!(in_place.to_file(), held.to_file());
+    }
+    let untouched = in_place.member(MemberId(2)).key.signing.uncompressed();
+    assert!(image.as_ptr_range().contains(&untouched.as_ptr()));
+}
+
+#[test]
+fn a_damaged_or_cut_image_is_refused() {
+    let mut image = ImageWriter::new(&charter()).finish();
+    assert_eq!(Charter::in_place(image[..image.len() / 2].to_vec().leak()), Err(BadImage));
+    image[1000] ^= 1;
+    assert_eq!(Charter::in_place(image.leak()), Err(BadImage));
 }
 
 #[test]
@@ -273,7 +302,7 @@ fn a_corrected_name_goes_on_meaning_its_member() {
         name: name.into(),
     };
     let renamed = amend(&charter(), rename(ANN, "Ann", "Anne")).unwrap();
-    assert_eq!((renamed.member(ANN).name.as_str(), renamed.named("Ann")), ("Anne", Some(ANN)));
+    assert_eq!((renamed.member(ANN).name, renamed.named("Ann")), ("Anne", Some(ANN)));
     assert_eq!(amend(&renamed, admit(VACANCY, "Ann", BENS.apply())).err(), Some(NameTaken));
     let with_ben = amend(&renamed, admit(VACANCY, "Ben", BENS.apply())).unwrap();
     assert_eq!(amend(&with_ben, rename(VACANCY, "Ben", "Ann")).err(), Some(NameTaken));

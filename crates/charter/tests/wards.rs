@@ -45,16 +45,16 @@ impl Valley {
     }
 
     fn silence(&mut self, relay: RelayId) {
-        self.survey.sites[relay.index()].links.clear();
+        self.survey.sites[relay.index()].links.to_mut().clear();
         for site in &mut self.survey.sites {
-            site.links.retain(|link| link.to != relay.into());
+            site.links.to_mut().retain(|link| link.to != relay.into());
         }
     }
 
     /// Draws the wards, and holds them to the rule.
     fn wards(&self) -> Vec<Ward> {
         let wards = wards::draw(&self.survey, &BAND, self.relays, NEARBY_KM, &self.homes);
-        let mut members: Vec<_> = wards.iter().flat_map(|ward| ward.members.clone()).collect();
+        let mut members: Vec<_> = wards.iter().flat_map(|ward| ward.members.to_vec()).collect();
         members.sort();
         assert_eq!(members, (0..self.homes.len()).map(MemberId::at).collect::<Vec<_>>());
         for ward in &wards {

@@ -108,7 +108,7 @@ impl Stage {
         };
         let modem_preamble_symbols = scenario.charter.band.preamble_symbols;
         let modem = Port::Tcp(layout.modem_at(node));
-        let key = |&member| (scenario.charter.member(member).name.clone(), scenario.member_seed(member));
+        let key = |&member| (scenario.charter.member(member).name.to_owned(), scenario.member_seed(member));
         let keys: Keys = match scenario.node(node).part {
             Part::Relay(relay) => {
                 let listen = layout.listen_at(layout.machine_of(node), node);

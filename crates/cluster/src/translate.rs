@@ -11,7 +11,7 @@ const NOT_FOUND: u16 = 404;
 
 /// Does what a member would do.
 pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Result<(), ClientError> {
-    let name = |member| charter.member(member).name.clone();
+    let name = |member| charter.member(member).name.to_owned();
     match request.clone() {
         Request::Text(RequestId(id), Text { sender, recipient, body }) => {
             let text = NewText { id, sender: Some(name(sender)), recipient: name(recipient), body };

@@ -58,7 +58,7 @@ pub fn restore(
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
     let handset = latest.member(any).handset;
-    let (holder, household) = (latest.first_member(handset), &latest.handset(handset).members);
+    let (holder, household) = (latest.first_member(handset), latest.handset(handset).members);
     // A housemate could plant a key of their own in a backup, so it is not enough that the steward restores it.
     let desk = DeskFiles::take(&mut backed_up, holder).map_err(|_| BackupError::NotOurs)?;
     let desk = if makers.contains(&holder) { desk } else { DeskFiles::default() };
@@ -81,7 +81,7 @@ pub fn restore(
 }
 
 fn did_not_seal(member: MemberId, charter: &Charter) -> String {
-    let name = &charter.member(member).name;
+    let name = charter.member(member).name;
     if charter.has_left(member) {
         format!("{name} had left and did not seal the backup, so their own texts and payments were left out.")
     } else {

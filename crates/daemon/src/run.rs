@@ -223,7 +223,7 @@ fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secre
     }
     let secret = |(member, seed)| (member, Secret::from_seed(&seed));
     let mut members: Vec<_> = keys.by_member(charter).into_iter().map(secret).collect();
-    let household = |member| &charter.handset(charter.member(member).handset).members;
+    let household = |member| charter.handset(charter.member(member).handset).members;
     members.sort_by_key(|&(member, _)| household(member).iter().position(|&other| other == member));
     Ok(members)
 }
@@ -237,8 +237,7 @@ fn owner_of(members: Vec<(MemberId, Secret)>, own: &HandsetSettings, charter: &C
     // Some of the household may have yet to enter their words.
     let handset = charter.member(first).handset;
     if members.iter().any(|&(member, _)| charter.member(member).handset != handset) {
-        let names: Vec<_> =
-            charter.residents(handset).map(|member| charter.member(member).name.as_str()).collect();
+        let names: Vec<_> = charter.residents(handset).map(|member| charter.member(member).name).collect();
         bail!(
             "this handset can hold the keys of {} and no others: move this file away, and have each of them enter their recovery words",
             names.join(", ")

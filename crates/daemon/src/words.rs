@@ -39,7 +39,7 @@ pub fn holder(words: &Words, charter: &Charter) -> Option<(MemberId, [u8; 32])> 
     let (member, fingerprint) =
         (listed(words, charter).find(|&id| !charter.has_left(id))?, words.fingerprint());
     // A charter that lets other words move the account is not one to join.
-    let is_safe = charter.stewardship.recovery.get(&member).is_none_or(|listed| *listed == fingerprint);
+    let is_safe = charter.stewardship.recovery.get(member).is_none_or(|listed| listed == fingerprint);
     Some((member, charter.seed_from(member, words).filter(|_| is_safe)?))
 }
 
@@ -56,7 +56,7 @@ pub(crate) fn seeds(words: &Words, member: MemberId, charter: &Charter) -> Vec<[
 fn listed(words: &Words, charter: &Charter) -> impl Iterator<Item = MemberId> {
     let (first_key, fingerprint) = (Secret::from_seed(&words.seed(0)).enrol().key, words.fingerprint());
     let accounts = charter.accounts().filter(move |(id, member)| {
-        member.key == first_key || charter.stewardship.recovery.get(id) == Some(&fingerprint)
+        *member.key == first_key || charter.stewardship.recovery.get(*id) == Some(fingerprint)
     });
     accounts.map(|(id, _)| id)
 }

@@ -123,10 +123,10 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let (network_key, nearby_km) = (entropy(), terms.nearby_km);
     let mut charter =
         Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })?;
-    (charter.openings, charter.turnaround_ms) = (openings, terms.turnaround_ms);
+    (charter.openings, charter.turnaround_ms) = (openings.into_iter().collect(), terms.turnaround_ms);
     charter.mark_as_newly_founded();
     let handset = desk.expect("the steward is one of the members");
-    let household = &charter.handset(handset).members;
+    let household = charter.handset(handset).members;
     let steward_key = own_words.map_or_else(entropy, |words| charter.next_steward_seed(household[0], words));
     ensure!(
         charter.member(household[0]).name == steward.name,
@@ -136,6 +136,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
         own_words.filter(|_| household.len() == 1).map(|it| (steward.name.clone(), it.seed(0)));
     charter.reserve_relays(Charter::spare_relays_for(charter.relays.len()));
     charter.appoint(Steward { key: Secret::from_seed(&steward_key).enrol().key, handset }, 0);
-    (charter.stewardship.recovery, charter.stewardship.currency) = (recovery, terms.currency.clone());
+    (charter.stewardship.recovery, charter.stewardship.currency) =
+        (recovery.into_iter().collect(), terms.currency.clone());
     Ok(Made { charter, relays: seeds, steward_key, steward_account })
 }

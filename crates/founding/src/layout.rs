@@ -65,7 +65,7 @@ impl Proposal {
             y_km: place.north_km,
             is_market: place.kind == Kind::Market,
             market: market.map(|market| self.village_at(market).into()),
-            links: Vec::new(),
+            links: Vec::new().into(),
         }
     }
 

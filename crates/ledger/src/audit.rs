@@ -72,7 +72,7 @@ pub fn audit<'a>(
             for (_, order) in certificate.certified() {
                 if settled.entry((order.payer, order.seq)).or_insert(*order) != order {
                     rivals.insert(*order);
-                    let payer = &charter.member(order.payer).name;
+                    let payer = charter.member(order.payer).name;
                     findings.push(format!(
                         "{relay} holds a second certificate for {payer}'s number {}",
                         order.seq

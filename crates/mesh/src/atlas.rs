@@ -2,13 +2,15 @@
 
 mod measured;
 
+use alloc::borrow::Cow;
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor;
-use harrow_charter::{Charter, HandsetId, Link, Member, RelayId, SiteId};
+use harrow_charter::{Charter, HandsetId, ImageWriter, Link, Member, RelayId, SiteId};
+use zerocopy::{FromBytes, Immutable};
 
 use crate::channels::Channels;
 use crate::clock::Seniority;
@@ -34,7 +36,8 @@ const NEIGHBOUR_CHANCE: f32 = 0.5;
 const FALL_PER_KM: f32 = 75.0;
 
 /// A hop from one relay to another.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, FromBytes, Immutable)]
+#[repr(C)]
 pub(crate) struct Way {
     pub from: RelayId,
     pub airtime_ms: f32,
@@ -52,9 +55,9 @@ pub struct Atlas {
     charter: Arc<Charter>,
     /// Who hears each site, in the order of their numbers. A market's spots are too close for a
     /// handset to tell apart, so the first stands for them all and the others have no links.
-    links: Vec<Vec<Link>>,
+    links: Vec<Cow<'static, [Link]>>,
     /// For each relay, the relays that it hears .
-    hops_into: Vec<Vec<Way>>,
+    hops_into: Vec<Cow<'static, [Way]>>,
     /// For each site, the spots of its market, or itself alone.
     groups: Vec<Vec<SiteId>>,
     /// For each site, the first site of its village.
@@ -84,7 +87,7 @@ impl Atlas {
             .collect();
         let village = |site| &charter.survey.site(site).village;
         let first_of_village = |site| sites().find(|&first| village(first) == village(site)).unwrap_or(site);
-        let links = sites().map(|site| merged_links(&charter, &groups, site)).collect();
+        let links = sites().map(|site| charter.intern(merged_links(&charter, &groups, site))).collect();
         let mut atlas = Self {
             surveyed: None,
             links,
@@ -105,16 +108,28 @@ impl Atlas {
             one_frame_bytes: wire::one_frame_bytes(&charter),
             charter: charter.clone(),
         };
-        let market_of = |member: &Member| {
+        let market_of = |member: Member| {
             Some((atlas.village(charter.handset(member.handset).home), charter.ward(member.ward).market?))
         };
         atlas.village_markets = charter.members.iter().filter_map(market_of).collect();
         atlas.chatter_db = sites().map(|site| atlas.find_chatter_db(site)).collect();
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
-        atlas.hops_into = atlas.find_ways();
+        atlas.hops_into = atlas.find_ways().into_iter().map(|ways| charter.intern(ways)).collect();
         atlas.seniority = Seniority::new(&atlas);
         atlas
+    }
+
+    /// For [`Charter::in_place`]. An atlas of that charter leaves its own long tables in the image too.
+    pub fn to_image(&self) -> Vec<u8> {
+        let mut image = ImageWriter::new(&self.charter);
+        self.links.iter().for_each(|links| image.add_links(links));
+        let words = |&Way { from, airtime_ms, echo_chance, fall }: &Way| {
+            [from.0.into(), airtime_ms.to_bits(), echo_chance.to_bits(), fall.to_bits()]
+        };
+        self.hops_into.iter().for_each(|ways| image.add(&Vec::from_iter(ways.iter().map(words))));
+        self.crowds.write(&mut image);
+        image.finish()
     }
 
     pub fn charter(&self) -> &Arc<Charter> {
@@ -333,7 +348,7 @@ fn merged_links(charter: &Charter, groups: &[Vec<SiteId>], site: SiteId) -> Vec<
     if senders[0] != site {
         return Vec::new();
     }
-    let heard_by = senders.iter().flat_map(|&sender| &charter.survey.site(sender).links);
+    let heard_by = senders.iter().flat_map(|&sender| charter.survey.site(sender).links.iter());
     let mut links: Vec<_> = heard_by.map(|link| Link { to: groups[link.to.index()][0], ..*link }).collect();
     links.sort_by_key(|link| link.to);
     links.dedup_by_key(|link| link.to);

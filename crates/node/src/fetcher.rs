@@ -23,7 +23,7 @@ impl Fetcher {
         let charter = boot.atlas.charter();
         let (role, members) = owner.into_role(charter);
         let mut chassis = Chassis::new(&boot, role);
-        let is_in_use = |(member, secret): &&(_, Secret)| charter.member(*member).key == secret.enrol().key;
+        let is_in_use = |(member, secret): &&(_, Secret)| *charter.member(*member).key == secret.enrol().key;
         members.iter().find(is_in_use).into_iter().for_each(|(_, it)| chassis.mesh.prove_with(it.clone()));
         let reader =
             chassis.with_turn(boot.now, |turn| Reader::new(turn, members[0].0, boot.disk, boot.start));

@@ -10,8 +10,8 @@ use harrow_base::radio::{Band, SpreadingFactor};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{
-    Address, Amount, Charter, Counts, Handset, HandsetId, Link, Member, MemberId, Numbering, Parcel, Relay,
-    RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
+    Address, Amount, Charter, Counts, HandsetId, HandsetRow, Link, MemberId, MemberRow, Numbering, Parcel,
+    Relay, RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::papers::{
     Batch, Certificate, Clearance, Closing, Deed, Endorsement, Figures, Grounds, HistoryAnswer, HistoryPage,
@@ -64,12 +64,12 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
             market: None,
         }
     };
-    let handset = |index| Handset {
+    let handset = |index| HandsetRow {
         name: String::new(),
         home: SiteId::at(RELAYS + ward_of(index)),
         members: vec![MemberId::at(index)],
     };
-    let member = |index| Member {
+    let member = |index| MemberRow {
         name: format!("member {index}"),
         handset: HandsetId::at(index),
         credit_limit: Amount::ZERO,
@@ -82,15 +82,16 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         members: (0..MEMBERS).filter(|&member| ward_of(member) == index).map(MemberId::at).collect(),
     };
     Arc::new(Charter {
+        derived: Default::default(),
         turnaround_ms: harrow_base::radio::TURNAROUND_MS,
         name: "Sixteen valleys".into(),
         id: [1; 16],
         network_key: [1; 32],
         band: Band::EU868,
         survey: Survey { sites: (0..RELAYS + WARDS).map(site).collect() },
-        relays: vec![Relay { key: key.clone() }; RELAYS],
-        handsets: (0..MEMBERS).map(handset).collect(),
-        members: (0..MEMBERS).map(member).collect(),
+        relays: vec![Relay { key: key.clone() }; RELAYS].into(),
+        handsets: (0..MEMBERS).map(handset).collect::<Vec<_>>().into(),
+        members: (0..MEMBERS).map(member).collect::<Vec<_>>().into(),
         wards: (0..WARDS).map(ward).collect(),
         stewardship: Default::default(),
         openings: Default::default(),
@@ -334,7 +335,7 @@ fn a_batch_is_hardly_longer_for_the_last_market_than_for_the_first() {
             let deed = Deed::Pay { payee, amount: 1250.try_into().unwrap() };
             Order::plain(payer, 3, deed)
         };
-        let orders = (0..30).zip(&CHARTER.ward(WARD).members).map(order).collect();
+        let orders = (0..30).zip(CHARTER.ward(WARD).members.iter()).map(order).collect();
         let batch = Batch { ward: WARD, stamp: Stamp::at(NOW), round: 0, orders };
         let bytes = batch.to_bytes(&CHARTER);
         assert_eq!(Batch::from_bytes(&bytes, &CHARTER), Ok(batch));

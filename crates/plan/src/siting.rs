@@ -99,11 +99,11 @@ pub fn advise(valley: &Valley, demand: &Demand, loads: &Loads) -> Vec<Siting> {
 fn relay_at(valley: &Valley, place: usize, gain_db: f32) -> Site {
     let (mut relay, to) = (valley.survey.sites[place].clone(), SiteId::at(place));
     relay.is_market = false;
-    relay.links.retain(|link| link.to != to);
-    for link in &mut relay.links {
+    relay.links.to_mut().retain(|link| link.to != to);
+    for link in relay.links.to_mut() {
         link.snr_db += gain_db;
     }
-    relay.links.push(Link { to, snr_db: NEXT_DOOR_SNR_DB, loss: NEXT_DOOR_LOSS });
+    relay.links.to_mut().push(Link { to, snr_db: NEXT_DOOR_SNR_DB, loss: NEXT_DOOR_LOSS });
     relay
 }
 

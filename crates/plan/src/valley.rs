@@ -33,7 +33,7 @@ impl Valley {
     pub fn of(charter: &Charter, nearby_km: f64) -> Self {
         let relays = charter.relays.len();
         let home =
-            |member: &harrow_charter::Member| Spot(charter.handset(member.handset).home.index() - relays);
+            |member: harrow_charter::Member| Spot(charter.handset(member.handset).home.index() - relays);
         Self {
             survey: charter.survey.clone(),
             band: charter.band,
@@ -52,16 +52,16 @@ impl Valley {
     pub fn with_relay(&self, relay: &Site) -> Self {
         let mut next = self.clone();
         let added = SiteId::at(self.relays);
-        for link in &relay.links {
-            next.survey.sites[link.to.index()].links.push(Link { to: SiteId(u16::MAX), ..*link });
+        for link in relay.links.iter() {
+            next.survey.sites[link.to.index()].links.to_mut().push(Link { to: SiteId(u16::MAX), ..*link });
         }
         next.survey.sites.insert(self.relays, relay.clone());
         next.relays += 1;
         for site in &mut next.survey.sites {
-            for link in site.links.iter_mut().filter(|link| link.to >= added) {
+            for link in site.links.to_mut().iter_mut().filter(|link| link.to >= added) {
                 link.to = link.to.0.checked_add(1).map_or(added, SiteId);
             }
-            site.links.sort_by_key(|link| link.to);
+            site.links.to_mut().sort_by_key(|link| link.to);
         }
         let homes: Vec<_> = next.homes.iter().map(|&home| SiteId::at(next.site(home))).collect();
         next.wards = wards::draw(&next.survey, &next.band, next.relays, next.nearby_km, &homes);

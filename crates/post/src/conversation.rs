@@ -59,7 +59,7 @@ impl Envelope {
 fn names(charter: &Charter, pair: Pair) -> Writer {
     let mut names = Writer::new();
     for member in [pair.own, pair.peer] {
-        let household = &charter.handset(charter.member(member).handset).members;
+        let household = charter.handset(charter.member(member).handset).members;
         names.index(household.iter().take_while(|&&other| other != member).count(), household.len());
     }
     names

@@ -27,7 +27,7 @@ pub struct Seal {
 impl Seal {
     /// The seals for what we say and for what we hear.
     pub fn both_ways(charter: &Charter, secret: &Secret, pair: Pair) -> (Self, Self) {
-        let shared = secret.shared_with(&charter.member(pair.peer).key, "harrow 2027 texts");
+        let shared = secret.shared_with(charter.member(pair.peer).key, "harrow 2027 texts");
         let one_way = |from: MemberId, to: MemberId| {
             let key = |job: u8| {
                 let mut hasher = Hasher::new_keyed(&shared);

@@ -86,10 +86,10 @@ impl Record {
         write_file(&folder.join("witnesses.csv"), |file| {
             let mut table = csv::Writer::from_writer(file);
             table.write_record(["member", "witnesses"])?;
-            for member in &charter.members {
+            for member in charter.members.iter() {
                 let seats = charter.ward(member.ward).seats.map(|relay| charter.relay_name(relay));
                 let between = if seats.iter().any(|name| name.contains(' ')) { "; " } else { " " };
-                table.write_record([&member.name, &seats.join(between)])?;
+                table.write_record([member.name, &seats.join(between)])?;
             }
             table.flush()
         })?;
@@ -121,7 +121,7 @@ fn write_file(
 
 fn row(scenario: &Scenario, seen: &Seen) -> (&'static str, Value) {
     let charter = &scenario.charter;
-    let name = |member| &charter.member(member).name;
+    let name = |member| charter.member(member).name;
     let id = |request| scenario.request_names.get(request);
     match seen {
         Seen::Notice(Notice::Stored(text)) => (

@@ -158,7 +158,7 @@ impl Scenario {
     }
 
     pub fn member_words(&self, member: MemberId) -> Words {
-        Words(derive(self.seed, "member", &self.charter.member(member).name))
+        Words(derive(self.seed, "member", self.charter.member(member).name))
     }
 
     pub fn relay_seed(&self, relay: RelayId) -> [u8; 32] {
@@ -260,7 +260,7 @@ pub(crate) fn map(
             x_km,
             y_km,
             is_market,
-            links: Vec::new(),
+            links: Vec::new().into(),
             market: site.market.clone(),
         });
     }
@@ -295,7 +295,7 @@ fn with_links(
             .at_row(file, row)?;
         // Where a link is listed twice, the later row stands.
         let (links, link) =
-            (&mut sites[from.index()].links, Link { to, snr_db: link.snr_db, loss: link.loss });
+            (sites[from.index()].links.to_mut(), Link { to, snr_db: link.snr_db, loss: link.loss });
         match links.binary_search_by_key(&to, |link| link.to) {
             Ok(place) => links[place] = link,
             Err(place) => links.insert(place, link),

@@ -58,7 +58,7 @@ fn play(seed: u64, relays: usize, admissions: u64, gap_s: u64, later_s: u64) -> 
     let km = |member| charter.survey.km(home(member), home(MemberId(0)));
     let far =
         charter.directory().map(|it| it.0).max_by(|&a, &b| km(a).total_cmp(&km(b))).expect("it has members");
-    let (payer, payee) = (charter.member(far).name.clone(), "m0".into());
+    let (payer, payee) = (charter.member(far).name.to_owned(), "m0".into());
     let probe = Verb::Pay { id: "probe".into(), payer, payee, amount: 1, handset: None };
     draft.events = vec![Line { t: (frozen_s + PROBE_S) as f64, verb: probe }];
     draft.members[far.index()].credit_limit = 5000;

@@ -1,4 +1,4 @@
-//! Records two handsets for `scripts/cortex-m4`. It writes `charter.bin`, `stall.tape` for the busiest payee, and
+//! Records two handsets for `scripts/cortex-m4`. It writes `charter.image`, `stall.tape` for the busiest payee, and
 //! `shopper.tape` for a middling payer.
 
 use std::error::Error;
@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use clap::Parser;
 use harrow_base::Time;
 use harrow_charter::MemberId;
+use harrow_node::Atlas;
 use harrow_scenario::fates::Fates;
 use harrow_scenario::{Record, Scenario};
 use harrow_sim::Simulation;
@@ -28,7 +29,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut scenario = Scenario::load(&args.scenario, None)?;
     scenario.stop_at(Time::from_secs(args.stop));
     fs::create_dir_all(&args.out)?;
-    fs::write(args.out.join("charter.bin"), scenario.charter.to_file())?;
+    fs::write(args.out.join("charter.image"), Atlas::new(scenario.charter.clone()).to_image())?;
 
     let mut trades = Vec::from_iter((0..scenario.charter.members.len()).map(|it| (0, 0, MemberId::at(it))));
     for payment in Fates::of(&scenario, &Record::default()).payments {

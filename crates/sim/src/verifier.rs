@@ -24,7 +24,7 @@ impl Verifier for Memo {
                 .update(&message.len().to_le_bytes())
                 .update(message);
             for key in signers {
-                question.update(&key.compressed());
+                question.update(key.uncompressed());
             }
         }
         let verdict =

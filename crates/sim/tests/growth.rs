@@ -277,7 +277,7 @@ fn a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it() {
     let deeds = [(2001, pay("m3", "m1")), (2001, text("m3", "m1"))];
     let scenario = found(&draft([&deaf("h1", 1, 1900)[..], &comes, &deeds].concat()), 0);
     let mut founding = (*scenario.charter).clone();
-    let vacancy = &mut founding.members[newcomer.index()];
+    let vacancy = founding.members.at_mut(newcomer.index());
     (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
 
     let (limit, application) = (1000.try_into().unwrap(), scenario.member_words(newcomer).apply());

@@ -335,7 +335,7 @@ fn an_opening_balance_can_be_spent_and_an_opening_debt_uses_up_credit() {
     let mut scenario = scenario_in(valley, events);
     let opening = |hundredths| OpeningBalance { hundredths, kept_for: None };
     std::sync::Arc::make_mut(&mut scenario.charter).openings =
-        [(BEN, opening(700)), (debtor, opening(-700))].into();
+        [(BEN, opening(700)), (debtor, opening(-700))].into_iter().collect();
     let audit = audit_at(&scenario, HOUR);
     assert!(audit.is_in_order());
     assert_eq!([STEWARD, BEN, debtor].map(|it| audit.balances[&it]), [2000, -1000, -1000]);
@@ -544,7 +544,7 @@ fn restore_over_a_used_number(
     ];
     let scenario = scenario(events.into_iter().chain(lose_desk(700)).chain(requests));
     let mut founding = Charter::clone(&scenario.charter);
-    let vacancy = &mut founding.members[NEWCOMER.index()];
+    let vacancy = founding.members.at_mut(NEWCOMER.index());
     (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
     let withheld = withheld.iter().map(|task| (10, task.clone()));
     let tasks = Vec::from_iter(withheld.chain([(3 * HOUR, rival.clone()), (10 * HOUR, limit(3))]));
@@ -579,7 +579,7 @@ fn a_desk_from_a_backup_with_a_withheld_amendment_signs_again_though_that_number
 /// The newcomer's number goes to someone else, so a payment or a text that named it would be for the wrong member.
 #[test]
 fn a_desk_neither_pays_nor_writes_to_someone_whose_admission_it_may_have_to_take_back() {
-    let name = || scenario([]).charter.member(NEWCOMER).name.clone();
+    let name = || scenario([]).charter.member(NEWCOMER).name.to_owned();
     let pay = Verb::Pay { id: "p".into(), payer: "m0".into(), payee: name(), amount: 1, handset: None };
     let text = Verb::Text { id: "t".into(), sender: "m0".into(), recipient: name(), body: "Welcome".into() };
     let application = Words([8; 32]).apply();
@@ -909,7 +909,7 @@ fn a_leaving_is_not_in_force_while_another_ward_can_still_pay_the_member() {
     let sites = seats.chain(spots).map(|site| site.name.clone()).collect();
     let pay = Verb::Pay {
         id: "p".into(),
-        payer: payer.name.clone(),
+        payer: payer.name.to_owned(),
         payee: "m1".into(),
         amount: 300,
         handset: None,

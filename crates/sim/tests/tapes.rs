@@ -3,8 +3,8 @@
 use std::io::Read;
 use std::sync::Arc;
 
-use harrow_charter::MemberId;
 use harrow_charter::signature::Pairings;
+use harrow_charter::{Charter, MemberId};
 use harrow_node::Atlas;
 use harrow_scenario::Scenario;
 use harrow_scenario::draft::{Line, Verb};
@@ -13,8 +13,12 @@ use harrow_sim::Simulation;
 use harrow_sim::mischief::Mischief;
 use harrow_tape::{Counts, Entry, Fault, Player};
 
+/// The charter is read in place, as on a microcontroller.
 fn replay(scenario: &Scenario, mut tape: &[u8], keep: fn(&Entry) -> bool) -> Result<Counts, Fault> {
-    let mut player = Player::new(Arc::new(Atlas::new(scenario.charter.clone())), Arc::new(Pairings));
+    let image = &*Atlas::new(scenario.charter.clone()).to_image().leak();
+    let atlas = Atlas::new(Arc::new(Charter::in_place(image).unwrap()));
+    assert_eq!(atlas.to_image(), image);
+    let mut player = Player::new(Arc::new(atlas), Arc::new(Pairings));
     while let Some((now, entry)) = Entry::read(|buffer| tape.read_exact(buffer).is_ok())? {
         if keep(&entry) {
             player.play(now, entry)?;

@@ -136,7 +136,7 @@ pub(crate) fn standing_on<'a>(
     log: &'a [Amendment],
     charter: &'a Charter,
 ) -> impl Iterator<Item = &'a Amendment> {
-    let accounts = charter.handsets.get(household.index()).into_iter().flat_map(|it| &it.members);
+    let accounts = charter.handsets.get(household.index()).into_iter().flat_map(|it| it.members);
     accounts.flat_map(|&own| Class::ALL.map(|class| (own, class))).filter_map(move |subject| {
         let last = log.iter().skip(wanted as usize).rfind(|it| match it.change {
             Change::Freeze { member, .. } => subject == (member, Class::Stop),

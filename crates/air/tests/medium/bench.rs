@@ -35,8 +35,9 @@ impl Bench {
             links,
             market: None,
         };
-        let senders = strengths_db.iter().map(|&snr_db| site(vec![Link { to: SiteId(0), snr_db, loss }]));
-        let survey = Survey { sites: [site(Vec::new())].into_iter().chain(senders).collect() };
+        let senders =
+            strengths_db.iter().map(|&snr_db| site(vec![Link { to: SiteId(0), snr_db, loss }].into()));
+        let survey = Survey { sites: [site(Vec::new().into())].into_iter().chain(senders).collect() };
         let mut medium = Medium::new(&survey, band, 1);
         for site in 0..survey.sites.len() {
             let radio = medium.add_radio(if site == 0 { hearer } else { Kind::Handset }, SiteId::at(site));

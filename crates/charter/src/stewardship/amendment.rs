@@ -108,7 +108,7 @@ impl Move {
 
     fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         let is_signer = |key: SigningKey| key.has_signed(self.message(charter), &self.signature, verifier);
-        charter.stewardship.recovery.get(&self.member) == Some(&Fingerprint::of(&self.recovery_key))
+        charter.stewardship.recovery.get(self.member) == Some(Fingerprint::of(&self.recovery_key))
             && SigningKey::uncompress(&self.recovery_key).is_some_and(is_signer)
     }
 }
@@ -250,7 +250,7 @@ impl Charter {
         match *change {
             Change::Admit { member, ref name, limit, ref application } => {
                 self.admit(member, name, limit, application, verifier)?;
-                self.handsets[self.members[member.index()].handset.index()].name = name.clone();
+                self.handsets.at_mut(self.member(member).handset.index()).name = name.clone();
             }
             Change::Join { member, household, ref name, limit, ref application } => {
                 self.lodge(member, household)?;
@@ -269,11 +269,11 @@ impl Charter {
                 demand(is_fit_name(name), BadName)?;
                 demand(name != former, NoChange)?;
                 demand(self.named(name).is_none_or(|holder| holder == member), NameTaken)?;
-                self.members[member.index()].name = name.clone();
+                self.members.at_mut(member.index()).name = name.clone();
             }
             Change::Limit { member, limit } => {
                 demand(self.is_member(member), Unknown)?;
-                let before = core::mem::replace(&mut self.members[member.index()].credit_limit, limit);
+                let before = core::mem::replace(&mut self.members.at_mut(member.index()).credit_limit, limit);
                 demand(before != limit, NoChange)?;
                 self.stewardship.limits.entry(member).or_insert([(0, before)].into()).push((number, limit));
             }
@@ -313,14 +313,14 @@ impl Charter {
         demand(i128::from(limit) + self.opening_balance(member) >= 0, LimitBelowDebt)?;
         let key = self.unused(application.enrolment(verifier))?;
         self.stewardship.recovery.insert(member, application.recovery);
-        let entry = &mut self.members[member.index()];
+        let entry = self.members.at_mut(member.index());
         (entry.name, entry.credit_limit, entry.key) = (name.into(), limit, key);
         Ok(())
     }
 
     pub(super) fn unused(&self, enrolment: Option<Enrolment>) -> Result<PublicKey, AmendmentError> {
         let key = enrolment.ok_or(AmendmentError::UnprovenKey)?.key;
-        let in_use = self.members.iter().map(|it| &it.key).chain(self.relays.iter().map(|it| &it.key));
+        let in_use = self.members.iter().map(|it| it.key).chain(self.relays.iter().map(|it| &it.key));
         let stewards = self.turnover.former.iter().chain(self.steward().map(|it| &it.key));
         let mut known = in_use.chain(stewards).chain(self.stewardship.retired.iter().map(|it| &it.key));
         demand(known.all(|known| known.signing != key.signing), AmendmentError::KeyTaken).map(|()| key)

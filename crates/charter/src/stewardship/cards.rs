@@ -40,7 +40,7 @@ impl Card {
 
 impl SigningKey {
     pub(crate) fn uncompress(bytes: &[u8]) -> Option<Self> {
-        min_sig::PublicKey::uncompress(bytes).ok().filter(|key| key.validate().is_ok()).map(Self)
+        min_sig::PublicKey::uncompress(bytes).ok().filter(|key| key.validate().is_ok()).map(Self::of)
     }
 
     pub fn has_signed(&self, message: Vec<u8>, signature: &Signature, verifier: &dyn Verifier) -> bool {
@@ -53,7 +53,7 @@ impl PublicKey {
     /// secret of a point that came out of a hash.
     pub(crate) fn nobodys() -> Self {
         let agreeing = blake3::derive_key("harrow 2027 vacancy", &[]);
-        Self { signing: SigningKey(min_sig::PublicKey::default()), agreeing }
+        Self { signing: SigningKey::of(min_sig::PublicKey::default()), agreeing }
     }
 }
 

@@ -13,7 +13,10 @@ use super::cards::Card;
 use crate::keys::PublicKey;
 use crate::path_loss::estimate_snr_db;
 use crate::survey::ESTIMATED_LOSS;
-use crate::{Amount, Charter, Handset, HandsetId, Link, Member, MemberId, RelayId, SiteId, WardId};
+use crate::{
+    Amount, Charter, Handset, HandsetId, HandsetRow, Link, Member, MemberId, MemberRow, RelayId, SiteId,
+    WardId,
+};
 
 /// A text names its sender and its reader by their places in their households.
 pub const HOUSEHOLD_MAX: usize = 16;
@@ -68,16 +71,16 @@ impl Charter {
 
     /// The ward of whoever lives nearest to a spot.
     pub fn ward_near(&self, spot: SiteId) -> Option<WardId> {
-        let km = |member: &&Member| self.survey.km(spot, self.handset(member.handset).home);
+        let km = |member: &Member| self.survey.km(spot, self.handset(member.handset).home);
         self.members.iter().min_by(|a, b| km(a).total_cmp(&km(b))).map(|member| member.ward)
     }
 
     pub(super) fn add_vacancy(&mut self, home: SiteId, ward: WardId) {
         let (member, handset) = (MemberId::at(self.members.len()), HandsetId::at(self.handsets.len()));
         let (name, key) = (String::new(), PublicKey::nobodys());
-        self.handsets.push(Handset { name: name.clone(), home, members: [member].into() });
-        self.members.push(Member { name, handset, credit_limit: Amount::ZERO, ward, key });
-        self.wards[ward.index()].members.push(member);
+        self.handsets.push(HandsetRow { name: name.clone(), home, members: [member].into() });
+        self.members.push(MemberRow { name, handset, credit_limit: Amount::ZERO, ward, key });
+        self.wards[ward.index()].members.to_mut().push(member);
     }
 
     pub(super) fn make_room(
@@ -99,11 +102,11 @@ impl Charter {
         let own = self.members.get(member.index()).ok_or(Unknown)?.handset;
         let Handset { home, members, .. } = self.handsets.get(household.index()).ok_or(Unknown)?;
         demand(self.residents(household).next().is_some(), Unknown)?;
-        demand(self.member(member).is_vacant() && *home == self.handset(own).home, NotVacant)?;
+        demand(self.member(member).is_vacant() && home == self.handset(own).home, NotVacant)?;
         demand(members.len() < HOUSEHOLD_MAX, HouseholdFull)?;
-        self.handsets[own.index()].members.retain(|&other| other != member);
-        self.handsets[household.index()].members.push(member);
-        self.members[member.index()].handset = household;
+        self.handsets.at_mut(own.index()).members.retain(|&other| other != member);
+        self.handsets.at_mut(household.index()).members.push(member);
+        self.members.at_mut(member.index()).handset = household;
         Ok(())
     }
 
@@ -119,12 +122,12 @@ impl Charter {
             && links.iter().all(|&(site, _)| is_relay(site) || is_spot(site));
         demand(is_sound, Unknown)?;
         demand(links.iter().any(|&(site, _)| is_relay(site)), OutOfReach)?;
-        self.relays[relay.index()].key = self.unused(card.enrolment())?;
+        self.relays.to_mut()[relay.index()].key = self.unused(card.enrolment())?;
 
         let own = SiteId::from(relay);
         for &(other, snr_db) in links {
             for (from, to) in [(own, other), (other, own)] {
-                let links = &mut self.survey.sites[from.index()].links;
+                let links = self.survey.sites[from.index()].links.to_mut();
                 let place = links.partition_point(|link| link.to < to);
                 links.insert(place, Link { to, snr_db: snr_db.into(), loss: ESTIMATED_LOSS });
             }

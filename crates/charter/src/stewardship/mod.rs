@@ -26,7 +26,7 @@ pub use self::leaving::Membership;
 pub use self::slips::{BadSlip, Slip};
 pub use self::succession::{Candidacy, Successor};
 use crate::keys::{PublicKey, Secret};
-use crate::{Amount, Charter, HandsetId, Member, MemberId, RelayId, SEATS, SiteId, WardId};
+use crate::{Amount, ByMember, Charter, HandsetId, Member, MemberId, RelayId, SEATS, SiteId, WardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Steward {
@@ -43,7 +43,7 @@ pub struct Stewardship {
     /// What the money is called.
     pub currency: String,
     /// An account with no entry here can never be moved.
-    pub recovery: BTreeMap<MemberId, Fingerprint>,
+    pub recovery: ByMember<Fingerprint>,
     log: Vec<Amendment>,
     /// Each limit of a member whose limit has changed, with the amendment that set it. The first has 0.
     limits: BTreeMap<MemberId, Vec<(u32, Amount)>>,
@@ -77,7 +77,7 @@ struct Retired {
     key: PublicKey,
 }
 
-impl Member {
+impl Member<'_> {
     pub fn is_vacant(&self) -> bool {
         self.name.is_empty()
     }
@@ -87,7 +87,7 @@ impl Charter {
     /// The last step of a founding. Each spot where members live gets room for so many more, each with
     /// a handset of their own and their neighbours' ward.
     pub fn appoint(&mut self, steward: Steward, vacancies_per_spot: usize) {
-        let home = |member: &Member| (self.handset(member.handset).home, member.ward);
+        let home = |member: Member| (self.handset(member.handset).home, member.ward);
         let homes: BTreeMap<SiteId, WardId> = self.members.iter().map(home).collect();
         for (&home, &ward) in (0..vacancies_per_spot).flat_map(|_| &homes) {
             self.add_vacancy(home, ward);
@@ -115,12 +115,12 @@ impl Charter {
     }
 
     /// Everyone who has ever been a member.
-    pub fn accounts(&self) -> impl Iterator<Item = (MemberId, &Member)> {
-        (0..).map(MemberId).zip(&self.members).filter(|(_, member)| !member.is_vacant())
+    pub fn accounts(&self) -> impl Iterator<Item = (MemberId, Member<'_>)> {
+        (0..).map(MemberId).zip(self.members.iter()).filter(|(_, member)| !member.is_vacant())
     }
 
     /// Those who have not left.
-    pub fn directory(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+    pub fn directory(&self) -> impl Iterator<Item = (MemberId, Member<'_>)> {
         self.accounts().filter(|&(member, _)| !self.has_left(member))
     }
 
@@ -134,15 +134,15 @@ impl Charter {
             Change::Rename { member, former, .. } => Some((*member, former.as_str())),
             _ => None,
         });
-        self.accounts().map(|(id, member)| (id, member.name.as_str())).chain(former)
+        self.accounts().map(|(id, member)| (id, member.name)).chain(former)
     }
 
     /// Those that are not [kept](Self::kept_vacancies) for anyone, with the spot that each is for.
     pub fn vacancies(&self) -> impl Iterator<Item = (MemberId, SiteId)> {
         let vacant = (0..)
             .map(MemberId)
-            .zip(&self.members)
-            .filter(|(id, it)| it.is_vacant() && !self.openings.contains_key(id));
+            .zip(self.members.iter())
+            .filter(|(id, it)| it.is_vacant() && self.openings.get(*id).is_none());
         vacant.map(|(id, member)| (id, self.handset(member.handset).home))
     }
 
@@ -171,7 +171,7 @@ impl Charter {
     /// The seed of the member's everyday key, if these are their words.
     pub fn seed_from(&self, member: MemberId, words: &Words) -> Option<[u8; 32]> {
         let seed = words.seed(self.generation(member));
-        (Secret::from_seed(&seed).enrol().key == self.member(member).key).then_some(seed)
+        (Secret::from_seed(&seed).enrol().key == *self.member(member).key).then_some(seed)
     }
 
     /// How often the account has been moved to a new key.
@@ -243,8 +243,8 @@ impl Charter {
 
     fn key_of(&mut self, holder: Holder) -> &mut PublicKey {
         match holder {
-            Holder::Member(member) => &mut self.members[member.index()].key,
-            Holder::Relay(relay) => &mut self.relays[relay.index()].key,
+            Holder::Member(member) => &mut self.members.at_mut(member.index()).key,
+            Holder::Relay(relay) => &mut self.relays.to_mut()[relay.index()].key,
         }
     }
 }

@@ -51,7 +51,11 @@ pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: 
         let spots = market.map(|market| &markets[market][..]);
         let seating = Seating::new(&ways, spots, members);
         for (seats, members) in cover::choose(survey, &seating, &homes, &seated) {
-            wards.push(Ward { seats: seating.nearest_first(&seats), members, market: spots.map(|it| it[0]) });
+            wards.push(Ward {
+                seats: seating.nearest_first(&seats),
+                members: members.into(),
+                market: spots.map(|it| it[0]),
+            });
             seated.push(seats);
         }
     }

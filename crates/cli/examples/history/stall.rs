@@ -79,7 +79,7 @@ impl Stall {
         let mut others =
             Vec::from_iter(everyone.filter(|&it| charter.residents(charter.member(it).handset).count() == 1));
         let own = others.pop().context("nobody lives alone")?;
-        let regular = charter.member(others[0]).name.clone();
+        let regular = charter.member(others[0]).name.to_owned();
         let writes = scenario.set_up(scenario.handset_of(own));
         let mut author = Author { scenario: &scenario, own, others, dice: Dice::seed_from_u64(1), writes };
         let taken = author.take(size.takings)?;
@@ -103,7 +103,7 @@ impl Stall {
             handset: Some(handset),
         };
         write_charter(&settings.charter, charter)?;
-        let keys = [(charter.member(own).name.clone(), scenario.member_seed(own))].into_iter().collect();
+        let keys = [(charter.member(own).name.to_owned(), scenario.member_seed(own))].into_iter().collect();
         let folder = Folder::at(root.join("stall"));
         folder.create(&settings, &keys, Start::Restart)?;
         Store::open(&folder.database())?.keep(&author.writes)?;

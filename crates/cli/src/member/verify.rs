@@ -76,7 +76,7 @@ fn check(taking: &Taking, charter: &Charter) -> Result<()> {
         "this exchange's witnesses did not sign its certificate. {IF_OLD}"
     );
 
-    let name = |member| &charter.member(member).name;
+    let name = |member| charter.member(member).name;
     let (place, order) = (certificate.certified())
         .find(|(_, order)| *name(order.payer) == taking.payer && order.seq == taking.seq)
         .context("its certificate has no such payment with five votes")?;

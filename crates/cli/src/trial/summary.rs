@@ -45,7 +45,7 @@ impl Summary {
             (out.join("report.html"), harrow_report::of_run(title, scenario, record, &figures, &breaches));
         fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
         let unchecked =
-            record.unchecked().map(|member| scenario.charter.member(member).name.clone()).collect();
+            record.unchecked().map(|member| scenario.charter.member(member).name.to_owned()).collect();
         let coping = Verdict::of_run(scenario, &figures);
         Ok(Self { figures, breaches, coping, roofline: Roofline::of(scenario, record), unchecked })
     }

@@ -176,7 +176,7 @@ fn founding_members_and_relays_can_bring_keys_that_the_steward_never_sees() {
     let holder =
         |made: &Value| words::holder(&words::read(made["words"].as_str().unwrap()).unwrap(), &charter);
     let [ben, di] = [&ben, &di].map(|made| charter.member(holder(made).unwrap().0));
-    assert_eq!((ben.name.as_str(), ben.handset), ("Ben", di.handset));
+    assert_eq!((ben.name, ben.handset), ("Ben", di.handset));
 }
 
 #[test]

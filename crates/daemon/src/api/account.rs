@@ -83,7 +83,7 @@ async fn account(
             sum(payments.iter().filter(|payment| State::of(payment) == State::Pending && !is_spent(payment)));
         let room = if frozen { 0 } else { (balance + i128::from(limit) - pending).max(0) };
         Ok(Account {
-            member: charter.member(own).name.clone(),
+            member: charter.member(own).name.to_owned(),
             currency: charter.stewardship.currency.clone(),
             frozen,
             balance,
@@ -128,7 +128,7 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Line)> {
         let line = Line {
             server: None,
             at_s: (turn.now - today.since(date)).as_secs_f64(),
-            with: charter.member(payee).name.clone(),
+            with: charter.member(payee).name.to_owned(),
             amount: -i128::from(amount),
             state: State::Unreceipted,
             moved: true,
@@ -182,7 +182,8 @@ fn draw_up(
         BTreeSet::from_iter(takings.iter().rev().take(limit).map(|it| (it.taking.payer, it.taking.seq)));
     let is_newest = |taking: &Taking| newest.contains(&(taking.payer, taking.seq));
     let till = load_till(turn, own, |held| is_newest(&held.taking))?;
-    let (servers, name) = (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.clone());
+    let (servers, name) =
+        (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.to_owned());
     let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
         at_s: paid.taking.received_at.as_secs_f64(),
         with: name(paid.taking.payer),

@@ -130,7 +130,7 @@ impl Blank {
     }
 
     fn name(&self, member: MemberId) -> String {
-        self.charter.member(member).name.clone()
+        self.charter.member(member).name.to_owned()
     }
 
     fn holder(&self, words: &Words) -> Result<(MemberId, [u8; 32]), Problem> {
@@ -145,7 +145,7 @@ impl Blank {
         // A key may have been moved, or its member may have left.
         self.seeds.retain(|&member, seed| {
             let key = Secret::from_seed(seed).enrol().key;
-            amended.directory().any(|(id, listed)| id == member && listed.key == key)
+            amended.directory().any(|(id, listed)| id == member && *listed.key == key)
         });
         self.charter = Arc::new(amended);
     }

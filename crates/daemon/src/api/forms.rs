@@ -12,7 +12,7 @@ pub use till::{Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleS
 use crate::{Dated, Lag};
 
 fn name(charter: &Charter, member: MemberId) -> String {
-    charter.member(member).name.clone()
+    charter.member(member).name.to_owned()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

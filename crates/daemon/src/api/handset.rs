@@ -60,7 +60,7 @@ async fn status(State(home): State<Arc<Household>>) -> Reply<forms::Status> {
 }
 
 async fn directory(caller: Caller) -> Json<Vec<String>> {
-    Json(caller.charter().directory().map(|(_, member)| member.name.clone()).collect())
+    Json(caller.charter().directory().map(|(_, member)| member.name.into()).collect())
 }
 
 async fn balances(caller: Caller) -> Reply<Vec<forms::Balance>> {

@@ -51,7 +51,7 @@ impl Household {
     }
 
     pub(super) fn name(&self, member: MemberId) -> String {
-        self.charter().member(member).name.clone()
+        self.charter().member(member).name.to_owned()
     }
 
     /// The member whom the request's `field` names.
@@ -59,7 +59,7 @@ impl Household {
         let charter = self.charter();
         charter.named(name).ok_or_else(|| {
             let typed = folded(name);
-            let names = charter.directory().map(|(_, member)| &member.name);
+            let names = charter.directory().map(|(_, member)| member.name);
             let mut alike: Vec<_> = names.filter(|it| folded(it).contains(&typed)).collect();
             alike.sort_by_key(|it| it.len());
             let if_new =

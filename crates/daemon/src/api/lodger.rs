@@ -72,7 +72,7 @@ async fn enter(
             "words: this handset knows no member with those words: once the steward has admitted you, try again in a few minutes",
         ));
     };
-    let (name, members) = (charter.member(member).name.clone(), home.members());
+    let (name, members) = (charter.member(member).name.to_owned(), home.members());
     if home.is_guest && !members.contains(&member)
         || charter.member(member).handset != charter.member(members[0]).handset
     {
@@ -105,7 +105,7 @@ async fn enter(
     *hold(&home.charter) = charter.clone();
     // In the charter's order, as they are after a start.
     let (household, mut members) =
-        (&charter.handset(charter.member(member).handset).members, hold(&home.members));
+        (charter.handset(charter.member(member).handset).members, hold(&home.members));
     if !members.contains(&member) {
         members.push(member);
         members.sort_by_key(|own| household.iter().position(|other| other == own));
@@ -124,7 +124,7 @@ async fn take_charter(State(home): State<Arc<Household>>, file: Result<Bytes, By
         // The rows know a member only by number. The handset would not start, or would take another for them.
         let counterparts = home.handle.ask(|turn| turn.node.counterparts()).await?;
         let mut known = held.accounts().filter(|(number, _)| counterparts.contains(number));
-        if let Some((_, lost)) = known.find(|(number, it)| offered.named(&it.name) != Some(*number)) {
+        if let Some((_, lost)) = known.find(|(number, it)| offered.named(it.name) != Some(*number)) {
             return Err(Problem::invalid(format!(
                 "charter: it undoes the admission of {}, whom this handset's payments or texts name: if the steward says that the file is right, set the handset up again with it, from your recovery words",
                 lost.name

@@ -68,7 +68,7 @@ pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Res
     }
     let charter = turn.node.charter();
     if charter.has_left(text.recipient) {
-        let name = charter.member(text.recipient).name.clone();
+        let name = charter.member(text.recipient).name.to_owned();
         turn.node.refresh_charter(turn.now);
         return Err(Problem::invalid(format!(
             "recipient: {name} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes"

@@ -65,7 +65,7 @@ impl Listing {
     pub fn finder(&self, charter: &Charter) -> impl FnMut(MemberId) -> bool {
         let (wanted, mut known) = (folded(&self.search), BTreeMap::new());
         move |member| {
-            let finds = || folded(&charter.member(member).name).contains(&wanted);
+            let finds = || folded(charter.member(member).name).contains(&wanted);
             wanted.is_empty() || *known.entry(member).or_insert_with(finds)
         }
     }

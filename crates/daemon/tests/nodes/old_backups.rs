@@ -40,7 +40,7 @@ fn founded_again(is_by_this_version: bool) -> TempDir {
         charter.mark_as_newly_founded();
     }
     (0..)
-        .zip(&mut charter.relays)
+        .zip(charter.relays.to_mut())
         .for_each(|(seed, relay)| relay.key = Secret::from_seed(&[seed; 32]).enrol().key);
     write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
     valley
@@ -70,9 +70,11 @@ async fn a_backup_of_one_part_is_refused_where_its_owner_has_another_number() {
         let keys = folder(&valley, name).keys().unwrap();
         charter.named(keys.secrets().next().unwrap().0).unwrap().index()
     });
-    let [payer, payee] = charter.members.get_disjoint_mut([payer, payee]).unwrap();
-    std::mem::swap(&mut payer.key, &mut payee.key);
-    std::mem::swap(&mut payer.name, &mut payee.name);
+    let founded = charter.members.clone();
+    for (own, other) in [(payer, payee), (payee, payer)] {
+        let (own, other) = (charter.members.at_mut(own), founded.get(other).unwrap());
+        (own.key, own.name) = (other.key.clone(), other.name.into());
+    }
     write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
     let (_, answer) = restore_old_backup(folder(&valley, "payer"), "payer-with-one-text").await;
     assert!(answer.unwrap_err().to_string().contains("another exchange"));

@@ -57,7 +57,7 @@ impl Check {
     pub fn add(&mut self, seat: Seat, view: (View, AgeSecs), key: &AgreementKey, charter: &Charter) {
         if let Entry::Vacant(place) = self.views.entry(seat) {
             place.insert(view);
-            self.tag.0 ^= self.tag_of(seat, key, &charter.member(self.member).key, charter);
+            self.tag.0 ^= self.tag_of(seat, key, charter.member(self.member).key, charter);
         }
     }
 

@@ -171,7 +171,7 @@ impl SaleLink {
 }
 
 fn shared_key(secret: &AgreementKey, other: MemberId, charter: &Charter) -> [u8; 32] {
-    secret.shared_with(&charter.member(other).key, "harrow 2027 sale link")
+    secret.shared_with(charter.member(other).key, "harrow 2027 sale link")
 }
 
 impl Wire for SaleLink {

@@ -37,7 +37,7 @@ pub(super) struct ReceiptTags {
 impl ReceiptTags {
     /// `key` is either party's, and `other` the other party.
     pub fn of(order: &Order, key: &AgreementKey, other: MemberId, charter: &Charter) -> Self {
-        let key = key.shared_with(&charter.member(other).key, "harrow 2027 receipt");
+        let key = key.shared_with(charter.member(other).key, "harrow 2027 receipt");
         let tag = |suffix: &[u8]| Nonce::tag(&key, &[&charter.id[..], &order.canonical(), suffix].concat());
         Self { without_link: tag(&[]), with_link: tag(&[1]) }
     }

@@ -38,7 +38,7 @@ impl WitnessCore {
                 .collect();
             answer.page = Some(page);
         }
-        let tag = answer.tag(query, &self.secret, &charter.member(member).key, charter);
+        let tag = answer.tag(query, &self.secret, charter.member(member).key, charter);
         Some((answer, tag))
     }
 }

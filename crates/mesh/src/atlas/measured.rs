@@ -1,5 +1,6 @@
 //! A relay's own atlas: the survey, corrected by link-state advertisements.
 
+use alloc::borrow::Cow;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -44,10 +45,10 @@ impl Atlas {
                 atlas.set_link(from, to, snr_db.max(least_db));
             }
         }
-        atlas.hops_into = atlas.find_ways();
-        for (ways, old_ways) in atlas.hops_into.iter_mut().zip(&surveyed.hops_into) {
+        atlas.hops_into = atlas.find_ways().into_iter().map(Cow::Owned).collect();
+        for (ways, old_ways) in atlas.hops_into.iter_mut().map(Cow::to_mut).zip(&surveyed.hops_into) {
             ways.iter_mut().for_each(|way| way.fall = f32::INFINITY);
-            for old in old_ways {
+            for old in old_ways.iter() {
                 match ways.binary_search_by_key(&old.from, |way| way.from) {
                     Ok(place) => ways[place].fall = old.fall,
                     Err(place) => {
@@ -83,7 +84,7 @@ impl Atlas {
     }
 
     fn set_link(&mut self, from: SiteId, to: SiteId, snr_db: f32) {
-        let links = &mut self.links[from.index()];
+        let links = self.links[from.index()].to_mut();
         match links.binary_search_by_key(&to, |link| link.to) {
             Ok(place) => links[place].snr_db = snr_db,
             Err(place) if snr_db >= USEFUL_DB_MIN => {

@@ -69,14 +69,14 @@ impl Fairness {
         // A handset may lack the key of someone who has joined its household, or left it.
         let household = match &frame.speaker {
             Speaker::Relay { .. } => return Standing::Within,
-            Speaker::Handset { id, .. } => charter.handset(*id).members.as_slice(),
+            Speaker::Handset { id, .. } => charter.handset(*id).members,
             Speaker::Guest { member, .. } => core::slice::from_ref(member),
         };
         let Some(&member) = household.first() else { return Standing::Refused };
         let pieces = &frame.body.pieces;
         let mut expected = household
             .iter()
-            .map(|&it| self.proofs.make(it, &charter.member(it).key, frame.ticks, digest(pieces)));
+            .map(|&it| self.proofs.make(it, charter.member(it).key, frame.ticks, digest(pieces)));
         if !expected.any(|expected| frame.body.proofs.get(proof) == Some(&expected)) && !cfg!(fuzzing) {
             // A handset that hears no other relay can learn of this one's new key, or that it was added, only by asking it.
             // And the steward's may have a new key by an amendment that no relay has had from it yet.

@@ -81,7 +81,7 @@ impl Relay {
         let Core { atlas, clock, .. } = &self.core;
         let (charter, as_of) = (atlas.charter(), moment.time(clock, now));
         let is_proved_by = |&member| {
-            self.fairness.proofs.of_place(member, &charter.member(member).key, place, clock.date(as_of))
+            self.fairness.proofs.of_place(member, charter.member(member).key, place, clock.date(as_of))
                 == proof
         };
         if atlas.keeper(atlas.home(id).spot) == Some(self.id)

@@ -14,10 +14,10 @@ impl Sender<'_> {
     /// Each relay that could land this piece, and the airtime that it would spend on one of the usual size.
     pub(super) fn landings(&self, piece: &Piece) -> impl Iterator<Item = (RelayId, f32)> {
         self.watched_market(piece).into_iter().flat_map(move |market| {
-            let cost = move |it: &Hearer| {
+            let cost = move |it: Hearer| {
                 Some((it.relay, airtime_ms(Sf7, USUAL_BYTES) / self.landing_of(market, it)?.1))
             };
-            self.atlas.crowds.hearers(market).iter().filter_map(cost)
+            self.atlas.crowds.hearers(market).filter_map(cost)
         })
     }
 
@@ -46,7 +46,7 @@ impl Sender<'_> {
         self.atlas.market_in_earshot(place.spot)
     }
 
-    fn landing_of(&self, market: SiteId, hearer: &Hearer) -> Option<(Echo, f32)> {
+    fn landing_of(&self, market: SiteId, hearer: Hearer) -> Option<(Echo, f32)> {
         let (odds, link) = (self.odds(), hearer.best_link()?);
         let any = |sf, tries: u8, clear: f32| {
             1.0 - libm::powf(1.0 - clear * self.atlas.chance_over(link, sf, odds.weaker_db), tries.into())

@@ -101,7 +101,7 @@ impl<'a> Sender<'a> {
             Some(this) => (sent * odds.copies(echo, this), 1.0),
             None => (1.0, sent),
         };
-        let chance = |&Hearer { relay, .. }: &Hearer| {
+        let chance = |Hearer { relay, .. }: Hearer| {
             // Its own copy, at least, does not fail together with the crowd's.
             let own_copy = Echo { spot: self.site, copies: echo.copies.min(Echo::OWN_COPIES), ..echo };
             let direct = if self.is_relay() { plain.chance(relay) } else { odds.copies(own_copy, relay) };
@@ -112,19 +112,19 @@ impl<'a> Sender<'a> {
             echo: Some(echo),
             cost_ms: plain.cost_ms + self.copies_ms(echo, bytes),
             confirmed,
-            chances: self.atlas.crowds.hearers(echo.spot).iter().map(chance).collect(),
+            chances: self.atlas.crowds.hearers(echo.spot).map(chance).collect(),
         })
     }
 
     /// A handset can be its own echo. The frame itself is the first of `all`.
     fn repeated(&self, bytes: usize, all: Echo) -> Reach {
-        let chance = |&Hearer { relay, .. }: &Hearer| (relay, self.odds().copies(all, relay));
+        let chance = |Hearer { relay, .. }: Hearer| (relay, self.odds().copies(all, relay));
         Reach {
             sf: all.sf,
             echo: Some(Echo { copies: all.copies - 1, ..all }),
             cost_ms: self.copies_ms(all, bytes),
             confirmed: 1.0,
-            chances: self.atlas.crowds.hearers(self.site).iter().map(chance).collect(),
+            chances: self.atlas.crowds.hearers(self.site).map(chance).collect(),
         }
     }
 

@@ -131,8 +131,8 @@ fn usual_takers(atlas: &Atlas, speaker: SiteId, echo: Option<Echo>) -> impl Iter
     let atlas = atlas.surveyed();
     let is_founding = |site: &SiteId| atlas.relay_at(*site).is_none_or(|relay| atlas.was_surveyed(relay));
     let links = if echo.is_none() && is_founding(&speaker) { atlas.relay_links(speaker) } else { &[] };
-    let hearers = echo.map_or(&[][..], |echo| atlas.crowds.hearers(echo.spot));
-    links.iter().map(|link| link.to).chain(hearers.iter().map(|it| it.relay.into())).filter(is_founding)
+    let hearers = echo.into_iter().flat_map(|echo| atlas.crowds.hearers(echo.spot));
+    links.iter().map(|link| link.to).chain(hearers.map(|it| it.relay.into())).filter(is_founding)
 }
 
 fn emit_relay(atlas: &Atlas, speaker: SiteId, echo: Option<Echo>, relay: RelayId, out: &mut Writer) {

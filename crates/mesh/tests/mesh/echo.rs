@@ -51,10 +51,10 @@ impl Ridge {
             link(RIDGE.0, 16.0),
         ];
         for back in &links[..5] {
-            survey.sites[back.to.index()].links.push(Link { to: RIDGE, ..*back });
+            survey.sites[back.to.index()].links.to_mut().push(Link { to: RIDGE, ..*back });
         }
         survey.sites.iter_mut().for_each(|site| site.is_market = false);
-        survey.sites.push(Site { name: "ridge".into(), links, ..survey.site(WEST).clone() });
+        survey.sites.push(Site { name: "ridge".into(), links: links.into(), ..survey.site(WEST).clone() });
         let mut valley = Valley::with_links(
             atlas_of(self.band, belief(survey.clone()), &vec![RIDGE; self.residents]),
             &truth(survey),

@@ -257,9 +257,9 @@ fn what_one_handset_sends_another_leaves_the_relays_airtime_for_a_wards_answer()
 fn a_handset_is_found_where_all_that_it_hears_could_have_been_heard_at_home() {
     let mut survey = survey();
     let link = |to| Link { to, snr_db: -4.0, loss: 0.06 };
-    survey.sites[HOLLOW.index()].links = vec![link(SiteId(6))];
-    survey.sites[5].links.retain(|link| link.to != HOLLOW);
-    survey.sites[6].links.push(link(HOLLOW));
+    survey.sites[HOLLOW.index()].links = vec![link(SiteId(6))].into();
+    survey.sites[5].links.to_mut().retain(|link| link.to != HOLLOW);
+    survey.sites[6].links.to_mut().push(link(HOLLOW));
     let atlas = atlas_of(BAND, survey, &[WEST, WEST, EAST]);
     for seed in 0..20 {
         let mut valley = Valley::of(atlas.clone(), seed);

@@ -115,7 +115,11 @@ fn a_survey_that_is_far_too_hopeful_costs_only_time() {
         let mut survey = survey();
         for (from, site) in survey.sites.iter_mut().enumerate().take(8) {
             let is_next = |to: SiteId| to.index() < 8 && to.index().abs_diff(from) == 1;
-            site.links.iter_mut().filter(|link| is_next(link.to)).for_each(|link| link.snr_db = snr_db);
+            site.links
+                .to_mut()
+                .iter_mut()
+                .filter(|link| is_next(link.to))
+                .for_each(|link| link.snr_db = snr_db);
         }
         survey
     });

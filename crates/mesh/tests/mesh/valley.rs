@@ -80,7 +80,7 @@ pub fn survey() -> Survey {
 /// The same survey with one link changed, both ways. With `None` there is no such link.
 pub fn with_link(mut survey: Survey, one: u16, other: u16, snr_db: Option<f32>) -> Survey {
     for (from, to) in [(one, SiteId(other)), (other, SiteId(one))] {
-        let links = &mut survey.sites[usize::from(from)].links;
+        let links = survey.sites[usize::from(from)].links.to_mut();
         links.retain(|link| link.to != to);
         links.extend(snr_db.map(|snr_db| Link { to, snr_db, loss: 0.06 }));
         links.sort_by_key(|link| link.to);

@@ -122,7 +122,7 @@ impl Witness {
     }
 
     pub(super) fn hear_noted(&mut self, turn: &mut Turn, member: MemberId, tag: Nonce) {
-        let key = &turn.charter.member(member).key;
+        let key = turn.charter.member(member).key;
         if let Some(&Owed { takings, .. }) = self.notices.owed.get(&member)
             && tag == noted_tag(&self.agreement, key, takings, turn.charter)
         {

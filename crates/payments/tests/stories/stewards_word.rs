@@ -363,7 +363,7 @@ fn once_a_silent_payee_has_left_the_payers_orders_say_again_that_nothing_is_owed
 fn a_newcomers_payment_waits_for_the_admission_and_the_balance_is_not_checked_meanwhile() {
     let mut exchange = exchange();
     let admitted = exchange.charter.clone();
-    exchange.charter.members[ANN.index()].name.clear();
+    exchange.charter.members.at_mut(ANN.index()).name.clear();
     exchange.adopt(admitted.clone(), &[handset(VENDOR)]);
     let request = exchange.pay(ANN, VENDOR, 300);
     exchange.wait_s(300);

@@ -9,8 +9,8 @@ use harrow_base::radio::Band;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{
-    Address, Amount, Charter, Counts, HandsetId, Member, MemberId, Numbering, Parcel, Site, SiteId, Survey,
-    WardId,
+    Address, Amount, Charter, Counts, HandsetId, MemberId, MemberRow, Numbering, Parcel, Site, SiteId,
+    Survey, WardId,
 };
 use harrow_post::{Folder, Notice, Post, Text};
 use rand::{Rng, SeedableRng};
@@ -25,12 +25,12 @@ pub const HOUSEHOLDS: [&[MemberId]; 3] = [&[ANN], &[BOB], &[CAT, DAN]];
 
 static SECRETS: LazyLock<[Secret; 4]> = LazyLock::new(|| [1, 2, 3, 4].map(|n| Secret::from_seed(&[n; 32])));
 static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
-    let handset = |members: &[MemberId]| harrow_charter::Handset {
+    let handset = |members: &[MemberId]| harrow_charter::HandsetRow {
         name: String::new(),
         home: SiteId(u16::from(members != [ANN])),
         members: members.into(),
     };
-    let member = |member: MemberId| Member {
+    let member = |member: MemberId| MemberRow {
         name: format!("member {}", member.0),
         handset: HandsetId::at(handset_of(member)),
         credit_limit: Amount::default(),
@@ -43,7 +43,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         x_km: 0.0,
         y_km: 0.0,
         is_market: false,
-        links: Vec::new(),
+        links: Default::default(),
         market: None,
     };
     Arc::new(Charter {
@@ -57,9 +57,10 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         network_key: [0; 32],
         band: Band { channels: 1, ..Band::EU868 },
         survey: Survey { sites: vec![village("Upper"), village("Lower")] },
-        relays: Vec::new(),
-        handsets: HOUSEHOLDS.map(handset).into(),
-        members: MEMBERS.map(member).into(),
+        relays: Default::default(),
+        derived: Default::default(),
+        handsets: Vec::from(HOUSEHOLDS.map(handset)).into(),
+        members: Vec::from(MEMBERS.map(member)).into(),
         wards: Vec::new(),
     })
 });

@@ -61,7 +61,7 @@ impl<'a> Inquiry<'a> {
         if holds {
             return;
         }
-        let name = |member| self.scenario.charter.member(member).name.clone();
+        let name = |member| self.scenario.charter.member(member).name.to_owned();
         let case = match case {
             Case::Request(request) => {
                 self.scenario.request_names.get(&request).cloned().unwrap_or_else(|| format!("{request:?}"))

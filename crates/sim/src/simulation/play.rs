@@ -149,7 +149,8 @@ impl<W: Watcher> Simulation<'_, W> {
 
 fn doctored(charter: &Charter) -> Arc<Atlas> {
     let mut charter = charter.clone();
-    for member in &mut charter.members {
+    for index in 0..charter.members.len() {
+        let member = charter.members.at_mut(index);
         member.credit_limit = Amount::try_from(1 << 52).expect("it is below 2^53");
     }
     Arc::new(Atlas::new(Arc::new(charter)))

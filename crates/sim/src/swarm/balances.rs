@@ -32,7 +32,7 @@ impl<'a> Balances<'a> {
         let first_wrong = |(&member, sightings): (&MemberId, &Vec<Sighting>)| {
             let wrong =
                 sightings.iter().find(|it| !self.could_be(member, it, fates).contains(&it.balance))?;
-            let (name, at) = (&self.scenario.charter.member(member).name, wrong.at.as_secs());
+            let (name, at) = (self.scenario.charter.member(member).name, wrong.at.as_secs());
             let (shown, true_ones) = (wrong.balance, self.could_be(member, wrong, fates));
             Some(format!(
                 "broken: a checked balance is true when it is shown ({name} at {at} s: {shown}, for one of {true_ones:?})"
@@ -71,7 +71,7 @@ impl Watcher for Balances<'_> {
 
     fn inspect(&mut self, at: Time, node: NodeId, handset: &Handset, started: Time) {
         let Part::Handset(id) = self.scenario.node(node).part else { return };
-        for &member in &self.scenario.charter.handset(id).members {
+        for &member in self.scenario.charter.handset(id).members {
             let Some(balance) = handset.balance(member).filter(|_| handset.is_balance_checked(member)) else {
                 self.checked.remove(&member);
                 continue;

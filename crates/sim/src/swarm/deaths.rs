@@ -63,7 +63,7 @@ fn half_done_payment(
     dice: &mut Dice,
 ) -> Vec<(f64, Verb)> {
     let (row, id) = (&draft.members[payer], String::from("half-done"));
-    let payee = charter.member(MemberId::at((payer + 1) % draft.members.len())).name.clone();
+    let payee = charter.member(MemberId::at((payer + 1) % draft.members.len())).name.to_owned();
     let pay = Verb::Pay { id: id.clone(), payer: row.member.clone(), payee, amount: 100, handset: None };
     let release = [(until_s - 20.0, Verb::Release { id })];
     let loss = [

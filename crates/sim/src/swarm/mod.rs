@@ -297,7 +297,7 @@ impl Trial {
             let fates = Fates::of(&played, &run.record);
             let stuck =
                 fates.payments.iter().find(|coin| coin.asked >= self.coin_at && coin.arrived.is_none());
-            let payer = stuck.map(|coin| &self.scenario.charter.member(coin.what.payer).name);
+            let payer = stuck.map(|coin| self.scenario.charter.member(coin.what.payer).name);
             failures.extend(payer.map(|payer| format!("broken: every account can pay again ({payer})")));
             self.excuse_deadlock(&mut failures, &simulation);
         }
@@ -364,7 +364,7 @@ fn judge(
             .map(ToString::to_string),
     );
     failures.extend(balances.findings(&Fates::of(scenario, &run.record)));
-    let unchecked = run.record.unchecked().map(|member| &scenario.charter.member(member).name);
+    let unchecked = run.record.unchecked().map(|member| scenario.charter.member(member).name);
     failures.extend(unchecked.map(|name| format!("broken: every balance is checked in the end ({name})")));
     let unsettled = run.unsettled.iter().map(|&node| &scenario.node(node).name);
     failures.extend(unsettled.map(|name| format!("broken: every node settles ({name})")));

@@ -79,12 +79,12 @@ impl SignUpDay {
     fn stops_a_thief(&self, curb: Change) -> Progress {
         let (charter, deadline) = (&self.founded.charter, self.curbed_at + FIVE_MINUTES);
         let member = charter.member(self.far);
-        let spot = charter.survey.site(charter.handset(member.handset).home).name.clone();
+        let spot = charter.survey.site(charter.handset(member.handset).home).name.to_owned();
         let steal = |id: &str| {
-            let (payer, handset) = (member.name.clone(), Some("thief".into()));
+            let (payer, handset) = (member.name.to_owned(), Some("thief".into()));
             Verb::Pay { id: id.into(), payer, payee: "m0".into(), amount: 1000, handset }
         };
-        let copy = Verb::Clone { member: member.name.clone(), handset: "thief".into(), spot };
+        let copy = Verb::Clone { member: member.name.to_owned(), handset: "thief".into(), spot };
         let scenario = self.scenario([(10, copy), (20, steal("before")), (deadline, steal("after"))]);
         let mut simulation = play(&scenario, &self.tasks(&scenario, [(self.curbed_at, curb)]), deadline);
         let progress = last_progress(&scenario, &simulation);
@@ -205,7 +205,7 @@ fn the_members_own_handset_hears_of_a_curb_ahead_of_the_admissions_and_refuses_t
 fn a_handset_that_missed_a_curb_has_its_payment_refused_ahead_of_the_admissions_too() {
     let day = SignUpDay::new(18, 100);
     let (charter, at) = (&day.founded.charter, day.curbed_at);
-    let node = || charter.handset(charter.member(day.far).handset).name.clone();
+    let node = || charter.handset(charter.member(day.far).handset).name.to_owned();
     let raised_and_lowered = vec![(at - 5, day.limit(90_000)), (at, day.limit(500))];
     [vec![(at, day.freeze(true))], raised_and_lowered].into_par_iter().for_each(|changes| {
         let scenario = day.scenario([

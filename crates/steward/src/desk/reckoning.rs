@@ -73,7 +73,7 @@ pub fn reckon<'a>(
     closed: &BTreeMap<WardId, ClosedBooks>,
     records: impl Iterator<Item = (&'a Record, bool)>,
 ) -> Audit {
-    let name = |member| &charter.member(member).name;
+    let name = |member| charter.member(member).name;
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
     let mut brought_forward = charter.opening_balances();
     brought_forward.retain(|_, balance| *balance != 0);

@@ -84,8 +84,8 @@ impl Blank {
     /// A charter that lets other words move the account is not one to join.
     fn admitted(&self, applicant: &Applicant) -> Option<MemberId> {
         let key = Secret::from_seed(&applicant.seed).enrol().key;
-        let (member, _) = self.charter.directory().find(|(_, member)| member.key == key)?;
-        (self.charter.stewardship.recovery.get(&member) == Some(&applicant.recovery)).then_some(member)
+        let (member, _) = self.charter.directory().find(|(_, member)| *member.key == key)?;
+        (self.charter.stewardship.recovery.get(member) == Some(applicant.recovery)).then_some(member)
     }
 
     fn joining(&self) -> Reply<Option<Joining>> {

@@ -96,8 +96,7 @@ async fn members(steward: Steward) -> Result<String, Problem> {
                 Membership::Staying => "member",
             };
             (
-                [&member.name, &charter.survey.site(charter.handset(member.handset).home).village]
-                    .map(|it| inert(it)),
+                [member.name, &charter.survey.site(charter.handset(member.handset).home).village].map(inert),
                 money::show(member.credit_limit),
                 audited.map(|(balance, _)| money::show(balance)),
                 dates.map(|date| local_time(&clock, &zone, date?.as_secs_f64())),

@@ -128,7 +128,9 @@ impl Overview {
             now_s: now.as_secs_f64(),
             ready: desk.is_ready(charter),
             radio_answering,
-            deputy: charter.deputy().map(|it| charter.member(charter.first_member(it.handset)).name.clone()),
+            deputy: charter
+                .deputy()
+                .map(|it| charter.member(charter.first_member(it.handset)).name.to_owned()),
             villages,
             vacancies,
             spots: super::growth::homes(charter).map(|(_, name)| name.into()).collect(),
@@ -165,7 +167,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(holdings: &Holdings, charter: &Charter, amendment: &Amendment) -> Self {
-        let name = |member: MemberId| charter.member(member).name.as_str();
+        let name = |member: MemberId| charter.member(member).name;
         let (kind, name, limit) = match amendment.change {
             Change::Admit { member, limit, .. } => ("admit", name(member), Some(limit)),
             Change::Limit { member, limit } => ("limit", name(member), Some(limit)),
@@ -264,7 +266,7 @@ impl Member {
             Departure::Settled { balance } => Leaving { wards_left: 0, balance: Some(balance) },
         });
         Self {
-            member: member.name.clone(),
+            member: member.name.to_owned(),
             village,
             limit,
             frozen,
@@ -393,7 +395,7 @@ impl Audit {
                 proven,
             }
         };
-        let named = audit.balances.iter().map(|(&member, &sum)| (charter.account_name(member).into(), sum));
+        let named = audit.balances.iter().map(|(&member, &sum)| (charter.account_name(member), sum));
         Self {
             as_of_s: audit.as_of.as_secs_f64(),
             finished: audit.is_finished,

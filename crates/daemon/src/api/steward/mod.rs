@@ -265,7 +265,7 @@ fn vacancy_for(name: &str, home: SiteId, field: &str, charter: &Charter) -> Resu
     let (sought, spot) = (folded(name), |site| &charter.survey.site(site).name);
     let exact = charter.kept_vacancies().find(|it| it.1 == name);
     let Some((member, kept_for)) =
-        exact.or_else(|| charter.kept_vacancies().find(|it| folded(it.1) == sought))
+        exact.or_else(|| charter.kept_vacancies().find(|it| folded(&it.1) == sought))
     else {
         let free = charter.vacancies().find(|&(_, at)| at == home).map(|(member, _)| member);
         return free.ok_or_else(|| {
@@ -321,8 +321,8 @@ async fn rename(steward: Steward, form: Form<forms::NewName>) -> Reply<forms::En
     let (Json(forms::NewName { member, name }), charter) = (form?, steward.0.charter());
     let member = steward.0.anyone("member", &member)?;
     let mut taken = Names::of_others(&charter, Some(member));
-    charter.kept_vacancies().for_each(|(_, awaited)| _ = taken.add(awaited));
-    let (former, name) = (charter.member(member).name.clone(), distinct_name(name, &mut taken)?);
+    charter.kept_vacancies().for_each(|(_, awaited)| _ = taken.add(&awaited));
+    let (former, name) = (charter.member(member).name.to_owned(), distinct_name(name, &mut taken)?);
     steward.amend(Change::Rename { member, former, name }).await
 }
 

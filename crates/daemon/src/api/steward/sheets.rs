@@ -78,7 +78,7 @@ fn new_limit(row: &Row, member: MemberId, charter: &Charter) -> Result<Option<Ch
         let application: harrow_charter::keys::Application =
             slip("application", slip_in(&application)).map_err(reason)?;
         ensure!(
-            charter.stewardship.recovery.get(&member) == Some(&application.recovery),
+            charter.stewardship.recovery.get(member) == Some(application.recovery),
             "“{}” is a member already, with another application: if this is someone else, add something to tell them apart",
             account.name
         );

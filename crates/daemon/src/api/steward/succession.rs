@@ -106,7 +106,7 @@ async fn take_over(Steward(caller): Steward) -> Reply<Standing> {
 async fn name_successor(steward: Steward, form: Form<Offer>) -> Reply<Heir> {
     let charter = steward.0.charter();
     let (_, member) = candidate(&form?.slip, &charter)?;
-    Ok(Json(Heir { member: charter.member(member).name.clone() }))
+    Ok(Json(Heir { member: charter.member(member).name.to_owned() }))
 }
 
 fn candidate(text: &str, charter: &Charter) -> Result<(Successor, MemberId), Problem> {
@@ -144,7 +144,7 @@ async fn offer(Steward(caller): Steward, body: Bytes) -> Reply<Offered> {
     let first = charter.residents(handset).next();
     let own = first.and_then(|first| Some((first, folder.keys().ok()?.by_member(&charter).remove(&first)?)));
     let own = own.map(|(first, seed)| (first, Secret::from_seed(&seed)));
-    let (first, own) = own.filter(|(it, own)| own.enrol().key == charter.member(*it).key).ok_or_else(|| {
+    let (first, own) = own.filter(|(it, own)| own.enrol().key == *charter.member(*it).key).ok_or_else(|| {
         Problem::invalid(
             "the steward must be the first member of their handset: have that member enter their words here",
         )

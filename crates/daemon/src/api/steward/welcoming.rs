@@ -38,7 +38,7 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     let unproven = || Problem::invalid(format!("application: {}", AmendmentError::UnprovenKey));
     let key = application.enrolment(&Pairings).ok_or_else(unproven)?.key;
     let charter = steward.ask(None, |_, charter, _| charter.clone()).await?;
-    let Some((id, member)) = charter.directory().find(|(_, member)| member.key == key) else {
+    let Some((id, member)) = charter.directory().find(|(_, member)| *member.key == key) else {
         return Ok(Json(None));
     };
     let admits = |change: &Change| matches!(change, Change::Admit { member, .. } if *member == id);
@@ -50,7 +50,7 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
     let paths = welcome::welcome_paths(&charter.amendments()[first as usize..number as usize]);
     let paths = if paths.len() <= welcome::PARTS_MAX { paths } else { Vec::new() };
     let codes = paths.iter().map(|path| code(path)).collect::<Option<_>>();
-    Ok(Json(Some(Welcome { name: member.name.clone(), number, codes: codes.unwrap_or_default() })))
+    Ok(Json(Some(Welcome { name: member.name.to_owned(), number, codes: codes.unwrap_or_default() })))
 }
 
 pub(super) async fn expected(steward: Steward) -> Reply<Vec<Expected>> {

@@ -194,7 +194,7 @@ impl Payer {
 
     fn review_key(&mut self, charter: &Charter) {
         self.is_retired =
-            charter.moves(self.member) > 0 && self.secret.enrol().key != charter.member(self.member).key;
+            charter.moves(self.member) > 0 && self.secret.enrol().key != *charter.member(self.member).key;
     }
 
     /// Puts a new request in line, or refuses it. `awaits_fence` if there is some sign that the disk is old.

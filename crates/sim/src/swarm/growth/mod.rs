@@ -47,15 +47,16 @@ impl Growth {
         early.appoint_steward(early.charter.member(steward).handset, 0);
         let mut founding = Arc::unwrap_or_clone(early.charter);
         founding.reserve_relays(1);
-        let vacancy = &mut founding.members[lodger.index()];
+        let vacancy = founding.members.at_mut(lodger.index());
         (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
 
         let judges = Arc::make_mut(&mut scenario.charter);
         let home = judges.handset(judges.member(settler).handset).home;
         let ward = founding.ward_near(home).expect("the valley has members");
         (judges.wards, judges.numbering) = (founding.wards.clone(), founding.numbering);
-        judges.wards[ward.index()].members.push(settler);
-        for (id, member) in judges.members.iter_mut().enumerate() {
+        judges.wards[ward.index()].members.to_mut().push(settler);
+        for id in 0..judges.members.len() {
+            let member = judges.members.at_mut(id);
             member.ward = founding.members.get(id).map_or(ward, |founded| founded.ward);
         }
         judges.stewardship = founding.stewardship.clone();
@@ -66,7 +67,7 @@ impl Growth {
     pub fn stage(&self, scenario: &Scenario, founding: Arc<Charter>, mischief: &mut Mischief) {
         let ([steward, heir, leaver, host, lodger, settler], judges) = (cast(scenario), &scenario.charter);
         let limit = Amount::try_from(LIMIT).expect("a small amount");
-        let entry = |member| (judges.member(member).name.clone(), scenario.member_words(member).apply());
+        let entry = |member| (judges.member(member).name.to_owned(), scenario.member_words(member).apply());
         let handset = |member| judges.member(member).handset;
 
         let relay = founding.spare_relay().expect("a number was set aside");

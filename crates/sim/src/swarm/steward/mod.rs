@@ -48,7 +48,7 @@ impl Plot {
         scenario.appoint_steward(scenario.charter.member(steward).handset, 0);
         // The judges' charter lists the newcomer from the start. The nodes' has a vacancy there.
         let mut founding = (*scenario.charter).clone();
-        let vacancy = &mut founding.members[newcomer.index()];
+        let vacancy = founding.members.at_mut(newcomer.index());
         (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
         mischief.founding = Some(Arc::new(founding));
 
