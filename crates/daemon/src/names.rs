@@ -49,9 +49,15 @@ impl Names {
     }
 }
 
-/// As it is compared in a search: without capitals, accents or spaces at its ends.
+/// As it is compared with a spreadsheet's: without capitals, and with one way to write each accent and each gap.
+pub fn spelling(name: &str) -> String {
+    Vec::from_iter(name.split_whitespace()).join(" ").nfd().collect::<String>().to_lowercase()
+}
+
+/// As it is compared in a search: without capitals, accents or extra spaces.
 pub fn folded(name: &str) -> String {
-    name.trim().nfd().filter(|&it| !is_combining_mark(it)).flat_map(char::to_lowercase).collect()
+    let words = Vec::from_iter(name.split_whitespace()).join(" ");
+    words.nfd().filter(|&it| !is_combining_mark(it)).flat_map(char::to_lowercase).collect()
 }
 
 /// The name's skeletons by Unicode's TS #39, without spaces or punctuation. “I” is both the capital of “i” and the

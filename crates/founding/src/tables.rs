@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Result, bail, ensure};
 use harrow_daemon::money;
-use harrow_daemon::names::Names;
+use harrow_daemon::names::{Names, spelling};
 use harrow_sheet::members::{APPLICATION, BALANCE, HOUSEHOLD, LIMIT, NAME, NAMES, VILLAGE};
 use harrow_sheet::{Column, Import, Row, Sheet, is_negative};
 
@@ -97,17 +97,18 @@ impl Proposal {
     /// fault, since it may be someone else, unless the steward has asked to `update`.
     pub fn import_members(&mut self, file: &[u8], update: bool) -> Result<Import> {
         let sheet = members_sheet(file)?;
+ sheet.require_somebody()?;
         // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
-        let listed: HashMap<_, _> = self.members.iter().map(|it| it.name.to_lowercase()).zip(0..).collect();
+        let listed: HashMap<_, _> = self.members.iter().map(|it| spelling(&it.name)).zip(0..).collect();
         let villages: HashMap<_, _> =
-            self.of_kind(Kind::Village).map(|it| (it.name.to_lowercase(), &it.name)).collect();
+            self.of_kind(Kind::Village).map(|it| (spelling(&it.name), &it.name)).collect();
         let (mut in_sheet, mut in_list) = (Names::default(), Names::default());
         self.members.iter().try_for_each(|member| member.check_name(&mut in_list))?;
         let (rows, mut imported) = sheet.convert_each(|row| {
             let mut member = read_member(row, &mut in_sheet)?;
-            villages.get(&member.village.to_lowercase()).inspect(|name| member.village.clone_from(name));
+            villages.get(&spelling(&member.village)).inspect(|name| member.village.clone_from(name));
             self.check_home(&member)?;
-            let Some(&place) = listed.get(&member.name.to_lowercase()) else {
+            let Some(&place) = listed.get(&spelling(&member.name)) else {
                 return member.check_name(&mut in_list).and(member.check_sums()).map(|()| (None, member));
             };
             let old: &Member = &self.members[place];
@@ -121,8 +122,6 @@ impl Proposal {
             );
             member.check_sums().map(|()| (Some(place), member))
         });
-        let is_blank = rows.is_empty() && imported.faults.is_empty();
-        ensure!(!is_blank, "that file lists nobody: put a line for each member under the headings");
         for (place, member) in rows {
             match place {
                 Some(place) if self.members[place] == member => imported.unchanged += 1,

@@ -62,6 +62,16 @@ fn every_usual_form_gives_the_members_of_the_clean_sheet() {
 }
 
 #[test]
+fn a_listed_member_is_found_however_a_sheet_encodes_their_spaces_and_accents() {
+    let mut plan = plan();
+    plan.import_members("name,village,limit\nZoë Café,Foot,5".as_bytes(), false).unwrap();
+    let pasted = "name,village,limit\nZoe\u{308}\u{a0}Café,Foot,7\nMember  A,Foot,50";
+    let Import { updated, unchanged, faults, .. } = plan.import_members(pasted.as_bytes(), true).unwrap();
+    assert_eq!((updated, unchanged, faults), (1, 1, vec![]));
+    assert_eq!((&*plan.members[1].name, plan.members[1].limit), ("Zoë Café", 700));
+}
+
+#[test]
 fn a_file_that_is_too_large_or_no_sheet_is_refused() {
     let mut workbook = Workbook::new();
     workbook.add_worksheet().write(1_000_000, 16_000, "far").unwrap();

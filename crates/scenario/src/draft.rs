@@ -5,10 +5,10 @@ use std::path::Path;
 
 use harrow_air::Hardware;
 use harrow_base::radio::Band;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Placed, ScenarioError};
+use crate::tables::{self, read_text};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Draft {
@@ -174,8 +174,8 @@ pub(crate) const EVENTS: &str = "events.jsonl";
 
 impl Draft {
     pub fn read(folder: &Path) -> Result<Self, ScenarioError> {
-        let settings = toml::from_str(&read(folder, SETTINGS)?).at(SETTINGS)?;
-        let events = (read(folder, EVENTS)?.trim_end().lines().zip(1..))
+        let settings = toml::from_str(&read_text(folder, SETTINGS)?).at(SETTINGS)?;
+        let events = (read_text(folder, EVENTS)?.trim_end().lines().zip(1..))
             .map(|(text, line)| {
                 let problem =
                     |error: serde_json::Error| error.to_string().replace(" at line 1 column", " at column");
@@ -184,11 +184,11 @@ impl Draft {
             .collect::<Result<_, _>>()?;
         Ok(Self {
             settings,
-            sites: read_table(folder, SITES)?,
-            links: read_table(folder, LINKS)?,
-            survey: folder.join(SURVEY).exists().then(|| read_table(folder, SURVEY)).transpose()?,
-            handsets: read_table(folder, HANDSETS)?,
-            members: read_table(folder, MEMBERS)?,
+            sites: tables::sites(folder)?,
+            links: tables::links(folder, LINKS)?,
+            survey: folder.join(SURVEY).exists().then(|| tables::links(folder, SURVEY)).transpose()?,
+            handsets: tables::handsets(folder)?,
+            members: tables::members(folder)?,
             events,
         })
     }
@@ -216,32 +216,6 @@ impl Draft {
     pub fn sort_events(&mut self) {
         self.events.sort_by(|one, other| one.t.total_cmp(&other.t));
     }
-}
-
-fn read(folder: &Path, file: &str) -> Result<String, ScenarioError> {
-    let path = folder.join(file);
-    fs::read_to_string(&path)
-        .map_err(|error| format!("{error}. Name a scenario's folder; `harrow draw` makes one"))
-        .at(path.display())
-}
-
-pub(crate) fn read_table<Row: DeserializeOwned>(
-    folder: &Path,
-    file: &str,
-) -> Result<Vec<Row>, ScenarioError> {
-    let text = read(folder, file)?;
-    let mut table = csv::Reader::from_reader(text.as_bytes());
-    let header = table.headers().at(file)?.clone();
-    let explain = |error: csv::Error| match error.kind() {
-        csv::ErrorKind::Deserialize { err, .. } => {
-            match err.field().and_then(|field| header.get(field as usize)) {
-                Some(column) => format!("mend `{column}`: {}", err.kind()),
-                None => err.kind().to_string(),
-            }
-        }
-        _ => error.to_string(),
-    };
-    table.deserialize().enumerate().map(|(row, read)| read.map_err(explain).at_row(file, row)).collect()
 }
 
 pub(crate) fn write_table(

@@ -9,6 +9,7 @@ pub mod costs;
 pub mod draft;
 pub mod draw;
 mod error;
+mod tables;
 mod events;
 pub mod fates;
 pub mod figures;

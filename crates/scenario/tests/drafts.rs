@@ -48,7 +48,7 @@ fn a_mistake_is_reported_with_its_place_and_its_cure() {
         (
             "members.csv",
             "member,handset,credit_limit\nm0,h0,1\nm1,h0,lots",
-            "members.csv, line 3: mend `credit_limit`",
+            "members.csv: line 3: write “credit_limit” in hundredths",
         ),
         ("handsets.csv", "handset,home\nh0,r0", "handsets.csv, line 2: no spot is named `r0`"),
         ("links.csv", "from,to,snr_db,loss\nr0,r1,3,7", "links.csv, line 2: `loss` is a chance"),
@@ -57,6 +57,21 @@ fn a_mistake_is_reported_with_its_place_and_its_cure() {
         let error = load_with(file, text).expect_err(text);
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn a_survey_is_read_as_a_spreadsheet_saves_it() {
+    let survey = |text| load_with("survey.csv", text).unwrap().charter.survey.clone();
+    let clean = survey("from,to,snr_db,loss\nr0,r1,-3.5,0.25\n");
+    assert_eq!(Vec::from_iter(clean.sites[0].links.iter().map(|it| (it.snr_db, it.loss))), [(-3.5, 0.25)]);
+    for text in [
+        "sep=;\r\nFrom;To;SNR (dB);Loss\r\nr0;r1;−3,5;0,25\r\n;;;\r\n",
+        "Our survey\n\nfrom\tto\tsnr_db\tloss\tweather\nr0 \t r1\t-3.5\t0.25\train\n",
+    ] {
+        assert_eq!(survey(text), clean, "{text}");
+    }
+    let error = load_with("survey.csv", "from,to,snr_db,loss\rr0,r1,3,0\rr1,r0,n/a,0\r").unwrap_err();
+    assert!(error.contains("survey.csv: line 3: “n/a” is no number"), "{error}");
 }
 
 #[test]

@@ -11,7 +11,6 @@ use itertools::Itertools;
 
 use crate::{BYTES_MAX, width};
 
-const ROWS_MAX: usize = 20_000;
 const COLUMNS_MAX: usize = 200;
 const UNPACKED_BYTES_MAX: u128 = 100 << 20;
 const UNREADABLE: &str =
@@ -28,7 +27,7 @@ pub struct Table {
 
 impl Table {
     /// Text is split at the delimiter under which `fit` scores its first rows highest.
-    pub fn read(file: &[u8], fit: impl Fn(&mut dyn Iterator<Item = StringRecord>) -> usize) -> Result<Self> {
+    pub fn read(file: &[u8], rows_max: usize, fit: impl Fn(&mut dyn Iterator<Item = StringRecord>) -> usize) -> Result<Self> {
         ensure!(file.len() <= BYTES_MAX, "keep the file to {} MB", BYTES_MAX >> 20);
         if let Ok(archive) = zip::ZipArchive::new(Cursor::new(file)) {
             let is_small = archive.decompressed_size().is_none_or(|size| size <= UNPACKED_BYTES_MAX);
@@ -37,18 +36,20 @@ impl Table {
                 "the workbook unpacks to over {} MB: save the one sheet as CSV",
                 UNPACKED_BYTES_MAX >> 20
             );
-            return Self::of_workbook(file);
+            return Self::of_workbook(file, rows_max);
         }
         let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
         detector.feed(file, true);
         let (text, encoding, is_garbled) = detector.guess(None, Utf8Detection::Allow).decode(file);
         ensure!(!is_garbled && !text.contains('\0'), UNREADABLE);
+        // The reader counts lines by their feeds, which Excel's “CSV (Macintosh)” lacks.
+        let text = if text.contains('\n') { text } else { text.replace('\r', "\n").into() };
         let score = |delimiter: &u8| fit(&mut text_rows(&text, *delimiter).flatten().map(|(_, cells)| cells));
         let delimiter = b"\t;,".iter().copied().max_by_key(score).expect("there are three");
         let mut rows = Vec::new();
         for row in text_rows(&text, delimiter) {
             let (line, cells) = row?;
-            check_size(rows.len() + 1, width(&cells))?;
+            check_size(rows.len() + 1, rows_max, width(&cells))?;
             rows.push((line, cells));
         }
         let is_unicode = encoding.output_encoding() == encoding_rs::UTF_8;
@@ -56,7 +57,7 @@ impl Table {
         Ok(Self { rows, delimiter: Some(delimiter), notes: Vec::from_iter((!is_unicode).then_some(note)) })
     }
 
-    fn of_workbook(file: &[u8]) -> Result<Self> {
+    fn of_workbook(file: &[u8], rows_max: usize) -> Result<Self> {
         let mut workbook = Xlsx::new(Cursor::new(file)).ok().context(UNREADABLE)?;
         let names = workbook.sheet_names();
         let first = names.first().context(UNREADABLE)?;
@@ -71,7 +72,7 @@ impl Table {
             };
             if !text.is_empty() {
                 let (line, place) = (cell.get_position().0 as usize + 1, cell.get_position().1 as usize);
-                check_size(rows.len(), place + 1)?;
+                check_size(rows.len(), rows_max, place + 1)?;
                 let row = rows.entry(line).or_default();
                 row.resize(row.len().max(place + 1), String::new());
                 row[place] = text;
@@ -83,8 +84,8 @@ impl Table {
     }
 }
 
-fn check_size(rows: usize, columns: usize) -> Result<()> {
-    ensure!(rows <= ROWS_MAX, "keep the sheet to {ROWS_MAX} rows");
+fn check_size(rows: usize, rows_max: usize, columns: usize) -> Result<()> {
+    ensure!(rows <= rows_max, "keep the sheet to {rows_max} rows");
     ensure!(columns <= COLUMNS_MAX, "keep the sheet to {COLUMNS_MAX} columns");
     Ok(())
 }

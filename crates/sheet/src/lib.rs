@@ -15,6 +15,7 @@ pub use self::money::is_negative;
 
 /// Room for twenty thousand members with their applications.
 pub const BYTES_MAX: usize = 16 << 20;
+const ROWS_MAX: usize = 20_000;
 /// How many faulty lines one error names.
 const FAULTS_SHOWN_MAX: usize = 10;
 
@@ -58,7 +59,11 @@ pub struct Sheet {
 
 impl Sheet {
     pub fn read(file: &[u8], known: &[Column]) -> Result<Self> {
-        let mut table = Table::read(file, |mut rows| {
+        Self::read_up_to(ROWS_MAX, file, known)
+    }
+
+    pub fn read_up_to(rows_max: usize, file: &[u8], known: &[Column]) -> Result<Self> {
+        let mut table = Table::read(file, rows_max, |mut rows| {
             let header = (&mut rows).find(|cells| !is_title(cells, known));
             header.map_or(0, |cells| cells.iter().filter_map(|cell| column_of(cell, known)).count())
         })?;

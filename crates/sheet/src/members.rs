@@ -15,6 +15,12 @@ pub const HOUSEHOLD: Column = &["household"];
 pub const APPLICATION: Column = &["application"];
 
 impl Sheet {
+    /// An export that has failed often leaves only the headings, or nothing.
+    pub fn require_somebody(&self) -> Result<()> {
+        ensure!(!self.table.rows.is_empty(), "that file lists nobody: put a line for each member under the headings");
+        Ok(())
+    }
+
     pub fn require_names(&self) -> Result<()> {
         if self.has(FIRST_NAME) && self.has(LAST_NAME) { Ok(()) } else { self.require(NAME) }
     }

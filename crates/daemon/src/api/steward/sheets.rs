@@ -17,7 +17,7 @@ use super::forms::Admission;
 use super::{Steward, admission, slip};
 use crate::api::{Problem, Reply};
 use crate::expected::{self, Expected};
-use crate::names::{Names, folded};
+use crate::names::{Names, folded, spelling};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -48,17 +48,17 @@ pub(super) async fn import(
 /// Tries each row's change on `charter`, a copy.
 fn plan(file: &[u8], mut charter: Charter, expected: &[Expected]) -> Result<(Import, Vec<Change>)> {
     let sheet = Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, APPLICATION]].concat())?;
-    sheet.require_names()?;
+    sheet.require_names().and(sheet.require_somebody())?;
     ensure!(sheet.has(LIMIT) || sheet.has(APPLICATION), "add a column headed “limit” or “application”");
     let (mut in_sheet, mut taken) = (Names::default(), Names::of(&charter));
-    let directory = Vec::from_iter(charter.directory().map(|(id, it)| (id, it.name.to_lowercase())));
+    let directory = Vec::from_iter(charter.directory().map(|(id, it)| (id, spelling(it.name))));
     let (changes, mut import) = sheet.convert_each(|row| {
         let name = row.name()?;
         in_sheet
             .add(&name)
             .ok()
             .with_context(|| format!("“{name}” is on an earlier line too, or is no name"))?;
-        let sought = name.to_lowercase();
+        let sought = spelling(&name);
         let change = match directory.iter().find(|it| it.1 == sought) {
             Some(&(member, _)) => new_limit(row, member, &charter)?,
             None => Some(newcomer(row, name, &charter, expected, &mut taken)?),
