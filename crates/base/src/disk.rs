@@ -1,6 +1,8 @@
 //! A node's disk is a map from keys to values. A machine reads it once, at its start, and from then
 //! on only says what to change.
 
+mod map;
+
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::marker::PhantomData;
@@ -8,8 +10,7 @@ use core::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Everything that was saved.
-pub type Disk = BTreeMap<Vec<u8>, Vec<u8>>;
+pub use self::map::Disk;
 
 /// A row on the disk cannot be read, or names a member whom the charter lacks. No machine can start from that disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,8 +42,8 @@ impl Writes {
         for (key, value) in self.0 {
             match value {
                 Some(value) => disk.insert(key, value),
-                None => disk.remove(&key),
-            };
+                None => drop(disk.remove(&key)),
+            }
         }
     }
 }
@@ -74,7 +75,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, 
 
     /// The same, one at a time.
     pub fn rows(&self, disk: &Disk) -> impl Iterator<Item = Result<(K, V), Damaged>> {
-        disk.range(alloc::vec![self.prefix]..).map_while(|(key, value)| self.read(key, value).transpose())
+        disk.iter_from(&[self.prefix]).map_while(|(key, value)| self.read(key, value).transpose())
     }
 
     /// One row of the disk, or `None` if it is another table's.

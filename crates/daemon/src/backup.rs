@@ -12,7 +12,7 @@ use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use harrow_base::disk::{Damaged, Disk, try_retain};
 use harrow_charter::MemberId;
 use harrow_node::rows;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::desk_files::DeskFiles;
 use crate::folder::entropy;
@@ -47,7 +47,7 @@ pub enum BackupError {
     Format(FormatError),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Parts<'a> {
     exchange: [u8; 16],
     #[serde(borrow)]
@@ -92,14 +92,29 @@ impl Sealer {
         Ok(())
     }
 
+    /// The heading, and then [`Parts`] as `postcard` lays them out.
     pub fn finish(self, exchange: [u8; 16]) -> Vec<u8> {
+        let heading = format!("{HEADING}{FORMAT}\n").into_bytes();
+        let front = [heading, exchange.into(), count_bytes(self.members.len())];
         let rest = self.rest.seal(&cipher(&exchange, self.members.iter().map(|(seed, ..)| seed)));
         let members = self.members.into_iter().map(|(seed, _, part)| part.seal(&cipher(&exchange, [&seed])));
-        let members = Vec::from_iter(members);
-        let parts = Parts { exchange, members: members.iter().map(Vec::as_slice).collect(), rest: &rest };
-        postcard::to_extend(&parts, format!("{HEADING}{FORMAT}\n").into_bytes())
-            .expect("parts are plain data")
+        let parts = members.chain([rest]).flat_map(|part| [count_bytes(part.len()), part]);
+        parts.fold(front.concat(), join)
     }
+}
+
+/// In the memory of the longer, so that a large part is never held twice.
+fn join(mut front: Vec<u8>, mut back: Vec<u8>) -> Vec<u8> {
+    if front.len() < back.len() {
+        back.splice(..0, front);
+        return back;
+    }
+    front.append(&mut back);
+    front
+}
+
+fn count_bytes(count: usize) -> Vec<u8> {
+    postcard::to_allocvec(&count).expect("a count is plain data")
 }
 
 pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -> Result<Vec<u8>, Damaged> {
@@ -137,7 +152,7 @@ impl Part {
 
     fn seal(mut self, cipher: &XChaCha20Poly1305) -> Vec<u8> {
         let nonce = *entropy().first_chunk::<NONCE_BYTES>().expect("there are 32 bytes");
-        self.rows.splice(..0, postcard::to_allocvec(&self.count).expect("a count is plain data"));
+        self.rows.splice(..0, count_bytes(self.count));
         cipher.encrypt_in_place(&nonce.into(), &[], &mut self.rows).expect("a disk is below 256 GiB");
         self.rows.splice(..0, nonce);
         self.rows
@@ -178,14 +193,14 @@ fn open_parts(body: &[u8], format: u32, exchange: [u8; 16], seeds: &Seeds) -> Re
         // The member can rewrite their part alone, and leave the others as they were.
         let (mut part, mut sieve) = (upgrade(part, format)?, Sieve::new(member));
         try_retain(&mut part, |key, value| sieve.picks(key, value)).map_err(|_| BackupError::NotOurs)?;
-        rows.append(&mut part);
+        rows.extend(part);
     }
     let is_whole = makers.len() == parts.members.len();
     if makers.is_empty() {
         return Err(BackupError::NotOurs);
     } else if is_whole {
         let rest = open_part(parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;
-        rows.append(&mut upgrade(rest, format)?);
+        rows.extend(upgrade(rest, format)?);
     }
     Ok(Opened { rows, makers: makers.into_keys().collect(), is_whole, names_exchange: true })
 }
@@ -207,8 +222,8 @@ fn households(seeds: &Seeds) -> Vec<Makers> {
 fn open_part(part: &[u8], cipher: &XChaCha20Poly1305) -> Option<Disk> {
     let (&nonce, sealed) = part.split_first_chunk::<NONCE_BYTES>()?;
     let plain = cipher.decrypt(&nonce.into(), sealed).ok()?;
-    let rows: Vec<(&[u8], &[u8])> = postcard::from_bytes(&plain).ok()?;
-    Some(rows.into_iter().map(|(key, value)| (key.into(), value.into())).collect())
+    let mut rows = postcard::Deserializer::from_bytes(&plain);
+    (0..usize::deserialize(&mut rows).ok()?).map(|_| <(&[u8], &[u8])>::deserialize(&mut rows).ok()).collect()
 }
 
 fn split_heading<'a>(file: &'a [u8], heading: &str) -> Option<(u32, &'a [u8])> {

@@ -51,6 +51,12 @@ pub(crate) const fn latest(steps: &[Step]) -> u32 {
     steps[steps.len() - 1].to
 }
 
+/// Gives each row of a table new fields at its end.
+fn append_to_rows(rows: &mut Disk, table: u8, fields: &[u8]) {
+    let old = rows.take_table(table);
+    rows.extend(old.into_iter().map(|(key, row)| (key, [&row, fields].concat())));
+}
+
 /// Takes rows of format `from` through those of these steps that they have not had.
 pub fn upgrade(mut rows: Disk, from: u32, steps: &[Step]) -> Result<Disk, FormatError> {
     if from > latest(steps) {

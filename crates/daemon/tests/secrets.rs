@@ -100,7 +100,7 @@ fn text_for(member: MemberId) -> (Vec<u8>, Vec<u8>) {
 }
 
 fn backup_of_cleo_and_dan() -> (Disk, Vec<u8>) {
-    let disk = Disk::from([text_for(CLEO), text_for(DAN), (vec![0x60], b"a secret sale".to_vec())]);
+    let disk = Disk::from_iter([text_for(CLEO), text_for(DAN), (vec![0x60], b"a secret sale".to_vec())]);
     let file = backup::seal(&disk, EXCHANGE, &[(CLEO, [1; 32]), (DAN, [2; 32])].into()).unwrap();
     (disk, file)
 }
@@ -119,7 +119,7 @@ fn a_backup_opens_only_for_the_whole_household_but_for_each_members_own_texts_an
     let (disk, file) = backup_of_cleo_and_dan();
     assert!(!file.windows(6).any(|bytes| bytes == b"secret"));
     assert_eq!(open(&file, &[&[2], &[1]]), Ok((disk, true)));
-    assert_eq!(open(&file, &[&[2]]), Ok(([text_for(DAN)].into(), false)));
+    assert_eq!(open(&file, &[&[2]]), Ok((Disk::from_iter([text_for(DAN)]), false)));
     assert_eq!(open(&file, &[&[3]]), Err(BackupError::NotOurs));
     assert_eq!(open(&file[..file.len() - 1], &[&[1], &[2]]), Err(BackupError::NotOurs));
     let newer = open(b"harrow backup in parts 999\n", &[&[1]]);
@@ -132,7 +132,7 @@ fn a_backup_opens_only_for_the_whole_household_but_for_each_members_own_texts_an
 fn a_members_part_of_a_backup_holds_nobody_elses_texts() {
     let (disk, _) = backup_of_cleo_and_dan();
     let file = backup::seal(&disk, EXCHANGE, &[(CLEO, [2; 32]), (DAN, [1; 32])].into()).unwrap();
-    assert_eq!(Vec::from_iter(open(&file, &[&[1], &[2]]).unwrap().0.into_keys()), [[0x60]]);
+    assert_eq!(Vec::from_iter(open(&file, &[&[1], &[2]]).unwrap().0.keys()), [[0x60]]);
 }
 
 #[test]

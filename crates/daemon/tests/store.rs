@@ -66,7 +66,7 @@ fn promise(store: &mut Store, number: u8) -> Result<(), StoreError> {
 
 /// How many rows and how many notices it holds.
 fn contents(store: &Store) -> (usize, usize) {
-    (store.disk().unwrap().len(), store.notices_after(0, usize::MAX).unwrap().len())
+    (store.disk().unwrap().iter().count(), store.notices_after(0, usize::MAX).unwrap().len())
 }
 
 #[test]
@@ -163,7 +163,9 @@ fn a_flipped_bit_loses_nothing_and_never_takes_the_last_promise_back() {
         let mut rotten = Snapshot(file.clone());
         rotten.0[place] ^= 1;
         match rotten.open().and_then(|store| store.disk()) {
-            Ok(disk) => assert!(disk == rows, "at {place}, it opens as sound with {} rows", disk.len()),
+            Ok(disk) => {
+                assert!(disk == rows, "at {place}, it opens as sound with {} rows", disk.iter().count())
+            }
             Err(StoreError::Damaged(_)) => {
                 let remains = Remains::of(&rotten.0);
                 assert!(remains.is_whole && remains.rows == rows && remains.feed.len() == 30, "at {place}");
@@ -230,9 +232,9 @@ fn a_ruined_page_loses_only_its_own_rows_and_each_loss_is_known() {
         let mut ruined = file.clone();
         ruined[page..page + 4096].fill(0x55);
         let remains = Remains::of(&ruined);
-        assert!(remains.rows.iter().all(|(key, value)| rows[key] == *value));
+        assert!(remains.rows.iter().all(|(key, value)| rows.get(key) == Some(value)));
         let lost: Vec<_> =
-            rows.keys().filter(|key| !remains.rows.contains_key(*key)).map(|key| key[0]).collect();
+            rows.keys().filter(|key| !remains.rows.contains_key(key)).map(|key| key[0]).collect();
         assert!(lost.is_empty() || !remains.is_whole);
         // Or it is the commit before the last, or nothing.
         assert!(lost.iter().all(|table| remains.broken.contains(table)) || lost == [30] || lost.len() == 30);

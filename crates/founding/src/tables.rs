@@ -97,7 +97,7 @@ impl Proposal {
     /// fault, since it may be someone else, unless the steward has asked to `update`.
     pub fn import_members(&mut self, file: &[u8], update: bool) -> Result<Import> {
         let sheet = members_sheet(file)?;
- sheet.require_somebody()?;
+        sheet.require_somebody()?;
         // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
         let listed: HashMap<_, _> = self.members.iter().map(|it| spelling(&it.name)).zip(0..).collect();
         let villages: HashMap<_, _> =

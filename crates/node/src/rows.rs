@@ -97,7 +97,7 @@ fn payers(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
 
 fn payers_in_row(key: &[u8], value: &[u8]) -> Result<BTreeSet<MemberId>, Damaged> {
     let is_wallets = Unit::Money.holds(key) && key[0] >= 0x20;
-    wallet::owners(&is_wallets.then(|| (key.into(), value.into())).into_iter().collect())
+    wallet::owners(&is_wallets.then_some((key, value)).into_iter().collect())
 }
 
 /// Takes out of a backup all that its makers could have made up in another's name, given the members for whom it
@@ -122,8 +122,7 @@ pub fn keep_vouched(
         }
         None => Ok(false),
     })?;
-    let marks = Vec::from_iter(backup.extract_if(.., |key, _| key.starts_with(&[OVERTAKEN])));
-    for (key, value) in marks {
+    for (key, value) in backup.take_table(OVERTAKEN) {
         if backup.contains_key(&[&[PAYMENTS], &key[1..]].concat()) {
             backup.insert(key, value);
         }
@@ -165,13 +164,11 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
     if backup.keys().all(|key| key.first() != Some(&AMENDMENTS) || disk.contains_key(key)) {
         backup.retain(|key, _| key.first() != Some(&WITHHELD));
     }
-    for (key, value) in backup {
-        if Unit::Signed.holds(&key)
-            || takes_money && Unit::Money.holds(&key)
-            || takes_desk && Unit::Desk.holds(&key)
-        {
-            disk.entry(key).or_insert(value);
-        }
-    }
+    backup.retain(|key, _| {
+        Unit::Signed.holds(key)
+            || takes_money && Unit::Money.holds(key)
+            || takes_desk && Unit::Desk.holds(key)
+    });
+    disk.fill_from(backup);
     Ok(has_all_texts)
 }

@@ -9,7 +9,6 @@ pub mod costs;
 pub mod draft;
 pub mod draw;
 mod error;
-mod tables;
 mod events;
 pub mod fates;
 pub mod figures;
@@ -21,6 +20,7 @@ mod scale;
 mod scenario;
 pub mod spending;
 mod stewardship;
+mod tables;
 pub mod verdict;
 
 pub use clock::NodeClock;

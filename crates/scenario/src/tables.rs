@@ -15,7 +15,8 @@ const ROWS_MAX: usize = 1_000_000;
 type Rows<T> = Result<Vec<T>, ScenarioError>;
 
 pub fn sites(folder: &Path) -> Rows<SiteRow> {
-    let needed @ [site, kind, village, x_km, y_km]: [Column; _] = [&["site"], &["kind"], &["village"], &["x_km"], &["y_km"]];
+    let needed @ [site, kind, village, x_km, y_km]: [Column; _] =
+        [&["site"], &["kind"], &["village"], &["x_km"], &["y_km"]];
     let market: Column = &["market"];
     read_table(folder, SITES, &needed, &[market], |row| {
         let kind = match row.text(kind)?.to_lowercase().as_str() {
@@ -44,13 +45,16 @@ pub fn links(folder: &Path, file: &str) -> Rows<LinkRow> {
 
 pub fn handsets(folder: &Path) -> Rows<HandsetRow> {
     let needed @ [handset, home]: [Column; _] = [&["handset"], &["home"]];
-    read_table(folder, HANDSETS, &needed, &[], |row| Ok(HandsetRow { handset: row.text(handset)?, home: row.text(home)? }))
+    read_table(folder, HANDSETS, &needed, &[], |row| {
+        Ok(HandsetRow { handset: row.text(handset)?, home: row.text(home)? })
+    })
 }
 
 pub fn members(folder: &Path) -> Rows<MemberRow> {
     let needed @ [member, handset, limit]: [Column; _] = [&["member"], &["handset"], &["credit_limit"]];
     read_table(folder, MEMBERS, &needed, &[], |row| {
-        let credit_limit = row.text(limit)?.parse().ok().context("write “credit_limit” in hundredths, like 150050")?;
+        let credit_limit =
+            row.text(limit)?.parse().ok().context("write “credit_limit” in hundredths, like 150050")?;
         Ok(MemberRow { member: row.text(member)?, handset: row.text(handset)?, credit_limit })
     })
 }

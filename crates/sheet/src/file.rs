@@ -27,7 +27,11 @@ pub struct Table {
 
 impl Table {
     /// Text is split at the delimiter under which `fit` scores its first rows highest.
-    pub fn read(file: &[u8], rows_max: usize, fit: impl Fn(&mut dyn Iterator<Item = StringRecord>) -> usize) -> Result<Self> {
+    pub fn read(
+        file: &[u8],
+        rows_max: usize,
+        fit: impl Fn(&mut dyn Iterator<Item = StringRecord>) -> usize,
+    ) -> Result<Self> {
         ensure!(file.len() <= BYTES_MAX, "keep the file to {} MB", BYTES_MAX >> 20);
         if let Ok(archive) = zip::ZipArchive::new(Cursor::new(file)) {
             let is_small = archive.decompressed_size().is_none_or(|size| size <= UNPACKED_BYTES_MAX);

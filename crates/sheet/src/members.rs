@@ -17,7 +17,10 @@ pub const APPLICATION: Column = &["application"];
 impl Sheet {
     /// An export that has failed often leaves only the headings, or nothing.
     pub fn require_somebody(&self) -> Result<()> {
-        ensure!(!self.table.rows.is_empty(), "that file lists nobody: put a line for each member under the headings");
+        ensure!(
+            !self.table.rows.is_empty(),
+            "that file lists nobody: put a line for each member under the headings"
+        );
         Ok(())
     }
 

@@ -273,7 +273,7 @@ impl Station {
     /// Adds to each table a row that no table could have written.
     pub fn damage_disk(&mut self) {
         let tables: BTreeSet<_> = self.disk.keys().filter_map(|key| key.first().copied()).collect();
-        self.disk.extend(tables.into_iter().map(|table| (vec![table], JUNK.into())));
+        self.disk.extend(tables.into_iter().map(|table| ([table], JUNK)));
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -491,8 +491,8 @@ fn a_blank_desk_signs_over_no_amendment_that_got_out_beyond_a_cut_whether_in_for
 #[test]
 fn an_old_backup_that_is_added_to_a_disk_does_not_withhold_again_what_has_gone_out() {
     let (amendment, mark) = ((vec![0x70, 1], vec![]), (vec![0x77], vec![1]));
-    let backup = Disk::from([amendment.clone(), mark.clone()]);
-    for (mut disk, is_withheld) in [(Disk::new(), true), (Disk::from([amendment]), false)] {
+    let backup = Disk::from_iter([amendment.clone(), mark.clone()]);
+    for (mut disk, is_withheld) in [(Disk::new(), true), (Disk::from_iter([amendment]), false)] {
         harrow_node::rows::add_backup(&mut disk, backup.clone(), false).unwrap();
         assert_eq!(disk.contains_key(&mark.0), is_withheld);
     }

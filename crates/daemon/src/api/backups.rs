@@ -59,7 +59,10 @@ async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Rep
     let past = hold(&caller.past_seeds).clone();
     let sealers =
         seeds.iter().map(|(&member, &seed)| (member, past.get(&member).cloned().unwrap_or(vec![seed])));
-    let (opened, sees) = (backup::open(&file?, charter.id, &sealers.collect())?, caller.sees());
+    let (file, exchange, sealers) = (file?, charter.id, sealers.collect());
+    // On the node's thread, whose allocator has the memory that the start freed.
+    let opened = caller.handle.ask(move |_| backup::open(&file, exchange, &sealers)).await??;
+    let sees = caller.sees();
     let add = move |store: &Store, folder: &Folder| {
         let restored = restore(store.disk()?, opened, &charter, &seeds, sees)?;
         restored.save(store, folder)?;

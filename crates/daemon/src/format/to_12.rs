@@ -32,8 +32,6 @@ fn mark_relay_as_set_up(rows: &mut Disk) -> Result<(), Damaged> {
 
 /// Each begins as `false` or `None`, and postcard writes both as a zero.
 fn append_fields(rows: &mut Disk) -> Result<(), Damaged> {
-    for (key, row) in rows {
-        row.extend(APPENDED_FIELDS.iter().filter(|&table| key.first() == Some(table)).map(|_| 0));
-    }
+    APPENDED_FIELDS.into_iter().for_each(|table| super::append_to_rows(rows, table, &[0]));
     Ok(())
 }

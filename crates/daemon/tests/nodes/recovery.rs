@@ -176,7 +176,7 @@ async fn a_backup_brings_back_a_random_stewards_key_for_the_steward_and_for_no_h
     let has_key = |file: &[u8]| {
         let seeds = [(charter.named("Ann").unwrap(), vec![Words([7; 32]).seed(0)])].into();
         let rows = backup::open(file, charter.id, &seeds).unwrap().rows;
-        rows.values().any(|row| row.windows(32).any(|bytes| bytes == [100; 32]))
+        rows.iter().any(|(_, row)| row.windows(32).any(|bytes| bytes == [100; 32]))
     };
     assert!(!has_key(&ann.download("/v1/backup").await.unwrap()));
     client.post::<Value>("/v1/household/words", &claim(8)).await.unwrap();

@@ -63,7 +63,7 @@ async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for(
 async fn a_copied_folder_is_doubted_until_its_keeper_says_that_it_was_only_moved() {
     let valley = unpack("12");
     let mut last = start(folder(&valley, "relay"), run_relay).await.0;
-    let records = |folder: &Folder| rows_of(folder).into_keys().filter(|key| key[0] == LOG_TABLE).count();
+    let records = |folder: &Folder| rows_of(folder).keys().filter(|key| key[0] == LOG_TABLE).count();
     for (name, is_vouched_for) in [("copy", false), ("again", false), ("moved", true), ("old", false)] {
         let copy = Folder::at(last.path().with_file_name(name));
         fs::create_dir(copy.path()).unwrap();

@@ -128,7 +128,7 @@ fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lack
         let accounts = Totals { accounts: [(member, Default::default())].into(), ..Totals::default() };
         let rows: [&dyn Fn(&mut Writes); 9] = [
             &|it| SALES.put(it, &sale.id, &sale),
-            &|it| drop(it.0.insert(vec![0x23, 0, member.0 as u8, 0], Some(taking.clone()))),
+            &|it| drop(it.0.insert(vec![0x23, 0, member.0 as u8, 0], Some(taking.to_vec()))),
             &|it| Table::new(0x31).put(it, &(own, member), &0),
             &|it| Table::new(0x74).put(it, &key, &paying),
             &|it| Table::new(0x75).put(it, &ward, &closed(accounts.clone())),

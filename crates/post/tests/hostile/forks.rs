@@ -100,10 +100,10 @@ impl World {
     /// A run of rows is lost, as when a page of the database is ruined.
     fn ruin_page(&mut self, device: usize) {
         let mut saved = self.devices[device].saved.clone();
-        let keys = Vec::from_iter(saved.disk.keys().cloned());
+        let keys = Vec::from_iter(saved.disk.keys().map(<[u8]>::to_vec));
         let first = self.dice.random_range(0..=keys.len());
         let end = keys.len().min(first + self.dice.random_range(1..40));
-        saved.disk.retain(|key, _| !keys[first..end].contains(key));
+        saved.disk.retain(|key, _| !keys[first..end].iter().any(|lost| lost == key));
         rows::trim(&mut saved.disk).unwrap();
         mark_as_restored(&mut saved.disk).unwrap();
         self.reboot_from_rows(device, saved);

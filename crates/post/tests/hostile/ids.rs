@@ -141,7 +141,7 @@ fn a_text_that_a_backup_has_no_place_for_moves_no_other_with_its_id() {
 #[test]
 fn two_texts_that_an_earlier_version_left_under_one_id_are_told_apart() {
     let mut handsets = cats_answer();
-    backup_of(DAN, ANN).into_iter().for_each(|(key, row)| _ = handsets.disks[2].entry(key).or_insert(row));
+    handsets.disks[2].fill_from(backup_of(DAN, ANN));
     handsets.delete("Hello");
     assert_eq!(handsets.cats_page(), ["Coming?", "No"]);
     assert_eq!(handsets.sent("Hello"), None);
@@ -168,9 +168,9 @@ fn a_housemates_backup_that_reorders_his_own_inbox_moves_no_text_of_hers() {
         handsets.disks[2].retain(|key, _| !(is_from_before_the_count && key[0] == 0x35));
         // His backup lacks the first, and has a third that he has made up.
         let mut backup = crate::of_member(&handsets.disks[2], DAN);
-        let mut straw = backup[&vec![0x32, 2]].clone();
+        let mut straw = backup.get(&[0x32, 2]).unwrap().to_vec();
         *straw.last_mut().unwrap() += 1;
-        backup.remove(&vec![0x32, 1]);
+        backup.remove(&[0x32, 1]);
         backup.insert(vec![0x32, 3], straw);
         handsets.restore(&backup);
         assert_eq!(handsets.boot(2).inbox()[0].text.body, "Hay?");

@@ -7,6 +7,6 @@ const ACCOUNTS: u8 = 0x21;
 const NEW_FIELDS: [u8; 2] = [0, 0];
 
 pub fn add(rows: &mut Disk) -> Result<(), Damaged> {
-    rows.range_mut(vec![ACCOUNTS]..vec![ACCOUNTS + 1]).for_each(|(_, account)| account.extend(NEW_FIELDS));
+    crate::format::append_to_rows(rows, ACCOUNTS, &NEW_FIELDS);
     Ok(())
 }

@@ -6,6 +6,6 @@ const SALES: u8 = 0x60;
 const NONE: u8 = 0;
 
 pub fn add(rows: &mut Disk) -> Result<(), Damaged> {
-    rows.range_mut(vec![SALES]..vec![SALES + 1]).for_each(|(_, sale)| sale.push(NONE));
+    crate::format::append_to_rows(rows, SALES, &[NONE]);
     Ok(())
 }

@@ -34,7 +34,6 @@ pub fn replace_statements(rows: &mut Disk) -> Result<(), Damaged> {
     statements.iter().for_each(|(key, (.., least, _, _))| FLOORS.put(&mut writes, key, least));
     writes.apply_to(rows);
     rows.retain(|key, _| key.first().is_none_or(|table| !DROPPED.contains(table)));
-    let closed = rows.iter_mut().filter(|(key, _)| key.first().is_some_and(|it| CLOSED_TOTALS.contains(it)));
-    closed.for_each(|(_, row)| row.push(0));
+    CLOSED_TOTALS.into_iter().for_each(|table| crate::format::append_to_rows(rows, table, &[0]));
     Ok(())
 }
