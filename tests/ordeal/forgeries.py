@@ -122,7 +122,11 @@ def missed(lines, verifier, promises, broken):
     """The promises whose checks find nothing in a forged history that they did not in the true one."""
     def is_caught(promise):
         history = History(lines, verifier)
-        FORGERIES[promise](history)
+        try:
+            FORGERIES[promise](history)
+        except StopIteration:
+            # The run had nothing of the kind that this promise is about, so it has not been put to the test.
+            return False
         return set(promise(history)) - set(broken[promise.__name__])
 
     return [promise.__name__ for promise in promises if not is_caught(promise)]

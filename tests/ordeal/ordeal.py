@@ -43,12 +43,17 @@ def play(options):
             node.start()
         clients = [threads.submit(storm.be_a_client, valley.nodes[name], plan, is_over) for name, plan in requests.items()]
         troubles = [threads.submit(storm.befall, valley.nodes[name], plan) for name, plan in faults.items()]
-        troubles += [threads.submit(selling.sell, valley, plan, options.minutes * 60 + 600, is_over) for plan in sales]
+        sellers = [threads.submit(selling.sell, valley, plan, options.minutes * 60 + 600, is_over) for plan in sales]
+        troubles += sellers
         while wait(troubles, AUDIT_EVERY_S / options.speed).not_done or any(requests.values()):
             valley.audit()
         healed = valley.now()
-        while valley.now() < healed + SETTLE_S and not is_settled(valley):
-            valley.sleep(120)
+        settle(valley, healed + SETTLE_S)
+        # Payments that the storm held up are refunded now, and within the same time.
+        for (_, _, payments, _), seller in zip(sales, sellers, strict=True):
+            if seller.result():
+                selling.ask_for_refund(valley, payments[0])
+        settle(valley, healed + SETTLE_S)
         print(f"the last fault was mended at {healed:.0f} s, and the run ended at {valley.now():.0f} s")
         is_over.set()
         for thread in clients + troubles:
@@ -61,6 +66,11 @@ def play(options):
     finally:
         is_over.set()
         valley.close()
+
+
+def settle(valley: Valley, until_s: float) -> None:
+    while valley.now() < until_s and not is_settled(valley):
+        valley.sleep(120)
 
 
 def is_settled(valley):

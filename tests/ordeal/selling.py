@@ -4,6 +4,7 @@ import time
 from collections import Counter
 
 from storm import LOOK_EVERY_S, STALLHOLDER
+from valley import Valley
 
 # In the valley's time. A refund is asked for again and again, so that some of the asking meets a blank or restored disk.
 REFUND_EVERY_S = 240
@@ -43,17 +44,28 @@ def insist(node, path, body, is_over):
 
 
 def sell(valley, plan, until_s, is_over):
+    """Returns whether a refund is still to be asked for, since the payment has not come."""
     at, sale, payments, is_refunded = plan
     till = valley.nodes[valley.homes[sale["seller"]]]
     valley.sleep(at - valley.now())
     opened = insist(till, "/v1/sales", sale, is_over)
     for payment in payments if opened else []:
         insist(valley.nodes[valley.homes[payment["payer"]]], "/v1/payments", {**payment, "sale": opened["number"]}, is_over)
+    is_owed = is_refunded
     while is_refunded and valley.now() < until_s and not is_over.is_set():
-        for taking in till.last_answers.get("/v1/takings") or []:
-            if all(taking[field] == payments[0][field] for field in ("payer", "payee", "amount")):
-                till.ask("POST", "/v1/refunds", {"payer": taking["payer"], "seq": taking["seq"]})
+        is_owed &= not ask_for_refund(valley, payments[0])
         valley.sleep(REFUND_EVERY_S)
+    return is_owed
+
+
+def ask_for_refund(valley: Valley, payment: dict) -> bool:
+    """Returns whether the till has the payment."""
+    till = valley.nodes[valley.homes[payment["payee"]]]
+    takings = [taking for taking in till.last_answers.get("/v1/takings") or []
+               if all(taking[field] == payment[field] for field in ("payer", "payee", "amount"))]
+    for taking in takings:
+        till.ask("POST", "/v1/refunds", {"payer": taking["payer"], "seq": taking["seq"]})
+    return bool(takings)
 
 
 def paid_sales(look):

@@ -75,7 +75,8 @@ class Valley:
 
     def spawn(self, name, *arguments):
         with open(self.root / "logs" / name, "a") as log:
-            return subprocess.Popen([self.harrow, *map(str, arguments)], stdout=log, stderr=log)
+            # In the ordeal's own process group, a paused node would be sent SIGHUP when the shell that began the ordeal ends.
+            return subprocess.Popen([self.harrow, *map(str, arguments)], stdout=log, stderr=log, process_group=0)
 
     def now(self):
         return (time.time() - self.start_unix_s) * self.speed
