@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 /// What a radio needs to go from hearing to sending or back, or to retune.
 pub const TURNAROUND: Duration = Duration::from_millis(TURNAROUND_MS as u64);
 pub const TURNAROUND_MS: u16 = 10;
+/// A modem that cannot scan for frames calls a channel busy if its power is this far above the noise floor.
+pub const BUSY_ABOVE_NOISE_DB: i8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SpreadingFactor {

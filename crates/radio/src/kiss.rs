@@ -1,6 +1,7 @@
 //! MeshCore's KISS modem protocol (`docs/kiss_modem_protocol.md` in its repository), as an SX1262
 //! board speaks it on a serial port or over TCP.
 
+mod energy;
 mod framing;
 mod line;
 mod messages;

@@ -196,6 +196,30 @@ fn a_board_that_calls_a_channel_clear_without_listening_is_found_out() {
 }
 
 #[test]
+fn such_a_board_senses_by_the_channels_power_and_gets_used_to_steady_noise() {
+    let folder = tempfile::tempdir().unwrap();
+    let device = folder.path().join("modem");
+    let (mut board, mut host) = (Board::plug_in(&device), Host::listening_on(&device));
+    host.take_signal();
+    host.modem.handle_timeout(Time::ZERO);
+    host.hear_set_up(&mut board, Duration::from_millis(8));
+    let mut is_busy = |reading: &[u8]| {
+        host.modem.handle_command(Time::ZERO, Command::Sense(COMMON));
+        // GetCurrentRssi and IsChannelBusy. The board calls the channel clear.
+        board.expect(&[b"\xc0\x06\x0d\xc0\xc0\x06\x0e\xc0"]);
+        board.say(&[b"\xc0\x06", reading, b"\xc0\xc0\x06\x8e\x00\xc0"].concat());
+        host.next_event() == Event::Answer(Answer::Busy)
+    };
+    let rssi = |dbm: i8| [0x8d, dbm.cast_unsigned()];
+    assert_eq!([-127, -115, -100, -116].map(|dbm| is_busy(&rssi(dbm))), [false, false, true, false]);
+    assert!(!is_busy(&[0xf1, 0x05]), "a board that cannot read the power has only its own word");
+
+    let busy_in_noise = (0..100).take_while(|_| is_busy(&rssi(-100))).count();
+    assert!((20..60).contains(&busy_in_noise), "{busy_in_noise}");
+    assert!(is_busy(&rssi(-85)));
+}
+
+#[test]
 fn a_modem_that_is_unplugged_in_mid_frame_is_set_up_again_when_it_comes_back() {
     let (_folder, device, board, mut host) = plugged_in();
     assert!(host.modem.is_answering());

@@ -8,7 +8,11 @@ use crate::bench::{Bench, HEARER, SF7};
 const ELSEWHERE: Tuning = Tuning { channel: 1, ..SF7 };
 
 fn answer_during_a_frame(sensing: Sensing, tuning: Tuning) -> Answer {
-    let mut bench = Bench::new(Kind::Handset, &[10.0]);
+    answer_at_strength(sensing, tuning, 10.0)
+}
+
+fn answer_at_strength(sensing: Sensing, tuning: Tuning, snr_db: f32) -> Answer {
+    let mut bench = Bench::new(Kind::Handset, &[snr_db]);
     bench.medium.set_hardware(Hardware { sensing, ..Hardware::default() });
     bench.send(1, tuning);
     bench.wait_ms(40);
@@ -22,6 +26,13 @@ fn a_modem_that_reports_its_lock_misses_a_frame_on_another_tuning() {
     assert_eq!(answer_during_a_frame(Sensing::Locked, SF7), Answer::Busy);
     assert_eq!(answer_during_a_frame(Sensing::Locked, ELSEWHERE), Answer::Clear);
     assert_eq!(answer_during_a_frame(Sensing::Scanned, ELSEWHERE), Answer::Busy);
+}
+
+#[test]
+fn the_channels_power_shows_a_loud_frame_there_and_not_a_faint_one() {
+    assert_eq!(answer_at_strength(Sensing::Energy, ELSEWHERE, 10.0), Answer::Busy);
+    assert_eq!(answer_at_strength(Sensing::Energy, ELSEWHERE, 2.0), Answer::Clear);
+    assert_eq!(answer_at_strength(Sensing::Energy, SF7, 2.0), Answer::Busy);
 }
 
 #[test]

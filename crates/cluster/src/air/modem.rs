@@ -79,6 +79,8 @@ impl Board {
             (Some(ToModem::Data(_)), None) => replies.push(FromModem::TxDone(false)),
             (Some(ToModem::IsChannelBusy), Some(tuning)) => self.antenna.command(Command::Sense(tuning)),
             (Some(ToModem::IsChannelBusy), None) => replies.push(FromModem::ChannelBusy(false)),
+            // The medium's answer to the next question already allows for the channel's power.
+            (Some(ToModem::GetCurrentRssi), _) => replies.push(FromModem::CurrentRssi(rssi_dbm(0.0) as i8)),
             (Some(ToModem::GetRadio), _) => replies.push(FromModem::Radio(self.modulation)),
             (Some(ToModem::SetTxPower(dbm)), _) => {
                 self.power_dbm = dbm;

@@ -17,9 +17,11 @@ const SET_RADIO: u8 = 0x09;
 const SET_TX_POWER: u8 = 0x0a;
 const GET_RADIO: u8 = 0x0b;
 const GET_TX_POWER: u8 = 0x0c;
+const GET_CURRENT_RSSI: u8 = 0x0d;
 const IS_CHANNEL_BUSY: u8 = 0x0e;
 const RADIO: u8 = 0x8b;
 const TX_POWER: u8 = 0x8c;
+const CURRENT_RSSI: u8 = 0x8d;
 const CHANNEL_BUSY: u8 = 0x8e;
 const OK: u8 = 0xf0;
 const ERROR: u8 = 0xf1;
@@ -73,6 +75,7 @@ pub enum ToModem {
     SetTxPower(u8),
     GetRadio,
     GetTxPower,
+    GetCurrentRssi,
     IsChannelBusy,
 }
 
@@ -86,6 +89,7 @@ impl ToModem {
             [SET_HARDWARE, SET_TX_POWER, dbm] => Self::SetTxPower(dbm),
             [SET_HARDWARE, GET_RADIO] => Self::GetRadio,
             [SET_HARDWARE, GET_TX_POWER] => Self::GetTxPower,
+            [SET_HARDWARE, GET_CURRENT_RSSI] => Self::GetCurrentRssi,
             [SET_HARDWARE, IS_CHANNEL_BUSY] => Self::IsChannelBusy,
             _ => return None,
         })
@@ -100,6 +104,7 @@ impl ToModem {
             Self::SetTxPower(dbm) => frame(&[SET_HARDWARE, SET_TX_POWER], &[*dbm], out),
             Self::GetRadio => frame(&[SET_HARDWARE, GET_RADIO], &[], out),
             Self::GetTxPower => frame(&[SET_HARDWARE, GET_TX_POWER], &[], out),
+            Self::GetCurrentRssi => frame(&[SET_HARDWARE, GET_CURRENT_RSSI], &[], out),
             Self::IsChannelBusy => frame(&[SET_HARDWARE, IS_CHANNEL_BUSY], &[], out),
         }
     }
@@ -115,6 +120,8 @@ pub enum FromModem {
     },
     /// Whether the packet was sent.
     TxDone(bool),
+    /// The channel's power, in dBm.
+    CurrentRssi(i8),
     ChannelBusy(bool),
     Radio(Modulation),
     /// In dBm.
@@ -131,6 +138,7 @@ impl FromModem {
                 Self::RxMeta { snr_quarter_db: snr.cast_signed(), rssi_dbm: rssi.cast_signed() }
             }
             [SET_HARDWARE, TX_DONE, result] => Self::TxDone(result != 0),
+            [SET_HARDWARE, CURRENT_RSSI, dbm] => Self::CurrentRssi(dbm.cast_signed()),
             [SET_HARDWARE, CHANNEL_BUSY, result] => Self::ChannelBusy(result != 0),
             [SET_HARDWARE, RADIO, ref rest @ ..] => Self::Radio(Modulation::parse(rest)?),
             [SET_HARDWARE, TX_POWER, dbm] => Self::TxPower(dbm),
@@ -147,6 +155,7 @@ impl FromModem {
                 frame(&[SET_HARDWARE, RX_META], &[snr.cast_unsigned(), rssi.cast_unsigned()], out);
             }
             Self::TxDone(sent) => frame(&[SET_HARDWARE, TX_DONE], &[u8::from(*sent)], out),
+            Self::CurrentRssi(dbm) => frame(&[SET_HARDWARE, CURRENT_RSSI], &[dbm.cast_unsigned()], out),
             Self::ChannelBusy(busy) => frame(&[SET_HARDWARE, CHANNEL_BUSY], &[u8::from(*busy)], out),
             Self::Radio(modulation) => frame(&[SET_HARDWARE, RADIO], &modulation.bytes(), out),
             Self::TxPower(dbm) => frame(&[SET_HARDWARE, TX_POWER], &[*dbm], out),

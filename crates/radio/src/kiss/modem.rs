@@ -7,6 +7,7 @@ use std::io::Write;
 use harrow_base::radio::{Answer, Band, Command, Tuning};
 use harrow_base::{Duration, Time};
 
+use super::energy::NoiseFloors;
 use super::{FromModem, Modulation, Port, Signal, ToModem};
 use crate::{Event, Mismatch, Plan, Radio, Refusals, Region};
 
@@ -38,6 +39,7 @@ pub struct Modem {
     /// What the modem last said its power is.
     power_dbm: Option<u8>,
     probe: Probe,
+    noise_floors: NoiseFloors,
     refusals: Refusals,
     events: VecDeque<Event>,
 }
@@ -54,6 +56,8 @@ struct Probe {
 /// The answer that the node waits for.
 struct Owed {
     is_sending: bool,
+    /// The channel's power has shown a frame, whatever the modem goes on to say.
+    is_loud: bool,
     give_up_at: Time,
 }
 
@@ -81,6 +85,7 @@ impl Modem {
             check_at: Time::ZERO,
             power_dbm: None,
             probe: Probe::default(),
+            noise_floors: NoiseFloors::default(),
             refusals: Refusals::default(),
             events: VecDeque::new(),
         }
@@ -110,6 +115,9 @@ impl Modem {
         }
         if is_retuning {
             messages.extend([ToModem::SetRadio(modulation), ToModem::GetRadio]);
+        }
+        if self.probe.has_failed && message == Some(ToModem::IsChannelBusy) {
+            messages.push(ToModem::GetCurrentRssi);
         }
         let mut bytes = Vec::new();
         messages.iter().chain(&message).for_each(|message| message.emit(&mut bytes));
@@ -143,7 +151,15 @@ impl Modem {
                 self.probe.is_tuned = false;
                 self.probe.has_failed = !busy && now.since(self.probe.asked_at) < SCAN_MIN;
             }
-            FromModem::ChannelBusy(busy) => self.answer(if busy { Answer::Busy } else { Answer::Clear }),
+            FromModem::CurrentRssi(dbm) => {
+                if let (Some(owed), Some(tuning)) = (&mut self.owed, self.tuned) {
+                    owed.is_loud = self.noise_floors.is_busy(tuning.channel, dbm.into());
+                }
+            }
+            FromModem::ChannelBusy(busy) => {
+                let is_loud = self.owed.as_ref().is_some_and(|owed| owed.is_loud);
+                self.answer(if busy || is_loud { Answer::Busy } else { Answer::Clear });
+            }
             FromModem::Ok | FromModem::Error(_) => {}
         }
     }
@@ -182,7 +198,7 @@ impl Radio for Modem {
         match command {
             Command::Listen(tuning) => self.listening = Some(tuning),
             Command::Sense(tuning) => {
-                self.owed = Some(Owed { is_sending: false, give_up_at: now + self.patience });
+                self.owed = Some(Owed { is_sending: false, is_loud: false, give_up_at: now + self.patience });
                 self.say(now, tuning, Some(ToModem::IsChannelBusy));
             }
             Command::Send(frame) if self.line.is_some() && self.power_dbm != Some(self.plan.power_dbm) => {
@@ -194,7 +210,7 @@ impl Radio for Modem {
             Command::Send(frame) => {
                 let give_up_at =
                     now + self.band.time_on_air(frame.tuning.sf, frame.bytes.len()) + self.patience;
-                self.owed = Some(Owed { is_sending: true, give_up_at });
+                self.owed = Some(Owed { is_sending: true, is_loud: false, give_up_at });
                 self.say(now, frame.tuning, Some(ToModem::Data(frame.bytes)));
             }
         }
