@@ -24,6 +24,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
 | [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
 | [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |
+| [checkpoints.md](checkpoints.md) | Checkpoints have no date and delete nothing, so a wiped relay votes first and fetches afterwards | Yes |
 | [catching-up.md](catching-up.md) | A restarted witness compares logs by a sketch | Yes |
 | [ten-years.md](ten-years.md) | Wards close their books, so that no log grows for ever | Yes |
 | [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |

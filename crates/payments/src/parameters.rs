@@ -12,6 +12,26 @@ pub mod drafts {
     pub const REDRAFTS_MAX: u16 = 3;
 }
 
+/// `witness/checkpoints.rs` and `witness/copying.rs`. `journal/checkpoints.md` has the trials.
+pub mod checkpoints {
+    use harrow_base::Duration;
+
+    use crate::Backoff;
+
+    /// The seats take turns to draft one, this far apart. It is time for those that differed to compare logs.
+    pub const SEAT_GAP: Duration = Duration::from_secs(300);
+    /// A draft leaves out certificates that are younger than this, which some seats may not have heard of yet.
+    pub const SETTLING: Duration = Duration::from_secs(600);
+    /// A checkpoint costs about twenty frames, so it must save a wiped witness more records than that.
+    pub const RECORDS_MIN: usize = 24;
+    /// It waits while the relays' scarcity is above this, unless it would save twice as many.
+    pub const SCARCITY_MAX: f32 = 0.8;
+    /// So many tries need every seat that is up, since one that differs would have to copy the totals.
+    pub const UNANIMOUS_TRIES: u16 = 2;
+    /// A page takes 1.3 s on the air, which a spent relay earns in about two minutes.
+    pub const PAGE_WAIT: Backoff = Backoff::secs(120, 1800);
+}
+
 /// `query.rs`
 pub mod queries {
     use harrow_base::Duration;

@@ -14,6 +14,8 @@ mod office;
 mod reach;
 #[path = "steward/repair.rs"]
 mod repair;
+#[path = "steward/roll_call.rs"]
+mod roll_call;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 
@@ -810,7 +812,7 @@ fn an_audit_brings_forward_what_the_wards_have_closed_their_books_on() {
     let steward = handset(&scenario, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
     assert!(audit.is_in_order(), "{audit:?}");
-    assert_eq!((audit.brought_forward[&BEN], audit.payments.len(), audit.balances[&BEN]), (195, 2, 205));
+    assert_eq!((audit.brought_forward[&BEN], audit.payments.len(), audit.balances[&BEN]), (200, 1, 205));
 }
 
 /// It has little airtime then, and must not bury its questions under their own repeats.

@@ -138,7 +138,7 @@ impl Watchdog {
             let earlier = last.filter(|_| is_repeat).map_or(0, |&(count, _)| count);
             self.answered.insert(from, (earlier.saturating_add(1), turn.now));
             self.hear_pong(turn.now, from);
-            Message::Pong.send(turn, Address::Relay(from), Urgency::Payment);
+            Message::Pong { has_just_started: false }.send(turn, Address::Relay(from), Urgency::Payment);
         }
     }
 

@@ -12,6 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire, stored};
 use crate::rules::{Round, Seq, VOUCHERS};
 
+pub const DAY: Duration = Duration::from_secs(86_400);
+/// Certificates are kept for this many whole days, for members who have missed one and for the steward's record. It is
+/// under a week, so that a log holds one market day and not two.
+pub(crate) const KEPT_DAYS: u32 = 5;
+
 /// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp(pub u32);
@@ -23,8 +28,13 @@ impl Stamp {
         Self((time.as_secs() / Self::UNIT.as_secs()).try_into().unwrap_or(u32::MAX))
     }
 
+    /// The midnight from which certificates are kept on this date, even if a checkpoint counts them.
+    pub fn horizon(date: Time) -> Self {
+        Self::at(Time::from_secs(Self::at(date).day().saturating_sub(KEPT_DAYS.into()) * DAY.as_secs()))
+    }
+
     pub fn day(self) -> u64 {
-        self.time().as_secs() / super::DAY.as_secs()
+        self.time().as_secs() / DAY.as_secs()
     }
 
     pub fn time(self) -> Time {

@@ -4,7 +4,7 @@ mod batch;
 mod bypass;
 mod certificate;
 mod check;
-mod closing;
+mod checkpoint;
 mod credits;
 mod derive;
 mod endorsement;
@@ -18,17 +18,18 @@ mod sale_link;
 mod statement;
 mod stored;
 mod total;
+mod totals;
 mod unlocking;
 mod verified;
 
 use alloc::vec::Vec;
 
-pub use batch::{Batch, Reference, Stamp, Submission};
+pub(crate) use batch::KEPT_DAYS;
+pub use batch::{Batch, DAY, Reference, Stamp, Submission};
 pub use bypass::Bypass;
 pub use certificate::{Certificate, Objections, Phase, Tally};
 pub use check::{AgeSecs, Check, Credited, View};
-pub use closing::DAY;
-pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
+pub use checkpoint::{Checkpoint, ClosedBooks, Height};
 pub use credits::{BroughtForward, Ceiling, Challenge, Cut, RunningTotals, Voucher};
 pub use endorsement::{Attestation, Endorsed, Endorsement};
 use harrow_base::bits::{Malformed, Reader, Writer};
@@ -45,6 +46,7 @@ pub use sale_link::{Memo, NOTE_BYTES_MAX, PaidFor, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
 pub use statement::{Figures, Statement};
 pub use total::Total;
+pub use totals::{AccountState, Claimed, Totals};
 pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round, is_keys_own};
 pub use verified::Verified;
 

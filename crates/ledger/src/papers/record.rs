@@ -1,4 +1,4 @@
-//! What a witness keeps until the books are closed on it: anything that five witnesses have signed.
+//! What a witness keeps in its log: anything that five witnesses have signed.
 
 use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;

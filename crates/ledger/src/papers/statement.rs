@@ -1,5 +1,5 @@
 //! A ward's word on how much its members had paid one member, as earlier releases gave it. None is made any more.
-//! Those in a witness's log stay a floor under the member's takings, and pass between peers until the books are closed on them.
+//! Those in a witness's log stay a floor under the member's takings, and pass between peers for five days.
 
 use alloc::vec::Vec;
 

@@ -13,7 +13,7 @@ use super::drawer::Drawer;
 use super::till::Till;
 use super::vouchers::Vouchers;
 use crate::message::Message;
-use crate::papers::{Certificate, Closing, Endorsed, Record, Stamp, Voucher};
+use crate::papers::{Certificate, Endorsed, Record, Stamp, Voucher};
 use crate::parameters::evidence::*;
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -101,7 +101,7 @@ impl Evidence {
         if needed <= 0 {
             return true;
         }
-        self.forget_closed(Closing::latest_at(turn.date()));
+        self.forget_closed(Stamp::horizon(turn.date()));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
         for ward in others() {

@@ -181,7 +181,9 @@ impl Witness {
         else {
             return self.do_without_batch(turn, guest);
         };
-        if self.hold(turn, &submission, &mut guest) {
+        if guest.step.progress() == 0 && self.sends_back_misdated(turn, batch) {
+            return;
+        } else if self.hold(turn, &submission, &mut guest) {
             return self.guests.admit(guest);
         }
         let Guest { from, mut step, .. } = guest;

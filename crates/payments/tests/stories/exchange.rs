@@ -509,12 +509,22 @@ impl Exchange {
         prices.into_iter().any(|price| self.verdict_on(seller, sale, price) == Some(true))
     }
 
+    /// Submits a batch as a cheat would: again and unchanged, if it is sent back for its date.
+    pub fn insist(&mut self, clerk: Address, witness: Address, submission: Submission) {
+        let (said, message) = (self.said.len(), Message::Submit { submission });
+        self.say(clerk, witness, message.clone());
+        self.wait_s(0);
+        if self.said[said..].iter().any(|(.., it)| matches!(it, Message::Misdated { .. })) {
+            self.say(clerk, witness, message);
+        }
+    }
+
     /// Ann's altered handset is its own clerk, and dates the batch as it likes. Returns what would show it to the payee.
     pub fn certify_as_ann(&mut self, order: Order, stamp: Stamp) -> Message {
         let orders = [order.sign(&secret(ANN), &self.charter)];
         let submission = Submission::gather(&orders, stamp, &self.charter).unwrap();
         let witness = self.witnesses(ANN)[0];
-        self.say(handset(ANN), witness, Message::Submit { submission });
+        self.insist(handset(ANN), witness, submission);
         self.wait_s(60);
         let mut all = certificates(&self.disks[&witness]).unwrap().into_iter();
         Message::Show {

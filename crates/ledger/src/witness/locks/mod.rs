@@ -57,11 +57,9 @@ impl Open {
     /// What is left once this number is settled or bypassed: the next vote of a chain becomes an ordinary lock, if its
     /// condition may have been met. If not, no certificate can ever hold that vote.
     fn after(&self, books: &Books) -> Option<Self> {
-        // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
-        let may_be_certified =
-            |order: &Order| order.seq < books.open_from(order.payer) || books.may_have_certificate(order);
         let (_, head) = self.lock.votes.first()?;
-        let (&(order, batch), ahead) = self.ahead.split_first().filter(|_| may_be_certified(head))?;
+        let (&(order, batch), ahead) =
+            self.ahead.split_first().filter(|_| books.may_have_certificate(head))?;
         let lock = Lock { votes: [(0, order)].into(), ..Lock::default() };
         Some(Self {
             seq: order.seq,

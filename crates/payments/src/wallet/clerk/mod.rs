@@ -155,6 +155,7 @@ impl Clerk {
                 return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
             }
             Message::Spoiled { batch } => self.weed(turn, *batch),
+            Message::Misdated { batch, stamp } => self.restamp(turn, *batch, *stamp),
             Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
             Message::Show { record: Record::Certificate(certificate) }

@@ -36,6 +36,8 @@ pub struct Sent {
     pub orders: Vec<SignedOrder>,
     /// Whether they have all been checked. Anyone can say that a batch is spoiled, and the check takes a minute.
     pub is_weeded: bool,
+    /// Anyone can say that a batch is misdated too, so that is heeded once.
+    pub is_restamped: bool,
     pub sendings: u32,
     /// When it was stamped, if that was before a relay had given the date.
     pub undated_at: Option<Time>,
@@ -62,6 +64,7 @@ impl Sent {
             is_first_try: is_first_try || orders.is_empty(),
             orders,
             is_weeded: false,
+            is_restamped: false,
             sendings: 0,
             undated_at: (!turn.carrier.has_time()).then_some(now),
             away: None,
