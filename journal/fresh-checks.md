@@ -62,3 +62,6 @@ The last has a test that is expected to fail. The first two stopped failing when
 
 Those were the only failures in 3,000 plain seeds, 3,000 with `--tills`, 1,700 with `--deaths`, 1,620 with `--splits`, 1,200 each with `--liars` and `--wrong-clocks`, 1,000 with `--deaths --rivals`, and 700 each with `--growth` and `--steward`.
 They were played as the work went on, and not all at one commit.
+
+**Another wrong answer** (`--days 9`, seed 2, on a trial of the mesh). A till had been checked, and a later check raised its floor by a payment that had yet to come. The till also held a newer payment that the floor lacked, and showed the floor as checked.
+A floor now stands for the sum only while nothing has come since the doubt. `nor_does_the_floor_of_a_later_check…` failed first.
