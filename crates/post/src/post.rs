@@ -78,7 +78,8 @@ impl Post {
         let is_kept = |pair: &Pair| held.contains(&pair.own);
         let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
         let mut taken = BTreeSet::new();
-        for ((pair, position), mut written) in OUTBOX.load::<BTreeMap<_, _>>(disk)? {
+        for row in OUTBOX.sorted(disk)? {
+            let ((pair, position), mut written) = row?;
             // A text from before that count was kept is placed by the clock. None is placed before an earlier one.
             let counted = written_after.get(&written.request).copied();
             let after = counted.unwrap_or_else(|| self.inbox.arrived_by(pair.own, written.at));

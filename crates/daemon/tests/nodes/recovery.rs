@@ -175,7 +175,7 @@ async fn a_backup_brings_back_a_random_stewards_key_for_the_steward_and_for_no_h
     std::fs::write(client.0.path().join("expected.json"), list).unwrap();
     let has_key = |file: &[u8]| {
         let seeds = [(charter.named("Ann").unwrap(), vec![Words([7; 32]).seed(0)])].into();
-        let rows = backup::open(file, charter.id, &seeds).unwrap().rows;
+        let rows = backup::open(file.to_vec(), charter.id, &seeds).unwrap().rows;
         rows.iter().any(|(_, row)| row.windows(32).any(|bytes| bytes == [100; 32]))
     };
     assert!(!has_key(&ann.download("/v1/backup").await.unwrap()));
