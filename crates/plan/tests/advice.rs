@@ -116,6 +116,19 @@ fn a_second_relay_on_the_pass_halves_its_load_and_leaves_no_weak_point() {
 }
 
 #[test]
+fn an_added_relay_does_not_gain_links_that_only_the_survey_has() {
+    let mut draft = two_towns();
+    chat(&mut draft, 0, 300);
+    draft.survey = Some(draft.links.clone());
+    draft.links.retain(|link| (&*link.from, &*link.to) != ("pass", "east0"));
+    let name = Plan::make(&draft).unwrap().sitings[0].add_to(&mut draft);
+    let has = |rows: &[LinkRow], to| rows.iter().any(|link| link.from == name && link.to == to);
+    assert!(
+        has(&draft.survey.unwrap(), "east0") && has(&draft.links, "east1") && !has(&draft.links, "east0")
+    );
+}
+
+#[test]
 fn a_few_payments_can_make_a_busier_hour_than_more_texts() {
     let mut draft = two_towns();
     chat(&mut draft, 0, 60);
