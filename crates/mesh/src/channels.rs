@@ -53,10 +53,8 @@ impl Channels {
     }
 
     /// Where a village's people listen for texts in a market. The uplinks have only the smallest wards' rooms, and no echoes.
-    /// The channel, and the village's turn among those that share it.
-    pub fn corner(&self, village_rank: u16) -> Option<(u8, u16)> {
-        let turn = village_rank / self.uplinks.len() as u16;
-        (self.rooms.start != COMMON).then(|| (nth(&self.uplinks, village_rank), turn))
+    pub fn corners(&self) -> Option<Range<u8>> {
+        (self.rooms.start != COMMON).then(|| self.uplinks())
     }
 
     pub fn rooms(&self) -> Range<u8> {

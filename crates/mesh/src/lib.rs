@@ -18,6 +18,7 @@ mod hop;
 mod parameters;
 mod relay;
 mod route;
+mod timetable;
 pub mod wire;
 
 use alloc::boxed::Box;
@@ -188,6 +189,13 @@ impl Mesh {
     pub fn note_trade(&mut self, now: Time, is_trading: bool, is_rush: bool) {
         if let Kind::Handset(handset) = &mut self.0 {
             handset.note_trade(now, is_trading, is_rush);
+        }
+    }
+
+    /// A certificate was called out in earshot. It tells who is in the square, and who keeps a stall.
+    pub fn note_sale(&mut self, now: Time, payer: HandsetId, payee: HandsetId) {
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.note_sale(now, payer, payee);
         }
     }
 

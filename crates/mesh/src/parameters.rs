@@ -94,7 +94,13 @@ pub mod carrying {
     pub const COPY_LIFE: Duration = Duration::from_secs(4 * 3600);
     /// How many pieces' fates are remembered, at 16 bytes each: a large village's in two hours.
     pub const FATES_MAX: usize = 512;
-    /// A piece that was tried in vain is left alone for this long. The next traveller then tries it again.
+    /// And who brought how many, at 8 bytes each.
+    pub const BRINGERS_MAX: usize = 256;
+    /// How many copies one query lists. A traveller mostly has about four that the one before had not.
+    pub const QUERY_DIGESTS: usize = 16;
+    /// How long a traveller goes on trying what it was the first to bring.
+    pub const BROUGHT_LIFE: Duration = Duration::from_secs(3600);
+    /// A piece that was tried in vain is not forwarded again for this long.
     pub const TRIED_MEMORY: Duration = Duration::from_secs(1200);
     /// How long a copy, or a query, may wait for the channel.
     pub const TASK_LIFE: Duration = Duration::from_secs(900);

@@ -165,9 +165,8 @@ impl Access {
             Rank::Answer => (0, 1),
             Rank::Call | Rank::First => (1, slots),
             Rank::Offer => (1, 3),
-            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text | Rank::Corner => {
-                (1 + slots, 6)
-            }
+            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => (1 + slots, 6),
+            Rank::Corner => (1 + slots, 14),
         };
         let (gap, end) = (core.atlas.slot(Sf7) * first, core.atlas.slot(Sf7) * (first + count));
         // On a crowded channel, the only safe time to start is in a slot after a frame.
@@ -240,6 +239,10 @@ impl Access {
             }
             _ => self.last_end = now,
         }
+    }
+
+    pub fn turns_texts_away(&self) -> bool {
+        self.text_refusals >= Self::QUESTION_TRIES
     }
 
     pub fn is_crowded_out(&self) -> bool {

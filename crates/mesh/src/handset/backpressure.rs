@@ -90,7 +90,10 @@ impl Handset {
         // The market's own townspeople make no journey.
         let may_travel = !held.piece.to.is_of_market_town(&self.core.atlas);
         let is_lodged = held.lodging != Lodging::None;
+        // A copy may use a relay only to cross its reader's village. Its writer's own will go the whole way if need be.
+        let is_astray = !(held.own || self.journey.stop == Stop::Home && self.is_neighbour(held.piece.to));
         held.lodging == Lodging::Elsewhere
+            || is_astray
             || now.since(held.since) < WAIT_MAX
                 && if self.was_in_crowd(now) || self.journey.stop == Stop::Market {
                     has_backlog || may_travel && (self.are_relays_needed(now) || !held.own)

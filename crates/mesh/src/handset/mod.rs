@@ -202,6 +202,12 @@ impl Handset {
         }
     }
 
+    pub fn note_sale(&mut self, now: Time, payer: HandsetId, payee: HandsetId) {
+        if self.was_in_crowd(now) {
+            self.presence.hear_sale(now, payer, payee);
+        }
+    }
+
     pub fn listened_for(&self, now: Time) -> Duration {
         if self.room.is_some() { Duration::ZERO } else { now.since(self.left_room_at.max(self.answer_due)) }
     }

@@ -70,9 +70,12 @@ impl Relay {
         }
         for (hop, piece) in frame.body.pieces.iter().filter(|(_, piece)| piece.port == Port::Post) {
             if *hop == Hop::All
-                && let Ok(Summary::Report { done, .. }) = Summary::parse(&piece.bytes)
+                && let Ok(Summary::Report { tried, done }) = Summary::parse(&piece.bytes)
             {
                 self.core.custody.let_go(|held| held.piece.is_mail() && done.contains(&held.digest()));
+                if piece.to == End::Relay(self.id) && self.core.jams.is_market_on(now) {
+                    tried.into_iter().for_each(|digest| self.core.custody.lodge(digest));
+                }
             } else if piece.sharing == Sharing::Carry
                 && piece.to.home(&atlas) == Some(place)
                 && self.may_be_shopping(now, piece.to)

@@ -24,8 +24,10 @@ impl Digest {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Summary {
-    /// "I have just come, and have these. Which are needless?" `round` counts how often it has gone unanswered.
+    /// "I have just come, and have these. Which are new here?" `round` counts how often it has gone unanswered.
     Query { round: u8, carried: Vec<Digest> },
+    /// The answer to a query: "These are new." `asker` is the low byte of its handset's number.
+    Wanted { asker: u8, wanted: Vec<Digest> },
     /// "These have been tried here and are kept, and these need no more carrying."
     Report { tried: Vec<Digest>, done: Vec<Digest> },
 }
@@ -38,13 +40,19 @@ impl Summary {
 
     pub fn emit(&self) -> Vec<u8> {
         let mut out = Writer::new();
-        out.flag(matches!(self, Self::Query { .. }));
         match self {
             Self::Query { round, carried } => {
+                out.fixed(0b11, 2);
                 out.number((*round).into(), 0);
                 emit_digests(carried, &mut out);
             }
+            Self::Wanted { asker, wanted } => {
+                out.fixed(0b10, 2);
+                out.fixed((*asker).into(), u8::BITS);
+                emit_digests(wanted, &mut out);
+            }
             Self::Report { tried, done } => {
+                out.flag(false);
                 [tried, done].into_iter().for_each(|it| emit_digests(it, &mut out))
             }
         }
@@ -54,7 +62,8 @@ impl Summary {
     pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
         let input = &mut Reader::new(bytes);
         Ok(match input.flag()? {
-            true => Self::Query { round: input.small(0)?, carried: parse_digests(input)? },
+            true if input.flag()? => Self::Query { round: input.small(0)?, carried: parse_digests(input)? },
+            true => Self::Wanted { asker: input.fixed(u8::BITS)? as u8, wanted: parse_digests(input)? },
             false => Self::Report { tried: parse_digests(input)?, done: parse_digests(input)? },
         })
     }
