@@ -27,10 +27,10 @@ impl Handset {
         held.piece.port == Port::Post && (self.is_in_square() || self.was_in_crowd(now))
     }
 
-    /// Whether a market is on, and the relays have nothing to spare.
-    fn are_relays_needed(&self, now: Time) -> bool {
+    /// Whether a market is on, and the relays have nothing to spare for this piece.
+    fn are_relays_needed(&self, now: Time, held: &Held) -> bool {
         let is_busy = || self.core.neighbours.usual_scarcity(now).share() > BUSY_SHARE;
-        self.core.jams.is_market_on(now) && (self.core.jams.is_on(now, Port::Post) || is_busy())
+        self.core.market_holds(now, held) && (self.core.jams.is_on(now, Port::Post) || is_busy())
     }
 
     fn is_passing_through(&self, now: Time) -> bool {
@@ -58,7 +58,7 @@ impl Handset {
             && held.piece.is_text()
             && self.journey.stop == Stop::Home
             && now.since(held.since) < FAR_WAIT
-            && self.are_relays_needed(now)
+            && self.are_relays_needed(now, held)
             && !self.is_narrow()
             && !self.end().is_of_market_town(atlas)
             && held.piece.to.home(atlas).is_some_and(|home| is_worth_it(home.spot))
@@ -70,8 +70,10 @@ impl Handset {
         let from = if route.channel.is_some() { self.access.rush_until } else { self.access.texts_from };
         let pause = match route.hop {
             Hop::Relay { near, .. } if held.piece.is_mail() && self.spares(now, held, near) => {
-                // At the market, a stranger's neighbours will bring it home. Nothing would tell this handset when they have.
-                let is_handed_over = self.was_in_crowd(now) && !self.is_neighbour(held.piece.to);
+                // At a large market, a stranger's neighbours will bring it home. Nothing would tell this handset when they have.
+                let is_handed_over = self.core.jams.is_market_large(now)
+                    && self.was_in_crowd(now)
+                    && !self.is_neighbour(held.piece.to);
                 if held.lodging != Lodging::None && (is_handed_over || !held.own) {
                     (held.own, held.stale) = (false, now);
                 }
@@ -96,9 +98,9 @@ impl Handset {
             || is_astray
             || now.since(held.since) < WAIT_MAX
                 && if self.was_in_crowd(now) || self.journey.stop == Stop::Market {
-                    has_backlog || may_travel && (self.are_relays_needed(now) || !held.own)
+                    has_backlog || may_travel && (self.are_relays_needed(now, held) || !held.own)
                 } else {
-                    may_travel && is_lodged && (self.core.jams.is_market_on(now) || !held.own)
+                    may_travel && is_lodged && (self.core.market_holds(now, held) || !held.own)
                         || self.is_passing_through(now)
                         || held.piece.is_shared() && self.goes_by_market(now, held)
                 }

@@ -96,7 +96,9 @@ impl Handset {
     pub(super) fn is_beyond_square(&self, end: End) -> bool {
         let atlas = &self.core.atlas;
         let is_far = |(square, home): (SiteId, Place)| atlas.chance(square, home.spot, Sf7) < SURE_CHANCE;
-        end.is_of_market_town(atlas) && !self.presence.has(end) && self.square().zip(end.home(atlas)).is_some_and(is_far)
+        end.is_of_market_town(atlas)
+            && !self.presence.has(end)
+            && self.square().zip(end.home(atlas)).is_some_and(is_far)
     }
 
     /// What a direct try asks of those who overhear it. A copy that is kept must be called back once the piece is delivered,

@@ -24,6 +24,7 @@ pub use seen::Seen;
 use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
 use crate::health::{Contacts, OtherVersions};
+use crate::parameters::backpressure::SMALL_MARKET_WAIT;
 use crate::route::Neighbours;
 use crate::wire::{self, Age, End, Piece};
 use crate::{Atlas, Event, Port};
@@ -154,6 +155,14 @@ impl Core {
     /// Whether this is no duplicate. From now on it would be.
     pub fn is_new(&mut self, now: Time, held: &Held) -> bool {
         self.seen.insert(now, held.piece.name(held.gist), patience::memory(held.piece.urgency))
+    }
+
+    /// Whether a market is on that this piece must wait for travellers in. A small one has few of those, and leaves the relays
+    /// airtime, so there mail soon goes as on any day.
+    pub fn market_holds(&self, now: Time, held: &Held) -> bool {
+        let waited = now.since(held.since) + held.piece.age.at_most().unwrap_or_default();
+        self.jams.is_market_large(now)
+            || self.jams.is_market_on(now) && (waited < SMALL_MARKET_WAIT || !held.piece.is_mail())
     }
 
     /// A piece has reached the end of its way.

@@ -166,7 +166,9 @@ impl Relay {
         let is_away = held.piece.to.village(&self.core.atlas) != Some(self.core.atlas.village(known.spot));
         let is_untold = !self.whereabouts.is_told(pocket) && now.since(as_of) > UNTOLD_LIFE;
         let was_shopping = self.core.jams.is_market_on(as_of) && is_untold;
+        let has_waited = self.core.jams.is_market_on(now) && !self.core.market_holds(now, held);
         if is_away
+            && !has_waited
             && held.urgency != Urgency::Payment
             && (was_shopping || held.piece.is_mail() && self.is_shopping(now, pocket, known))
         {
@@ -199,8 +201,7 @@ impl Relay {
     /// The handset did not answer. Whether the piece is still worth keeping.
     pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
         let End::Pocket(pocket, place) = held.piece.to else { return false };
-        let is_market_day =
-            self.may_be_shopping(now, held.piece.to) && !self.core.atlas.markets.contains(&place.spot);
+        let is_market_day = self.may_be_shopping(now, held) && !self.core.atlas.markets.contains(&place.spot);
 
         let misses = usize::from(held.pocket_misses);
         held.pocket_misses += 1;

@@ -12,7 +12,7 @@ use crate::Port;
 use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
-use crate::parameters::backpressure::PASSAGE;
+use crate::parameters::backpressure::REVIEW;
 use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, JamAges, Piece, Speaker};
 
@@ -269,7 +269,7 @@ impl Relay {
             return Some(route);
         }
         if self.awaits_homecoming(now, held) {
-            self.core.custody.waiting[index].put_off(now + PASSAGE / 4);
+            self.core.custody.waiting[index].put_off(now + REVIEW);
             return None;
         }
         let mut held = held.clone();

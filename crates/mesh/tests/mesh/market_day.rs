@@ -60,6 +60,22 @@ fn market_day_in(atlas: Arc<Atlas>, seed: u64) -> Valley {
     valley
 }
 
+/// Fifty more come for a while, which makes the market a large one until it ends.
+fn throng(valley: &mut Valley) {
+    let more = VILLAGERS.end - 50..VILLAGERS.end;
+    more.clone().for_each(|node| valley.carry(node, MARKET));
+    for _ in 0..6 {
+        cry(valley, 3);
+        trade(valley, 20);
+    }
+    for node in more.clone().chain(more.clone()) {
+        valley.send(node, Address::Nearby, Payment, b"a sale");
+        valley.run(2);
+    }
+    trade(valley, 120);
+    more.for_each(|node| valley.switch_off(node));
+}
+
 /// So that a newcomer soon knows where it is.
 fn cry(valley: &mut Valley, relay: usize) {
     let bytes = valley.now.as_secs().to_le_bytes().into();
@@ -170,14 +186,14 @@ fn came_by_hand(valley: &Valley, reader: usize) -> bool {
     valley.has(reader, LETTER) && letters(valley, 0..RELAYS).is_empty()
 }
 
-/// On how many of so many days the letter has come by hand when the story ends. It must arrive on all.
+/// On how many of so many days the letter has come by hand when the story ends. It must arrive on all, within an hour of trade.
 fn days_by_hand(days: u64, story: impl Fn(&mut Valley) -> usize) -> usize {
     let is_by_hand = |&seed: &u64| {
         let valley = &mut market_day(seed);
         let reader = story(valley);
         let is_by_hand = came_by_hand(valley, reader);
         if !valley.has(reader, LETTER) {
-            close(valley, 4500);
+            trade(valley, 3600);
         }
         assert!(valley.has(reader, LETTER), "seed {seed}");
         is_by_hand
@@ -222,6 +238,7 @@ fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_t
     let (atlas, westerner) = (two_villages_and(&[WEST]), VILLAGERS.end);
     for seed in 0..3 {
         let valley = &mut market_day_in(atlas.clone(), seed);
+        throng(valley);
         write(valley, SHOPPER, westerner);
         trade(valley, 180);
         walk(valley, SHOPPER, EAST);
@@ -235,6 +252,7 @@ fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_t
 #[test]
 fn one_who_goes_home_brings_a_text_through_a_stop_of_most_of_an_hour_and_sends_no_word_from_there() {
     let days = days(|valley| {
+        throng(valley);
         write(valley, SHOPPER, STAYER);
         valley.frames.clear();
         valley.carry(FRIEND, WEST);
@@ -309,6 +327,46 @@ fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
         });
         assert_eq!(days, 10);
     }
+}
+
+#[test]
+fn at_a_small_market_they_do_so_within_the_hour() {
+    for (writer, reader) in [(STAYER, SHOPPER), (SHOPPER, STAYER)] {
+        let days = days_by_hand(20, |valley| {
+            write(valley, writer, reader);
+            reader
+        });
+        assert_eq!(days, 0);
+    }
+}
+
+#[test]
+fn a_stallholder_is_not_looked_for_in_a_corner() {
+    let valley = &mut market_day(0);
+    let [payer, payee] = [CALLERS.start, SHOPPER].map(|node| HandsetId::at(node - RELAYS));
+    valley.with(SHOPPER, |mesh, now| mesh.note_trade(now, true, false));
+    valley.with(FRIEND, |mesh, now| mesh.note_sale(now, payer, payee));
+    valley.send(FRIEND, address(SHOPPER), Text, LETTER);
+    trade(valley, 90);
+    assert!(valley.has(SHOPPER, LETTER));
+    assert!(letters(valley, SHOPPERS).iter().all(|frame| frame.tuning.channel == 0));
+}
+
+/// Its reader is off, so the square has no delivery to report.
+#[test]
+fn what_one_traveller_has_brought_is_not_brought_again_half_an_hour_later() {
+    let days = days(|valley| {
+        throng(valley);
+        valley.switch_off(SHOPPER);
+        write(valley, STAYER, SHOPPER);
+        walk(valley, WALKER, MARKET);
+        let was_brought = !letters(valley, WALKER..WALKER + 1).is_empty();
+        trade(valley, 1800);
+        valley.frames.clear();
+        walk(valley, STAYER + 1, MARKET);
+        was_brought && letters(valley, STAYER + 1..STAYER + 2).is_empty()
+    });
+    assert!(days >= 7, "{days}");
 }
 
 #[test]
