@@ -110,6 +110,8 @@ pub mod carrying {
     pub const SETTLING: Duration = Duration::from_secs(8);
     /// How many of a village's handsets may answer each time that a question is asked. A third of them are in earshot.
     pub const RESPONDERS: [f32; 3] = [8.0, 20.0, 50.0];
+    /// How many of the market town's would take a text from its outskirts into the square: after a loud frame, and a faint one.
+    pub const OUTSKIRTS_BRINGERS: [f32; 2] = [3.0, 12.0];
     /// Answers are spread over this, so that the first can suppress the rest.
     pub const ANSWER_SPREAD: Duration = Duration::from_millis(700);
     /// An answer may miss one opening of its village's time slot.

@@ -2,6 +2,7 @@
 //! traveller, or its reader's return, will deliver it for nothing.
 
 use harrow_base::Time;
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::{RelayId, SiteId};
 
 use super::Handset;
@@ -10,8 +11,9 @@ use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Held, Lodging, patience};
 use crate::parameters::backpressure::{BUSY_SHARE, FAR_KM, FAR_WAIT, PASSAGE, REVIEW, WAIT_MAX};
+use crate::parameters::forwarding::HELPED_CHANCE_MIN;
 use crate::route::Route;
-use crate::wire::Hop;
+use crate::wire::{Hop, Sharing};
 
 impl Handset {
     /// The market whose crowd this handset is in, or lives beside.
@@ -50,9 +52,13 @@ impl Handset {
     pub(super) fn goes_by_market(&self, now: Time, held: &Held) -> bool {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         // The town's people need no second traveller, and the relays round them are the busiest.
+        let towns = [self.end(), held.piece.to].map(|end| end.is_of_market_town(atlas));
         let is_worth_it = |home: SiteId| {
-            (atlas.charter().survey.km(here, home) > FAR_KM || held.piece.to.is_of_market_town(atlas))
+            (atlas.charter().survey.km(here, home) > FAR_KM || towns[0] != towns[1])
                 && atlas.nearest_market(home) == atlas.nearest_market(here)
+        };
+        let may_hear = |&square: &SiteId| {
+            self.locator.place().sf == Sf7 && atlas.chance(here, square, Sf7) >= HELPED_CHANCE_MIN
         };
         held.own
             && held.piece.is_text()
@@ -60,7 +66,8 @@ impl Handset {
             && now.since(held.since) < FAR_WAIT
             && self.are_relays_needed(now, held)
             && !self.is_narrow()
-            && !self.end().is_of_market_town(atlas)
+            && !self.was_in_crowd(now)
+            && (!towns[0] || atlas.markets.iter().any(may_hear))
             && held.piece.to.home(atlas).is_some_and(|home| is_worth_it(home.spot))
     }
 
@@ -91,6 +98,10 @@ impl Handset {
         let has_backlog = self.core.neighbours.scarcity_of(now, relay).level() > Scarcity::BUSY;
         // The market's own townspeople make no journey.
         let may_travel = !held.piece.to.is_of_market_town(&self.core.atlas);
+        // Nine in ten that travellers took for another village have arrived, and their acks are the last to leave a jam.
+        let awaits_ack = self.core.jams.is_on(now, Port::Post)
+            && held.piece.sharing == Sharing::Carry
+            && !self.is_neighbour(held.piece.to);
         let is_lodged = held.lodging != Lodging::None;
         // A copy may use a relay only to cross its reader's village. Its writer's own will go the whole way if need be.
         let is_astray = !(held.own || self.journey.stop == Stop::Home && self.is_neighbour(held.piece.to));
@@ -100,7 +111,7 @@ impl Handset {
                 && if self.was_in_crowd(now) || self.journey.stop == Stop::Market {
                     has_backlog || may_travel && (self.are_relays_needed(now, held) || !held.own)
                 } else {
-                    may_travel && is_lodged && (self.core.market_holds(now, held) || !held.own)
+                    may_travel && is_lodged && (self.core.market_holds(now, held) || awaits_ack || !held.own)
                         || self.is_passing_through(now)
                         || held.piece.is_shared() && self.goes_by_market(now, held)
                 }

@@ -73,6 +73,10 @@ impl Bag {
         first.is_none_or(|first| first == bringer) && self.fate(now, digest).is_none()
     }
 
+    pub fn latest_brought(&self, count: usize) -> Vec<Digest> {
+        self.bringers.iter().rev().take(count).map(|(digest, _)| *digest).collect()
+    }
+
     /// Returns the copy that this makes needless.
     pub fn note(&mut self, digest: Digest, fate: Fate) -> Option<Piece> {
         let place = self.fates.iter().rposition(|(known, _)| *known == digest);

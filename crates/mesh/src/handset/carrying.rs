@@ -74,6 +74,10 @@ impl Handset {
             let of_use = |piece: &Piece| {
                 piece.is_text() && (stop == Stop::Market || piece.to.village(&atlas) == village)
             };
+            let taken = self.bag.latest_brought(Summary::digests_max(&atlas));
+            if let Some(to) = self.village_end().filter(|_| stop == Stop::Home && !taken.is_empty()) {
+                self.say_summary(now, now + 4 * SETTLING..now + TASK_LIFE, to, &Summary::Taken(taken));
+            }
             let news = self.bag.arrive(now, stop, of_use);
             self.report(now, SETTLING, self.village_end().filter(|_| !news.is_empty()), &[], &news);
         }
@@ -169,8 +173,12 @@ impl Handset {
 
     /// Whether this handset is among the few who answer a question that has been asked so often before.
     fn is_responder(&mut self, round: u8) -> bool {
-        let responders = RESPONDERS[usize::from(round).min(RESPONDERS.len() - 1)];
-        self.echoes.may_give() && self.core.dice.random::<f32>() * (self.villagers as f32) < responders
+        self.is_among(RESPONDERS[usize::from(round).min(RESPONDERS.len() - 1)])
+    }
+
+    /// Draws a lot that about so many of its village's handsets win.
+    pub(super) fn is_among(&mut self, winners: f32) -> bool {
+        self.echoes.may_give() && self.core.dice.random::<f32>() * (self.villagers as f32) < winners
     }
 
     /// Says that a piece which has been shared here is kept, or has been delivered, if it is among those who answer.
@@ -218,6 +226,9 @@ impl Handset {
                 self.welcome(now, newcomer);
             }
             (Ok(Summary::Wanted { asker, wanted }), _) if is_ours => self.hear_wanted(now, asker, &wanted),
+            (Ok(Summary::Taken(digests)), _) => {
+                digests.into_iter().for_each(|digest| self.core.custody.lodge(digest))
+            }
             (Ok(Summary::Report { tried, done }), _) => {
                 self.let_go_of(now, &tried, &done);
                 if is_ours {

@@ -13,7 +13,7 @@ use super::bag::Fate;
 use super::{Handset, Name};
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::carrying::TASK_LIFE;
+use crate::parameters::carrying::{OUTSKIRTS_BRINGERS, TASK_LIFE};
 use crate::parameters::forwarding::{
     CANDIDATES, DIRECT_CHANCE_MIN, FAINT_MARGIN_DB, HELPED_CHANCE_MIN, SLOT, SLOTS_AHEAD, SLOTS_FIRST,
     SURE_CHANCE,
@@ -76,8 +76,9 @@ impl Handset {
             let alone = u8::from(is_near && held.own);
             (place, alone, alone + if held.lodging == Lodging::None || held.own { 2 } else { 1 })
         } else {
-            // Nobody answers, and one frame that collided would leave it with no traveller.
-            self.goes_by_market(now, held).then_some((here, 0, 2))?
+            // Nobody answers, and one frame that collided would leave it with no traveller. The square drowns half of a town's.
+            let all = if self.end().is_of_market_town(atlas) { 4 } else { 2 };
+            self.goes_by_market(now, held).then_some((here, 0, all))?
         };
         Some(Tries { place, alone, all })
     }
@@ -154,6 +155,15 @@ impl Handset {
         }
         if speaker.site() == home.spot {
             self.core.custody.lodge(digest);
+        }
+        // The town's outskirts need no traveller, since some who hear them are in earshot of the square.
+        let is_for_square = copy.piece.sharing == Sharing::Carry && !is_for_us && !is_in_slot;
+        if is_for_square && self.was_in_crowd(now) && self.is_beyond_square(copy.piece.from) {
+            if self.is_among(OUTSKIRTS_BRINGERS[usize::from(is_faint)]) {
+                let piece = Piece { sharing: Sharing::Keep, ..copy.piece };
+                self.forward(now, now..now + TASK_LIFE, Held::new(now, piece));
+            }
+            return;
         }
         if !self.echoes.may_give()
             || !(is_for_us || self.is_neighbour(copy.piece.from) && self.square().is_none())

@@ -28,6 +28,8 @@ pub enum Summary {
     Query { round: u8, carried: Vec<Digest> },
     /// The answer to a query: "These are new." `asker` is the low byte of its handset's number.
     Wanted { asker: u8, wanted: Vec<Digest> },
+    /// "I have come from the market, and these had been brought there."
+    Taken(Vec<Digest>),
     /// "These have been tried here and are kept, and these need no more carrying."
     Report { tried: Vec<Digest>, done: Vec<Digest> },
 }
@@ -47,9 +49,13 @@ impl Summary {
                 emit_digests(carried, &mut out);
             }
             Self::Wanted { asker, wanted } => {
-                out.fixed(0b10, 2);
+                out.fixed(0b100, 3);
                 out.fixed((*asker).into(), u8::BITS);
                 emit_digests(wanted, &mut out);
+            }
+            Self::Taken(digests) => {
+                out.fixed(0b101, 3);
+                emit_digests(digests, &mut out);
             }
             Self::Report { tried, done } => {
                 out.flag(false);
@@ -63,6 +69,7 @@ impl Summary {
         let input = &mut Reader::new(bytes);
         Ok(match input.flag()? {
             true if input.flag()? => Self::Query { round: input.small(0)?, carried: parse_digests(input)? },
+            true if input.flag()? => Self::Taken(parse_digests(input)?),
             true => Self::Wanted { asker: input.fixed(u8::BITS)? as u8, wanted: parse_digests(input)? },
             false => Self::Report { tried: parse_digests(input)?, done: parse_digests(input)? },
         })

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use harrow_base::radio::{Frame, Portion, Purpose};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Errand, Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, SiteId};
+use harrow_charter::{Address, HandsetId, Parcel, SiteId, Survey};
 use harrow_mesh::wire;
 use harrow_mesh::{Atlas, Event, Port, Role};
 
@@ -24,11 +24,10 @@ const WALKER: usize = SHOPPERS.end;
 const STAYER: usize = WALKER + 1;
 const LETTER: &[u8] = &[7; 40];
 
-static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| two_villages_and(&[]));
+static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| two_villages_and(survey(), &[]));
 
 /// These homes come after the villagers'.
-fn two_villages_and(others: &[SiteId]) -> Arc<Atlas> {
-    let mut survey = survey();
+fn two_villages_and(mut survey: Survey, others: &[SiteId]) -> Arc<Atlas> {
     for (number, site) in survey.sites.iter_mut().enumerate() {
         site.village = if [6, 7, EAST.index()].contains(&number) {
             "east"
@@ -232,10 +231,43 @@ fn so_does_one_bring_a_text_for_the_town_however_near_that_is() {
     assert!(days >= 7, "{days}");
 }
 
+#[test]
+fn a_text_from_the_towns_outskirts_is_taken_into_the_square_by_one_who_hears_both() {
+    let survey = with_link(survey(), 4, HOLLOW.0, Some(10.0));
+    let atlas = two_villages_and(with_link(survey, MARKET.0, HOLLOW.0, Some(-10.0)), &[HOLLOW]);
+    let is_by_hand = |&seed: &u64| {
+        let valley = &mut market_day_in(atlas.clone(), seed);
+        write(valley, VILLAGERS.end, SHOPPER);
+        came_by_hand(valley, SHOPPER)
+    };
+    let days = (0..10).filter(is_by_hand).count();
+    assert!(days >= 5, "{days}");
+}
+
+/// Nobody from the west is in the square, so there is no handing over to report.
+#[test]
+fn a_writer_who_hears_that_its_text_reached_the_market_does_not_give_it_to_the_relays_as_well() {
+    let (atlas, westerner) = (two_villages_and(survey(), &[WEST]), VILLAGERS.end);
+    let is_spared = |&seed: &u64| {
+        let valley = &mut market_day_in(atlas.clone(), seed);
+        throng(valley);
+        write(valley, STAYER, westerner);
+        walk(valley, WALKER, MARKET);
+        walk(valley, FRIEND, EAST);
+        trade(valley, 2 * 3600 + 600);
+        let is_spared = letters(valley, 0..RELAYS).is_empty();
+        close(valley, 4500);
+        assert!(valley.has(westerner, LETTER), "seed {seed}");
+        is_spared
+    };
+    let days = (0..10).filter(is_spared).count();
+    assert!(days >= 6, "{days}");
+}
+
 /// Nobody from the west is in the square to say so, but the writer cannot tell that from a lost answer.
 #[test]
 fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_the_close() {
-    let (atlas, westerner) = (two_villages_and(&[WEST]), VILLAGERS.end);
+    let (atlas, westerner) = (two_villages_and(survey(), &[WEST]), VILLAGERS.end);
     for seed in 0..3 {
         let valley = &mut market_day_in(atlas.clone(), seed);
         throng(valley);
