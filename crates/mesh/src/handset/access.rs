@@ -1,7 +1,8 @@
-//! Taking turns on a channel with a crowd.
+//! Taking turns on a channel with a crowd: carrier sense, with slots after each frame that are kept for payments.
+//! `journal/contention.md` has the trials.
 
-use harrow_base::radio::SpreadingFactor::Sf7;
-use harrow_base::radio::{Answer, Command, Heard, Tuning};
+use harrow_base::radio::SpreadingFactor::{self, Sf7};
+use harrow_base::radio::{Answer, Command, Heard, TURNAROUND, Tuning};
 use harrow_base::{Duration, Time};
 
 use rand::Rng;
@@ -51,7 +52,11 @@ const ACK_GAP: Duration = Duration::from_millis(35);
 /// The same for a reminder.
 const REMINDER_CLEARS: u8 = 2;
 /// Slots for payments, for a channel full of long frames. With 20, nearly half of a rush's certificates collided.
-const SLOTS_PER_LOAD: f32 = 45.0;
+const SLOTS_PER_LOAD: f32 = 90.0;
+/// An offer that follows another within this is a repeat: the room is too crowded for the first to have been heard.
+const OFFER_MEMORY: Duration = Duration::from_secs(15);
+/// Backoffs are given for the usual turnaround. A longer one stretches them by this at most.
+const STRETCH_MAX: f32 = 8.0;
 
 impl Rank {
     fn clears(self) -> u8 {
@@ -61,6 +66,29 @@ impl Rank {
             Self::Corner => 2,
             _ => 1,
         }
+    }
+
+    /// The longest wait after so many busy answers in a row, at SF7.
+    fn backoff(self, busy: u8) -> Duration {
+        let doubled = |ms: u64, times_max: u8| Duration::from_millis(ms << busy.min(times_max));
+        match self {
+            Self::Answer | Self::First => Duration::from_millis(60) * (1 + u32::from(busy.min(24)) / 4),
+            // Longer than a certificate, so that those who could not decode the last one do not all find its end together.
+            Self::Call => Duration::from_millis(400),
+            // A room carries most while it is sensed some 20 times a second. At 250 ms a rush halved its throughput.
+            Self::Offer | Self::NarrowOffer => doubled(800, 6),
+            Self::Corner => doubled(360, 2),
+            Self::Rest | Self::Question | Self::Reminder | Self::Text => doubled(120, 6),
+        }
+    }
+
+    /// A slower modem leaves others longer to begin unsensed, and also widens the slots that are kept after each frame. So
+    /// for as few collisions, attempts must be rarer by the square of the slot.
+    fn draw_backoff(self, core: &mut Core, busy: u8, sf: SpreadingFactor) -> Duration {
+        let slot = core.atlas.slot(Sf7);
+        let slowness = slot.div_duration_f32(slot - core.atlas.turnaround() + TURNAROUND);
+        let span = self.backoff(busy) * (1 << (sf as u32 - Sf7 as u32));
+        slot + core.jitter(span.mul_f32((slowness * slowness).clamp(1.0, STRETCH_MAX)))
     }
 }
 
@@ -85,6 +113,8 @@ pub struct Access {
     pub crowd_heard: Option<Time>,
     /// Busy answers in a row.
     busy: u8,
+    /// When an offer last found the channel clear, and after how many of those.
+    offered: Option<(Time, u8)>,
     not_before: Time,
     awaits_gap: bool,
     sensing: Option<(Tuning, Rank)>,
@@ -99,15 +129,9 @@ impl Access {
     const CAREFUL_LOAD: f32 = 0.2;
     /// How long a careful handset waits for a frame to follow.
     const FRAME_WAIT: Duration = Duration::from_millis(700);
-    const FIRST_BACKOFF: Duration = Duration::from_millis(60);
-    const BACKOFF: Duration = Duration::from_millis(120);
-    /// Longer than a certificate, so that those who could not decode the last one do not all find its end together.
-    const CALL_BACKOFF: Duration = Duration::from_millis(400);
-    /// A room carries most while it is sensed some 20 times a second. At 250 ms a rush halved its throughput.
-    const OFFER_BACKOFF: Duration = Duration::from_millis(800);
-    const OFFER_DOUBLINGS_MAX: u8 = 6;
+    /// So that a repeated offer is not stale before it first senses.
+    const REPEAT_DOUBLINGS_MAX: u8 = 4;
     const QUESTION_TRIES: u8 = 3;
-    const DOUBLINGS_MAX: u8 = 6;
     /// A clear channel is no longer known to be clear after this.
     const CLEAR_LIFE: Duration = Duration::from_millis(100);
 
@@ -173,7 +197,12 @@ impl Access {
         let is_careful = matches!(rank, Rank::Call | Rank::First)
             && self.heard_on == Some(tuning)
             && self.load(now) > Self::CAREFUL_LOAD;
-        if now < self.last_end + gap {
+        let is_in_gap = now < self.last_end + gap;
+        if is_in_gap && first > 1 && rank != Rank::Rest && now >= self.not_before {
+            // Hundreds may have one of these. If they waited for the gap's end, they would collide there.
+            self.sensing = Some((tuning, rank));
+            self.handle_answer(core, now, Answer::Busy);
+        } else if is_in_gap {
             // All who were put off by the gap must not come back at its end together.
             let slot = gap + core.atlas.slot(Sf7) * core.dice.random_range(0..count);
             self.not_before = self.not_before.max(self.last_end + slot);
@@ -213,27 +242,16 @@ impl Access {
                 self.texts_from = self.texts_from.max(now + span / 2 + core.jitter(span));
                 (self.clears, self.text_refusals) = (0, self.text_refusals.saturating_add(1));
                 // A text that is too old to be held back would otherwise sense again without a pause.
-                self.not_before = now + core.atlas.slot(Sf7) + core.jitter(Self::BACKOFF);
+                self.not_before = now + Rank::Text.draw_backoff(core, 0, Sf7);
             }
-            (Answer::Clear, Some((tuning, _))) => {
+            (Answer::Clear, Some((tuning, rank))) => {
+                if rank == Rank::Offer {
+                    self.offered = Some((now, self.busy));
+                }
                 (self.clear, self.busy, self.clears) = (Some((tuning, now)), 0, 0)
             }
             (Answer::Busy, Some((tuning, rank))) => {
-                let span = match rank {
-                    Rank::Offer | Rank::NarrowOffer => {
-                        Self::OFFER_BACKOFF * (1 << self.busy.min(Self::OFFER_DOUBLINGS_MAX))
-                    }
-                    Rank::Corner => Self::BACKOFF * 3,
-                    Rank::Call => Self::CALL_BACKOFF,
-                    Rank::Answer | Rank::First => {
-                        Self::FIRST_BACKOFF * (1 + u32::from(self.busy.min(24)) / 4)
-                    }
-                    Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => {
-                        Self::BACKOFF * (1 << self.busy.min(Self::DOUBLINGS_MAX))
-                    }
-                };
-                self.not_before =
-                    now + core.atlas.slot(Sf7) + core.jitter(span * (1 << (tuning.sf as u32 - 7)));
+                self.not_before = now + rank.draw_backoff(core, self.busy, tuning.sf);
                 (self.busy, self.clears) = (self.busy.saturating_add(1), 0);
                 self.awaits_gap = matches!(rank, Rank::Answer | Rank::Call | Rank::First);
             }
@@ -247,6 +265,15 @@ impl Access {
 
     pub fn is_crowded_out(&self) -> bool {
         self.busy >= Self::QUESTION_TRIES
+    }
+
+    /// An offer that went unanswered has most likely collided, so its repeat backs off from where it left off.
+    pub fn prepare_offer(&mut self, core: &mut Core, now: Time) {
+        if let Some((_, busy)) = self.offered.filter(|&(at, _)| now.since(at) < OFFER_MEMORY) {
+            self.not_before =
+                now + core.jitter(Rank::Offer.backoff(busy.min(Self::REPEAT_DOUBLINGS_MAX) + 1));
+            self.busy = busy.saturating_add(2);
+        }
     }
 
     /// Something that goes first need not sit out the backoff of something that did not.

@@ -169,6 +169,9 @@ impl Handset {
         let due = if is_for_earshot { now } else { now + self.first_wait(now, to, parcel.urgency) };
         for mut held in self.core.cut(now, port, self.end(), to, &parcel) {
             self.prepare_for_room(now, &mut held);
+            if held.piece.is_offer() {
+                self.access.prepare_offer(&mut self.core, now);
+            }
             self.exits.note_sending(&held);
             self.core.hold(now, Held { due, is_for_earshot, ..held });
         }
