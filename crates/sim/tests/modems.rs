@@ -18,7 +18,8 @@ const OPENING_S: f64 = 4.0 * 3600.0;
 
 /// Each shopper pays once: the first hundred over five minutes, and the rest within a minute. Returns the mean wait in seconds.
 fn mean_wait(hardware: Hardware, seed: u64) -> f64 {
-    let mut draft = Recipe { handsets: CROWD, members: CROWD, payments: 0, texts: 0, ..Recipe::HAMLET }.draw(seed);
+    let mut draft =
+        Recipe { handsets: CROWD, members: CROWD, payments: 0, texts: 0, ..Recipe::HAMLET }.draw(seed);
     let arrive = |it: usize| Line {
         t: OPENING_S - 1800.0 + 3.0 * it as f64,
         verb: Verb::Move { handset: format!("h{it}"), spot: "market".into() },

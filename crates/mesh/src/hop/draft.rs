@@ -150,7 +150,7 @@ impl Draft {
             + core.atlas.turnaround()
             + airtime
             + self.body.echo.map_or(Duration::ZERO, |echo| patience::echo_wait(echo, bytes.len()));
-        let slot = patience::taker_slot(patience::is_patient(&core.atlas, self.speaker, self.body.echo));
+        let slot = patience::taker_slot(patience::is_patient(self.speaker, self.body.echo));
         // A handset is its own echo, and has nothing to wait for.
         if self.body.echo.is_none() || matches!(self.speaker, Speaker::Relay { .. }) {
             core.custody.flights.extend(self.into_flights(ended, receipt, slot, scarcity));

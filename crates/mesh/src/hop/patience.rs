@@ -4,7 +4,6 @@ use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor;
 use harrow_charter::Urgency;
 
-use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
 use crate::wire::{Echo, End, Opened, Piece, Speaker};
@@ -66,10 +65,10 @@ pub fn far_wait(urgency: Urgency, scarcity: Scarcity) -> Duration {
     ack_wait(urgency, SpreadingFactor::Sf7, false, scarcity)
 }
 
-/// Whether the takers of a frame leave each other time for an echo.
-pub fn is_patient(atlas: &Atlas, speaker: Speaker, echo: Option<Echo>) -> bool {
+/// Whether the takers of a frame leave each other time for an echo, or for a slow frame that waits for a gap.
+pub fn is_patient(speaker: Speaker, echo: Option<Echo>) -> bool {
     let is_busy = matches!(speaker, Speaker::Relay { scarcity, .. } if scarcity.level() >= PATIENT_SCARCITY);
-    atlas.channels.echoes().is_some() && (is_busy || echo.is_some())
+    is_busy || echo.is_some()
 }
 
 pub fn taker_slot(is_patient: bool) -> Duration {

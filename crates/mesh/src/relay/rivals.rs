@@ -35,7 +35,7 @@ impl Rivals {
             later,
             sender: atlas.relay_at(frame.speaker.site()).filter(|_| waits),
             bytes: piece.bytes.len() + OVERHEAD_BYTES,
-            are_patient: patience::is_patient(atlas, frame.speaker, frame.body.echo),
+            are_patient: patience::is_patient(frame.speaker, frame.body.echo),
         }
     }
 }
