@@ -100,7 +100,10 @@ impl Visit {
             if let Question::Books { held, .. } = &question { Some(held.is_some()) } else { None };
         let serial = asker.ask(turn, turn.charter.ward(ward).seats[self.seat], question, if_idle(turn));
         self.asked = self.asked.or(is_listed.map(|is_listed| (serial, is_listed)));
-        (self.due, self.tries) = (after_patience(turn, AGAIN.after(self.tries)), self.tries + 1);
+        // No question follows the last, so among idle relays there is nothing to back off for.
+        let is_last = self.said.is_none() && self.tries + 1 == TRIES_MAX && is_idle(turn);
+        let wait = AGAIN.after(if is_last { 1 } else { self.tries });
+        (self.due, self.tries) = (after_patience(turn, wait), self.tries + 1);
     }
 }
 
