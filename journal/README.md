@@ -66,6 +66,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
 | [posers.md](posers.md) | A member who poses as a relay is found out by its stamps | Yes |
+| [contention.md](contention.md) | Low ranks and repeated offers back off, and a stock modem senses by energy | Yes |
 | [turnaround.md](turnaround.md) | Contention slots follow from a turnaround in the charter | Yes |
 | [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
 
