@@ -29,7 +29,7 @@ pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, Link, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 pub use health::{Contact, Trouble};
 pub use wire::Preopened;
 
@@ -265,6 +265,12 @@ impl Mesh {
             .get(relay.index())
             .copied()
             .filter(|&price| price < route::GONE_PRICE)
+    }
+
+    /// The link between two relays, as measured and in the present weather.
+    pub fn link(&self, from: RelayId, to: RelayId) -> Option<Link> {
+        let link = self.core().atlas.link(from, to)?;
+        Some(Link { snr_db: link.snr_db - self.core().neighbours.weather_db(), ..*link })
     }
 
     /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent

@@ -8,7 +8,7 @@ use core::mem;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId};
+use harrow_charter::{Address, Charter, HandsetId, Link, Parcel, RelayId};
 use harrow_mesh::{Atlas, Mesh, Port, Role};
 use harrow_payments::{Carrier, Effects, Turn};
 use rand::SeedableRng;
@@ -35,6 +35,10 @@ pub struct MeshAt<'a>(pub &'a Mesh, pub Time);
 impl Carrier for MeshAt<'_> {
     fn price_of(&self, relay: RelayId) -> Option<f32> {
         self.0.price_of(self.1, relay)
+    }
+
+    fn link(&self, _: &Charter, from: RelayId, to: RelayId) -> Option<Link> {
+        self.0.link(from, to)
     }
 
     fn scarcity(&self) -> f32 {

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, Charter, Link, Parcel, RelayId, Urgency, WardId};
 use harrow_ledger::Context;
 use rand::Rng;
 
@@ -38,6 +38,10 @@ pub struct Effects {
 pub trait Carrier {
     /// How dear a relay's airtime is, from 1 for an idle one, or `None` if it seems to be down.
     fn price_of(&self, relay: RelayId) -> Option<f32>;
+    /// The link between two relays, as far as this node knows it.
+    fn link(&self, charter: &Charter, from: RelayId, to: RelayId) -> Option<Link> {
+        charter.survey.link(from.into(), to.into()).copied()
+    }
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
     /// Whether some relay, however far off, has a long backlog of the ledger's parcels.

@@ -211,7 +211,7 @@ impl Witness {
             }
             let peer = self
                 .cheapest_peer(turn, involved.others().with(self.seat))
-                .filter(|&peer| self.trips.is_in_earshot(self.seat, peer));
+                .filter(|&peer| self.topology.is_in_earshot(self.seat, peer));
             let anyone = self.cheapest_peer(turn, Seats::default());
             let rumour = self.hearsay.rumour(turn.now, batch);
             let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
@@ -228,6 +228,6 @@ impl Witness {
 
     /// Said to all, with no ack, where the peer will most likely hear it.
     pub(super) fn aloud_to(&self, peer: Seat) -> Address {
-        if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
+        if self.topology.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
     }
 }

@@ -17,6 +17,7 @@ mod notices;
 mod nudges;
 mod supplies;
 mod telling;
+mod topology;
 mod totals;
 mod tour;
 mod trips;
@@ -42,6 +43,7 @@ use self::notices::Notices;
 use self::nudges::Nudges;
 use self::supplies::Supplies;
 use self::telling::Told;
+use self::topology::Topology;
 use self::totals::Totals;
 use self::trips::Trips;
 use crate::message::{Draft, Message, Request, Step, is_device};
@@ -64,6 +66,7 @@ pub struct Witness {
     lobby: Lobby,
     means: Means,
     trips: Trips,
+    topology: Topology,
     absences: Absences,
     catch_up: CatchUp,
     checkpointer: Checkpointer,
@@ -101,7 +104,8 @@ impl Witness {
             guests: Guests::default(),
             lobby: Lobby::default(),
             means: Means::default(),
-            trips: Trips::new(turn.charter, ward),
+            trips: Trips::default(),
+            topology: Topology::new(turn, ward),
             absences: Absences::default(),
             catch_up,
             checkpointer: Checkpointer::default(),
@@ -284,6 +288,7 @@ impl Witness {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.core.heed_date(&mut turn.context());
+        self.topology.review(turn, self.ward);
         self.tend_tours(turn);
         self.ask_for_the_missed(turn);
         self.send_supplies(turn);

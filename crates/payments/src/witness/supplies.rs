@@ -42,7 +42,7 @@ impl Witness {
     pub(super) fn want(&self, turn: &mut Turn, peer: Seat, want: Want) {
         let to = self.aloud_to(peer);
         let of = if to == Address::Nearby {
-            self.trips.in_earshot_of(self.seat)
+            self.topology.in_earshot_of(self.seat)
         } else {
             Seats::default().with(peer)
         };
@@ -61,7 +61,7 @@ impl Witness {
     pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, asked: Seats, want: Want) {
         let is_aloud = self.aloud_to(peer) == Address::Nearby;
         let depletion = if asked.count() > 1 { Spare::of(turn.carrier.reserve()).depletion() } else { 0.0 };
-        let slots = self.trips.place_among(asked, self.seat, peer) + (depletion * RELUCTANT_SLOTS) as u32;
+        let slots = self.topology.place_among(asked, self.seat, peer) + (depletion * RELUCTANT_SLOTS) as u32;
         for answer in self.answers(turn, want) {
             if !is_aloud {
                 turn.send(self.address_of(peer), Urgency::Payment, &answer);
