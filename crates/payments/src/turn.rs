@@ -169,8 +169,11 @@ impl Turn<'_> {
     }
 
     /// A routine check waits for idle relays. One that needs fresh totals only stays out of their queues.
+    /// Both wait for a market to end, since what is idle then is saved for its rush.
     pub(crate) fn is_too_busy_for_check(&self, needs_fresh: bool) -> bool {
-        self.is_any_jam_on() || if needs_fresh { self.is_queueing() } else { !self.are_relays_idle() }
+        self.carrier.is_market_day()
+            || self.is_any_jam_on()
+            || if needs_fresh { self.is_queueing() } else { !self.are_relays_idle() }
     }
 
     /// Whether this node has too little airtime in hand to send a full frame, as after a start.
