@@ -320,7 +320,7 @@ pub mod pacing {
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
     /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
-    pub const STRETCH_MAX: f32 = 0.7;
+    pub const STRETCH_MAX: f32 = 2.5;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 
