@@ -138,7 +138,13 @@ impl Witness {
             return false;
         }
         let Some(submission) = self.hearsay.verify(turn, &submission) else { return false };
+        let sealed = self.hearsay.certificate(batch, self.core.books());
+        let is_clash = sealed.is_some_and(|it| it.batch != submission.batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
+        // A reference is short, and another batch's seal would answer this one for as long as it was remembered.
+        if is_clash {
+            *rumour = Rumour { at: turn.now, ..Rumour::default() };
+        }
         rumour.submission = Some((submission, clerk));
         if let Some(tally) = rumour.tally.take() {
             self.hear_seal(turn, None, batch, tally);
