@@ -228,11 +228,10 @@ impl Till {
             None => {
                 // A guest's certificate may be on no other device.
                 let to = if matches!(from, Address::Guest { .. }) { from } else { home };
-                turn.send(
-                    to,
-                    urgency_of_answer(turn, payer, self.member, to),
-                    &Message::Missed { payer, seq },
-                )
+                let urgency = urgency_of_answer(turn, payer, self.member, to);
+                // A payment waits for this, and a crowded channel drops what is only said in earshot.
+                let to = if let Address::InEarshot(handset) = to { Address::Handset(handset) } else { to };
+                turn.send(to, urgency, &Message::Missed { payer, seq })
             }
         }
     }
