@@ -109,9 +109,18 @@ impl Relay {
         if !self.core.atlas.has_travellers() && self.core.custody.is_starving(now, Port::Ledger) {
             self.core.jams.note_slow(now, Port::Ledger);
         }
+        // A market's frames come every few seconds, and the word changes far more slowly.
+        let is_trade =
+            draft.is_prompt || draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
+        let told_at = &mut self.jams_told_at[usize::from(draft.tuning.channel == COMMON)];
+        if is_trade && now.since(*told_at) < JamAges::STEP {
+            return;
+        }
         draft.body.jams = self.core.jams.ages(now);
         if !draft.fits(&self.core.atlas, allowed) {
             draft.body.jams = JamAges::default();
+        } else if draft.body.jams != JamAges::default() {
+            *told_at = now;
         }
     }
 
