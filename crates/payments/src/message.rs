@@ -78,8 +78,6 @@ messages! {
     5 Roll Orders { call: RollCall }
     /// A payer to whichever clerk is in the room. A stallholder is reluctant to be the next.
     4 Offer Orders { order: SignedOrder, is_reluctant: bool, can_wait_s: u8 }
-    /// A clerk to those nearby, on closing a market's batch: these of its payers are to send it if I fall silent.
-    16 Backup Orders { submission: Submission, standbys: Vec<MemberId>, queue: Queue }
     /// A clerk to those nearby: a batch has left.
     6 Departed Orders { ticket: Ticket, queue: Queue }
     /// A clerk to those nearby: its batch is not back yet, and is still in hand.

@@ -366,25 +366,6 @@ pub mod pacing {
     pub const ASSURANCE_GAP_MAX: Duration = Duration::from_secs(180);
 }
 
-/// `wallet/clerk/standby.rs`. `journal/standbys.md` has the trials.
-pub mod standbys {
-    use harrow_base::Duration;
-
-    /// Payers who are named. Each misses the backup about one time in four.
-    pub const NAMED: usize = 3;
-    /// A standby waits for the batch's timeout, and for so many of the gaps between its aggregator's assurances.
-    pub const SILENT_GAPS: f32 = 1.3;
-    /// Each waits this much longer than the one before, so that it hears that one take over.
-    pub const STAGGER: Duration = Duration::from_secs(12);
-    /// It then asks so often whether the batch is back or in hand, and waits this long for each answer.
-    pub const QUESTIONS: u32 = 2;
-    pub const ANSWER_WAIT: Duration = Duration::from_secs(4);
-    /// How often it sends the batch, before it leaves the payers to offer their orders again.
-    pub const SENDINGS: u32 = 3;
-    /// How often it looks at the queue, whose pace changes.
-    pub const LOOK: Duration = Duration::from_secs(10);
-}
-
 /// `wallet/room.rs`. `journal/gathering.md` has the trials.
 pub mod rooms {
     use harrow_base::Duration;

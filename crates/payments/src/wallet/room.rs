@@ -14,7 +14,7 @@ use harrow_charter::{Address, MemberId, Urgency, WardId};
 use rand::Rng;
 
 use super::narrow;
-use crate::message::{Message, Queue, RollCall, Ticket};
+use crate::message::{Message, Queue, RollCall};
 use crate::papers::{Batch, SignedOrder, Stamp, Submission, Wire};
 use crate::parameters::pacing::INTERVAL_MAX;
 use crate::parameters::rooms::*;
@@ -57,8 +57,6 @@ pub struct Entrusted {
     /// When the clerk means to close the batch, at the latest.
     pub closes_at: Time,
     pub has_left: bool,
-    /// Its batch, once that has been announced. Whoever sends it is its clerk from then on.
-    pub ticket: Option<Ticket>,
 }
 
 pub struct Room {
@@ -235,8 +233,6 @@ impl Room {
             None if is_full && is_reluctant => return,
             None if is_full => return self.close(turn, Some(payer)),
             None if is_last_call && !is_reluctant => return self.close(turn, Some(payer)),
-            // The last in the tray are its standbys.
-            None if is_reluctant => self.tray.insert(0, offer),
             None => self.tray.push(offer),
         }
         if self.may_hurry {
@@ -264,13 +260,7 @@ impl Room {
         let closes_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
         let taken = self.tray.extract_if(.., |held| call.taken.contains(&held.order.payer));
         let entrusted = taken
-            .map(|held| Entrusted {
-                payer: held.order.payer,
-                clerk,
-                closes_at,
-                has_left: false,
-                ticket: None,
-            })
+            .map(|held| Entrusted { payer: held.order.payer, clerk, closes_at, has_left: false })
             .collect();
         let is_successor = self.tray.iter().any(|held| Some(held.order.payer) == call.successor);
         match &mut self.duty {

@@ -23,10 +23,6 @@ impl Visit {
         }
     }
 
-    pub fn has_lasted_past(self, time: Time) -> bool {
-        self.heard_at > Some(time)
-    }
-
     fn is_within(self, turn: &Turn, span: Duration) -> bool {
         self.heard_at.is_some_and(|at| turn.now.since(at) < span)
     }

@@ -40,7 +40,6 @@ mod sale_links;
 mod sale_payments;
 mod slow_totals;
 mod spending_takings;
-mod standbys;
 mod stewards_word;
 mod supplies;
 mod till_day;

@@ -31,14 +31,10 @@ impl Clerk {
     }
 
     pub(super) fn dispatch(&mut self, turn: &mut Turn, submission: Submission, orders: Vec<SignedOrder>) {
-        self.keep(Sent::new(turn, submission, orders, self.is_first_try));
-    }
-
-    pub(super) fn keep(&mut self, sent: Sent) {
         if self.sent.len() >= SENT_MAX {
             self.sent.remove(0);
         }
-        self.sent.push(sent);
+        self.sent.push(Sent::new(turn, submission, orders, self.is_first_try));
     }
 
     /// A relay has just given the date. A batch that was stamped by a wrong clock before that cannot have left, and a till
@@ -76,10 +72,8 @@ impl Clerk {
         self.sent.retain(|sent| sent.is_remembered(now));
         for sent in self.sent.iter_mut().filter(|sent| sent.due() <= now) {
             if sent.handle_timeout(turn, bustle) {
-                // With standbys, the household's own orders are as good as entrusted to them.
-                let is_hearsay = sent.was_backed_up_at(now);
                 let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
-                self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay }));
+                self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
             }
         }
     }
@@ -120,12 +114,10 @@ impl Clerk {
                 |it: &Order| !it.is_claim() && (it.payer, it.seq) == (held.order.payer, held.order.seq);
             certificate.backed().any(|(_, entry)| *entry == held.order || takes_number(entry))
         };
-        let is_same = |sent: &Sent| sent.is_shared() && sent.submission.batch == certificate.batch;
-        let is_news = self.sent.iter().any(|sent| sent.orders.iter().any(is_settled) || is_same(sent));
+        let is_news = self.sent.iter().flat_map(|sent| &sent.orders).any(is_settled);
         if !is_news || !certificate.is_genuine(turn.charter, turn.verifier) {
             return false;
         }
-        self.sent.retain(|sent| !(is_same(sent) && certificate.is_telling()));
         // The ward would not answer a batch that is mostly settled with a seal.
         let is_spent = |sent: &mut Sent| {
             sent.orders.extract_if(.., |held| is_settled(held)).count() > 0
@@ -133,8 +125,11 @@ impl Clerk {
         };
         for sent in self.sent.extract_if(.., is_spent).collect::<Vec<_>>() {
             if sent.is_in_hand() && !sent.orders.is_empty() {
-                self.dispatch_orders(turn, sent.orders.clone());
-                self.sent.last_mut().into_iter().for_each(|rest| rest.carry_on_from(&sent));
+                self.dispatch_orders(turn, sent.orders);
+                // The rest keep their place in the line.
+                if let Some(rest) = self.sent.last_mut() {
+                    rest.ahead = sent.ahead;
+                }
             }
         }
         true

@@ -4,7 +4,6 @@
 mod calls;
 mod dispatch;
 mod sent;
-mod standby;
 
 use alloc::vec::Vec;
 
@@ -13,10 +12,9 @@ use harrow_charter::{Address, MemberId, WardId};
 
 use self::calls::Calls;
 use self::sent::Sent;
-use self::standby::Standby;
 use super::bustle::Bustle;
 use super::room::{Entrusted, Room};
-use crate::message::{Message, Ticket};
+use crate::message::Message;
 use crate::papers::{Certificate, Record, SignedOrder, Submission};
 use crate::turn::{Turn, earliest};
 
@@ -54,7 +52,6 @@ pub struct Clerk {
     /// The household's orders that other clerks have taken.
     entrusted: Vec<Entrusted>,
     sent: Vec<Sent>,
-    standby: Option<Standby>,
     calls: Calls,
     pub assurances: Vec<Assurance>,
 }
@@ -62,25 +59,11 @@ pub struct Clerk {
 impl Clerk {
     pub fn new(ward: WardId) -> Self {
         let (entrusted, sent, calls, assurances) = Default::default();
-        Self {
-            ward,
-            room: Room::new(ward),
-            is_first_try: true,
-            entrusted,
-            sent,
-            standby: None,
-            calls,
-            assurances,
-        }
+        Self { ward, room: Room::new(ward), is_first_try: true, entrusted, sent, calls, assurances }
     }
 
     pub fn due(&self) -> Option<Time> {
-        earliest([
-            self.room.due(),
-            self.sent.iter().map(Sent::due).min(),
-            self.standby.as_ref().map(|it| it.due),
-            self.calls.due(),
-        ])
+        earliest([self.room.due(), self.sent.iter().map(Sent::due).min(), self.calls.due()])
     }
 
     /// Whether this payer's order is in a batch that is still being gathered, and will be for a while.
@@ -113,7 +96,7 @@ impl Clerk {
             }
         };
         self.is_first_try = is_first_try;
-        self.forget_entrusted(order.order.payer);
+        self.entrusted.retain(|entrusted| entrusted.payer != order.order.payer);
         let with_others = (!is_first_try).then_some(turn.now + RETRY_GATHERING).max(shared_until);
         match bustle.next_departure(turn, self.ward).max(with_others).filter(|_| !is_alone) {
             Some(leaves_at) => {
@@ -130,13 +113,8 @@ impl Clerk {
 
     /// Takes back an order that has not left this handset yet, and forgets one that has.
     pub fn withdraw(&mut self, payer: MemberId) {
-        self.forget_entrusted(payer);
-        self.room.withdraw(payer);
-    }
-
-    fn forget_entrusted(&mut self, payer: MemberId) {
         self.entrusted.retain(|entrusted| entrusted.payer != payer);
-        self.standby.take_if(|it| it.order.payer == payer);
+        self.room.withdraw(payer);
     }
 
     /// Says whether the message may have concerned this clerk.
@@ -165,30 +143,12 @@ impl Clerk {
                     self.entrusted.push(entrusted);
                 }
             }
-            Message::Backup { submission, standbys, queue } if submission.batch.ward == self.ward => {
-                bustle.hear_queue(turn, self.ward, *queue);
-                for entrusted in
-                    self.entrusted.iter_mut().filter(|it| it.clerk == from && it.ticket.is_none())
-                {
-                    entrusted.ticket = Some(Ticket::of(&submission.batch));
-                    let standby =
-                        Standby::new(turn, (from, entrusted.payer), submission, standbys, *queue, bustle);
-                    self.standby = self.standby.take().or(standby);
-                }
-                return self.hear_of_queue(turn.now, from, None);
-            }
             Message::Departed { ticket, queue } if ticket.ward == self.ward => {
                 bustle.hear_queue(turn, self.ward, *queue);
-                self.standby.iter_mut().for_each(|it| it.hear_departure(turn, from, *ticket, bustle));
-                let is_in_it = |it: &&mut Entrusted| it.clerk == from || it.ticket == Some(*ticket);
-                for entrusted in self.entrusted.iter_mut().filter(is_in_it) {
-                    (entrusted.clerk, entrusted.ticket) = (from, Some(*ticket));
-                }
                 return self.hear_of_queue(turn.now, from, Some(turn.reading_at(ticket.stamp.time())));
             }
             Message::Delayed { ward, queue } if *ward == self.ward => {
                 bustle.hear_queue(turn, self.ward, *queue);
-                self.standby.iter_mut().for_each(|it| it.hear_of_delay(turn, from, bustle));
                 return self.hear_of_queue(turn.now, from, None);
             }
             Message::Missed { payer, seq } => {
@@ -242,12 +202,6 @@ impl Clerk {
         self.room.handle_timeout(turn);
         if let Some(orders) = self.room.closed.take() {
             self.dispatch_orders(turn, orders);
-        }
-        self.standby.take_if(|_| !bustle.is_at_market(turn));
-        if let Some(standby) =
-            self.standby.take_if(|it| it.due <= turn.now && it.handle_timeout(turn, bustle))
-        {
-            self.keep(Sent::taken_over(turn, standby.submission));
         }
         self.send_due(turn, bustle);
         self.calls.handle_timeout(turn);

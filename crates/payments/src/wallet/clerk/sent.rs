@@ -9,8 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Ticket};
 use crate::papers::{Reference, SignedOrder, Submission, Wire};
-use crate::parameters::pacing::{HEAD_OF_QUEUE_GAP_MAX, INTERVAL_MAX};
-use crate::parameters::standbys;
+use crate::parameters::pacing::HEAD_OF_QUEUE_GAP_MAX;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
@@ -23,8 +22,6 @@ const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// and then left to its payers.
 const MARKET_LIFE: Duration = Duration::from_secs(1800);
 const VILLAGE_SENDINGS: u32 = 2;
-/// A batch that its aggregator has taken home is outside the pacing queue, so it is sent only so often from there.
-const HOME_SENDINGS: u32 = 4;
 /// How often a second try goes to a seat picked by chance.
 const ANY_SEAT_CHANCE: f64 = 0.33;
 /// The wait for an answer doubles so many times.
@@ -48,11 +45,7 @@ pub struct Sent {
     /// When it was last sent, and from when it is taken to be lost whatever else is heard.
     away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
-    ahead: Option<Line>,
-    /// When its backup was broadcast.
-    backed_up_at: Option<Time>,
-    is_taken_over: bool,
-    sendings_from_home: u32,
+    pub ahead: Option<Line>,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -76,28 +69,11 @@ impl Sent {
             undated_at: (!turn.carrier.has_time()).then_some(now),
             away: None,
             ahead: None,
-            backed_up_at: None,
-            is_taken_over: false,
-            sendings_from_home: 0,
             send_at: now,
             assure_at: Some(now),
             assured_at: now,
             is_word_owed: false,
         }
-    }
-
-    /// By a standby. The batch has had its turn in the queue.
-    pub fn taken_over(turn: &Turn, submission: Submission) -> Self {
-        Self { is_taken_over: true, sendings: 1, ..Self::new(turn, submission, Vec::new(), true) }
-    }
-
-    /// For what is left of an earlier batch, which keeps that one's place in the line.
-    pub fn carry_on_from(&mut self, earlier: &Self) {
-        (self.ahead, self.sendings_from_home) = (earlier.ahead, earlier.sendings_from_home);
-    }
-
-    pub fn was_backed_up_at(&self, time: Time) -> bool {
-        self.backed_up_at == Some(time)
     }
 
     pub fn is_remembered(&self, now: Time) -> bool {
@@ -118,7 +94,7 @@ impl Sent {
 
     /// Says whether the payer is in this batch, and is now soon to be told so.
     pub fn owe_word_to(&mut self, payer: MemberId) -> bool {
-        let is_owed = !self.is_word_owed && self.submission.batch.orders.iter().any(|it| it.payer == payer);
+        let is_owed = !self.is_word_owed && self.orders.iter().any(|held| held.order.payer == payer);
         if is_owed {
             (self.assure_at, self.is_word_owed) =
                 (self.assure_at.map(|_| self.assured_at + ANSWER_GAP), true);
@@ -135,7 +111,6 @@ impl Sent {
         }
         if self.send_at <= now && bustle.is_thronged(turn) {
             self.send_at = self.wait_turn(turn, bustle).unwrap_or(now);
-            self.back_up(turn, bustle);
         }
         if self.send_at <= now {
             let to = self.address(turn, bustle);
@@ -149,19 +124,6 @@ impl Sent {
         self.assure_at =
             Some(now + bustle.assurance_gap(turn, turn.reading_at(self.submission.batch.stamp.time())));
         true
-    }
-
-    /// On a narrow band the channel has no room for it.
-    fn back_up(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let batch = &self.submission.batch;
-        let is_new = self.sendings == 0 && self.backed_up_at.is_none();
-        if is_new && batch.is_from_market() && bustle.is_at_market(turn) && !turn.is_narrow() {
-            // Those who have paid last are the least likely to have gone.
-            let standbys = self.orders.iter().rev().take(standbys::NAMED).map(|it| it.order.payer).collect();
-            let (submission, queue) = (self.submission.clone(), bustle.queue(turn, batch.ward));
-            turn.send(Address::Nearby, Urgency::Payment, &Message::Backup { submission, standbys, queue });
-            self.backed_up_at = Some(turn.now);
-        }
     }
 
     fn address(&self, turn: &mut Turn, bustle: &Bustle) -> Address {
@@ -187,22 +149,12 @@ impl Sent {
         }
     }
 
-    fn is_taken_home(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        let batch = &self.submission.batch;
-        self.sendings_from_home > 0
-            || batch.is_from_market()
-                && bustle.visit.has_left_over(turn, turn.reading_at(batch.stamp.time()) - INTERVAL_MAX)
-    }
-
     fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
         let stamped_on = self.submission.batch.stamp.time();
-        if self.is_taken_over {
-            self.sendings <= standbys::SENDINGS && bustle.is_thronged(turn)
-        } else if self.is_taken_home(turn, bustle) {
-            // If the aggregator left before it closed the batch, nobody else has the orders of payers who have left too.
-            let has_standbys = self.backed_up_at.is_some_and(|at| bustle.visit.has_lasted_past(at));
-            !has_standbys && self.sendings_from_home < HOME_SENDINGS
-        } else if self.is_shared() && bustle.is_thronged(turn) {
+        // Some of its payers may have left too, and it is then the only copy of their orders.
+        let is_taken_home = self.submission.batch.is_from_market()
+            && bustle.visit.has_left_over(turn, turn.reading_at(stamped_on));
+        if self.is_shared() && bustle.is_thronged(turn) || is_taken_home {
             turn.date().abs_diff(stamped_on) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
@@ -255,7 +207,6 @@ impl Sent {
         let backoff = timeout * (1 << self.sendings.saturating_sub(is_queued.into()).min(DOUBLINGS_MAX));
         self.away = Some((turn.now, turn.now + backoff));
         self.send_at = turn.now + if is_queued { timeout } else { backoff };
-        self.sendings_from_home += u32::from(self.is_taken_home(turn, bustle));
         (self.sendings, self.ahead) = (self.sendings + 1, None);
     }
 }
