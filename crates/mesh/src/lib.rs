@@ -83,6 +83,8 @@ pub enum Event {
     /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
     /// given up in silence.
     Stranded { port: Port, parcel: Parcel },
+    /// Handsets only: the crowd of a busy market is no longer heard. The handset may not know yet where it is.
+    LeftMarket,
     /// A relay was heard whose number is a spare one in this node's charter. For a while, parcels to it go there directly.
     Unlisted { relay: RelayId },
     /// What a relay [advertised](Mesh::set_head) at that reading of this node's clock. It is only a claim.
@@ -303,7 +305,7 @@ impl Mesh {
 
     /// Whether this is a handset that places itself in a market square, however quiet.
     pub fn is_in_square(&self) -> bool {
-        matches!(&self.0, Kind::Handset(handset) if handset.is_in_square())
+        matches!(&self.0, Kind::Handset(handset) if handset.is_in_square() && !handset.has_left_market())
     }
 
     /// Whether this is a handset that places itself in its home village.

@@ -191,3 +191,17 @@ pub mod exits {
     /// After this long a handset chooses for itself again, by the survey.
     pub const LIFE: Duration = Duration::from_secs(600);
 }
+
+/// `handset/departure.rs`. `journal/departures.md` has the trials.
+pub mod departure {
+    use harrow_base::Duration;
+
+    /// A common channel that is busy for this share of the time has several frames a second,
+    pub const BUSY_LOAD: f32 = 0.2;
+    /// and is taken to stay so for this long.
+    pub const BUSY_MEMORY: Duration = Duration::from_secs(600);
+    /// After this long on another channel without a frame from the market, a handset listens there,
+    pub const SILENCE: Duration = Duration::from_secs(15);
+    /// for up to this long.
+    pub const PROBE: Duration = Duration::from_secs(6);
+}

@@ -293,6 +293,12 @@ impl Wallet {
         }
     }
 
+    /// The handset has been carried out of a market.
+    pub fn handle_departure(&mut self, turn: &mut Turn) {
+        self.clerks.iter_mut().for_each(|clerk| clerk.leave_market(turn.now));
+        self.handle_timeout(turn);
+    }
+
     /// The charter has changed, and with it perhaps a payee's key or a member's limit.
     pub fn handle_amendment(&mut self, turn: &mut Turn) {
         for purse in &mut self.purses {

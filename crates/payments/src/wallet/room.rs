@@ -140,6 +140,10 @@ impl Room {
         }
     }
 
+    pub fn close_early(&mut self, now: Time) {
+        self.leaves_at = now;
+    }
+
     /// Takes an order off the tray, because its number is settled or it is being replaced.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.tray.retain(|held| held.order.payer != payer);

@@ -125,11 +125,8 @@ impl Clerk {
         };
         for sent in self.sent.extract_if(.., is_spent).collect::<Vec<_>>() {
             if sent.is_in_hand() && !sent.orders.is_empty() {
-                self.dispatch_orders(turn, sent.orders);
-                // The rest keep their place in the line.
-                if let Some(rest) = self.sent.last_mut() {
-                    rest.ahead = sent.ahead;
-                }
+                self.dispatch_orders(turn, sent.orders.clone());
+                self.sent.last_mut().into_iter().for_each(|rest| rest.carry_on_from(&sent));
             }
         }
         true

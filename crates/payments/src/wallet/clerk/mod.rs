@@ -117,6 +117,12 @@ impl Clerk {
         self.room.withdraw(payer);
     }
 
+    /// No more payers will come, and a seal that is on its way will go to the market. So nothing is worth waiting for.
+    pub fn leave_market(&mut self, now: Time) {
+        self.room.close_early(now);
+        self.sent.iter_mut().for_each(|sent| sent.hurry(now));
+    }
+
     /// Says whether the message may have concerned this clerk.
     pub fn handle_message(
         &mut self,

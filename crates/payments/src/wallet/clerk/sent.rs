@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Ticket};
 use crate::papers::{Reference, SignedOrder, Submission, Wire};
-use crate::parameters::pacing::HEAD_OF_QUEUE_GAP_MAX;
+use crate::parameters::pacing::{HEAD_OF_QUEUE_GAP_MAX, INTERVAL_MAX};
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
@@ -22,6 +22,8 @@ const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// and then left to its payers.
 const MARKET_LIFE: Duration = Duration::from_secs(1800);
 const VILLAGE_SENDINGS: u32 = 2;
+/// A batch that its aggregator has taken home is outside the pacing queue, so it is sent only so often from there.
+const HOME_SENDINGS: u32 = 4;
 /// How often a second try goes to a seat picked by chance.
 const ANY_SEAT_CHANCE: f64 = 0.33;
 /// The wait for an answer doubles so many times.
@@ -45,7 +47,8 @@ pub struct Sent {
     /// When it was last sent, and from when it is taken to be lost whatever else is heard.
     away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
-    pub ahead: Option<Line>,
+    ahead: Option<Line>,
+    sendings_from_home: u32,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -69,10 +72,22 @@ impl Sent {
             undated_at: (!turn.carrier.has_time()).then_some(now),
             away: None,
             ahead: None,
+            sendings_from_home: 0,
             send_at: now,
             assure_at: Some(now),
             assured_at: now,
             is_word_owed: false,
+        }
+    }
+
+    /// For what is left of an earlier batch, which keeps that one's place in the line.
+    pub fn carry_on_from(&mut self, earlier: &Self) {
+        (self.ahead, self.sendings_from_home) = (earlier.ahead, earlier.sendings_from_home);
+    }
+
+    pub fn hurry(&mut self, now: Time) {
+        if self.is_in_hand() {
+            self.send_at = now;
         }
     }
 
@@ -149,12 +164,19 @@ impl Sent {
         }
     }
 
+    /// Some of its payers may have left too, and it is then the only copy of their orders.
+    fn is_taken_home(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        let batch = &self.submission.batch;
+        let gathered_from = turn.reading_at(batch.stamp.time()) - INTERVAL_MAX;
+        self.sendings_from_home > 0
+            || batch.is_from_market() && bustle.visit.has_left_over(turn, gathered_from)
+    }
+
     fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
         let stamped_on = self.submission.batch.stamp.time();
-        // Some of its payers may have left too, and it is then the only copy of their orders.
-        let is_taken_home = self.submission.batch.is_from_market()
-            && bustle.visit.has_left_over(turn, turn.reading_at(stamped_on));
-        if self.is_shared() && bustle.is_thronged(turn) || is_taken_home {
+        if self.is_taken_home(turn, bustle) {
+            self.sendings_from_home < HOME_SENDINGS
+        } else if self.is_shared() && bustle.is_thronged(turn) {
             turn.date().abs_diff(stamped_on) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
@@ -207,6 +229,7 @@ impl Sent {
         let backoff = timeout * (1 << self.sendings.saturating_sub(is_queued.into()).min(DOUBLINGS_MAX));
         self.away = Some((turn.now, turn.now + backoff));
         self.send_at = turn.now + if is_queued { timeout } else { backoff };
+        self.sendings_from_home += u32::from(self.is_taken_home(turn, bustle));
         (self.sendings, self.ahead) = (self.sendings + 1, None);
     }
 }
