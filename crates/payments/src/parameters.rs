@@ -356,8 +356,6 @@ pub mod pacing {
     pub const FULL_FRAME_DELAY: f32 = 0.5;
     /// Among congested relays a batch may wait behind so many of the market's others.
     pub const TIMEOUT_GAPS: u32 = 4;
-    /// With a longer gap, a lost batch was most likely dropped by a dry relay, and takes its turn in the queue.
-    pub const HEAD_OF_QUEUE_GAP_MAX: Duration = Duration::from_secs(60);
 
     /// How often an aggregator tells its payers that their batch is still in hand. It is twice this in a rush,
     pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);

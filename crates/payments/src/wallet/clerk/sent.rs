@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Ticket};
 use crate::papers::{Reference, SignedOrder, Submission, Wire};
-use crate::parameters::pacing::{HEAD_OF_QUEUE_GAP_MAX, INTERVAL_MAX};
+use crate::parameters::pacing::INTERVAL_MAX;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
@@ -198,8 +198,8 @@ impl Sent {
             let Some(ahead) = lane.line.join(now, gap) else {
                 return Some(turn.after_about(LOOK + gap));
             };
-            // A batch that was lost once has had its wait, but those who come after must allow for it.
-            if self.sendings == 1 && gap <= HEAD_OF_QUEUE_GAP_MAX && !lane.is_silent(now) {
+            // A batch that was lost has had its wait, but those who come after must allow for it.
+            if self.sendings > 0 && !lane.is_silent(now) {
                 return None;
             }
             // Those who come next must hear of it.
