@@ -190,6 +190,8 @@ pub mod visit {
     pub const ASK_NEIGHBOURS: Duration = Duration::from_secs(240);
     /// The strain of a market's relays is taken to fall by one step in this long, once they are out of earshot.
     pub const STRAIN_STEP: Duration = Duration::from_secs(5400);
+    /// The strain of relays that have nothing left.
+    pub const STRAIN_MAX: f32 = 3.0;
     /// For so long after a visit, the stallholders are more likely at the market than at home.
     pub const STALLS_STAY: Duration = Duration::from_secs(3600);
     /// For so long after a visit, the relays may still be working off what the market left over.
@@ -245,6 +247,9 @@ pub mod admission {
     pub const STALLHOLDERS_SHARE: f32 = 0.4;
     /// How long a payment that needs evidence of takings waits for a rush to end. On a very busy day it may never.
     pub const LULL_WAIT_MAX: Duration = Duration::from_secs(360);
+    /// It also waits, for up to this long, while batches queue for relays that lack so much of an ample reserve.
+    pub const DRY_WAIT_MAX: Duration = Duration::from_secs(1800);
+    pub const DRY_SHORTFALL: f32 = 0.4;
     /// About how often a payment that waits for a market's queue looks at it again.
     pub const LOOK: Duration = Duration::from_secs(150);
     /// A payment accepts a queue that is longer by this share of its own wait, so the oldest go first.

@@ -172,7 +172,9 @@ impl Wallet {
     /// Says whether anything came of it. In a market most messages concern somebody else.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         if matches!(message, Message::Cry { .. } | Message::Departed { .. } | Message::Delayed { .. }) {
-            self.bustle.visit.hear_trade(turn);
+            let shortfall =
+                self.clerks.first().map_or(0.0, |it| self.bustle.lane(it.ward).shortfall(turn.now));
+            self.bustle.visit.hear_trade(turn, shortfall);
         }
         let mut mattered = false;
         for clerk in &mut self.clerks {
