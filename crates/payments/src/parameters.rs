@@ -403,7 +403,7 @@ pub mod rooms {
     pub const CHECKS_MAX: u32 = 4;
     /// What a batch must leave spare to travel in one piece as a call or a certificate, and for that and the next order.
     pub const CALL_BYTES: usize = 3;
-    pub const SPARE_BYTES: usize = CALL_BYTES + 5;
+    pub const SPARE_BYTES: usize = CALL_BYTES + 2;
 
     /// How much longer than a batch interval a stallholder waits for a crowded room to take its order.
     pub const RELUCTANCE: Duration = Duration::from_secs(120);
