@@ -26,7 +26,7 @@ const DELAY_MS: f32 = 50.0;
 
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many full frames however
 /// short it is. Weighed by their own length, three times as many seals were lost.
-const LOST_FRAMES: f32 = 20.0;
+const LOST_FRAMES: f32 = 30.0;
 const LOST_FRAME_BYTES: usize = 200;
 
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.

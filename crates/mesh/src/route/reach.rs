@@ -15,14 +15,14 @@ const SENT_MAX: f32 = 0.98;
 /// A spot is not asked unless its echo is this likely to be sent and heard.
 const CONFIRMED_MIN: f32 = 0.45;
 /// What a millisecond of an echo is worth. It delays the piece, so idle relays do without,
-const ECHO_DELAY_PRICE: f32 = 0.03;
+const ECHO_DELAY_PRICE: f32 = 0.08;
 /// and it fills a channel and drains a battery, which counts beside the price of relays' airtime.
 const ECHO_AIRTIME_PRICE: f32 = 0.001;
 /// It costs more where it is likely to spoil another.
-const ECHO_CROWDING_PRICE: f32 = 0.02;
+const ECHO_CROWDING_PRICE: f32 = 0.05;
 /// And more as a spot's residents near the end of what they can give: this share of the time each, counting those
 /// who are away. Small spots on the way to a market ran out, and one retry in ten was for that.
-const ECHO_SPENT_PRICE: f32 = 0.06;
+const ECHO_SPENT_PRICE: f32 = 0.12;
 const RESIDENT_DUTY: f32 = 0.004;
 
 pub struct Reach {
