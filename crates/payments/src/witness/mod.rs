@@ -160,6 +160,7 @@ impl Witness {
         } else if !self.is_for_this_ward(turn, message) || self.hear_other_ward(turn, from, message) {
             return;
         }
+        self.topology.review(turn, self.ward);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
@@ -288,7 +289,6 @@ impl Witness {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.core.heed_date(&mut turn.context());
-        self.topology.review(turn, self.ward);
         self.tend_tours(turn);
         self.ask_for_the_missed(turn);
         self.send_supplies(turn);

@@ -129,6 +129,8 @@ struct Network {
     strain_at_home: f32,
     is_jammed: bool,
     is_in_square: bool,
+    is_market_day: bool,
+    unheard_relay: Option<Address>,
     piece_bytes: usize,
     clock_lag: Duration,
     date_set_back: Duration,
@@ -154,6 +156,15 @@ impl Carrier for Network {
 
     fn is_in_crowd(&self) -> bool {
         self.market.is_some()
+    }
+
+    fn is_market_day(&self) -> bool {
+        self.is_market_day
+    }
+
+    fn link(&self, charter: &Charter, from: RelayId, to: RelayId) -> Option<Link> {
+        let is_heard = [from, to].iter().all(|&it| self.unheard_relay != Some(Address::Relay(it)));
+        charter.survey.link(from.into(), to.into()).copied().filter(|_| is_heard)
     }
 
     fn is_in_square(&self) -> bool {
@@ -214,6 +225,10 @@ pub struct Exchange {
     pub is_jammed: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
+    /// Whether relays say that a crowd has gathered.
+    pub is_market_day: bool,
+    /// One whose links to other relays have been measured as useless, whatever the survey says.
+    pub unheard_relay: Option<Address>,
     pub piece_bytes: usize,
     /// How far these nodes' own clocks are behind. The radio gives them the true date.
     pub clock_lags: BTreeMap<Address, Duration>,
@@ -264,6 +279,8 @@ impl Exchange {
             strain_at_home: 0.0,
             is_jammed: false,
             is_in_square: false,
+            is_market_day: false,
+            unheard_relay: None,
             piece_bytes: 180,
             clock_lags: BTreeMap::new(),
             date_set_back: Duration::ZERO,
@@ -369,6 +386,8 @@ impl Exchange {
                 strain_at_home: self.strain_at_home,
                 is_jammed: self.is_jammed,
                 is_in_square: self.is_in_square,
+                is_market_day: self.is_market_day,
+                unheard_relay: self.unheard_relay,
                 piece_bytes: self.piece_bytes,
                 clock_lag,
                 date_set_back: self.date_set_back,

@@ -115,6 +115,17 @@ fn an_aggregator_who_goes_home_finishes_the_batch_and_one_payee_calls_it_out() {
     assert_eq!(relayed(&exchange, BEN, 0), Vec::<&Message>::new());
 }
 
+#[test]
+fn an_aggregator_who_finds_that_it_has_left_sends_the_batch_at_once() {
+    let mut exchange = large_market();
+    pay_in_turn(&mut exchange, &[ANN, BEN], 4);
+    be_at_home(&mut exchange, &[ANN]);
+    assert_eq!(relayed(&exchange, ANN, 0), Vec::<&Message>::new());
+    exchange.with_wallet(ANN, |wallet, turn| wallet.handle_departure(turn));
+    exchange.wait_s(5);
+    assert_eq!(exchange.balance(VENDOR), 200);
+}
+
 /// Nobody takes their orders. They go home, where the ward is out of reach until the payments are late.
 fn left_over(payers: &[MemberId], strain: f32, is_jammed: bool) -> (Exchange, Vec<RequestId>) {
     let mut exchange = large_market();
