@@ -168,6 +168,8 @@ fn a_stall_that_is_short_of_airtime_reads_once_and_answers_later_questions_toget
 /// Ann's batch is lost three times. How long she then waits before sending it again.
 fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
     let mut exchange = market(0.0);
+    // With less, the later batch's seal would also lengthen the interval.
+    exchange.reserve = Duration::from_secs(14);
     exchange.lose(|from, _, message| {
         is_in_room(message) || from == handset(ANN) && matches!(message, Message::Submit { .. })
     });
@@ -236,8 +238,11 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     };
     let usual = after(VENDOR, 14);
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
-    let [drawn_down, dry] = [6, 0].map(|in_hand_s| after(BEN, in_hand_s));
-    assert!(drawn_down < usual * 3 && dry > drawn_down * 2, "{usual:?}, {drawn_down:?}, {dry:?}");
+    let [drawn_down, dry] = [9, 0].map(|in_hand_s| after(BEN, in_hand_s));
+    assert!(
+        usual < drawn_down && drawn_down < usual * 3 && dry > drawn_down * 2,
+        "{usual:?}, {drawn_down:?}, {dry:?}"
+    );
 }
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
