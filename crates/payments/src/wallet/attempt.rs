@@ -271,10 +271,13 @@ impl Purse {
         attempt.due = turn.after_about(pause_after(attempt.objections, &self.payer));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         (attempt.answered_at, attempt.ballot) = (turn.now, None);
-        attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
+        // A chained order shares the objection to the one before it, which another batch may have settled.
+        let is_settled =
+            objections.contains(&Objection::Settled) && heard.certificate.batch.before(place).is_none();
+        attempt.told_settled += u32::from(is_settled);
 
         let is_repeated = attempt.objections > 1;
-        if objections.contains(&Objection::Settled) && (is_repeated || self.payer.lacks_epoch()) {
+        if is_settled && (is_repeated || self.payer.lacks_epoch()) {
             self.catch_up(turn.now);
         }
         let votes = heard.certificate.tally.votes.iter();
