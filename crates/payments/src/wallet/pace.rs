@@ -111,6 +111,13 @@ impl Bustle {
         self.market_gap(turn, ward).mul_f32(one_in).max(self.ward_gap(turn, ward))
     }
 
+    /// The earliest that a batch of this age may follow the last, whatever the queue says. Batches that are sent again would
+    /// otherwise keep dry relays dry. The oldest goes first, and the others hear it.
+    pub fn next_slot(&self, turn: &Turn, ward: WardId, age: Duration) -> Time {
+        let lead = OLDEST_LEAD * age.div_duration_f32(age + HEARD_QUEUE_MAX / 4);
+        self.lane(ward).left_at().map_or(Time::ZERO, |at| at + self.ward_gap(turn, ward).mul_f32(1.0 - lead))
+    }
+
     /// How long a batch that joined the ward's queue now would wait in it.
     pub fn queue_wait(&self, turn: &Turn, ward: WardId) -> Duration {
         self.lane(ward).line.wait(turn.now, self.gap(turn, ward))

@@ -240,7 +240,7 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
     let [drawn_down, dry] = [9, 0].map(|in_hand_s| after(BEN, in_hand_s));
     assert!(
-        usual < drawn_down && drawn_down < usual * 3 && dry > drawn_down * 2,
+        usual < drawn_down && drawn_down < usual * 4 && dry > drawn_down * 2,
         "{usual:?}, {drawn_down:?}, {dry:?}"
     );
 }

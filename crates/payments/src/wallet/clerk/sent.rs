@@ -198,16 +198,15 @@ impl Sent {
             let Some(ahead) = lane.line.join(now, gap) else {
                 return Some(turn.after_about(LOOK + gap));
             };
-            // A batch that was lost has had its wait, but those who come after must allow for it.
-            if self.sendings > 0 && !lane.is_silent(now) {
-                return None;
-            }
-            // Those who come next must hear of it.
-            (self.ahead, self.assure_at, self.is_word_owed) = (Some(ahead), Some(now), true);
+            // A batch that was lost has had its wait, but those who come after must allow for it, and so hear of it.
+            self.ahead = Some(if self.sendings > 0 { Line::default() } else { ahead });
+            (self.assure_at, self.is_word_owed) = (Some(now), true);
         }
         let ahead = self.ahead.as_mut()?;
         ahead.run_down(now, gap);
-        (ahead.end(gap) > now).then(|| ahead.end(gap).min(now + LOOK))
+        let age = turn.date().abs_diff(self.submission.batch.stamp.time());
+        let turn_at = ahead.end(gap).max(bustle.next_slot(turn, ward, age));
+        (turn_at > now).then(|| turn_at.min(now + LOOK))
     }
 
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
