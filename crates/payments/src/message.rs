@@ -150,8 +150,8 @@ messages! {
 
     // Witnesses keeping up with each other.
 
-    /// A witness to one peer, aloud.
-    9 Want Retries { ward: WardId, of: Seats, want: Want }
+    /// A witness to these peers, aloud. They answer in turn, beginning with `first`.
+    9 Want Retries { ward: WardId, of: Seats, first: Seats, want: Want }
     /// This is what I hold of the log. Tell me what I lack. It means nothing to a peer whose checkpoint
     /// has another name.
     19 Compare Upkeep { ward: WardId, closed: Option<Reference>, question: Question }

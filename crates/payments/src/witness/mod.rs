@@ -219,11 +219,11 @@ impl Witness {
                 self.hear_challenge(turn, challenge)
             }
             Message::Sign { draft, route, .. } => self.review_draft(turn, draft, route),
-            Message::Want { of, want, .. } => {
+            Message::Want { of, first, want, .. } => {
                 self.guests.hear_want(turn.now, peer);
                 self.hearsay.hear_want(turn, want);
                 if of.contains(self.seat) {
-                    self.supply(turn, peer, of, want);
+                    self.supply(turn, peer, of, first, want);
                 }
             }
             Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),

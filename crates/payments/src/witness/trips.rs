@@ -126,11 +126,11 @@ impl Witness {
 
     /// The peer that is cheapest to ask for something, leaving some out.
     pub(super) fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
-        let cost = |&seat: &Seat| {
-            (self.price_of(turn, seat)
-                * self.topology.hops[seat][self.seat]
-                * turn.dice.random_range(1.0..1.3)) as u64
-        };
+        let cost = |&seat: &Seat| (self.cost_of_answer(turn, seat) * turn.dice.random_range(1.0..1.3)) as u64;
         except.with(self.seat).others().iter().min_by_key(cost)
+    }
+
+    pub(super) fn cost_of_answer(&self, turn: &Turn, peer: Seat) -> f32 {
+        self.price_of(turn, peer) * self.topology.hops[peer][self.seat]
     }
 }

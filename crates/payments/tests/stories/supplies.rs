@@ -21,7 +21,11 @@ fn answerers(deaf: Option<Address>) -> Vec<Address> {
     exchange.said.clear();
     exchange.lose(move |_, to, message| Some(to) == deaf && matches!(message, Message::Want { .. }));
     let (ward, want) = (exchange.charter.member(ANN).ward, Want::Account(ANN, 0, Reference([0; 3])));
-    exchange.say(asker, Address::Nearby, Message::Want { ward, of: Seats::default().others(), want });
+    exchange.say(
+        asker,
+        Address::Nearby,
+        Message::Want { ward, of: Seats::default().others(), first: Seats::default(), want },
+    );
     exchange.wait_s(20);
     assert_eq!(held(&exchange), [1, 1]);
     exchange.said.iter().filter(|(.., it)| matches!(it, Message::Show { .. })).map(|it| it.0).collect()
