@@ -108,7 +108,7 @@ impl Atlas {
             channels: Channels::new(&charter),
             seniority: Seniority::default(),
             key: NetworkKey::new(&charter.network_key),
-            one_frame_bytes: wire::one_frame_bytes(&charter),
+            one_frame_bytes: wire::one_frame_bytes(&charter, 0),
             charter: charter.clone(),
         };
         let market_of = |member: Member| {

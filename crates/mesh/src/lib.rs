@@ -367,6 +367,11 @@ impl Mesh {
         self.core().atlas.one_frame_bytes
     }
 
+    /// The same between a handset and a ward or a relay, whose address is shorter.
+    pub fn one_frame_bytes_to_ward(&self) -> usize {
+        wire::one_frame_bytes(self.core().atlas.charter(), 1)
+    }
+
     fn core(&self) -> &Core {
         match &self.0 {
             Kind::Relay(relay) => &relay.core,

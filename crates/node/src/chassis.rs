@@ -106,7 +106,7 @@ impl Carrier for MeshAt<'_> {
     }
 
     fn piece_bytes(&self) -> usize {
-        self.0.one_frame_bytes()
+        self.0.one_frame_bytes_to_ward()
     }
 }
 

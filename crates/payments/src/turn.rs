@@ -100,7 +100,7 @@ pub trait Carrier {
     fn reserve(&self) -> Duration;
     /// An address by which any relay can answer a device that this one has just heard from.
     fn locate(&self, device: Address) -> Address;
-    /// The largest message that travels in one piece.
+    /// The largest message that travels between a handset and its ward in one piece.
     fn piece_bytes(&self) -> usize;
 }
 

@@ -159,7 +159,7 @@ impl Handset {
     pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
         let Some(mut to) = End::of(&self.core.atlas, parcel.to) else { return };
         if let End::Ward(ward) = to
-            && parcel.bytes.len() > self.core.atlas.one_frame_bytes
+            && parcel.bytes.len() > crate::wire::one_frame_bytes(self.core.atlas.charter(), 1)
         {
             to = self.sender(now).nearest_seat(ward, &[]).map_or(to, End::Relay);
         }

@@ -121,7 +121,10 @@ impl Core {
     pub fn cut(&mut self, now: Time, port: Port, from: End, to: End, parcel: &Parcel) -> Vec<Held> {
         let mut all = Vec::new();
         let is_one_hop = from.pocket().is_some() && to == End::Nearby;
-        let room = self.atlas.one_frame_bytes + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
+        let is_fixed = |end| matches!(end, End::Relay(_) | End::Ward(_)) || end == End::Nearby && !is_one_hop;
+        let fixed_ends = u32::from(is_fixed(from)) + u32::from(is_fixed(to));
+        let room = wire::one_frame_bytes(self.atlas.charter(), fixed_ends)
+            + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
         let is_text = Piece::new(port, parcel.urgency, from, to, Vec::new()).is_text();
         let (age, age_bytes) = if is_text { (Age::default(), Age::BYTES_MAX) } else { (Age::UNKNOWN, 0) };
         for piece in pieces::cut(port, from, to, parcel, room.saturating_sub(age_bytes)) {

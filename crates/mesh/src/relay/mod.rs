@@ -159,7 +159,9 @@ impl Relay {
                     .filter(|(known, _)| !is_told || known.spot == home.spot);
                 to = End::Pocket(pocket, known.map_or(home, |(place, _)| place));
             }
-            End::Ward(ward) if parcel.bytes.len() > self.core.atlas.one_frame_bytes => {
+            End::Ward(ward)
+                if parcel.bytes.len() > crate::wire::one_frame_bytes(self.core.atlas.charter(), 2) =>
+            {
                 to = self.sender(now).nearest_seat(ward, &[]).map_or(to, End::Relay);
             }
             _ => {}
