@@ -395,6 +395,7 @@ fn a_false_claim_of_a_jam_holds_a_backlogged_payer_for_one_slot_at_most() {
 #[test]
 fn a_restarted_handset_puts_its_check_off_until_the_market_has_ended() {
     let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 100);
     exchange.wait_s(600);
     exchange.said.clear();
     exchange.is_market_day = true;
