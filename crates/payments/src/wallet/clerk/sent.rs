@@ -130,7 +130,9 @@ impl Sent {
         if self.send_at <= now {
             let to = self.address(turn, bustle);
             // A seat that is picked by chance may be dead, and the payers' next try be ten minutes off.
-            self.is_first_try |= matches!(to, Address::Relay(_));
+            // Behind queues it is more likely to be slow.
+            self.is_first_try |=
+                matches!(to, Address::Relay(_)) && !turn.is_queueing() && !turn.carrier.is_jammed();
             self.send(turn, to, bustle);
         } else if self.assure_at.is_some_and(|at| at > now) {
             return false;
