@@ -94,6 +94,8 @@ impl Bag {
             return;
         }
         self.copies.retain(|copy| now.since(copy.heard) < COPY_LIFE && copy.digest != digest);
+        // Doubling would leave a full bag with room for two.
+        self.copies.reserve_exact(1);
         self.copies.push(Copy { piece: piece.clone(), digest, heard: now, stage: Stage::Kept, origin, lot });
         while self.copies.len() > COPIES_MAX
             || self.copies.iter().map(|copy| copy.piece.bytes.len()).sum::<usize>() > BYTES_MAX

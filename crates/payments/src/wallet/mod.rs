@@ -108,7 +108,8 @@ impl Wallet {
         let purse = |(member, secret): &(MemberId, Secret)| {
             Purse::load(turn, *member, secret.clone(), is_guest, disk, start)
         };
-        let purses: Vec<_> = members.iter().map(purse).collect::<Result<_, _>>()?;
+        let mut purses: Vec<_> = members.iter().map(purse).collect::<Result<_, _>>()?;
+        purses.shrink_to_fit();
         let wards: BTreeSet<_> = purses.iter().map(|purse| purse.ward).collect();
         let mut wallet = Self {
             purses,
