@@ -118,7 +118,10 @@ impl Watchdog {
         let message = Message::Alarm { tag: alarm.tag(&self.secret, &steward.key), alarm: alarm.clone() };
         // As a text it could wait for hours on a market day, which is when it matters most.
         message.send(turn, Address::Handset(steward.handset), Urgency::Payment);
-        self.raised = Some(Raised { alarm, tries, again_at: turn.now + ALARM_AGAIN.after(tries) });
+        // An alarm that only withdraws an unacknowledged one is not repeated. The desk is most likely off, and has heard neither.
+        let is_withdrawal = tries == 0 && !is_news(&alarm.symptoms, &self.told);
+        let again_at = turn.now + ALARM_AGAIN.after(tries);
+        self.raised = (!is_withdrawal).then_some(Raised { alarm, tries, again_at });
     }
 
     pub fn hear_acknowledgement(&mut self, turn: &mut Turn, tag: u32) {
