@@ -181,7 +181,7 @@ fn shopping(payments: u32) -> Draft {
     draft.events.push(Line { t: 0.0, verb: Verb::Move { handset: "eve".into(), spot: "market".into() } });
     draft.events.extend((1..=payments).map(|n| {
         let (id, payer, payee) = (format!("p{n}"), "eve".into(), "ann".into());
-        let t = 3500.0 * f64::from(n) / f64::from(payments);
+        let t = 10_800.0 + 3500.0 * f64::from(n) / f64::from(payments);
         Line { t, verb: Verb::Pay { id, payer, payee, amount: 1, handset: None } }
     }));
     draft
@@ -203,6 +203,17 @@ fn a_plan_that_copes_only_if_payments_go_round_a_busy_relay_is_not_passed() {
     assert!(plan.bottlenecks[0].load < 0.5, "{plan}");
     assert_eq!(plan.verdict.outlook, Outlook::Tight);
     assert!(plan.verdict.reasons[1].ends_with("unless they go round it."), "{plan}");
+}
+
+#[test]
+fn a_market_that_opens_as_the_radios_start_is_not_passed() {
+    let mut draft = shopping(100);
+    draft.events.iter_mut().skip(1).for_each(|line| line.t -= 10_800.0);
+    let verdict = Plan::make(&draft).unwrap().verdict;
+    assert!(
+        verdict.outlook == Outlook::Tight && verdict.reasons[1].contains("three hours before"),
+        "{verdict}"
+    );
 }
 
 #[test]
