@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, rows_of,
+    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann,
     sealed_by_ann, steward, unlock, unpack, with_steward,
 };
 
@@ -109,16 +109,11 @@ async fn the_desk_is_the_stewards_though_a_housemate_is_recovered_first() {
 async fn a_housemate_who_is_recovered_first_plants_nothing_in_the_desk_by_a_backup() {
     let valley = unpack("1");
     let (client, ann, charter) = desk_recovered_by_ann(&valley, "Ada").await;
-    let (mut forged, mut rows) = (Writes::default(), Disk::new());
+    let mut forged = Writes::default();
     AMENDMENTS.put(&mut forged, &9, &freeze(&charter));
     WITHHELD.put(&mut forged, &(), &1);
     Table::new(0x79).put(&mut forged, &(), &u32::MAX);
-    forged.apply_to(&mut rows);
-
-    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
-    let disk = rows_of(&client.0);
-    rows.retain(|key, value| disk.get(key) == Some(value));
-    assert_eq!(rows, Disk::new());
+    assert_eq!(planted_by_ann(forged, &ann, &client, &charter).await, Disk::new());
 }
 
 /// Ann is made the first member of Bruno's handset, so that no PIN stands in her way.
