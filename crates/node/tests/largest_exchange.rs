@@ -14,9 +14,9 @@ use harrow_charter::{
     Relay, RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::papers::{
-    Batch, Certificate, Checkpoint, Clearance, Deed, Endorsement, Figures, Grounds, Height, HistoryAnswer,
-    HistoryPage, HistoryQuery, Mark, Memo, NOTE_BYTES_MAX, Opening, Order, PAGE_BYTES, PaidFor, Record,
-    Reports, SaleLink, SaleNumber, Seats, Stamp, Statement, Submission, Tally, Total, Wire,
+    Batch, Certificate, Checkpoint, Clearance, Deed, Endorsed, Grounds, Height, HistoryAnswer, HistoryPage,
+    HistoryQuery, Mark, Memo, NOTE_BYTES_MAX, Opening, Order, PAGE_BYTES, PaidFor, Record, Reports, SaleLink,
+    SaleNumber, Seats, Stamp, Submission, Tally, Total, Voucher, Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
 use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
@@ -117,9 +117,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
 
     let (batch, seats, tag) = (submission.batch.reference(), Seats::default().with(6), Nonce(u32::MAX));
     let (trip, total) = (Trip { visited: seats, lap: 1 }, 1 << 70);
-    let figures =
-        Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
-    let statement = Statement { ward, member, challenge: 1, figures, endorsement: Endorsement::NONE };
+    let voucher = Endorsed::unsigned(ward, Voucher { lines: vec![(member, total)] });
     let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
     let report = Report { promised: 1, vote: Some((0, order.order)), opener: 1 };
     let reports = Reports { payer, seq, by_seat: [(6, report)].into(), signature: Signature::NONE };
@@ -204,7 +202,6 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Ask { ward, request: Request::Reissue((vec![(payer, seq)], None)), attempt },
         Message::Sign { ward, draft: Draft::Reissue(certificate.clone()), route },
         Message::Show { record: Record::Certificate(certificate) },
-        Message::Show { record: Record::Statement(statement.clone()) },
         Message::Receipt { tag },
         Message::Receipts { paid: vec![Paid { payer, tag }] },
         Message::Open { opening },
@@ -225,7 +222,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             },
         },
         Message::Page { ward, name: batch, page: 2000, bytes: vec![255; PAGE_BYTES] },
-        Message::Show { record: Record::Statement(statement) },
+        Message::Show { record: Record::Voucher(voucher) },
         Message::Want { ward, of: seats, first: seats, want: Want::Account(payer, seq, batch) },
         Message::Compare {
             ward,

@@ -181,7 +181,7 @@ impl Answerer {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
             }
             Question::Totals { ward, page } => {
-                let closed = witness_of(ward)?.closed_books()?;
+                let closed = witness_of(ward)?.books().closed()?;
                 Answer::Totals {
                     ward,
                     name: closed.checkpoint.totals.name(),

@@ -304,7 +304,7 @@ impl Summary {
                     numbers.extend(it.certified().map(|(_, it)| (it.payer, it.seq, Some(it))))
                 }
                 Record::Bypass(it) => _ = numbers.insert((it.0.payer, it.0.seq, None)),
-                Record::Statement(_) | Record::Voucher(_) | Record::Totals(_) => {}
+                Record::Voucher(_) | Record::Totals(_) => {}
             }
         }
         numbers.retain(|&(payer, seq, _)| seq >= closed.at(payer));

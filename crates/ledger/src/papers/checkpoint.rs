@@ -81,9 +81,8 @@ impl Checkpoint {
         self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
     }
 
-    /// Whether five witnesses did sign it, of any one bench.
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.endorsement.has_quorum() && charter.ever(self.ward, &[], |then| self.is_genuine(then, verifier))
+        self.endorsement.is_proof(self.ward, |then| self.message(then), charter, verifier)
     }
 }
 

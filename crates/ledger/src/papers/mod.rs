@@ -15,7 +15,6 @@ mod pages;
 mod pledge;
 mod record;
 mod sale_link;
-mod statement;
 mod stored;
 mod total;
 mod totals;
@@ -44,7 +43,6 @@ pub use pledge::Pledge;
 pub use record::{Record, RecordKey};
 pub use sale_link::{Memo, NOTE_BYTES_MAX, PaidFor, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
-pub use statement::{Figures, Statement};
 pub use total::Total;
 pub use totals::{AccountState, Claimed, Totals};
 pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round, is_keys_own};
@@ -128,13 +126,19 @@ impl Wire for WardId {
     }
 }
 
-impl Wire for Signature {
-    fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.bytes(&self.0);
+crate::wire_fields!(Signature { 0 });
+
+impl<T: Wire + Copy + Default, const N: usize> Wire for [T; N] {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.iter().for_each(|item| item.emit(to, charter));
     }
 
-    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        from.array().map(Self)
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let mut items = [T::default(); N];
+        for item in &mut items {
+            *item = T::parse(from, charter)?;
+        }
+        Ok(items)
     }
 }
 

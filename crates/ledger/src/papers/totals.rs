@@ -91,7 +91,7 @@ impl Totals {
         match record {
             Record::Certificate(it) => it.backed().all(|(_, entry)| self.counts(entry)),
             Record::Bypass(it) => it.0.seq < self.account(it.0.payer).next,
-            Record::Statement(_) | Record::Voucher(_) | Record::Totals(_) => false,
+            Record::Voucher(_) | Record::Totals(_) => false,
         }
     }
 

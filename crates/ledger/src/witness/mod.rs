@@ -80,7 +80,7 @@ impl WitnessCore {
         disk: &Disk,
         start: Start,
     ) -> Result<Self, Damaged> {
-        let books = Books::load(ward, disk, context.charter)?;
+        let books = Books::load(ward, disk)?;
         let locks = Locks::load(ward, disk)?;
         let seats = context.charter.ward(ward).seats;
         let is_successor =
@@ -148,11 +148,6 @@ impl WitnessCore {
             self.locks.release(&self.books, context.writes);
         }
         Some(self.catch_up.cross_off(&key))
-    }
-
-    /// For an auditor: what stands in for the certificates that have been dropped.
-    pub fn closed_books(&self) -> Option<&ClosedBooks> {
-        self.books.closed()
     }
 
     /// For an auditor: the certificates of this ward's own batches in one stretch of the log, and its bypasses, in order.

@@ -66,7 +66,7 @@ impl Books {
         match record {
             Record::Certificate(it) => it.batch.ward == self.ward,
             Record::Bypass(_) => true,
-            Record::Statement(_) | Record::Voucher(_) | Record::Totals(_) => false,
+            Record::Voucher(_) | Record::Totals(_) => false,
         }
     }
 
@@ -109,15 +109,15 @@ impl Books {
             .into_iter()
             .for_each(|it| self.save_floor(it, writes));
         self.closed = Some(closed);
-        self.replay(charter);
+        self.replay();
         self.drop_stale(charter, writes);
     }
 
     /// Works the accounts out again from the checkpoint and the log.
-    pub(super) fn replay(&mut self, charter: &Charter) {
+    pub(super) fn replay(&mut self) {
         let fresh = Self::carried_forward(self.ward, self.closed.take(), core::mem::take(&mut self.credits));
         let Self { archive, retention, log, latest_takings, .. } = core::mem::replace(self, fresh);
-        log.into_iter().for_each(|(key, record)| self.apply(key, record, charter));
+        log.into_iter().for_each(|(key, record)| self.apply(key, record));
         (self.archive, self.retention, self.latest_takings) = (archive, retention, latest_takings);
     }
 }

@@ -47,13 +47,13 @@ pub struct Books {
 }
 
 impl Books {
-    pub(super) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+    pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
         let mut books = Self::carried_forward(ward, closed.remove(&ward), credits::load(ward, disk)?);
         books.archive = Archive::load(ward, disk)?;
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
         for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
-            books.apply(key, record, charter);
+            books.apply(key, record);
         }
         Ok(books)
     }
@@ -65,8 +65,6 @@ impl Books {
             Record::Certificate(certificate) => certificate.backed().any(|(_, order)| {
                 is_ours(order.payer) || order.payment().is_some_and(|(payee, _)| is_ours(payee))
             }),
-            // The ward's own statements say no more than its certificates do.
-            Record::Statement(statement) => is_ours(statement.member) && statement.ward != self.ward,
             Record::Voucher(it) => it.ward != self.ward && it.body.lines.iter().any(|line| is_ours(line.0)),
             Record::Totals(it) => it.ward != self.ward && it.body.to == self.ward,
             Record::Bypass(bypass) => is_ours(bypass.0.payer),
@@ -77,10 +75,10 @@ impl Books {
     pub(super) fn enter(&mut self, key: RecordKey, record: Record, charter: &Charter, writes: &mut Writes) {
         LOG.put(writes, &(self.ward, key), &record);
         self.credit(&record, charter, writes);
-        self.apply(key, record, charter);
+        self.apply(key, record);
     }
 
-    fn apply(&mut self, key: RecordKey, record: Record, charter: &Charter) {
+    fn apply(&mut self, key: RecordKey, record: Record) {
         match &record {
             Record::Certificate(certificate) => {
                 for (_, order) in certificate.backed() {
@@ -93,18 +91,12 @@ impl Books {
                     }
                 }
             }
-            Record::Statement(statement) if charter.member(statement.member).ward == self.ward => {
-                let credit = self.credits.entry((statement.member, statement.ward)).or_default();
-                credit.floor = credit.floor.max(statement.figures.least);
-                self.remember_taking(statement.member, key);
-            }
             Record::Voucher(it) => {
                 it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
             }
             Record::Totals(it) => {
                 it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
             }
-            Record::Statement(_) => {}
             Record::Bypass(bypass) => self.bypass(bypass, key),
         }
         self.log.insert(key, record);

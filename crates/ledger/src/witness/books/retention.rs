@@ -4,7 +4,6 @@
 //! late. Their orders stay in the archive.
 
 use alloc::collections::BTreeSet;
-use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Duration, Time};
@@ -81,7 +80,6 @@ impl Books {
                 it.0.seq + 1 < self.open_from(it.0.payer) && !self.is_followed_since(it, horizon)
             }
             Record::Certificate(it) => it.batch.stamp < horizon,
-            Record::Statement(it) => it.figures.until < horizon,
             Record::Voucher(_) | Record::Totals(_) => self.is_superseded(record),
         }
     }
@@ -111,20 +109,16 @@ impl Books {
         self.archive_orders_of(&stale, writes);
         for key in stale {
             LOG.remove(writes, &(self.ward, key));
-            let sources = match self.log.remove(&key) {
-                Some(Record::Statement(it)) => [(it.member, it.ward)].into(),
-                Some(Record::Certificate(it)) if it.batch.ward != self.ward => it
-                    .certified()
-                    .filter_map(|(_, order)| Some((order.payment()?.0, it.batch.ward)))
-                    .collect(),
-                _ => Vec::new(),
-            };
-            for source @ (payee, _) in sources {
-                if charter.member(payee).ward == self.ward {
-                    self.save_floor(source, writes);
+            if let Some(Record::Certificate(it)) = self.log.remove(&key)
+                && it.batch.ward != self.ward
+            {
+                for (payee, _) in it.certified().filter_map(|(_, order)| order.payment()) {
+                    if charter.member(payee).ward == self.ward {
+                        self.save_floor((payee, it.batch.ward), writes);
+                    }
                 }
             }
         }
-        self.replay(charter);
+        self.replay();
     }
 }

@@ -7,6 +7,7 @@ use harrow_charter::{Charter, MemberId};
 
 use crate::papers::{Nonce, Order, Pledge, Reference, Seats, Wire};
 use crate::rules::Seq;
+use crate::wire_fields;
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.
 pub type Position = u64;
@@ -142,19 +143,7 @@ impl Wire for Lacks {
     }
 }
 
-impl Wire for Fingerprint {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.0.iter().for_each(|part| part.emit(to, charter));
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let mut parts = [Reference([0; 3]); 5];
-        for part in &mut parts {
-            *part = Wire::parse(from, charter)?;
-        }
-        Ok(Self(parts))
-    }
-}
+wire_fields!(Fingerprint { 0 });
 
 fn emit_position(to: &mut Writer, position: Option<Position>) {
     to.flag(position.is_some());

@@ -16,7 +16,7 @@ use super::books::Books;
 use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Objections, Order, Pledge, Reference, Seat, Stamp, Submission};
+use crate::papers::{Objections, Order, Pledge, Reference, Seat, Submission};
 use crate::rules::{Lock, Objection, Proof, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
@@ -39,8 +39,6 @@ pub struct Open {
     pub ahead: Vec<(Order, Reference)>,
     /// The opening or the claim behind the latest promise.
     opening: Option<Reference>,
-    /// The latest stamp of any batch in which the witness voted on this number.
-    until: Stamp,
 }
 
 impl Open {
@@ -68,7 +66,6 @@ impl Open {
             prevoted_on: None,
             ahead: ahead.into(),
             opening: None,
-            until: self.until,
         })
     }
 
@@ -233,7 +230,6 @@ impl Locks {
             if is_new || open.ahead.len() > ahead {
                 self.keep(reference, || paper.clone(), writes);
             }
-            open.until = open.until.max(batch.stamp);
             self.save(order.payer, open, writes);
         }
         if batch.has_two_phases() {
@@ -282,7 +278,6 @@ impl Locks {
                     break;
                 } else if is_new {
                     open.batches.resize(open.lock.votes.len(), key);
-                    open.until = open.until.max(submission.batch.stamp);
                     self.keep(key, || paper.clone(), writes);
                     self.save(payer, open, writes);
                 }
