@@ -90,6 +90,8 @@ impl Tries {
     /// Makes whatever try is due, and says how soon to look again.
     fn poll(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
         let is_unpaid = owed.owed_link().is_none();
+        // Only another payer of the batch can bring the receipt home.
+        let is_shared = owed.certificate.batch.chains().nth(1).is_some();
         if bustle.is_at_market(turn) {
             let question = self.ask(owed, is_unpaid);
             turn.send(
@@ -103,7 +105,7 @@ impl Tries {
             let wait = IN_EARSHOT.after(self.in_earshot) + bustle.receipt_spread(turn.now);
             self.in_earshot += 1;
             if narrow::is_throng(turn) { wait.max(NARROW_GAP * 2) } else { wait }
-        } else if self.was_broadcast && bustle.visit.awaits_neighbours(turn) {
+        } else if self.was_broadcast && is_shared && bustle.visit.awaits_neighbours(turn) {
             let Order { payer, seq, .. } = owed.order;
             if is_unpaid {
                 turn.send(

@@ -82,6 +82,20 @@ fn among_idle_relays_the_payer_does_not_wait_for_neighbours() {
 }
 
 #[test]
+fn nor_does_one_who_was_alone_in_the_batch() {
+    let mut exchange = large_market();
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    let request = exchange.pay(ANN, VENDOR, 5);
+    while exchange.balance(ANN) == 0 {
+        trade_for(&mut exchange, 20);
+    }
+    be_at_home(&mut exchange, &[ANN]);
+    exchange.heal();
+    trade_for(&mut exchange, 600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
 fn nor_does_a_later_payment() {
     let (mut exchange, _) = ann_leaves_her_order();
     let request = exchange.pay(ANN, CAT, 5);

@@ -747,3 +747,16 @@ fn nor_does_a_floor_hide_a_smaller_new_taking_that_the_ward_has_listed() {
     assert!(!exchange.is_balance_checked(handset(CAT), CAT) || exchange.balance(CAT) == 3500);
     exchange.settle();
 }
+
+#[test]
+fn a_handset_with_no_airtime_does_not_send_again_what_may_be_in_its_own_queue() {
+    let mut exchange = Exchange::new();
+    exchange.dry = Some(handset(ANN));
+    exchange.lose(|from, _, _| from == handset(ANN));
+    let request = exchange.pay(ANN, BEN, 5);
+    exchange.wait_s(120);
+    assert_eq!(exchange.said.iter().filter(|(from, ..)| *from == handset(ANN)).count(), 1);
+    exchange.heal();
+    exchange.wait_s(60);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}

@@ -24,6 +24,8 @@ const MARKET_LIFE: Duration = Duration::from_secs(1800);
 const VILLAGE_SENDINGS: u32 = 2;
 /// A batch that its aggregator has taken home is outside the pacing queue, so it is sent only so often from there.
 const HOME_SENDINGS: u32 = 4;
+/// A handset that has just started has earned the airtime for all that it had queued within this.
+const DRY_WAIT: Duration = Duration::from_secs(150);
 /// How often a second try goes to a seat picked by chance.
 const ANY_SEAT_CHANCE: f64 = 0.33;
 /// The wait for an answer doubles so many times.
@@ -120,6 +122,11 @@ impl Sent {
     /// Says whether its payers have been assured, by its leaving or by word that it still waits.
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> bool {
         let now = turn.now;
+        // With no airtime in hand, the last sending is most likely still in this handset's own queue.
+        let is_unsent = turn.is_dry() && self.away.is_some_and(|(at, _)| now.since(at) < DRY_WAIT);
+        if self.send_at <= now && is_unsent && !bustle.is_thronged(turn) {
+            self.send_at = now + LOOK;
+        }
         if self.send_at <= now && !self.is_worth_sending(turn, bustle) {
             (self.send_at, self.assure_at) = (now + SEAL_WAIT, None);
             return false;
