@@ -278,9 +278,8 @@ pub mod deliveries {
 
     /// Between two questions to a payee in earshot. They cost the relays nothing.
     pub const IN_EARSHOT: Backoff = Backoff::secs(8, 240);
-    /// Questions in earshot before one is sent that must be acked, and goes by relays if it is not. A crowded channel drops
-    /// over half of the first kind.
-    pub const EARSHOT_TRIES: u32 = 3;
+    /// Questions in earshot before the first goes by relays. A crowded channel drops over half of them.
+    pub const EARSHOT_TRIES: u32 = 8;
     /// The least retransmission timeout by relays: the last relay keeps looking for the payee for about this long.
     pub const TIMEOUT_MIN: Duration = Duration::from_secs(20);
     /// The same for a late payment's certificate, which crosses the valley to a busy market.

@@ -229,8 +229,8 @@ impl Till {
                 // A guest's certificate may be on no other device.
                 let to = if matches!(from, Address::Guest { .. }) { from } else { home };
                 let urgency = urgency_of_answer(turn, payer, self.member, to);
-                // A payment waits for this, and a crowded channel drops what is only said in earshot.
-                let to = if let Address::InEarshot(handset) = to { Address::Handset(handset) } else { to };
+                // A payment waits for this. Said to all, it goes ahead of receipts, and the aggregator can answer too.
+                let to = if let Address::InEarshot(_) = to { Address::Nearby } else { to };
                 turn.send(to, urgency, &Message::Missed { payer, seq })
             }
         }
