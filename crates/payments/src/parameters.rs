@@ -339,7 +339,7 @@ pub mod pacing {
     /// Batches that one ward may have in flight. A far ward needs this many for a rush.
     pub const WINDOW: f32 = 4.0;
     /// Between any two of a market's batches. Any closer, they collide in the relays round it and cost those twice as much.
-    pub const GAP_MIN: Duration = Duration::from_millis(3600);
+    pub const GAP_MIN: Duration = Duration::from_secs(3);
     /// Added for the square of those relays' strain. At the worst, which is 3, dry relays earn more than they spend.
     pub const GAP_PER_LEVEL: Duration = Duration::from_millis(2200);
     /// A ward's own gap grows with the square of what the hardest pressed relay of its round trip lacks of this.
