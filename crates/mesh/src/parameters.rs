@@ -128,7 +128,7 @@ pub mod backpressure {
     pub const VISITORS_MIN: usize = 16;
     pub const VISITORS_SPAN: Duration = Duration::from_secs(600);
     /// With so many it is large, until it ends. At a smaller one, mail waits only this long for a traveller.
-    pub const LARGE_VISITORS_MIN: usize = 40;
+    pub const LARGE_VISITORS_MIN: usize = 128;
     pub const SMALL_MARKET_WAIT: Duration = Duration::from_secs(1800);
     /// A crowd that has sent no batch for this long is no longer a market. Stalls are set up well within it.
     pub const IDLE_CROWD_MAX: Duration = Duration::from_secs(4 * 3600);

@@ -10,7 +10,7 @@ use super::carrying::Stop;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Held, Lodging, patience};
-use crate::parameters::backpressure::{BUSY_SHARE, FAR_KM, FAR_WAIT, PASSAGE, REVIEW, WAIT_MAX};
+use crate::parameters::backpressure::{FAR_KM, FAR_WAIT, PASSAGE, REVIEW, WAIT_MAX};
 use crate::parameters::forwarding::HELPED_CHANCE_MIN;
 use crate::route::Route;
 use crate::wire::{Hop, Sharing};
@@ -31,21 +31,20 @@ impl Handset {
 
     /// Whether a market is on, and the relays have nothing to spare for this piece.
     fn are_relays_needed(&self, now: Time, held: &Held) -> bool {
-        let is_busy = || self.core.neighbours.usual_scarcity(now).share() > BUSY_SHARE;
-        self.core.market_holds(now, held) && (self.core.jams.is_on(now, Port::Post) || is_busy())
+        self.core.market_holds(now, held) && self.core.are_relays_busy(now)
     }
 
     fn is_passing_through(&self, now: Time) -> bool {
         self.journey.stop == Stop::Elsewhere
             && now.since(self.journey.since) < PASSAGE
-            && self.core.jams.is_market_on(now)
+            && self.core.jams.is_market_large(now)
     }
 
     /// Word of a move costs the relays about as much as the parcels that it guides, and a shopper's is soon out of date.
     pub(super) fn keeps_move_quiet(&self, now: Time) -> bool {
         let is_trade_on = self.trade_heard.is_some_and(|at| now.since(at) < PASSAGE);
         self.is_passing_through(now)
-            || is_trade_on && self.square().is_some() && self.core.jams.is_market_on(now)
+            || is_trade_on && self.square().is_some() && self.core.jams.is_market_large(now)
     }
 
     /// Whether a text is for travellers to take to the market, and there to hand over to its reader's village.

@@ -24,7 +24,7 @@ pub use seen::Seen;
 use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
 use crate::health::{Contacts, OtherVersions};
-use crate::parameters::backpressure::SMALL_MARKET_WAIT;
+use crate::parameters::backpressure::{BUSY_SHARE, SMALL_MARKET_WAIT};
 use crate::route::Neighbours;
 use crate::wire::{self, Age, End, Piece};
 use crate::{Atlas, Event, Port};
@@ -160,12 +160,16 @@ impl Core {
         self.seen.insert(now, held.piece.name(held.gist), patience::memory(held.piece.urgency))
     }
 
-    /// Whether a market is on that this piece must wait for travellers in. A small one has few of those, and leaves the relays
-    /// airtime, so there mail soon goes as on any day.
+    /// Whether a market is on, and this piece must leave the relays to it. A small one has few travellers and little mail, so there
+    /// mail waits only while the relays are busy, and not for long.
     pub fn market_holds(&self, now: Time, held: &Held) -> bool {
         let waited = now.since(held.since) + held.piece.age.at_most().unwrap_or_default();
-        self.jams.is_market_large(now)
-            || self.jams.is_market_on(now) && (waited < SMALL_MARKET_WAIT || !held.piece.is_mail())
+        let may_wait = held.piece.is_mail() && waited < SMALL_MARKET_WAIT;
+        self.jams.is_market_large(now) || self.jams.is_market_on(now) && may_wait && self.are_relays_busy(now)
+    }
+
+    pub fn are_relays_busy(&self, now: Time) -> bool {
+        self.jams.is_on(now, Port::Post) || self.neighbours.usual_scarcity(now).share() > BUSY_SHARE
     }
 
     /// A piece has reached the end of its way.

@@ -244,12 +244,20 @@ impl Relay {
             let market = atlas.nearest_market(home.spot);
             let is_stranger =
                 held.piece.as_of.is_none() && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
+            let is_certificate = held.is_fresh_payment() && held.piece.is_signed();
+            let guess_age = if is_market_day {
+                // Visitors send no word, and a payment cannot wait for its payee to come home.
+                (is_certificate && held.piece.as_of.is_none() && !self.is_at_market(held.piece.from))
+                    .then_some(PAYMENT_AGE)
+            } else {
+                // Word of its move may have been lost on the way, or when this relay restarted.
+                is_stranger.then_some(GUESS_AGE)
+            };
             if place.spot != home.spot {
                 // Home is where word of its next move will go.
                 turn(held, End::Pocket(pocket, home), Moment::of(&self.core.clock, now - TEXT_AGE / 4));
-            } else if let (true, Some(market)) = (is_stranger && !is_market_day, market) {
-                // Word of its move may have been lost on the way, or when this relay restarted.
-                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - GUESS_AGE));
+            } else if let Some((age, market)) = guess_age.zip(market) {
+                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - age));
             }
         }
         true

@@ -59,20 +59,29 @@ fn market_day_in(atlas: Arc<Atlas>, seed: u64) -> Valley {
     valley
 }
 
-/// Fifty more come for a while, which makes the market a large one until it ends.
-fn throng(valley: &mut Valley) {
-    let more = VILLAGERS.end - 50..VILLAGERS.end;
-    more.clone().for_each(|node| valley.carry(node, MARKET));
+const WESTERNER: usize = VILLAGERS.end;
+const THRONG: Range<usize> = WESTERNER + 1..WESTERNER + 127;
+
+static WITH_THRONG: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
+    two_villages_and(survey(), &Vec::from_iter([WEST].into_iter().chain(THRONG.map(|_| EAST))))
+});
+
+/// The throng comes for a while, which makes the market a large one until it ends.
+fn large_market_day(seed: u64) -> Valley {
+    let mut day = market_day_in(WITH_THRONG.clone(), seed);
+    let valley = &mut day;
+    THRONG.for_each(|node| valley.carry(node, MARKET));
     for _ in 0..6 {
         cry(valley, 3);
         trade(valley, 20);
     }
-    for node in more.clone().chain(more.clone()) {
+    for node in THRONG.chain(THRONG) {
         valley.send(node, Address::Nearby, Payment, b"a sale");
         valley.run(2);
     }
-    trade(valley, 120);
-    more.for_each(|node| valley.switch_off(node));
+    THRONG.for_each(|node| valley.switch_off(node));
+    trade(valley, 900);
+    day
 }
 
 /// So that a newcomer soon knows where it is.
@@ -97,15 +106,54 @@ fn trade(valley: &mut Valley, seconds: u64) {
     }
 }
 
-/// The frames of these senders that had something as long as the letter in them.
+/// The frames of these senders that had something as long as the letter in them, unless that is seen to be something else.
 fn letters(valley: &Valley, senders: Range<usize>) -> Vec<&Frame> {
     let is_letter = |it: &Portion| (it.is_repeat || it.purpose != Purpose::Orders) && it.bytes == 46;
-    let frames = valley.frames.iter().filter(|(_, node, _)| senders.contains(node));
-    frames.map(|(_, _, frame)| frame).filter(|frame| frame.purposes.iter().any(is_letter)).collect()
+    let lacks_it = |opened: wire::Opened| opened.body.pieces.iter().all(|(_, piece)| piece.bytes != LETTER);
+    let frames = valley.frames.iter().filter(|(at, node, frame)| {
+        senders.contains(node)
+            && frame.purposes.iter().any(is_letter)
+            && !wire::open(&valley.atlas, *at, &frame.bytes).is_ok_and(lacks_it)
+    });
+    frames.map(|(_, _, frame)| frame).collect()
 }
 
 fn days(story: impl Fn(&mut Valley) -> bool) -> usize {
     (0..10).filter(|&seed| story(&mut market_day(seed))).count()
+}
+
+fn large_days(story: impl Fn(&mut Valley) -> bool) -> usize {
+    (0..10).filter(|&seed| story(&mut large_market_day(seed))).count()
+}
+
+#[test]
+fn a_payment_from_home_finds_a_payee_who_came_to_market_during_trade() {
+    let story = |valley: &mut Valley| {
+        valley.send(WALKER, address(7), Text, b"still at home");
+        trade(valley, 60);
+        walk(valley, WALKER, MARKET);
+        // A payer sends its certificate until it has a receipt.
+        for _ in 0..3 {
+            valley.send(STAYER, address(WALKER), Payment, &[9; 60]);
+            trade(valley, 200);
+        }
+        valley.has(WALKER, &[9; 60])
+    };
+    assert_eq!((days(story), large_days(story)), (10, 10));
+}
+
+#[test]
+fn at_a_small_market_among_idle_relays_no_text_waits_for_a_traveller() {
+    let valley = &mut market_day(0);
+    for (round, caller) in (0..600).zip(CALLERS.cycle()) {
+        if round == 540 {
+            valley.send(STAYER, address(SHOPPER), Text, LETTER);
+        }
+        valley.send(caller, Address::Nearby, Payment, b"a sale");
+        valley.run(10);
+    }
+    assert_eq!(valley.with(STAYER, |mesh, now| mesh.is_market_day(now)), Some(true));
+    assert!(valley.has(SHOPPER, LETTER));
 }
 
 #[test]
@@ -247,17 +295,15 @@ fn a_text_from_the_towns_outskirts_is_taken_into_the_square_by_one_who_hears_bot
 /// Nobody from the west is in the square, so there is no handing over to report.
 #[test]
 fn a_writer_who_hears_that_its_text_reached_the_market_does_not_give_it_to_the_relays_as_well() {
-    let (atlas, westerner) = (two_villages_and(survey(), &[WEST]), VILLAGERS.end);
     let is_spared = |&seed: &u64| {
-        let valley = &mut market_day_in(atlas.clone(), seed);
-        throng(valley);
-        write(valley, STAYER, westerner);
+        let valley = &mut large_market_day(seed);
+        write(valley, STAYER, WESTERNER);
         walk(valley, WALKER, MARKET);
         walk(valley, FRIEND, EAST);
         trade(valley, 2 * 3600 + 600);
         let is_spared = letters(valley, 0..RELAYS).is_empty();
         close(valley, 4500);
-        assert!(valley.has(westerner, LETTER), "seed {seed}");
+        assert!(valley.has(WESTERNER, LETTER), "seed {seed}");
         is_spared
     };
     let days = (0..10).filter(is_spared).count();
@@ -267,24 +313,21 @@ fn a_writer_who_hears_that_its_text_reached_the_market_does_not_give_it_to_the_r
 /// Nobody from the west is in the square to say so, but the writer cannot tell that from a lost answer.
 #[test]
 fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_the_close() {
-    let (atlas, westerner) = (two_villages_and(survey(), &[WEST]), VILLAGERS.end);
     for seed in 0..3 {
-        let valley = &mut market_day_in(atlas.clone(), seed);
-        throng(valley);
-        write(valley, SHOPPER, westerner);
+        let valley = &mut large_market_day(seed);
+        write(valley, SHOPPER, WESTERNER);
         trade(valley, 180);
         walk(valley, SHOPPER, EAST);
         trade(valley, 2 * 3600);
         assert!(letters(valley, 0..RELAYS).is_empty());
         close(valley, 4500);
-        assert!(valley.has(westerner, LETTER));
+        assert!(valley.has(WESTERNER, LETTER));
     }
 }
 
 #[test]
 fn one_who_goes_home_brings_a_text_through_a_stop_of_most_of_an_hour_and_sends_no_word_from_there() {
-    let days = days(|valley| {
-        throng(valley);
+    let days = large_days(|valley| {
         write(valley, SHOPPER, STAYER);
         valley.frames.clear();
         valley.carry(FRIEND, WEST);
@@ -387,8 +430,7 @@ fn a_stallholder_is_not_looked_for_in_a_corner() {
 /// Its reader is off, so the square has no delivery to report.
 #[test]
 fn what_one_traveller_has_brought_is_not_brought_again_half_an_hour_later() {
-    let days = days(|valley| {
-        throng(valley);
+    let days = large_days(|valley| {
         valley.switch_off(SHOPPER);
         write(valley, STAYER, SHOPPER);
         walk(valley, WALKER, MARKET);
