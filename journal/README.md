@@ -64,6 +64,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | The time slots do. The rest gave way to the next row |
 | [carrying.md](carrying.md) | Texts wait at their source, and any neighbour who overhears one carries it through stops | Yes. The aim for texts is not met |
 | [closing.md](closing.md) | A visitor to a market is one who is louder than from home | Yes |
+| [bringers.md](bringers.md) | Only a text's first bringer delivers it, corners follow villages' sizes, and small markets hold little back | Yes. The aim for texts is not met |
 | [text-costs.md](text-costs.md) | Every millisecond of one text, and what trims it | Yes. Half is out of reach |
 | [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
