@@ -224,7 +224,10 @@ impl Till {
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
         match self.counted(turn, payer, seq) {
             Some(order) if matches!(from, Address::Guest { .. }) => self.receipts.send(turn.now, order, from),
-            Some(order) => self.receipts.send(turn.now, order, home),
+            Some(order) => {
+                let age = self.held(payer, seq).map(|held| turn.date().since(held.received_on));
+                self.receipts.send_again(turn.now, order, home, age.unwrap_or_default())
+            }
             None => {
                 // A guest's certificate may be on no other device.
                 let to = if matches!(from, Address::Guest { .. }) { from } else { home };

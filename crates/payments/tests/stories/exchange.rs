@@ -11,6 +11,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::{
     Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
+    Urgency,
 };
 use harrow_ledger::audit::{Audit, audit, certificates};
 use harrow_ledger::papers::{Order, Record, SaleNumber, Stamp, Submission, Wire};
@@ -239,6 +240,7 @@ pub struct Exchange {
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
+    pub last_urgency: BTreeMap<Address, Urgency>,
     pub notices: Vec<(Address, Notice)>,
     /// The keys that these members' handsets start with, in place of their first.
     pub moved_keys: BTreeMap<MemberId, Secret>,
@@ -287,6 +289,7 @@ impl Exchange {
             is_date_known: true,
             disks: BTreeMap::new(),
             said: Vec::new(),
+            last_urgency: BTreeMap::new(),
             notices: Vec::new(),
             moved_keys: BTreeMap::new(),
             stale: BTreeMap::new(),
@@ -399,6 +402,7 @@ impl Exchange {
         effects.writes.apply_to(self.disks.entry(node).or_default());
         self.notices.extend(effects.notices.into_iter().map(|notice| (node, notice)));
         for parcel in effects.parcels {
+            self.last_urgency.insert(node, parcel.urgency);
             self.say(node, parcel.to, Message::from_bytes(&parcel.bytes, &self.charter).unwrap());
         }
         result

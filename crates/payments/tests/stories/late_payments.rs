@@ -1,7 +1,7 @@
 //! Shoppers who leave a large market before their payments have ended.
 
 use harrow_base::RequestId;
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, MemberId, Urgency};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use harrow_payments::wallet::Waiting;
@@ -200,4 +200,21 @@ fn a_late_payment_can_be_released_at_once() {
     exchange.release(ANN, requests[0]);
     exchange.wait_s(120);
     assert_eq!(exchange.outcome(requests[0]), Some(Released));
+}
+
+#[test]
+fn a_receipt_that_is_asked_for_much_later_travels_as_a_text_unless_from_a_market() {
+    let urgency = |age_s, market| {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, VENDOR, 100);
+        exchange.wait_s(age_s);
+        exchange.market = market;
+        let question = Message::WantReceipt { payer: ANN, seq: 0, payee: VENDOR };
+        exchange.say(handset(ANN), handset(VENDOR), question);
+        exchange.wait_until_said(|message| matches!(message, Message::Receipt { .. }));
+        exchange.last_urgency[&handset(VENDOR)]
+    };
+    assert_eq!(urgency(300, None), Urgency::Payment);
+    assert_eq!(urgency(HOUR, None), Urgency::Text);
+    assert_eq!(urgency(HOUR, Some(0.0)), Urgency::Payment);
 }
