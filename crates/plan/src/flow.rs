@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use crate::demand::Demand;
-use crate::streams::{Routing, Streams};
+use crate::streams::Streams;
 use crate::valley::{Hop, Valley};
 
 /// The sum of the loads to this power is what is made small. The higher, the more only the worst count.
@@ -38,18 +38,17 @@ impl Loads {
 
 /// What cannot reach its end at all is left out.
 pub fn route(valley: &Valley, demand: &Demand) -> Loads {
-    balance(valley, demand, Routing::Balanced)
+    balance(valley, demand, ROUNDS)
 }
 
 /// Each stream takes the way that costs the least airtime, however busy that is.
 pub fn route_directly(valley: &Valley, demand: &Demand) -> Loads {
-    balance(valley, demand, Routing::Direct)
+    balance(valley, demand, 1)
 }
 
-fn balance(valley: &Valley, demand: &Demand, routing: Routing) -> Loads {
-    let rounds = if routing == Routing::Balanced { ROUNDS } else { 1 };
+fn balance(valley: &Valley, demand: &Demand, rounds: usize) -> Loads {
     let hops = valley.hops();
-    let streams = Streams::of(valley, &hops, demand, routing);
+    let streams = Streams::of(valley, &hops, demand);
     let budget_s = valley.band.duty_cycle * f64::from(valley.band.duty_window_s);
     let mut loads = Loads(vec![0.0; valley.relays]);
     for round in 0..rounds {

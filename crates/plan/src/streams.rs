@@ -22,20 +22,12 @@ const BATCH_ORDERS_MAX: usize = 28;
 /// Any one of these sites.
 pub type Among = Vec<usize>;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Routing {
-    /// The busiest relays are spared as far as they can be, and a ward's seats share its work evenly.
-    Balanced,
-    /// Each stream takes the way that costs the least airtime, and the five seats nearest the market always vote.
-    Direct,
-}
-
 /// Bytes, by where they start and where they end.
 #[derive(Default)]
 pub struct Streams(pub BTreeMap<Among, BTreeMap<Among, f64>>);
 
 impl Streams {
-    pub fn of(valley: &Valley, hops: &[Vec<Hop>], demand: &Demand, routing: Routing) -> Self {
+    pub fn of(valley: &Valley, hops: &[Vec<Hop>], demand: &Demand) -> Self {
         let mut streams = Self::default();
         for &(sender, recipient) in &demand.texts {
             let (sender, recipient) = ([valley.site(sender)], [valley.site(recipient)]);
@@ -53,13 +45,6 @@ impl Streams {
             let orders = batches * EMPTY_BATCH_BYTES + times.len() as f64 * ORDER_BYTES;
             let seats = valley.wards[ward].seats.map(|seat| seat.index());
             streams.add(&gathering, &seats, orders);
-            if routing == Routing::Direct {
-                for pair in seats[..QUORUM].windows(2) {
-                    streams.add(&pair[..1], &pair[1..], orders + batches * VOTE_BYTES);
-                }
-                streams.add(&[seats[QUORUM - 1]], &gathering, batches * VOTE_BYTES);
-                continue;
-            }
             streams.add(&seats, &gathering, batches * VOTE_BYTES);
             // The seats take turns to repeat the batch and to pass votes on, each to a near neighbour.
             let share = (orders + batches * VOTE_BYTES * QUORUM as f64) / SEATS as f64;

@@ -205,25 +205,6 @@ fn a_plan_that_copes_only_if_payments_go_round_a_busy_relay_is_not_passed() {
     assert!(plan.verdict.reasons[1].ends_with("unless they go round it."), "{plan}");
 }
 
-/// Each seat has two cheap neighbours, but five votes cannot be had without the faint links between the threes.
-#[test]
-fn a_plan_whose_votes_must_cross_faint_links_is_not_passed() {
-    let mut draft = shopping(100);
-    let three = |site: &str| Some(site.strip_prefix("east")?.parse::<u32>().ok()? / 3);
-    for link in &mut draft.links {
-        if three(&link.from).zip(three(&link.to)).is_some_and(|(from, to)| from != to) {
-            link.snr_db = -10.0;
-        }
-    }
-    draft.links.retain(|link| {
-        ![(&link.from, &link.to), (&link.to, &link.from)]
-            .iter()
-            .any(|it| it.0 == "pass" && three(it.1) > Some(0))
-    });
-    let plan = Plan::make(&draft).unwrap();
-    assert!(plan.bottlenecks[0].load < 0.5 && plan.verdict.outlook == Outlook::Tight, "{plan}");
-}
-
 #[test]
 fn a_market_that_opens_as_the_radios_start_is_not_passed() {
     let mut draft = shopping(100);
