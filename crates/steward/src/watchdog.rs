@@ -120,7 +120,9 @@ impl Watchdog {
         message.send(turn, Address::Handset(steward.handset), Urgency::Payment);
         // An alarm that only withdraws an unacknowledged one is not repeated. The desk is most likely off, and has heard neither.
         let is_withdrawal = tries == 0 && !is_news(&alarm.symptoms, &self.told);
-        let again_at = turn.now + ALARM_AGAIN.after(tries);
+        // A relay's own faults often strike all relays at once, and only a death must be known within the hour.
+        let is_own_fault = alarm.symptoms.silent == self.told.silent && !alarm.symptoms.faults.is_empty();
+        let again_at = turn.now + if is_own_fault { ALARM_GAP_MAX } else { ALARM_AGAIN.after(tries) };
         self.raised = (!is_withdrawal).then_some(Raised { alarm, tries, again_at });
     }
 
