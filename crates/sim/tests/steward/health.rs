@@ -78,7 +78,7 @@ fn a_fault_that_comes_and_goes_while_the_desk_is_off_costs_no_airtime_afterwards
         let back = dead.iter().map(|&it| (DEATH + HOUR, Verb::On { node: charter.relay_name(it).into() }));
         let off = (DEATH, Verb::Off { node: charter.handset(HandsetId(0)).name.into() });
         let scenario = scenario(deaths(DEATH, dead, &charter).into_iter().chain(back).chain([off]));
-        let frames = play(&scenario, &[], DAY).finish().record.frames;
+        let frames = play(&scenario, &[], DAY).take_stock().record.frames;
         let late = frames.iter().filter(|it| scenario.is_relay(it.node) && it.at.as_secs() > 12 * HOUR);
         late.filter(|it| it.purposes.iter().any(|(usage, _)| usage.purpose == Purpose::Upkeep)).count()
     };
