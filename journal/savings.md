@@ -50,6 +50,7 @@ Over 2,000 means a jam. Each row is on top of the one before.
 - **Repeats from the head of the queue with no gap** (the third row) lost most of a dry ward's batches on the way.
 - **Braking from 7.5 s, and harder:** 438 against 192 s on `market-day` 6, 381 against 263 s on `real-day` 6, and no jam cured.
 - **Intervals of 125 s at most:** about 10 s better in easy valleys, and 292 and 321 against 198 s in valley 6.
+- **Intervals of little over half the length while relays have plenty** took 7 s off `market-day`'s p50, and added 3 to 22 s to the 250th slowest in five valleys.
 - **Acked questions for a receipt** (`a3a62404`). The cheese stall spent 15 of its 36 s an hour on acks, and could no longer say which certificates it had missed.
 
 ## What binds now

@@ -238,11 +238,9 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     };
     let usual = after(VENDOR, 14);
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
-    let [drawn_down, dry] = [9, 0].map(|in_hand_s| after(BEN, in_hand_s));
-    assert!(
-        usual < drawn_down && drawn_down < usual * 4 && dry > drawn_down * 2,
-        "{usual:?}, {drawn_down:?}, {dry:?}"
-    );
+    let waits = [9, 6, 0].map(|in_hand_s| after(BEN, in_hand_s).as_secs());
+    assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a + 15 < *b), "{usual:?}, {waits:?}");
+    assert!(waits[0] < 120 && waits[1] < 145 && (2 * waits[0]..240).contains(&waits[2]), "{waits:?}");
 }
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
