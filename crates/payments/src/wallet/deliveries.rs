@@ -20,8 +20,9 @@ use crate::papers::{Certificate, Order, Record};
 use crate::parameters::deliveries::{
     BUSY_TIMEOUT_MAX, DRY_TIMEOUT_MIN, EARSHOT_TRIES, FORGOTTEN_WAIT, IDLE_TIMEOUT_MAX, IN_EARSHOT,
     IN_ORDER_WAIT, JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES,
-    TIMEOUT_MIN, URGENT_FOR,
+    QUIET_EARSHOT_TRIES, TIMEOUT_MIN, URGENT_FOR,
 };
+use crate::parameters::pacing::BUSY_PAYMENTS;
 use crate::parameters::receipts::{BULLETINS, NARROW_GAP};
 use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::rules::Seq;
@@ -99,7 +100,9 @@ impl Tries {
                 Urgency::Payment,
                 &question,
             );
-            if is_unpaid && self.in_earshot >= if is_far(turn, owed) { 1 } else { EARSHOT_TRIES } {
+            let crowding = (bustle.payments(turn.now) / BUSY_PAYMENTS).min(1.0);
+            let tries = ((EARSHOT_TRIES as f32 * crowding) as u32).max(QUIET_EARSHOT_TRIES);
+            if is_unpaid && self.in_earshot >= if is_far(turn, owed) { 1 } else { tries } {
                 self.poll_relays(turn, owed, bustle);
             }
             let wait = IN_EARSHOT.after(self.in_earshot) + bustle.receipt_spread(turn.now);
