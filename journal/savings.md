@@ -43,6 +43,7 @@ Over 2,000 means a jam. Each row is on top of the one before.
 - A batch whose 24-bit reference matched a sealed one's was answered with that seal for as long as the seats remembered it. That held 29 payments for 38 minutes.
 - An order that is chained to a settled one shares its objection. Its payer took its own number for settled, and asked nine times for a certificate that did not exist.
 - Two seats that each judged their own turn to answer often took the same one, and both sent the batch.
+- From a quiet market, a payee who was elsewhere was asked in earshot for 20 minutes first. In a valley of 195 members, mending that took the payments' p90 from 1,333 to 177 s.
 
 ## What failed
 
@@ -52,6 +53,18 @@ Over 2,000 means a jam. Each row is on top of the one before.
 - **Intervals of 125 s at most:** about 10 s better in easy valleys, and 292 and 321 against 198 s in valley 6.
 - **Intervals of little over half the length while relays have plenty** took 7 s off `market-day`'s p50, and added 3 to 22 s to the 250th slowest in five valleys.
 - **Acked questions for a receipt** (`a3a62404`). The cheese stall spent 15 of its 36 s an hour on acks, and could no longer say which certificates it had missed.
+
+## Witnesses by the market
+
+`nearby_km = 100` draws three or four wards round the market, which halves what payments cost the relays. It is not offered, since it does not win everywhere.
+
+| the 250th slowest, s | `market-day` 5 | `real-day` 6 | `forked` | doubled day |
+|---|--:|--:|--:|--:|
+| Near home | 141 | 198 | 4,248 | 6,628 |
+| By the market | 181, 179 | 3,173, 931 | 163 | 7,371, 7,416 |
+| The same, with at most 1,090 members on any seven seats | 1,294 | 4,275 | | |
+
+Only some fourteen relays hear the market. Either seven of them vote for half of the exchange, or further wards lie behind them and they carry those too.
 
 ## What binds now
 

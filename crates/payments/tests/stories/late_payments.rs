@@ -218,3 +218,29 @@ fn a_receipt_that_is_asked_for_much_later_travels_as_a_text_unless_from_a_market
     assert_eq!(urgency(HOUR, None), Urgency::Text);
     assert_eq!(urgency(HOUR, Some(0.0)), Urgency::Payment);
 }
+
+#[test]
+fn a_claim_ahead_of_need_is_tried_once_an_hour_until_a_payment_needs_it() {
+    let mut exchange = Exchange::with_market(150);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|_, _, it| is_claim(it));
+    exchange.wait_until_said(is_claim);
+    exchange.wait_s(HOUR + 1200);
+    let tries = exchange.said.iter().filter(|(.., it)| is_claim(it)).count();
+    assert!((3..=4).contains(&tries), "{tries}");
+    exchange.heal();
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_who_is_not_at_a_quiet_market_is_soon_paid_by_relays() {
+    let mut exchange = large_market();
+    be_at_home(&mut exchange, &[BEN]);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(180);
+    assert_eq!(exchange.balance(BEN), 100);
+}

@@ -80,7 +80,7 @@ pub(in crate::wallet) fn next_joint_retry(turn: &mut Turn, member: MemberId, spr
 }
 
 impl Purse {
-    /// Whether the order in hand is a claim ahead of need, among busy relays. Hundreds of those, each tried every few minutes,
+    /// Whether the order in hand is a claim ahead of need. Hundreds of those, each tried every few minutes,
     /// would keep a slow ward dry for hours.
     pub(in crate::wallet) fn is_claim_unhurried(&self, turn: &Turn, bustle: &Bustle) -> bool {
         self.payer.in_hand().is_some_and(|order| order.is_claim())
@@ -88,7 +88,6 @@ impl Purse {
             && self.fence_at.is_none()
             && has_large_market(turn, self.member)
             && !bustle.is_at_market(turn)
-            && turn.carrier.scarcity() >= SCARCITY_MAX
     }
 
     /// Those who only live beside the square have not come. They would all claim in the minute that it opens.
