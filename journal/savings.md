@@ -43,7 +43,7 @@ Over 2,000 means a jam. Each row is on top of the one before.
 - A batch whose 24-bit reference matched a sealed one's was answered with that seal for as long as the seats remembered it. That held 29 payments for 38 minutes.
 - An order that is chained to a settled one shares its objection. Its payer took its own number for settled, and asked nine times for a certificate that did not exist.
 - Two seats that each judged their own turn to answer often took the same one, and both sent the batch.
-- From a quiet market, a payee who was elsewhere was asked in earshot for 20 minutes first. In a valley of 195 members, mending that took the payments' p90 from 1,333 to 177 s.
+- From a quiet market, a payee who was elsewhere was asked in earshot for 20 minutes first. In a valley of 195 members, two tries for eight took the payments' p90 from 1,333 to 177 s. Three were built.
 
 ## What failed
 

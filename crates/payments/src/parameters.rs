@@ -280,8 +280,8 @@ pub mod deliveries {
     pub const IN_EARSHOT: Backoff = Backoff::secs(8, 240);
     /// Questions in earshot before the first goes by relays. A crowded channel drops over half of them.
     pub const EARSHOT_TRIES: u32 = 8;
-    /// The same where trade is slow, and silence means that the payee is elsewhere.
-    pub const QUIET_EARSHOT_TRIES: u32 = 2;
+    /// The same where trade is slow, and silence means that the payee is elsewhere. They outlast a dry stall's pause.
+    pub const QUIET_EARSHOT_TRIES: u32 = 3;
     /// The least retransmission timeout by relays: the last relay keeps looking for the payee for about this long.
     pub const TIMEOUT_MIN: Duration = Duration::from_secs(20);
     /// The same for a late payment's certificate, which crosses the valley to a busy market.

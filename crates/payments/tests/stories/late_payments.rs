@@ -226,7 +226,9 @@ fn a_claim_ahead_of_need_is_tried_once_an_hour_until_a_payment_needs_it() {
     exchange.wait_s(600);
     exchange.switch_on(handset(ANN));
     exchange.lose(|_, _, it| is_claim(it));
-    exchange.wait_until_said(is_claim);
+    while !exchange.said.iter().any(|(.., it)| is_claim(it)) {
+        exchange.wait_s(60);
+    }
     exchange.wait_s(HOUR + 1200);
     let tries = exchange.said.iter().filter(|(.., it)| is_claim(it)).count();
     assert!((3..=4).contains(&tries), "{tries}");
@@ -241,6 +243,6 @@ fn a_payee_who_is_not_at_a_quiet_market_is_soon_paid_by_relays() {
     let mut exchange = large_market();
     be_at_home(&mut exchange, &[BEN]);
     exchange.pay(ANN, BEN, 100);
-    exchange.wait_s(180);
+    exchange.wait_s(240);
     assert_eq!(exchange.balance(BEN), 100);
 }
