@@ -24,6 +24,8 @@ One run each, with stand-in signatures, at 9a34e691 and with this change alone. 
 | minutes until it votes | before | after |
 |---|---|---|
 | `ordinary-day`, at noon | 28, 37, 39, 44, 61 | 7, 9, 10, 12, 12 |
+| `ordinary-day`, at 20:00, a few commits later | 47, 81, 93, 101, 122 | 6, 10, 12, 13, 13 |
+| `market-day` in valley 5, at 10:00 while it trades, the same | not run | 137, 274, 281, 281, 284 |
 | `market-day` in valley 5, at 15:00 | 156, 229, 237, 356, 367 | 5, 7, 11, 11, 14 |
 
 | whole days, with no wipe | relay seconds before | after | payments' p50, p99 before | after |

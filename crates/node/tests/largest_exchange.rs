@@ -239,6 +239,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Compared { ward, lacks: Some(lacks), tag },
         Message::Awake { ward },
         Message::Fetch { ward, is_waking: true, salt: tag, records: vec![batch], papers: vec![batch] },
+        Message::Ask { ward, request: Request::Page((batch, 2000)), attempt },
+        Message::Sign { ward, draft: Draft::Checkpoint(checkpoint.clone()), route },
         Message::Closed { ward, checkpoint: Some(checkpoint) },
     ]
 }

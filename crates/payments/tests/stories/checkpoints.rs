@@ -281,9 +281,39 @@ fn a_checkpoint_whose_totals_nobody_gives_holds_no_witness_up() {
     let mut hidden = Checkpoint::unsigned(ward, Height::Count { numbers: 1000, rounds: 0 }, b"withheld");
     sign(&exchange, &mut hidden, &witnesses[..QUORUM]);
     exchange.wait_s(3600);
-    exchange.say(witnesses[6], witnesses[0], Message::Closed { ward, checkpoint: Some(hidden) });
     exchange.restart_from(witnesses[0], Disk::new());
+    exchange.say(witnesses[6], witnesses[0], Message::Closed { ward, checkpoint: Some(hidden) });
     exchange.wait_s(1800);
     assert!(exchange.is_awake(witnesses[0]));
     exchange.settle();
+}
+
+/// Liars have kept it to themselves until the ward has gone further. The one that is higher lacks some of Ann's orders.
+#[test]
+fn a_ward_does_not_go_back_to_a_checkpoint_that_five_signed_and_that_counts_less() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let earlier = totals_of(&exchange, 0..20);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    let (witnesses, mut higher) = (exchange.witnesses(ANN), earlier.clone());
+    higher.accounts.entry(CAT).or_default().next = 100;
+    let later = closed(&exchange, witnesses[0]);
+
+    for totals in [earlier, higher] {
+        let (bytes, mut hidden) = (totals.to_stored(), draft(&exchange, totals));
+        sign(&exchange, &mut hidden, &witnesses[..QUORUM]);
+        let (ward, name) = (hidden.ward, hidden.totals.name());
+        for &witness in &witnesses[..6] {
+            exchange.say(witnesses[6], witness, Message::Closed { ward, checkpoint: Some(hidden.clone()) });
+            for peer in witnesses {
+                exchange.say(peer, witness, Message::Page { ward, name, page: 0, bytes: bytes.clone() });
+            }
+        }
+        for wait_s in [1, DAY_S] {
+            exchange.wait_s(wait_s);
+            assert!(witnesses.iter().all(|&it| closed(&exchange, it) == later));
+        }
+    }
+    assert_can_spend(&mut exchange, BEN, LIMIT + 600);
 }
