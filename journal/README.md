@@ -99,6 +99,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [health.md](health.md) | Relays watch each other, and raise alarms | Yes |
 | [sheets.md](sheets.md) | Sheets are read as people keep them, and previewed | Yes |
 | [long-history.md](long-history.md) | Lists copy only what is wanted, and backups are sifted as they are read | Yes |
+| [charter-in-flash.md](charter-in-flash.md) | A microcontroller reads the charter and the atlas from an image | Yes |
 | [planning.md](planning.md) | A flow model gives a verdict, and says where one more relay helps | Yes |
 | [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |
