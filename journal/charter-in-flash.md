@@ -17,7 +17,7 @@ Each of its tables is then looked up in the image by its content, and dropped fr
 | With the image | 123 | 241 |
 | With less slack in the bag, the carried certificates, the conversations and the purses | | 199 |
 
-Both rows replayed tapes of 0.3.0's protocol, frame for frame. The four trims were not measured apart.
+Both rows replayed tapes of 0.3.0's protocol, frame for frame. The four trims were not measured apart. With that day's other changes to the transport the peak is 179 kB.
 The simulator's record was the same byte for byte, on `real-day` until 08:30 and on a small storm. On a busy machine the former took 89, 84 and 76 s of processor time before, and 85, 80 and 100 s after.
 
 **A stall is not bounded:** 365 kB at 464 takings, and 1,088 at 1,942. Its takings could leave the heap only if the machine could read its disk during a turn, since it compares a repeated

@@ -101,7 +101,7 @@ Plans that pass easily prove little. `crates/sim/examples/verdicts` thins a scen
 |---|---|---|---|
 | Twenty drawn foundings, of 400 to 1,500 members in three to seven villages | 1 | Its handsets' start kept one ward's seats at 99% of their airtime, before any trade | An expected failure, in `sim/tests/long_ward.rs` |
 | Three of those that coped, with the market at the radios' start | 3 | No airtime is saved up | Such a plan is no longer passed |
-| Eight of `harrow draw --minutes 240`, with 195 to 510 members | 8 | They open at the start too. But with three hours before it and 20 payments an hour, a payment between home and the market still took an hour | The model now counts a certificate's way to a distant payee, which was a third of the relays' airtime. That did not save its verdict, since the wait was not from load |
+| Eight of `harrow draw --minutes 240`, with 195 to 510 members | 8 | They open at the start too. But with three hours before it and 20 payments an hour, a payment between home and the market still took an hour | The model now counts a certificate's way to a distant payee, which was a third of the relays' airtime. That did not save its verdict, since the wait was not from load. After `1815ee73` that valley is tight, and no longer jams |
 
 **A wrong guess.** The first jam was put down to votes that cross between two villages, and `ca2284cf` had the model follow them from seat to seat. That valley was still passed, at 71%,
 and jams with a quarter of its trade as well. The change was taken out. Twenty fresh foundings all coped under it.
