@@ -39,6 +39,14 @@ The reference `market-day`, over the twenty minutes from the start of its rush:
 Each by itself, in the first 400 s of the rush of `real-day-slow-modems`: 65% of offers collided before, 58% with backoffs in proportion to the slot, and 44% once repeats kept their backoff too.
 Taking the kept slots for busy then cut the calls that were hit in 14 minutes from 275 to 152.
 
+With the new [pacing](pacing.md) too, `--seed 50`, to 10:40 and 10:00. Each pair is p50 and the 250th slowest:
+
+| modems | `market-day` | `real-day` |
+|---|---|---|
+| plain | 56, 140 s | 63, 189 s |
+| slow | 58, 160 s | 70, 433 s |
+| stock | 62, 172 s | 71, 253 s |
+
 ## What failed
 
 - **Fewer kept slots before low ranks** (40%): as many calls were hit.
@@ -48,5 +56,5 @@ Taking the kept slots for busy then cut the calls that were hit in 14 minutes fr
 
 ## What is left
 
-The slow modem is still about 30% behind on `market-day`, and up to 38% in the small rush of `sim/tests/modems.rs`, where five payments a second come to one room. A short frame lasts only three of its turnarounds, so carrier sense is little use to it.
+The slow modem is still 14 to 30% behind on `market-day`, over twice as slow on `real-day`, and up to 38% behind in the small rush of `sim/tests/modems.rs`, where five payments a second come to one room. A short frame lasts only three of its turnarounds, so carrier sense is little use to it.
 Energy detection has not met a radio. The medium has no leakage between channels, which in a real crowd would make a clear channel seem busy until the noise floor has risen.
