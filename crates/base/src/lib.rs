@@ -8,6 +8,7 @@ extern crate alloc;
 pub mod bits;
 pub mod disk;
 pub mod duty;
+pub mod probe;
 pub mod radio;
 mod time;
 

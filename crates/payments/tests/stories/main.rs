@@ -3,7 +3,6 @@
 mod audits;
 mod bypasses;
 mod cheats;
-mod checkpoints;
 mod claims;
 mod clashing_names;
 mod clogging;

@@ -41,12 +41,11 @@ impl<W: Watcher> Simulation<'_, W> {
         self.drive(id);
     }
 
-    /// A member presses a button, if the handset is on.
-    pub(super) fn press(&mut self, id: NodeId, act: impl FnOnce(&mut Handset, harrow_base::Time)) {
+    pub(super) fn refresh(&mut self, id: NodeId) {
         let station = &mut self.stations[id.index()];
         let clock = station.clock(self.now);
         if let Some(Machine::Handset(handset)) = station.running() {
-            act(handset, clock);
+            handset.refresh_charter(clock);
             self.drive(id);
         }
     }

@@ -260,14 +260,9 @@ impl Trial {
         })
     }
 
-    fn excuse_deadlock<W: Watcher>(
-        &self,
-        failures: &mut Vec<String>,
-        simulation: &Simulation<((Scrutineer, impl Watcher), W)>,
-    ) {
+    fn excuse_deadlock<W: Watcher>(&self, failures: &mut Vec<String>, simulation: &Simulation<W>) {
         if self.mischief.cheats_skip_claims {
-            let ((scrutineer, _), _) = simulation.watcher();
-            splits::excuse_deadlock(failures, &self.scenario, simulation, &scrutineer.open_orders());
+            splits::excuse_deadlock(failures, &self.scenario, simulation);
         }
     }
 

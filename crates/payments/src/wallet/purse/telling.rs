@@ -89,8 +89,7 @@ impl Purse {
 
 impl Pending {
     fn send(&mut self, turn: &mut Turn) {
-        // A repeat must not take the airtime that the order itself is waiting for.
-        if let Some((payee, _)) = self.order.payment().filter(|_| self.sendings == 0 || !turn.is_dry()) {
+        if let Some((payee, _)) = self.order.payment() {
             let message = Message::Link { order: self.order, link: self.link.clone(), wants_receipt: false };
             turn.send(Address::InEarshot(turn.charter.member(payee).handset), Urgency::Payment, &message);
         }
