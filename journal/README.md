@@ -24,6 +24,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [history.md](history.md) | A request's fate is looked up in its ward's archive | Yes |
 | [curbs.md](curbs.md) | A freeze reaches the witnesses ahead of the steward's log | Yes |
 | [ledger-core.md](ledger-core.md) | The safety rules hold the keys, in a crate with no transport | Yes |
+| [checkpoints.md](checkpoints.md) | Checkpoints have no date and delete nothing, so a wiped relay votes first and fetches afterwards | Yes |
 | [catching-up.md](catching-up.md) | A restarted witness compares logs by a sketch | Yes |
 | [ten-years.md](ten-years.md) | Wards close their books, so that no log grows for ever | Yes |
 | [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |
@@ -40,6 +41,8 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [overload.md](overload.md) | The batch interval follows spare airtime, and excess trade waits unsigned | Yes. It does not carry every valley |
 | [opening.md](opening.md) | A market batches from its first minute, and slows before its witnesses are dry | The opening does. The braking gave way to the next row |
 | [shortage.md](shortage.md) | Prices rise steeply as a relay runs out, and each ward is paced by the relays on its way | Yes. A p50 of 30 s does not fit |
+| [savings.md](savings.md) | Intervals lengthen early, so that relays keep airtime for a rush, and seats use measured links | Yes. A valley with one narrow way still jams |
+| [departures.md](departures.md) | An aggregator notices that it has left the market | Yes. Standbys were built and taken out |
 | [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |
 | [storms.md](storms.md), [dry-wards.md](dry-wards.md), [market-storms.md](market-storms.md) | In that order: what gives way when faults leave relays with no airtime | Yes. A storm can still jam a market |
@@ -61,10 +64,12 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [by-hand.md](by-hand.md), [corners.md](corners.md) | Travellers bring texts, and each village has a time slot in the square | The time slots do. The rest gave way to the next row |
 | [carrying.md](carrying.md) | Texts wait at their source, and any neighbour who overhears one carries it through stops | Yes. The aim for texts is not met |
 | [closing.md](closing.md) | A visitor to a market is one who is louder than from home | Yes |
+| [bringers.md](bringers.md) | Only a text's first bringer delivers it, corners follow villages' sizes, and small markets hold little back | Yes. The aim for texts is not met |
 | [text-costs.md](text-costs.md) | Every millisecond of one text, and what trims it | Yes. Half is out of reach |
 | [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
 | [posers.md](posers.md) | A member who poses as a relay is found out by its stamps | Yes |
+| [contention.md](contention.md) | Low ranks and repeated offers back off, and a stock modem senses by energy | Yes |
 | [turnaround.md](turnaround.md) | Contention slots follow from a turnaround in the charter | Yes |
 | [preamble.md](preamble.md) | The preamble's length is part of the charter | Yes |
 
@@ -94,6 +99,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [health.md](health.md) | Relays watch each other, and raise alarms | Yes |
 | [sheets.md](sheets.md) | Sheets are read as people keep them, and previewed | Yes |
 | [long-history.md](long-history.md) | Lists copy only what is wanted, and backups are sifted as they are read | Yes |
+| [charter-in-flash.md](charter-in-flash.md) | A microcontroller reads the charter and the atlas from an image | Yes |
 | [planning.md](planning.md) | A flow model gives a verdict, and says where one more relay helps | Yes |
 | [real-processes.md](real-processes.md) | One thread turns the state machine, and blocks on the disk | Yes |
 | [system-clock.md](system-clock.md) | A daemon follows the system clock as NTP would | Yes |

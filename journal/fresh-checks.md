@@ -56,9 +56,27 @@ The balance is now unchecked during a backfill.
 
 - `--growth`, seed 532, at `a8db1f3d` with these changes: after a power cut, amendments took three hours to reach a ward whose relays were full of retried orders. A leaving missed its deadline.
 - `--tills`, seed 17, before `a8db1f3d`: a guest never had its receipt. Relays looked for it in another village than the one that it was in. Why was not traced.
-- `--deaths --rivals`, seed 1150: with witnesses dead, a coin took 26 minutes to reach a payee who has no credit, and so that member's next payment was refused. Why was not traced.
+- `--deaths --rivals`, seed 1150: with witnesses dead, a coin took 26 minutes to reach a payee who has no credit, and so that member's next payment was refused. It was traced later, and the deaths had no part in it: a payer who had left the square asked its neighbours for the receipt, though none was in its batch. A lone payer now asks by relays.
 
-The last has a test that is expected to fail. The first two stopped failing when frames changed, and were not mended: `--growth` then passed seeds 1 to 1,199.
+The first two stopped failing when frames changed, and were not mended: `--growth` then passed seeds 1 to 1,199.
 
 Those were the only failures in 3,000 plain seeds, 3,000 with `--tills`, 1,700 with `--deaths`, 1,620 with `--splits`, 1,200 each with `--liars` and `--wrong-clocks`, 1,000 with `--deaths --rivals`, and 700 each with `--growth` and `--steward`.
 They were played as the work went on, and not all at one commit.
+
+**Another wrong answer** (`--days 9`, seed 2, on a trial of the mesh). A till had been checked, and a later check raised its floor by a payment that had yet to come. The till also held a newer payment that the floor lacked, and showed the floor as checked.
+A floor now stands for the sum only while nothing has come since the doubt. `nor_does_the_floor_of_a_later_check…` failed first.
+
+## A dry handset's repeats
+
+A trace of twelve blank handsets showed each sending its batch again after 26 s, while the first copy was still in its own queue. The next try then went through a room, with offers and roll calls, and the sale link was repeated meanwhile.
+A dry handset now waits up to 150 s, and repeats no link. One run each of `examples/recovery.rs` on `ordinary-day`:
+
+| seconds until paid: median, worst | before | after |
+|---|--:|--:|
+| Restarted, paying at once | 156, 201 | 146, 187 |
+| Blank, paying at once | 297, 1,066 | 258, 557 |
+| Restarted, paying five minutes later | 45, 79 | 46, 70 |
+| Blank, paying five minutes later | 49, 225 | 44, 105 |
+
+So a handset with airtime pays within two minutes. **Its check does not meet that.** With no payment in the way, half are checked within 160 s of power-on, of which the first 35 s are spent listening.
+A routine check whose three prompt tries fail waits hours. That befell 0, 1, 1, 2 and 4 of 24 restarts in five runs, the last two with this change. Whether the change added to it was not shown.

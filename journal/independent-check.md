@@ -390,6 +390,14 @@ Of every changed test from f679b962 to 2e4b2fb5. Figures are from e4c34fce.
 S3's breach was mended: a till names its start when it asks for a reissue, and the ward does not mix payments from either side of it. `a_new_payment_that_is_reissued_with_an_old_one…` fails without that.
 The faint link's test has the wider range that its second reader asked for, and is expected to fail again. A13 is in the known issues. A6's excuse and the excuse for deadlocks under `--splits` are unchanged. The wider checks of S1 and A1 were read a second time: they allow parts and tips, and are as strict for a sale that is paid at its price.
 
+## Why the ordeal pays so little after a real start
+
+Its record was turned into a scenario, and the simulator did much the same: 64 payments in the first 105 minutes, or 207 without the faults, and with true clocks.
+The one ward's seats restart some 25 times in 90 minutes, and each start empties their airtime. They earn 38 s in a quarter of an hour between them. For half an hour after the blackout about 30% of that went on lone acks, and 40% on comparing logs.
+No rule can give a restarted radio much more, since it cannot know what it sent before. A cheaper waking would help, and was not built.
+
+The crash was the ordeal's own. It asked for refunds only during the storm, and a forgery needed one. It now asks for the rest once the valley is at rest.
+
 ## Not checked in the first six rounds
 
 A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.

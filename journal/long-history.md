@@ -29,7 +29,16 @@ Lists are now sifted by headings, which have no words, and a page follows only t
 | Rows sifted as they are read, no copy of the disk to compare with, and the machine dropped first | 99 | 137 | 162 | 155 |
 | The same, sealing and opening on the node's thread, to use the memory that its start had freed | 101 | 139 | 158 | 163 |
 
-The last gained nothing and was taken out. The steps of the second row were not measured apart.
+The last gained nothing then. The steps of the second row were not measured apart.
 
-So a backup adds at most 63 MB to the peak, but **the whole process is not under 100 MB.** A disk of 16 MB takes about 40 as a map of vectors (by arithmetic), a start holds that beside
-the machine, and a merge holds two. Going further needs a disk that is read row by row, in every machine's start and in the merge.
+That left the process over 100 MB, and it seemed that only a disk which is read row by row could go further. It was cheaper to make the disk in memory smaller:
+16 MB of rows took about 40 as a map of vectors. Each row here adds to the one above, and is a single run.
+
+| peak of the process, MB | starting | saving | adding, in use | adding, to an empty disk |
+|---|--:|--:|--:|--:|
+| Rows packed into pages of 2 kB, and a backup opened on the node's thread after all | 81 | 107 | 124 | 115 |
+| The upload held once and decrypted in place, long tables decoded row by row, merged texts packed too | 81 | 107 | 101 | 87 |
+| **Pages filled whole when rows come in order** | 80 | 95 | 97 | 82 |
+
+The last step holds hardly fewer bytes. Splitting pages in half had probably left the freed disk as gaps of 1 kB among the machine's small allocations, which nothing larger could use.
+About 20 MB of each figure is the program's own pages. The margin is thin, and a longer history passes 100 MB again.

@@ -49,3 +49,41 @@ It was clean again at about 8a9d28e (296 / 1,625 / 22,152). Two other valleys ar
 
 **The margin is thin.** At 19 s, before probes came sooner, the second valley left 79 texts undelivered. Its slowest text now takes 24 hours. The pace is
 not found by the nodes: it is set just short of where the relays round these three markets run dry.
+
+## The regression in 0.3.0
+
+At `9a34e691` the median was 1,800 to 2,550 s, where 0.1.0 had 323 to 821 s. A trace of every frame showed that the square is only 42% full at SF7. What binds is the fourteen relays round it. They earn 500 s an hour, and a batch costs them 3 s:
+27% on its way out, 22% for its seal, 16% for evidence, 15% for the votes of the ward that sits there, and 11% for acks. Trade is within a few percent of that capacity all morning, so a tenth less of it makes the median several times longer.
+
+Both releases made about 290 certificates by 10:00. But 0.1.0's held 8,225 payments, and 0.3.0's 7,389. A nearly full one had 29.8 for 31.4, and 90 were far from full, for 62. Later, late payments from the villages took a sixth of those relays' airtime, where 0.1.0 held them for five hours.
+
+Payments made by 10:30, with stand-in signatures and one run each. Luck moves that by about 4%. The switches are in the commit "Keep the trials of one channel and of contention, with their tracer".
+
+| | made |
+|---|--:|
+| Fuller batches, gathered for longer | 8,758 |
+| And a line of 225 s | 8,994 |
+| **And takers that wait** for the clerk's last copy, and 1.8 s for each other. Only this was kept | 9,705 |
+| That, and 7 more bytes in a batch. [Pacing](pacing.md) has since done the like for every band | 10,085 |
+| That, and echoes of one copy | 8,803 |
+| That, and an echo on the first hop only | 9,244 |
+| That, and vouchers in place of certificates | 9,331 |
+| The same with batches of two frames | 9,047 |
+| That, and routes that expect twice the loss to the square | 8,222 |
+
+- **Echoes** saved those relays up to 13%, but a copy deafens every relay near it for over a second, and a fifth of the batches were sent again. No mix of copies and echoed acks made more payments.
+- **Flat prices for a shortage** made 6,368 by 10:00, for about 7,900. Steep prices do send eastbound batches west, but the relays on the short way run dry without them.
+- **The gap, the line's length and the price of a lost batch** were each tried again, both ways or lower, with the new pacing. By noon they made 14,335 to 15,966, against 15,840.
+
+Whole days:
+
+| | payments' p50 / p90 / p99, s | unpaid at hour 36 | texts not delivered |
+|---|---|--:|--:|
+| The third row | 1,719 / 15,460 / 71,168 | 0 | 1,981 |
+| With the new pacing, fuller batches and [contention.md](contention.md) | 1,196 / 6,777 / 52,070 | 0 | 1,913 |
+| **And late receipts travel as texts** | 1,221 / 7,754 / 58,369 | 0 | 878 |
+| The same with seed 2 | 1,309 / 7,363 / 57,424 | 0 | 442 |
+
+Before that last change, receipts for late sale links and their hop acks took about 45% of the relays' airtime in hours 29 to 31.
+
+**The day is still not clean, and its median is still above 0.1.0's.** A batch crosses those relays in three or four frames where two would do, and the sale links that were lost in the square take half of the relays' airtime in those hours.

@@ -92,3 +92,24 @@ So the lines moved from 100% to 75%, and for payments from 60% to 50%. The price
 
 Sixty fresh plans of 600 to 1,500 members checked that. The new verdict passed 14, and each of them coped in its run. All runs were of 0.2.0.
 *Tight* still covers plans that cope and plans that jam, and only a run tells them apart.
+
+## The verdict at its edge
+
+Plans that pass easily prove little. `crates/sim/examples/verdicts` thins a scenario's trade until it only just passes, and then plays it. Each valley ran once.
+
+| valleys | jammed | why | what was done |
+|---|---|---|---|
+| Twenty drawn foundings, of 400 to 1,500 members in three to seven villages | 1 | Its handsets' start kept one ward's seats at 99% of their airtime, before any trade | An expected failure, in `sim/tests/long_ward.rs` |
+| Three of those that coped, with the market at the radios' start | 3 | No airtime is saved up | Such a plan is no longer passed |
+| Eight of `harrow draw --minutes 240`, with 195 to 510 members | 8 | They open at the start too. But with three hours before it and 20 payments an hour, a payment between home and the market still took an hour | The model now counts a certificate's way to a distant payee, which was a third of the relays' airtime. That did not save its verdict, since the wait was not from load. After `1815ee73` that valley is tight, and no longer jams |
+
+**A wrong guess.** The first jam was put down to votes that cross between two villages, and `ca2284cf` had the model follow them from seat to seat. That valley was still passed, at 71%,
+and jams with a quarter of its trade as well. The change was taken out. Twenty fresh foundings all coped under it.
+
+No full-size day passes, so none of those that jam is passed. But the model does not rank them: under 0.3.0, `real-day` jammed in valleys 50 and 52, with payments at 59% and 64%,
+and coped in valley 51 at 131%. The model has no echoes. The lines were not moved to fit those few points.
+
+## Each added relay
+
+[founding.md](../docs/founding.md#more-relays) has the runs. An added relay had been given the survey's links as its true ones, which flatters the advice where the survey is wrong.
+It now gets the true links of its place, plus a roof's gain. No run has put the same number of relays at places that the plan ranks low.

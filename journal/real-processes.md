@@ -134,3 +134,15 @@ and so do [the power cuts](power-cuts.md).
 
 On a 12 MB file system that was filled under a running valley, a handset took seven more texts into the room that its database
 already had, and turned the next 53 down with "the disk is full". Five seconds after space was freed it paid, and the audit summed to zero.
+
+## A market that opens as the radios start
+
+`market-hour` opens at the moment that every node starts, with no airtime earned. It jams in `sim` too, so the processes are not the cause.
+With every event 2.5 hours later, at `9a34e691`, stopped 73 minutes after the close, one run each:
+
+| | payments' p50 / p99 | unpaid, of 5,457 | deliveries late |
+|---|---|--:|--:|
+| `sim`, with stand-in signatures | 62 / 212 s | 0 | |
+| `cluster --speed 6`, at a load of 35 to 80 on 32 cores | 83 / 1,628 s | 1 | 2.1% |
+
+So that run did not keep up, and does not show that the waits agree. The nodes used half a core between them, and none of their turns was late. It was the air's deliveries that waited for a processor.

@@ -49,6 +49,20 @@ So a sheet is signed at once, and the charter is carried to the relays as a file
 The guide then said that other handsets catch up by radio. On real processes (`tests/outside/sign_up_day.py`) a founder's handset knew 79 of 300 newcomers after three hours,
 and the last newcomer's payment to it was still pending. Only the command line could give a running handset the file, so the pages now can too. That payment then took six minutes.
 
+## Files saved in other ways
+
+The steward's import, the founding's three files, `settings.toml` and a scenario's six files were each saved again in 24 to 68 ways, 529 in all: other encodings, separators, line ends, titles and spellings of numbers.
+None crashed a command or gave a wrong sum.
+
+| what was found | what was done |
+|---|---|
+| A scenario's tables, and so a steward's survey, were refused in 29 ordinary forms, such as with semicolons. A total or a row of commas was read as data | They are read by `crates/sheet` too |
+| A name with a no-break space was told that nobody had it, beside a name that looked the same | An import compares names with their spaces and accents normalised |
+| A file with only carriage returns had every fault on line 1 | Its lines are counted |
+| The steward's import took a file with only headings | It is refused, as at the founding |
+| A limit such as `1.50050E+03` is refused | Nothing. A spreadsheet that shows a number so has usually rounded it |
+| TOML with only carriage returns, or a number in quotes, is refused with its line and cause | Nothing, since the format forbids the first and tells the second apart |
+
 ## The pages' lists of texts
 
 The pages fetched the whole inbox at each notice. A counter of changes would have to outlive restarts and restores, which renumber the inbox.

@@ -49,6 +49,34 @@ With every text written a second time half an hour later, the day ended clean on
 
 Priced and not built: a forward that stands for its own hop ack (2% at most), and a crowd's echo in place of a lone ack at SF9 or SF10 (1% of `real-day`).
 
+## A second round
+
+At `9a34e691` the day took 20,189 s with stand-in signatures. Each frame's airtime is shared among its pieces here.
+
+| | seconds |
+|---|--:|
+| Texts, first tries between relays | 6,670 |
+| Texts, first tries at the reader | 2,290 |
+| Repeats before the text had arrived | 1,330 |
+| Sendings after it had | 840 |
+| End-to-end acks and probes | 2,250 |
+| Lone hop acks, but for payments' | 840 |
+| Beacons, and word of moves | 200 |
+| The ledger | 5,770 |
+
+Within the first five rows, preambles, headers and tags are 4,600 s, and riding hop acks 1,040 s. There is about one lone end-to-end ack for each exchange of texts, so there is nothing to merge.
+
+| three evening hours, 20,700 texts, one run each | relays' mail and lone acks, s | handsets, s | p90 / p99, s | kept |
+|---|--:|--:|---|---|
+| `9a34e691` | 2,941 | 35,066 | 70 / 393 | |
+| Neighbours also report a repeat to the relay | 2,898 | 34,609 | 72 / 359 | Yes |
+| On that: a last hop to the village's crowd, from a relay that the reader cannot hear | 2,818 | 37,167 | 66 / 323 | No. It fails wherever neighbours do not forward |
+| On that: handsets send their own copies to a far relay | 2,777 | 45,337 | 63 / 416 | No |
+| In its place: echoes at a quarter of the price, with up to three copies | 2,720 | 55,905 | 59 / 228 | With two copies |
+
+On a wrong survey, none of these gained 1%: more rides for each hop ack, backlogged frames on the trunks, and routes by queueing delay.
+The whole day then took 19,923 s, with texts at 2 / 49 / 187 s. Handsets send 13 s more each, which is 0.015% of the day. **13,000 s is out of reach:** the ledger and first tries alone are 14,700 s.
+
 ## On market days
 
 A seventh of the relays' sendings of texts from 07:00 to 20:00 on `market-day` were of texts that travellers had already brought, since their writers had not heard so. One run each.

@@ -1,5 +1,5 @@
 # 28. A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other
-**State:** fixed, but for a ward that closed several false midnights under c985e28, and for a false closing that too few signed and that counted a member who is now idle.
+**State:** fixed. [Checkpoints](../checkpoints.md) have no date, which ends the two cases under *What is left*. The rest is the record of the dated closings.
 ## How it showed
 It was known from the code, and both halves were then shown by tests. With three witnesses' clocks two days ahead, no payment completed. After one night a year ahead, the ward never closed its books again.
 ## Cause

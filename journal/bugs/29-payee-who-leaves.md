@@ -1,5 +1,5 @@
 # 29. A payment or a text to a member who then left stayed pending for ever
-**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending and the payer's books open. No fix is possible for the first, and an attempt at the second failed. Nothing is lost, and nothing false is shown.
+**State:** partly fixed. A payee who is gone for good, and whom the steward has not let leave, still keeps it pending, for which no fix is possible. Since [checkpoints](../checkpoints.md) it no longer keeps the payer's books open. Nothing is lost, and nothing false is shown.
 ## How it showed
 It was found by reading, and then shown in the simulator: the payee switches off, is paid and written to, and leaves. The payer's handset tried both for ever.
 None of its later orders could say that all before were receipted, so its witnesses could drop none of its certificates.

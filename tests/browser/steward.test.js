@@ -67,6 +67,8 @@ test("a sheet admits members and changes limits, once its preview is accepted", 
   const desk = await openDesk(valley, context);
   await desk.getByText("from a spreadsheet").click();
   const preview = (rows) => desk.getByLabel("Or paste the rows").fill(`Name\tVillage\tLimit\tApplication\n${rows}`).then(() => press(desk, "Preview"));
+  await preview("");
+  await expect(problem(desk)).toContainText("lists nobody");
   await preview(`Ada\t\t£700\nNobody\t\t5\nBruno\t${village}\t5\t${slip}`);
   await expect(problem(desk).getByRole("listitem")).toContainText(["line 3: no member is called “Nobody”", "line 4: “Bruno” is a member already"]);
 

@@ -12,11 +12,12 @@ from stories import UNFINISHED, enacts, ends, pays, story, takes, writes
 from valley import HOUR, Handset, Valley, together
 
 CALL_S, REST_S = 180, 300
+START_UP_S = 900
 # A busy machine answers so much later, in the valley's time.
 LAG_S = 60
 
 
-def calls_the_roll(valley: Valley, handset: Handset) -> list[str]:
+def calls_the_roll(valley: Valley, handset: Handset, within_s: int = CALL_S) -> list[str]:
     """The witnesses that are silent in the end."""
     def state() -> Any:
         return handset.aside("/v1/witnesses", member=member)
@@ -27,7 +28,7 @@ def calls_the_roll(valley: Valley, handset: Handset) -> list[str]:
     member = handset.members[0]
     before = state()["called_s"]
     valley.stage(f"{member} has called", is_called)
-    valley.expect("A13", "a call ends in three minutes", valley.wait_for(lambda: not state()["calling"], (CALL_S + LAG_S) / HOUR))
+    valley.expect("A13", "a call ends in time", valley.wait_for(lambda: not state()["calling"], (within_s + LAG_S) / HOUR))
     ended = state()
     valley.expect("A13", "each witness is named once", sorted(ended["answered"] + ended["silent"]), sorted(it.name for it in valley.witnesses(member)))
     return sorted(ended["silent"])
@@ -59,7 +60,7 @@ def roll_is_called_as_relays_start(valley: Valley, ann: Handset, bob: Handset, c
     for handset, names in (ann, ["r3"]), (bob, ["r0", "r5", "r6"]), (cat, list(valley.relays)):
         together(lambda name: valley.relays[name].restart(), names)
         valley.sleep(10)
-        valley.expect("A13", f"silent just after {len(names)} relays have started", calls_the_roll(valley, handset), [])
+        valley.expect("A13", f"silent just after {len(names)} relays have started", calls_the_roll(valley, handset, START_UP_S), [])
         valley.sleep(1800)
 
 

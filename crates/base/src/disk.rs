@@ -64,6 +64,11 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, 
         writes.0.insert(self.key(key), Some(encode(value, Vec::new())));
     }
 
+    /// Straight into rows that no machine is running on.
+    pub fn insert(&self, disk: &mut Disk, key: &K, value: &V) {
+        disk.insert(self.key(key), encode(value, Vec::new()));
+    }
+
     pub fn remove(&self, writes: &mut Writes, key: &K) {
         writes.0.insert(self.key(key), None);
     }
@@ -78,11 +83,25 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, 
         disk.iter_from(&[self.prefix]).map_while(|(key, value)| self.read(key, value).transpose())
     }
 
+    /// One at a time, in the order of their keys.
+    pub fn sorted(&self, disk: &Disk) -> Result<impl Iterator<Item = Result<(K, V), Damaged>>, Damaged>
+    where
+        K: Ord,
+    {
+        let rows = disk.iter_from(&[self.prefix]).take_while(|(key, _)| key[0] == self.prefix);
+        let index: Result<BTreeMap<K, _>, _> =
+            rows.map(|(key, value)| Ok((self.decode(&key[1..])?, value))).collect();
+        Ok(index?.into_iter().map(|(key, value)| Ok((key, self.decode(value)?))))
+    }
+
+    fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, Damaged> {
+        postcard::from_bytes(bytes).map_err(|_| self.damaged())
+    }
+
     /// One row of the disk, or `None` if it is another table's.
     pub fn read(&self, key: &[u8], value: &[u8]) -> Result<Option<(K, V)>, Damaged> {
         let Some(key) = key.strip_prefix(&[self.prefix]) else { return Ok(None) };
-        let row = postcard::from_bytes(key).and_then(|key| Ok((key, postcard::from_bytes(value)?)));
-        row.map(Some).map_err(|_| self.damaged())
+        Ok(Some((self.decode(key)?, self.decode(value)?)))
     }
 
     /// The error for a row that can be read but makes no sense.

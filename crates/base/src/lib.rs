@@ -8,7 +8,6 @@ extern crate alloc;
 pub mod bits;
 pub mod disk;
 pub mod duty;
-pub mod probe;
 pub mod radio;
 mod time;
 

@@ -27,6 +27,7 @@ mod text_lists;
 pub mod texts;
 mod till;
 pub mod upgrade;
+mod upload;
 pub mod witnesses;
 
 use axum::Json;

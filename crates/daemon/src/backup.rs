@@ -5,9 +5,8 @@
 //! and nobody's texts depend on a housemate's words.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 
-use chacha20poly1305::aead::{Aead, AeadInOut};
+use chacha20poly1305::aead::AeadInOut;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use harrow_base::disk::{Damaged, Disk, try_retain};
 use harrow_charter::MemberId;
@@ -23,6 +22,8 @@ const HEADING: &str = "harrow backup in parts ";
 /// That of an earlier version's backup, which has one part and names no exchange.
 const OLD_HEADING: &str = "harrow backup ";
 const NONCE_BYTES: usize = 24;
+const TAG_BYTES: usize = 16;
+const CHUNK_BYTES: usize = 16 << 10;
 
 type Seed = [u8; 32];
 /// Every seed that each member may have had when a backup was made.
@@ -47,12 +48,33 @@ pub enum BackupError {
     Format(FormatError),
 }
 
-#[derive(Deserialize)]
+/// What follows the heading, as `postcard` would lay it out.
 struct Parts<'a> {
     exchange: [u8; 16],
-    #[serde(borrow)]
-    members: Vec<&'a [u8]>,
-    rest: &'a [u8],
+    members: Vec<&'a mut [u8]>,
+    rest: &'a mut [u8],
+}
+
+impl<'a> Parts<'a> {
+    fn parse(body: &'a mut [u8]) -> Option<Self> {
+        let (&mut exchange, mut body) = body.split_first_chunk_mut()?;
+        let count = take_count(&mut body)?;
+        let mut take_part = || take_count(&mut body).and_then(|length| body.split_off_mut(..length));
+        Some(Self {
+            exchange,
+            members: (0..count).map(|_| take_part()).collect::<Option<_>>()?,
+            rest: take_part()?,
+        })
+    }
+}
+
+fn take_count(bytes: &mut &mut [u8]) -> Option<usize> {
+    let (count, rest) = postcard::take_from_bytes(bytes).ok()?;
+    bytes.split_off_mut(..bytes.len() - rest.len()).map(|_| count)
+}
+
+fn count_bytes(count: usize) -> Vec<u8> {
+    postcard::to_allocvec(&count).expect("a count is plain data")
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -92,29 +114,17 @@ impl Sealer {
         Ok(())
     }
 
-    /// The heading, and then [`Parts`] as `postcard` lays them out.
     pub fn finish(self, exchange: [u8; 16]) -> Vec<u8> {
         let heading = format!("{HEADING}{FORMAT}\n").into_bytes();
-        let front = [heading, exchange.into(), count_bytes(self.members.len())];
-        let rest = self.rest.seal(&cipher(&exchange, self.members.iter().map(|(seed, ..)| seed)));
-        let members = self.members.into_iter().map(|(seed, _, part)| part.seal(&cipher(&exchange, [&seed])));
-        let parts = members.chain([rest]).flat_map(|part| [count_bytes(part.len()), part]);
-        parts.fold(front.concat(), join)
+        let mut file = [heading, exchange.into(), count_bytes(self.members.len())].concat();
+        let rest = (self.rest, cipher(&exchange, self.members.iter().map(|(seed, ..)| seed)));
+        let members = self.members.into_iter().map(|(seed, _, part)| (part, cipher(&exchange, [&seed])));
+        let parts = Vec::from_iter(members.chain([rest]));
+        let lengths = parts.iter().map(|(part, _)| part.sealed_length());
+        file.reserve_exact(lengths.map(|length| count_bytes(length).len() + length).sum());
+        parts.into_iter().for_each(|(part, cipher)| part.seal(&cipher, &mut file));
+        file
     }
-}
-
-/// In the memory of the longer, so that a large part is never held twice.
-fn join(mut front: Vec<u8>, mut back: Vec<u8>) -> Vec<u8> {
-    if front.len() < back.len() {
-        back.splice(..0, front);
-        return back;
-    }
-    front.append(&mut back);
-    front
-}
-
-fn count_bytes(count: usize) -> Vec<u8> {
-    postcard::to_allocvec(&count).expect("a count is plain data")
 }
 
 pub fn seal(disk: &Disk, exchange: [u8; 16], seeds: &BTreeMap<MemberId, Seed>) -> Result<Vec<u8>, Damaged> {
@@ -140,22 +150,36 @@ impl Sieve {
 #[derive(Default)]
 struct Part {
     count: usize,
-    rows: Vec<u8>,
+    /// Small ones fit into memory that the process has used before.
+    chunks: Vec<Vec<u8>>,
 }
 
 impl Part {
     fn add(&mut self, key: &[u8], value: &[u8]) {
-        self.rows =
-            postcard::to_extend(&(key, value), mem::take(&mut self.rows)).expect("a row is plain data");
+        let row = postcard::to_allocvec(&(key, value)).expect("a row is plain data");
+        let last = self.chunks.pop_if(|last| last.len() + row.len() <= CHUNK_BYTES);
+        let mut chunk = last.unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES));
+        chunk.extend(row);
+        self.chunks.push(chunk);
         self.count += 1;
     }
 
-    fn seal(mut self, cipher: &XChaCha20Poly1305) -> Vec<u8> {
+    fn sealed_length(&self) -> usize {
+        NONCE_BYTES
+            + count_bytes(self.count).len()
+            + self.chunks.iter().map(Vec::len).sum::<usize>()
+            + TAG_BYTES
+    }
+
+    fn seal(self, cipher: &XChaCha20Poly1305, file: &mut Vec<u8>) {
         let nonce = *entropy().first_chunk::<NONCE_BYTES>().expect("there are 32 bytes");
-        self.rows.splice(..0, count_bytes(self.count));
-        cipher.encrypt_in_place(&nonce.into(), &[], &mut self.rows).expect("a disk is below 256 GiB");
-        self.rows.splice(..0, nonce);
-        self.rows
+        file.extend(count_bytes(self.sealed_length()));
+        file.extend(nonce);
+        let start = file.len();
+        file.extend(count_bytes(self.count));
+        self.chunks.into_iter().for_each(|chunk| file.extend(chunk));
+        let tag = cipher.encrypt_inout_detached(&nonce.into(), &[], (&mut file[start..]).into());
+        file.extend(tag.expect("a disk is below 256 GiB"));
     }
 }
 
@@ -164,9 +188,11 @@ pub fn is_backup(file: &[u8]) -> bool {
     file.starts_with(OLD_HEADING.as_bytes())
 }
 
-pub fn open(file: &[u8], exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, BackupError> {
-    let heading = split_heading(file, HEADING);
-    let (found, body) = heading.or(split_heading(file, OLD_HEADING)).ok_or(BackupError::NotABackup)?;
+/// The file is decrypted where it lies.
+pub fn open(mut file: Vec<u8>, exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, BackupError> {
+    let heading = read_heading(&file, HEADING);
+    let (found, length) = heading.or(read_heading(&file, OLD_HEADING)).ok_or(BackupError::NotABackup)?;
+    let body = &mut file[length..];
     if found > FORMAT {
         return Err(BackupError::Format(FormatError::Newer(found)));
     } else if heading.is_some() {
@@ -178,17 +204,22 @@ pub fn open(file: &[u8], exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, Ba
     Ok(Opened { rows, makers, is_whole: true, names_exchange: false })
 }
 
-fn open_parts(body: &[u8], format: u32, exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, BackupError> {
-    let parts: Parts = postcard::from_bytes(body).map_err(|_| BackupError::NotOurs)?;
+fn open_parts(
+    body: &mut [u8],
+    format: u32,
+    exchange: [u8; 16],
+    seeds: &Seeds,
+) -> Result<Opened, BackupError> {
+    let mut parts = Parts::parse(body).ok_or(BackupError::NotOurs)?;
     if parts.exchange != exchange {
         return Err(BackupError::Foreign);
     }
-    let open = |part: &&[u8]| {
+    let open = |part: &mut &mut [u8]| {
         let mut each = seeds.iter().flat_map(|(&member, own)| own.iter().map(move |&seed| (member, seed)));
         each.find_map(|(member, seed)| Some((member, seed, open_part(part, &cipher(&exchange, [&seed]))?)))
     };
     let (mut makers, mut rows) = (Makers::new(), Disk::new());
-    for (member, seed, part) in parts.members.iter().filter_map(open) {
+    for (member, seed, part) in parts.members.iter_mut().filter_map(open) {
         makers.insert(member, seed);
         // The member can rewrite their part alone, and leave the others as they were.
         let (mut part, mut sieve) = (upgrade(part, format)?, Sieve::new(member));
@@ -219,16 +250,20 @@ fn households(seeds: &Seeds) -> Vec<Makers> {
     all.split_off(1)
 }
 
-fn open_part(part: &[u8], cipher: &XChaCha20Poly1305) -> Option<Disk> {
-    let (&nonce, sealed) = part.split_first_chunk::<NONCE_BYTES>()?;
-    let plain = cipher.decrypt(&nonce.into(), sealed).ok()?;
-    let mut rows = postcard::Deserializer::from_bytes(&plain);
+/// The wrong key leaves the part as it is, since the tag is checked first.
+fn open_part(part: &mut [u8], cipher: &XChaCha20Poly1305) -> Option<Disk> {
+    let (&mut nonce, sealed) = part.split_first_chunk_mut::<NONCE_BYTES>()?;
+    let (text, &mut tag) = sealed.split_last_chunk_mut::<TAG_BYTES>()?;
+    cipher.decrypt_inout_detached(&nonce.into(), &[], (&mut *text).into(), &tag.into()).ok()?;
+    let mut rows = postcard::Deserializer::from_bytes(text);
     (0..usize::deserialize(&mut rows).ok()?).map(|_| <(&[u8], &[u8])>::deserialize(&mut rows).ok()).collect()
 }
 
-fn split_heading<'a>(file: &'a [u8], heading: &str) -> Option<(u32, &'a [u8])> {
-    let mut parts = file.strip_prefix(heading.as_bytes())?.splitn(2, |&byte| byte == b'\n');
-    Some((str::from_utf8(parts.next()?).ok()?.parse().ok()?, parts.next()?))
+/// The format, and the heading's length.
+fn read_heading(file: &[u8], heading: &str) -> Option<(u32, usize)> {
+    let rest = file.strip_prefix(heading.as_bytes())?;
+    let digits = rest.iter().position(|&byte| byte == b'\n')?;
+    Some((str::from_utf8(&rest[..digits]).ok()?.parse().ok()?, heading.len() + digits + 1))
 }
 
 fn cipher<'a>(exchange: &[u8], seeds: impl IntoIterator<Item = &'a Seed>) -> XChaCha20Poly1305 {

@@ -5,6 +5,7 @@
 
 mod to_12;
 mod to_13;
+mod to_14;
 
 use harrow_base::disk::{Damaged, Disk};
 
@@ -25,6 +26,7 @@ pub const STEPS: &[Step] = &[
     Step { from: 1, to: 2, rewrites: &[] },
     Step { from: 2, to: 12, rewrites: to_12::REWRITES },
     Step { from: 12, to: 13, rewrites: to_13::REWRITES },
+    Step { from: 13, to: 14, rewrites: to_14::REWRITES },
 ];
 
 /// What this version writes.

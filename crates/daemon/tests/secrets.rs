@@ -111,7 +111,7 @@ fn open(file: &[u8], seeds: &[&[u8]]) -> Result<(Disk, bool), BackupError> {
         [(1, CLEO), (2, DAN)].into_iter().find(|it| own.contains(&it.0)).map_or(MemberId(99), |it| it.1)
     };
     let seeds = seeds.iter().map(|own| (whose(own), own.iter().map(|&byte| [byte; 32]).collect())).collect();
-    backup::open(file, EXCHANGE, &seeds).map(|opened| (opened.rows, opened.is_whole))
+    backup::open(file.to_vec(), EXCHANGE, &seeds).map(|opened| (opened.rows, opened.is_whole))
 }
 
 #[test]
@@ -145,8 +145,8 @@ fn a_backup_opens_after_a_move_and_for_a_household_that_has_grown() {
 fn a_backup_does_not_open_in_another_exchange_with_the_same_words() {
     let ((_, mut file), seeds) =
         (backup_of_cleo_and_dan(), [(CLEO, vec![[1; 32]]), (DAN, vec![[2; 32]])].into());
-    assert_eq!(backup::open(&file, [2; 16], &seeds), Err(BackupError::Foreign));
+    assert_eq!(backup::open(file.clone(), [2; 16], &seeds), Err(BackupError::Foreign));
     let id = file.windows(16).position(|bytes| bytes == EXCHANGE).unwrap();
     file[id..id + 16].fill(2);
-    assert_eq!(backup::open(&file, [2; 16], &seeds), Err(BackupError::NotOurs));
+    assert_eq!(backup::open(file.clone(), [2; 16], &seeds), Err(BackupError::NotOurs));
 }

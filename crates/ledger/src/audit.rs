@@ -16,7 +16,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId, RelayId, WardId};
 
-use crate::papers::{Carried, Certificate, ClosedBooks, Order, Record};
+use crate::papers::{AccountState, Certificate, ClosedBooks, Order, Record};
 use crate::rules::{Round, Seq};
 use crate::witness::Memory;
 use crate::witness::books::{CLOSED, LOG};
@@ -26,7 +26,7 @@ use crate::witness::locks::LOCKS;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
     pub balances: BTreeMap<MemberId, i128>,
-    /// Those that the books have not been closed on.
+    /// Those whose certificates are still held.
     pub payments: usize,
     /// Whatever should never be, in plain words. Empty in a sound exchange.
     pub findings: Vec<String>,
@@ -52,7 +52,7 @@ pub fn audit<'a>(
             Default::default()
         });
         for books in closings {
-            let ward = books.closing.ward;
+            let ward = books.checkpoint.ward;
             if ward.index() >= charter.wards.len() || !books.is_proof(charter, verifier) {
                 findings.push(format!("{relay} holds totals that do not verify"));
             } else if closed.get(&ward).is_none_or(|known| books.supersede(known)) {
@@ -85,9 +85,10 @@ pub fn audit<'a>(
     let mut balances = charter.opening_balances();
     findings.extend(closed.values().filter_map(|books| bring_forward(books, &mut balances)));
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
-    settled.retain(|&(payer, seq), _| seq >= carried(payer).open_from);
+    let payments = settled.values().filter_map(Order::payment).count();
+    settled.retain(|&(payer, seq), _| seq >= carried(payer).next);
     for (&(payer, seq), order) in &settled {
-        let before = (carried(payer).open_from..seq).rev().find(|&it| !bypassed.contains(&(payer, it)));
+        let before = (carried(payer).next..seq).rev().find(|&it| !bypassed.contains(&(payer, it)));
         if let Some(missing) = before.filter(|&it| !settled.contains_key(&(payer, it))) {
             shortfalls.push(format!("no relay holds {}'s number {missing}", charter.member(payer).name));
         }
@@ -109,7 +110,7 @@ pub fn audit<'a>(
         }
     }
     findings.extend(shortfalls.iter().cloned());
-    Audit { balances, payments: settled.values().filter_map(Order::payment).count(), findings, shortfalls }
+    Audit { balances, payments, findings, shortfalls }
 }
 
 /// A ward debits a payer once for each number, but a payee can spend any certificate. So a second one
@@ -124,18 +125,19 @@ pub fn credit_rivals(rivals: &BTreeSet<Order>, balances: &mut BTreeMap<MemberId,
 
 /// Adds both sides of a ward's closed payments to the balances. Returns a finding if they are not equal.
 pub fn bring_forward(books: &ClosedBooks, balances: &mut BTreeMap<MemberId, i128>) -> Option<String> {
-    let debits = books.totals.accounts.iter().map(|(&payer, carried)| (payer, -carried.spent));
+    let debits = books.totals().accounts.iter().map(|(&payer, carried)| (payer, -carried.spent));
     let mut sum = 0;
-    for (member, amount) in debits.chain(books.totals.paid.clone()) {
+    for (member, amount) in debits.chain(books.totals().paid.iter().map(|(&payee, total)| (payee, total.sum)))
+    {
         *balances.entry(member).or_default() += amount;
         sum += amount;
     }
-    (sum != 0).then(|| format!("the closed books of ward {} are out by {sum}", books.closing.ward.0))
+    (sum != 0).then(|| format!("the closed books of ward {} are out by {sum}", books.checkpoint.ward.0))
 }
 
 /// What a member's ward has closed of their account, if it has closed anything.
-pub fn carried(books: Option<&ClosedBooks>, member: MemberId) -> Carried {
-    books.map(|books| books.totals.account(member)).unwrap_or_default()
+pub fn carried(books: Option<&ClosedBooks>, member: MemberId) -> AccountState {
+    books.map(|books| books.totals().account(member)).unwrap_or_default()
 }
 
 /// Whether the relay's disk holds its seat's whole past, as far as the relay knows. A wiped one does not.

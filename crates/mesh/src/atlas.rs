@@ -16,6 +16,7 @@ use crate::channels::Channels;
 use crate::clock::Seniority;
 use crate::crowds::Crowds;
 use crate::route::{Odds, cost};
+use crate::timetable::{self, Turn};
 use crate::wire::{self, Echo, NetworkKey, Place};
 
 /// A link weaker than this is of no use at any spreading factor.
@@ -64,6 +65,8 @@ pub struct Atlas {
     villages: Vec<SiteId>,
     /// Those first sites, in order.
     village_names: Vec<SiteId>,
+    /// Each village's corner in a market, in that order. A narrow band has none.
+    pub(crate) corners: Vec<Turn>,
     /// For each village that has members, the market that they are taken to use.
     village_markets: BTreeMap<SiteId, SiteId>,
     /// For each spot, the relay that it hears best.
@@ -96,8 +99,8 @@ impl Atlas {
             groups,
             villages: sites().map(first_of_village).collect(),
             village_names: sites().filter(|&site| first_of_village(site) == site).collect(),
+            corners: Vec::new(),
             village_markets: BTreeMap::new(),
-
             keepers: Vec::new(),
             listening: Vec::new(),
             chatter_db: Vec::new(),
@@ -105,13 +108,14 @@ impl Atlas {
             channels: Channels::new(&charter),
             seniority: Seniority::default(),
             key: NetworkKey::new(&charter.network_key),
-            one_frame_bytes: wire::one_frame_bytes(&charter),
+            one_frame_bytes: wire::one_frame_bytes(&charter, 0),
             charter: charter.clone(),
         };
         let market_of = |member: Member| {
             Some((atlas.village(charter.handset(member.handset).home), charter.ward(member.ward).market?))
         };
         atlas.village_markets = charter.members.iter().filter_map(market_of).collect();
+        atlas.corners = atlas.find_corners();
         atlas.chatter_db = sites().map(|site| atlas.find_chatter_db(site)).collect();
         atlas.keepers = sites().map(|spot| atlas.find_keeper(spot)).collect();
         atlas.listening = sites().map(|spot| atlas.find_listening(spot)).collect();
@@ -242,8 +246,8 @@ impl Atlas {
         self.charter.founded().handsets >= TRAVELLING_HANDSETS * self.village_names.len()
     }
 
-    pub(crate) fn village_rank(&self, site: SiteId) -> u16 {
-        self.village_names.partition_point(|&name| name < self.village(site)) as u16
+    pub(crate) fn village_rank(&self, site: SiteId) -> usize {
+        self.village_names.partition_point(|&name| name < self.village(site))
     }
 
     pub(crate) fn link(&self, from: impl Into<SiteId>, to: impl Into<SiteId>) -> Option<&Link> {
@@ -315,6 +319,16 @@ impl Atlas {
             }
         }
         ways
+    }
+
+    /// Only founding handsets count, so that all editions agree. A market town's people are spread over the others' corners.
+    fn find_corners(&self) -> Vec<Turn> {
+        let mut sizes = alloc::vec![0; self.village_names.len()];
+        for handset in self.charter.handsets.iter().take(self.charter.founded().handsets) {
+            sizes[self.village_rank(handset.home)] += 1;
+        }
+        self.markets.iter().for_each(|&market| sizes[self.village_rank(market)] = 0);
+        self.channels.corners().map_or(Vec::new(), |channels| timetable::turns(&sizes, channels))
     }
 
     fn find_chatter_db(&self, site: SiteId) -> f32 {

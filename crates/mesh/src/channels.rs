@@ -53,10 +53,8 @@ impl Channels {
     }
 
     /// Where a village's people listen for texts in a market. The uplinks have only the smallest wards' rooms, and no echoes.
-    /// The channel, and the village's turn among those that share it.
-    pub fn corner(&self, village_rank: u16) -> Option<(u8, u16)> {
-        let turn = village_rank / self.uplinks.len() as u16;
-        (self.rooms.start != COMMON).then(|| (nth(&self.uplinks, village_rank), turn))
+    pub fn corners(&self) -> Option<Range<u8>> {
+        (self.rooms.start != COMMON).then(|| self.uplinks())
     }
 
     pub fn rooms(&self) -> Range<u8> {
@@ -69,11 +67,9 @@ impl Channels {
 
     /// An echo is long and loud, so it needs channels on which relays are not spoken to.
     pub fn echoes(&self) -> Option<Range<u8>> {
-        if self.rooms.start == COMMON && harrow_base::knob!("ECHO") { return Some(0..1); }
         (self.rooms.start != COMMON).then(|| self.rooms.start..self.rooms.end.min(self.uplinks.start))
     }
 
-    pub fn wide(&self) -> bool { self.rooms.start != COMMON }
     pub fn is_uplink(&self, channel: u8) -> bool {
         self.uplinks.contains(&channel)
     }

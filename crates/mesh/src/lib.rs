@@ -18,6 +18,7 @@ mod hop;
 mod parameters;
 mod relay;
 mod route;
+mod timetable;
 pub mod wire;
 
 use alloc::boxed::Box;
@@ -28,7 +29,7 @@ pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, Link, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 pub use health::{Contact, Trouble};
 pub use wire::Preopened;
 
@@ -82,6 +83,8 @@ pub enum Event {
     /// A parcel of this node's own that no next hop would take. One that was cut into pieces is
     /// given up in silence.
     Stranded { port: Port, parcel: Parcel },
+    /// Handsets only: the crowd of a busy market is no longer heard. The handset may not know yet where it is.
+    LeftMarket,
     /// A relay was heard whose number is a spare one in this node's charter. For a while, parcels to it go there directly.
     Unlisted { relay: RelayId },
     /// What a relay [advertised](Mesh::set_head) at that reading of this node's clock. It is only a claim.
@@ -191,6 +194,13 @@ impl Mesh {
         }
     }
 
+    /// A certificate was called out in earshot. It tells who is in the square, and who keeps a stall.
+    pub fn note_sale(&mut self, now: Time, payer: HandsetId, payee: HandsetId) {
+        if let Kind::Handset(handset) = &mut self.0 {
+            handset.note_sale(now, payer, payee);
+        }
+    }
+
     /// Whether frames were heard at all matters to a driver: `false` means that there is nothing new
     /// to poll for.
     pub fn handle_frame(&mut self, now: Time, heard: Heard) -> bool {
@@ -259,6 +269,12 @@ impl Mesh {
             .filter(|&price| price < route::GONE_PRICE)
     }
 
+    /// The link between two relays, as measured and in the present weather.
+    pub fn link(&self, from: RelayId, to: RelayId) -> Option<Link> {
+        let link = self.core().atlas.link(from, to)?;
+        Some(Link { snr_db: link.snr_db - self.core().neighbours.weather_db(), ..*link })
+    }
+
     /// How hard pressed for airtime the relays in earshot are: 0 when idle, 1 when they have spent
     /// their hour, and up to 1.5 with a backlog.
     pub fn scarcity(&self, now: Time) -> f32 {
@@ -289,7 +305,7 @@ impl Mesh {
 
     /// Whether this is a handset that places itself in a market square, however quiet.
     pub fn is_in_square(&self) -> bool {
-        matches!(&self.0, Kind::Handset(handset) if handset.is_in_square())
+        matches!(&self.0, Kind::Handset(handset) if handset.is_in_square() && !handset.has_left_market())
     }
 
     /// Whether this is a handset that places itself in its home village.
@@ -349,6 +365,11 @@ impl Mesh {
     /// The largest parcel that crosses the mesh in one frame.
     pub fn one_frame_bytes(&self) -> usize {
         self.core().atlas.one_frame_bytes
+    }
+
+    /// The same between a handset and a ward or a relay, whose address is shorter.
+    pub fn one_frame_bytes_to_ward(&self) -> usize {
+        wire::one_frame_bytes(self.core().atlas.charter(), 1)
     }
 
     fn core(&self) -> &Core {

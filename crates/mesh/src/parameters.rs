@@ -94,7 +94,13 @@ pub mod carrying {
     pub const COPY_LIFE: Duration = Duration::from_secs(4 * 3600);
     /// How many pieces' fates are remembered, at 16 bytes each: a large village's in two hours.
     pub const FATES_MAX: usize = 512;
-    /// A piece that was tried in vain is left alone for this long. The next traveller then tries it again.
+    /// And who brought how many, at 8 bytes each.
+    pub const BRINGERS_MAX: usize = 256;
+    /// How many copies one query lists. A traveller mostly has about four that the one before had not.
+    pub const QUERY_DIGESTS: usize = 16;
+    /// How long a traveller goes on trying what it was the first to bring.
+    pub const BROUGHT_LIFE: Duration = Duration::from_secs(3600);
+    /// A piece that was tried in vain is not forwarded again for this long.
     pub const TRIED_MEMORY: Duration = Duration::from_secs(1200);
     /// How long a copy, or a query, may wait for the channel.
     pub const TASK_LIFE: Duration = Duration::from_secs(900);
@@ -104,6 +110,8 @@ pub mod carrying {
     pub const SETTLING: Duration = Duration::from_secs(8);
     /// How many of a village's handsets may answer each time that a question is asked. A third of them are in earshot.
     pub const RESPONDERS: [f32; 3] = [8.0, 20.0, 50.0];
+    /// How many of the market town's would take a text from its outskirts into the square: after a loud frame, and a faint one.
+    pub const OUTSKIRTS_BRINGERS: [f32; 2] = [3.0, 12.0];
     /// Answers are spread over this, so that the first can suppress the rest.
     pub const ANSWER_SPREAD: Duration = Duration::from_millis(700);
     /// An answer may miss one opening of its village's time slot.
@@ -119,6 +127,9 @@ pub mod backpressure {
     /// A market is on once a relay has heard so many visitors from other villages in its square, within this span.
     pub const VISITORS_MIN: usize = 16;
     pub const VISITORS_SPAN: Duration = Duration::from_secs(600);
+    /// With so many it is large, until it ends. At a smaller one, mail waits only this long for a traveller.
+    pub const LARGE_VISITORS_MIN: usize = 128;
+    pub const SMALL_MARKET_WAIT: Duration = Duration::from_secs(1800);
     /// A crowd that has sent no batch for this long is no longer a market. Stalls are set up well within it.
     pub const IDLE_CROWD_MAX: Duration = Duration::from_secs(4 * 3600);
     /// dB. A visitor is heard this much louder than from their home, which fading and a wrong survey hardly ever explain.
@@ -179,4 +190,18 @@ pub mod exits {
     pub const OWN_COPIES_HEADROOM: Duration = Duration::from_secs(6);
     /// After this long a handset chooses for itself again, by the survey.
     pub const LIFE: Duration = Duration::from_secs(600);
+}
+
+/// `handset/departure.rs`. `journal/departures.md` has the trials.
+pub mod departure {
+    use harrow_base::Duration;
+
+    /// A common channel that is busy for this share of the time has several frames a second,
+    pub const BUSY_LOAD: f32 = 0.2;
+    /// and is taken to stay so for this long.
+    pub const BUSY_MEMORY: Duration = Duration::from_secs(600);
+    /// After this long on another channel without a frame from the market, a handset listens there,
+    pub const SILENCE: Duration = Duration::from_secs(15);
+    /// for up to this long.
+    pub const PROBE: Duration = Duration::from_secs(6);
 }

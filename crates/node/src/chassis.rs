@@ -8,7 +8,7 @@ use core::mem;
 
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::{Address, Charter, HandsetId, Parcel, RelayId};
+use harrow_charter::{Address, Charter, HandsetId, Link, Parcel, RelayId};
 use harrow_mesh::{Atlas, Mesh, Port, Role};
 use harrow_payments::{Carrier, Effects, Turn};
 use rand::SeedableRng;
@@ -35,6 +35,10 @@ pub struct MeshAt<'a>(pub &'a Mesh, pub Time);
 impl Carrier for MeshAt<'_> {
     fn price_of(&self, relay: RelayId) -> Option<f32> {
         self.0.price_of(self.1, relay)
+    }
+
+    fn link(&self, _: &Charter, from: RelayId, to: RelayId) -> Option<Link> {
+        self.0.link(from, to)
     }
 
     fn scarcity(&self) -> f32 {
@@ -102,7 +106,7 @@ impl Carrier for MeshAt<'_> {
     }
 
     fn piece_bytes(&self) -> usize {
-        self.0.one_frame_bytes()
+        self.0.one_frame_bytes_to_ward()
     }
 }
 
@@ -158,9 +162,7 @@ impl Chassis {
                 self.looped.push_back((port, Parcel { to, ..parcel }));
             } else {
                 self.meet(parcel.to, &parcel.bytes, port);
-                if harrow_base::probe::is_on() && port == Port::Ledger { harrow_base::probe::current(probe_kind(&parcel.bytes, self.atlas.charter())); }
                 self.mesh.send(now, port, parcel);
-                harrow_base::probe::current(Default::default());
             }
         }
     }
@@ -190,23 +192,4 @@ impl Chassis {
 /// Whether a part's timer has run out.
 pub fn is_due(timeout: Option<Time>, now: Time) -> bool {
     timeout.is_some_and(|due| due <= now)
-}
-
-#[rustfmt::skip]
-fn probe_kind(bytes: &[u8], charter: &Charter) -> alloc::string::String {
-    use harrow_ledger::papers::Wire;
-    use harrow_payments::message::Message as M;
-    let Ok(message) = M::from_bytes(bytes, charter) else { return "steward".into() };
-    let word = |it: &str| alloc::string::String::from(it.split(|c: char| !c.is_alphanumeric()).next().unwrap());
-    let r = |w: harrow_charter::WardId, r: harrow_ledger::papers::Reference, v: usize| alloc::format!("{}:{:?}:{v}", w.0, r.0).replace(", ", ".");
-    let b = |b: &harrow_ledger::papers::Batch| r(b.ward, b.reference(), b.orders.len());
-    match &message {
-        M::Submit { submission } => alloc::format!("Submit:{}", b(&submission.batch)),
-        M::Call { submission, .. } => alloc::format!("Call:{}", b(&submission.batch)),
-        M::Cry { certificate, .. } => alloc::format!("Cry:{}", b(&certificate.batch)),
-        M::Seal { ward, batch, tally, .. } => alloc::format!("Seal:{}", r(*ward, *batch, tally.votes.len())),
-        _ => { let text = alloc::format!("{message:?}");
-            let sub = ["record: ", "want: ", "request: ", "draft: "].iter().find_map(|k| text.split_once(k)).map(|it| word(it.1)).unwrap_or_default();
-            alloc::format!("{}{sub}", word(&text)) }
-    }
 }

@@ -14,9 +14,9 @@ use harrow_charter::{
     Relay, RelayId, Site, SiteId, Survey, Urgency, Ward, WardId,
 };
 use harrow_ledger::papers::{
-    Batch, Certificate, Clearance, Closing, Deed, Endorsement, Figures, Grounds, HistoryAnswer, HistoryPage,
-    HistoryQuery, Mark, Memo, NOTE_BYTES_MAX, Opening, Order, PaidFor, Record, Reports, SaleLink, SaleNumber,
-    Seats, Stamp, Statement, Submission, Tally, Total, Wire,
+    Batch, Certificate, Checkpoint, Clearance, Deed, Endorsed, Grounds, Height, HistoryAnswer, HistoryPage,
+    HistoryQuery, Mark, Memo, NOTE_BYTES_MAX, Opening, Order, PAGE_BYTES, PaidFor, Record, Reports, SaleLink,
+    SaleNumber, Seats, Stamp, Submission, Tally, Total, Voucher, Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
 use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
@@ -117,9 +117,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
 
     let (batch, seats, tag) = (submission.batch.reference(), Seats::default().with(6), Nonce(u32::MAX));
     let (trip, total) = (Trip { visited: seats, lap: 1 }, 1 << 70);
-    let figures =
-        Figures { least: total, most: total, until, resume_at: seq, spent: total, closed: (seq, total) };
-    let statement = Statement { ward, member, challenge: 1, figures, endorsement: Endorsement::NONE };
+    let voucher = Endorsed::unsigned(ward, Voucher { lines: vec![(member, total)] });
     let opening = Opening::sign(payer, seq, 1, u32::MAX, &secret(), charter);
     let report = Report { promised: 1, vote: Some((0, order.order)), opener: 1 };
     let reports = Reports { payer, seq, by_seat: [(6, report)].into(), signature: Signature::NONE };
@@ -127,9 +125,11 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let last_relay = Address::Relay(RelayId::at(charter.relays.len() - 1));
     let route = Route { asker: Asker(last_relay), attempt, visited: seats, redrafts: 3 };
     let takings = Total { sum: total, digest: u16::MAX };
-    let closing = Closing::unsigned(ward, until, &[0; 1 << 20]);
+    let height = Height::Count { numbers: 1 << 52, rounds: 1 << 36 };
+    let checkpoint = Checkpoint::unsigned(ward, height, &[0; 1 << 20]);
     let holding = Holding {
         salt: tag,
+        is_of_tail: true,
         from: LOG_END,
         until: Some(LOG_END),
         sketch: vec![batch],
@@ -198,10 +198,10 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Cry { certificate: certificate.clone(), load: Some(Load::new(Spare::PLENTY, 3.0)) },
         Message::Seal { ward, batch, tally, spare: Spare::PLENTY },
         Message::Spoiled { batch },
+        Message::Misdated { batch, stamp: until },
         Message::Ask { ward, request: Request::Reissue((vec![(payer, seq)], None)), attempt },
         Message::Sign { ward, draft: Draft::Reissue(certificate.clone()), route },
         Message::Show { record: Record::Certificate(certificate) },
-        Message::Show { record: Record::Statement(statement.clone()) },
         Message::Receipt { tag },
         Message::Receipts { paid: vec![Paid { payer, tag }] },
         Message::Open { opening },
@@ -221,12 +221,12 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 has_more: true,
             },
         },
-        Message::Page { ward, name: batch, page: 2000, bytes: vec![255; Closing::PAGE_BYTES] },
-        Message::Show { record: Record::Statement(statement) },
-        Message::Want { ward, of: seats, want: Want::Account(payer, seq, batch) },
+        Message::Page { ward, name: batch, page: 2000, bytes: vec![255; PAGE_BYTES] },
+        Message::Show { record: Record::Voucher(voucher) },
+        Message::Want { ward, of: seats, first: seats, want: Want::Account(payer, seq, batch) },
         Message::Compare {
             ward,
-            closed: Some(until),
+            closed: Some(batch),
             question: Question {
                 is_waking: true,
                 has_forgotten: true,
@@ -239,10 +239,9 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Compared { ward, lacks: Some(lacks), tag },
         Message::Awake { ward },
         Message::Fetch { ward, is_waking: true, salt: tag, records: vec![batch], papers: vec![batch] },
-        Message::Close { closing: closing.clone(), trip },
-        Message::Closed { ward, closing: Some(closing) },
-        Message::WantTotals { ward, until, page: 2000 },
-        Message::Totals { ward, until, page: 2000, bytes: vec![255; Closing::PAGE_BYTES] },
+        Message::Ask { ward, request: Request::Page((batch, 2000)), attempt },
+        Message::Sign { ward, draft: Draft::Checkpoint(checkpoint.clone()), route },
+        Message::Closed { ward, checkpoint: Some(checkpoint) },
     ]
 }
 

@@ -23,8 +23,8 @@ pub use self::notice::{news_for, noted_tag, notifying_seats};
 pub use self::touring::{Step, Trip, Want};
 pub use crate::papers::Nonce;
 use crate::papers::{
-    Certificate, Closing, HistoryAnswer, HistoryQuery, Opening, Order, Record, Reference, Reports, SaleLink,
-    Seats, SignedOrder, Stamp, Submission, Tally, Total, Wire,
+    Certificate, Checkpoint, HistoryAnswer, HistoryQuery, Opening, Order, Record, Reference, Reports,
+    SaleLink, Seats, SignedOrder, Stamp, Submission, Tally, Total, Wire,
 };
 use crate::rules::{Round, Seq};
 
@@ -94,6 +94,8 @@ messages! {
     22 Cry Certificates { certificate: Certificate, load: Option<Load> }
     /// A witness to the clerk: some signature in the batch is false.
     12 Spoiled Retries { batch: Reference }
+    /// A witness to the clerk: the batch's stamp is far from the date, which is this.
+    30 Misdated Retries { batch: Reference, stamp: Stamp }
     /// A record, from anyone to anyone who may lack it.
     7 Show Certificates { record: Record }
     /// A payee to a payer.
@@ -148,11 +150,11 @@ messages! {
 
     // Witnesses keeping up with each other.
 
-    /// A witness to one peer, aloud.
-    9 Want Retries { ward: WardId, of: Seats, want: Want }
-    /// This is what I hold of the log. Tell me what I lack. It means nothing to a peer that has closed its
-    /// books up to some other day.
-    19 Compare Upkeep { ward: WardId, closed: Option<Stamp>, question: Question }
+    /// A witness to these peers, aloud. They answer in turn, beginning with `first`.
+    9 Want Retries { ward: WardId, of: Seats, first: Seats, want: Want }
+    /// This is what I hold of the log. Tell me what I lack. It means nothing to a peer whose checkpoint
+    /// has another name.
+    19 Compare Upkeep { ward: WardId, closed: Option<Reference>, question: Question }
     /// The answer to `Compare`, with no `lacks` if the sketch was too short. `tag` authenticates it.
     20 Compared Upkeep { ward: WardId, lacks: Option<Lacks>, tag: Nonce }
     /// Send me these, which you named.
@@ -160,16 +162,8 @@ messages! {
     /// A witness to all its peers: I have caught up.
     31 Awake Upkeep { ward: WardId }
 
-    // Closing the books.
-
-    /// A witness to the next.
-    24 Close Upkeep { closing: Closing, trip: Trip }
-    /// A witness to a peer: this is my latest closing. Tell me yours if it is later.
-    25 Closed Upkeep { ward: WardId, closing: Option<Closing> }
-    /// A witness to a peer.
-    26 WantTotals Upkeep { ward: WardId, until: Stamp, page: u32 }
-    /// The answer to `WantTotals`.
-    27 Totals Upkeep { ward: WardId, until: Stamp, page: u32, bytes: Vec<u8> }
+    /// A witness to its peers: this is my latest checkpoint. Tell me yours if it is later.
+    25 Closed Upkeep { ward: WardId, checkpoint: Option<Checkpoint> }
 }
 
 impl Message {

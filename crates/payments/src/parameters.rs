@@ -12,6 +12,26 @@ pub mod drafts {
     pub const REDRAFTS_MAX: u16 = 3;
 }
 
+/// `witness/checkpoints.rs` and `witness/copying.rs`. `journal/checkpoints.md` has the trials.
+pub mod checkpoints {
+    use harrow_base::Duration;
+
+    use crate::Backoff;
+
+    /// The seats take turns to draft one, this far apart. It is time for those that differed to compare logs.
+    pub const SEAT_GAP: Duration = Duration::from_secs(300);
+    /// A draft leaves out certificates that are younger than this, which some seats may not have heard of yet.
+    pub const SETTLING: Duration = Duration::from_secs(600);
+    /// A checkpoint costs about twenty frames, so it must save a wiped witness more records than that.
+    pub const RECORDS_MIN: usize = 24;
+    /// It waits while the relays' scarcity is above this, unless it would save twice as many.
+    pub const SCARCITY_MAX: f32 = 0.8;
+    /// So many tries need every seat that is up, since one that differs would have to copy the totals.
+    pub const UNANIMOUS_TRIES: u16 = 2;
+    /// A page takes 1.3 s on the air, which a spent relay earns in about two minutes.
+    pub const PAGE_WAIT: Backoff = Backoff::secs(120, 1800);
+}
+
 /// `query.rs`
 pub mod queries {
     use harrow_base::Duration;
@@ -170,6 +190,8 @@ pub mod visit {
     pub const ASK_NEIGHBOURS: Duration = Duration::from_secs(240);
     /// The strain of a market's relays is taken to fall by one step in this long, once they are out of earshot.
     pub const STRAIN_STEP: Duration = Duration::from_secs(5400);
+    /// The strain of relays that have nothing left.
+    pub const STRAIN_MAX: f32 = 3.0;
     /// For so long after a visit, the stallholders are more likely at the market than at home.
     pub const STALLS_STAY: Duration = Duration::from_secs(3600);
     /// For so long after a visit, the relays may still be working off what the market left over.
@@ -225,6 +247,9 @@ pub mod admission {
     pub const STALLHOLDERS_SHARE: f32 = 0.4;
     /// How long a payment that needs evidence of takings waits for a rush to end. On a very busy day it may never.
     pub const LULL_WAIT_MAX: Duration = Duration::from_secs(360);
+    /// It also waits, for up to this long, while batches queue for relays that lack so much of an ample reserve.
+    pub const DRY_WAIT_MAX: Duration = Duration::from_secs(1800);
+    pub const DRY_SHORTFALL: f32 = 0.4;
     /// About how often a payment that waits for a market's queue looks at it again.
     pub const LOOK: Duration = Duration::from_secs(150);
     /// A payment accepts a queue that is longer by this share of its own wait, so the oldest go first.
@@ -255,6 +280,8 @@ pub mod deliveries {
     pub const IN_EARSHOT: Backoff = Backoff::secs(8, 240);
     /// Questions in earshot before the first goes by relays. A crowded channel drops over half of them.
     pub const EARSHOT_TRIES: u32 = 8;
+    /// The same where trade is slow, and silence means that the payee is elsewhere. They outlast a dry stall's pause.
+    pub const QUIET_EARSHOT_TRIES: u32 = 3;
     /// The least retransmission timeout by relays: the last relay keeps looking for the payee for about this long.
     pub const TIMEOUT_MIN: Duration = Duration::from_secs(20);
     /// The same for a late payment's certificate, which crosses the valley to a busy market.
@@ -300,7 +327,7 @@ pub mod pacing {
     /// Every ward's votes come in by the same few relays, which can afford one batch in this long all day.
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
     /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
-    pub const STRETCH_MAX: f32 = 0.7;
+    pub const STRETCH_MAX: f32 = 2.5;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 
@@ -314,7 +341,7 @@ pub mod pacing {
     /// Batches that one ward may have in flight. A far ward needs this many for a rush.
     pub const WINDOW: f32 = 4.0;
     /// Between any two of a market's batches. Any closer, they collide in the relays round it and cost those twice as much.
-    pub const GAP_MIN: Duration = Duration::from_millis(3600);
+    pub const GAP_MIN: Duration = Duration::from_secs(3);
     /// Added for the square of those relays' strain. At the worst, which is 3, dry relays earn more than they spend.
     pub const GAP_PER_LEVEL: Duration = Duration::from_millis(2200);
     /// A ward's own gap grows with the square of what the hardest pressed relay of its round trip lacks of this.
@@ -329,6 +356,8 @@ pub mod pacing {
     pub const DRY_VILLAGE_GAP: Duration = Duration::from_secs(80);
     /// Anyone can tell of a queue that is not there, so none is believed to be longer than this.
     pub const HEARD_QUEUE_MAX: Duration = Duration::from_secs(1200);
+    /// Among batches whose turn has come, an old one leaves sooner by up to this share of the gap.
+    pub const OLDEST_LEAD: f32 = 0.3;
     /// Intervals are long enough that queues drain this many times faster than batches that are not full join them.
     pub const QUEUE_MARGIN: f32 = 1.3;
 
@@ -336,8 +365,6 @@ pub mod pacing {
     pub const FULL_FRAME_DELAY: f32 = 0.5;
     /// Among congested relays a batch may wait behind so many of the market's others.
     pub const TIMEOUT_GAPS: u32 = 4;
-    /// With a longer gap, a lost batch was most likely dropped by a dry relay, and takes its turn in the queue.
-    pub const HEAD_OF_QUEUE_GAP_MAX: Duration = Duration::from_secs(60);
 
     /// How often an aggregator tells its payers that their batch is still in hand. It is twice this in a rush,
     pub const ASSURANCE_GAP: Duration = Duration::from_secs(20);
@@ -380,7 +407,7 @@ pub mod rooms {
     pub const CHECKS_MAX: u32 = 4;
     /// What a batch must leave spare to travel in one piece as a call or a certificate, and for that and the next order.
     pub const CALL_BYTES: usize = 3;
-    pub const SPARE_BYTES: usize = CALL_BYTES + 5;
+    pub const SPARE_BYTES: usize = CALL_BYTES + 2;
 
     /// How much longer than a batch interval a stallholder waits for a crowded room to take its order.
     pub const RELUCTANCE: Duration = Duration::from_secs(120);

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Writes;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Address, Charter, Parcel, RelayId, Urgency, WardId};
+use harrow_charter::{Address, Charter, Link, Parcel, RelayId, Urgency, WardId};
 use harrow_ledger::Context;
 use rand::Rng;
 
@@ -38,6 +38,10 @@ pub struct Effects {
 pub trait Carrier {
     /// How dear a relay's airtime is, from 1 for an idle one, or `None` if it seems to be down.
     fn price_of(&self, relay: RelayId) -> Option<f32>;
+    /// The link between two relays, as far as this node knows it.
+    fn link(&self, charter: &Charter, from: RelayId, to: RelayId) -> Option<Link> {
+        charter.survey.link(from.into(), to.into()).copied()
+    }
     /// How hard pressed the relays nearby are: 0 when idle, 1 when spent, and more with a backlog.
     fn scarcity(&self) -> f32;
     /// Whether some relay, however far off, has a long backlog of the ledger's parcels.
@@ -96,7 +100,7 @@ pub trait Carrier {
     fn reserve(&self) -> Duration;
     /// An address by which any relay can answer a device that this one has just heard from.
     fn locate(&self, device: Address) -> Address;
-    /// The largest message that travels in one piece.
+    /// The largest message that travels between a handset and its ward in one piece.
     fn piece_bytes(&self) -> usize;
 }
 
@@ -165,8 +169,11 @@ impl Turn<'_> {
     }
 
     /// A routine check waits for idle relays. One that needs fresh totals only stays out of their queues.
+    /// Both wait for a market to end, since what is idle then is saved for its rush.
     pub(crate) fn is_too_busy_for_check(&self, needs_fresh: bool) -> bool {
-        self.is_any_jam_on() || if needs_fresh { self.is_queueing() } else { !self.are_relays_idle() }
+        self.carrier.is_market_day()
+            || self.is_any_jam_on()
+            || if needs_fresh { self.is_queueing() } else { !self.are_relays_idle() }
     }
 
     /// Whether this node has too little airtime in hand to send a full frame, as after a start.

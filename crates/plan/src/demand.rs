@@ -22,6 +22,7 @@ pub struct Payment {
     pub at: Time,
     pub payer: MemberId,
     pub spot: Spot,
+    pub payees_spot: Spot,
 }
 
 impl Demand {
@@ -51,7 +52,8 @@ impl Demand {
                 Action::Move(node, site) => sites[node.index()] = *site,
                 _ if event.at < from => {}
                 Action::Request(node, Request::Pay(_, purchase)) => {
-                    demand.payments.push(Payment { at: event.at, payer: purchase.payer, spot: spot(*node) });
+                    let (payer, payees_spot) = (purchase.payer, spot(scenario.handset_of(purchase.payee)));
+                    demand.payments.push(Payment { at: event.at, payer, spot: spot(*node), payees_spot });
                 }
                 Action::Request(node, Request::Text(_, text)) => {
                     demand.texts.push((spot(*node), spot(scenario.handset_of(text.recipient))));

@@ -1,5 +1,6 @@
 //! The model's loads as a verdict. `journal/planning.md` has the runs that it was held against.
 
+use harrow_base::Time;
 use harrow_scenario::verdict::{Outlook, Verdict};
 
 use crate::{Bottleneck, Siting};
@@ -9,6 +10,8 @@ use crate::{Bottleneck, Siting};
 const EASY_PAYMENTS_MAX: f64 = 0.5;
 /// Nor does it know of hop acks, routing and upkeep, which take a quarter or more of a busy relay's airtime.
 const EASY_LOAD_MAX: f64 = 0.75;
+/// Until then radios have no airtime saved up. Plans that cope later have jammed at a market that opened with the start.
+const SETTLED: Time = Time::from_secs(3 * 3600);
 
 /// From the busiest relay under all the traffic, and the busiest under the payments alone, which go first: routed
 /// perfectly, and then by their `direct` ways. Real routing lies between the two, so a plan passes only if both fit.
@@ -16,6 +19,7 @@ pub fn verdict(
     busiest: Option<&Bottleneck>,
     paying: Option<&Bottleneck>,
     direct: Option<&Bottleneck>,
+    paying_from: Time,
     best: Option<&Siting>,
 ) -> Verdict {
     let need = |relay: &Bottleneck, what: &str| {
@@ -44,6 +48,13 @@ pub fn verdict(
                 "Texts will wait, and payments may fall behind. `harrow sim` measures by how much.".into(),
             );
             Outlook::Tight
+        }
+        (_, Some(_)) if paying_from < SETTLED => {
+            reasons.push(
+                "The radios have only just started by then. Switch them on three hours before a market."
+                    .into(),
+            );
+            return Verdict::new(Outlook::Tight, reasons);
         }
         _ => return Verdict::new(Outlook::Copes, reasons),
     };

@@ -88,6 +88,7 @@ impl Plan {
                 bottlenecks.first(),
                 busiest_for_payments.as_ref(),
                 busiest_without_detours.as_ref(),
+                payments.from,
                 sitings.first(),
             ),
             busiest_from_s: demand.from.as_secs(),

@@ -32,15 +32,15 @@ pub struct Siting {
     pub peak_load: f64,
     /// By what share the strain on the busy relays, taken together, would fall.
     pub relief: f64,
-    /// The links that it is expected to have, each the same both ways.
+    /// How much stronger its links are expected to be than those of the place.
     #[serde(skip)]
-    links: Vec<(String, Link)>,
+    gain_db: f32,
 }
 
 impl Siting {
     /// Puts the relay into a scenario, and gives its name.
     pub fn add_to(&self, draft: &mut Draft) -> String {
-        let mut name = format!("new-{}", self.at);
+        let mut name = format!("new-{}", self.at.trim_start_matches("new-"));
         while draft.sites.iter().any(|site| site.site == name) {
             name.push('+');
         }
@@ -53,17 +53,23 @@ impl Siting {
             y_km,
             market: None,
         });
-        for (other, Link { snr_db, loss, .. }) in &self.links {
-            for (from, to) in [(&name, other), (other, &name)] {
-                let link = LinkRow { from: from.clone(), to: to.clone(), snr_db: *snr_db, loss: *loss };
-                // A survey with no rows is estimated from the map, which now has the new site.
-                if let Some(survey) = draft.survey.as_mut().filter(|rows| !rows.is_empty()) {
-                    survey.push(link.clone());
-                }
-                draft.links.push(link);
-            }
-        }
+        // A survey's errors about the place are errors about its roof too, so each table is continued by itself.
+        // One with no rows is estimated from the map, which now has the new site.
+        let survey = draft.survey.as_mut().filter(|rows| !rows.is_empty());
+        survey.into_iter().chain([&mut draft.links]).for_each(|rows| self.add_links(&name, rows));
         name
+    }
+
+    /// Each is the same both ways.
+    fn add_links(&self, name: &str, rows: &mut Vec<LinkRow>) {
+        let heard = rows.iter().filter(|row| row.from == self.at && row.to != self.at);
+        let mut links =
+            Vec::from_iter(heard.map(|row| (row.to.clone(), row.snr_db + self.gain_db, row.loss)));
+        links.push((self.at.clone(), NEXT_DOOR_SNR_DB, NEXT_DOOR_LOSS));
+        for (other, snr_db, loss) in links {
+            let ends = [(name.into(), other.clone()), (other, name.into())];
+            rows.extend(ends.map(|(from, to)| LinkRow { from, to, snr_db, loss }));
+        }
     }
 }
 
@@ -77,10 +83,11 @@ pub fn advise(valley: &Valley, demand: &Demand, loads: &Loads) -> Vec<Siting> {
 
     let gain_db = roof_gain_db(valley);
     let siting = |place: usize| {
-        let relay = relay_at(valley, place, if place < valley.relays { 0.0 } else { gain_db });
+        let gain_db = if place < valley.relays { 0.0 } else { gain_db };
+        let relay = relay_at(valley, place, gain_db);
         let after = flow::route(&valley.with_relay(&relay), demand);
         Siting {
-            links: relay.links.iter().map(|link| (valley.survey.site(link.to).name.clone(), *link)).collect(),
+            gain_db,
             at: relay.name,
             village: relay.village,
             x_km: relay.x_km,

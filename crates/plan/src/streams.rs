@@ -13,6 +13,8 @@ const ACK_BYTES: f64 = 15.0;
 const EMPTY_BATCH_BYTES: f64 = 70.0;
 const ORDER_BYTES: f64 = 6.0;
 const VOTE_BYTES: f64 = 75.0;
+const CERTIFICATE_BYTES: f64 = 130.0;
+const RECEIPT_BYTES: f64 = 35.0;
 /// A batch leaves when it is this old or this full, as it does at a busy market.
 const BATCH_WAIT: Duration = Duration::from_secs(80);
 const BATCH_ORDERS_MAX: usize = 28;
@@ -31,6 +33,12 @@ impl Streams {
             let (sender, recipient) = ([valley.site(sender)], [valley.site(recipient)]);
             streams.add(&sender, &recipient, TEXT_BYTES);
             streams.add(&recipient, &sender, ACK_BYTES);
+        }
+        // These cost the relays nothing where the payee is in earshot.
+        for payment in &demand.payments {
+            let (payer, payee) = ([valley.site(payment.spot)], [valley.site(payment.payees_spot)]);
+            streams.add(&payer, &payee, CERTIFICATE_BYTES);
+            streams.add(&payee, &payer, RECEIPT_BYTES);
         }
         for ((ward, gathering), times) in gatherings(valley, demand) {
             let batches = count_batches(&times) as f64;

@@ -116,6 +116,19 @@ fn a_second_relay_on_the_pass_halves_its_load_and_leaves_no_weak_point() {
 }
 
 #[test]
+fn an_added_relay_does_not_gain_links_that_only_the_survey_has() {
+    let mut draft = two_towns();
+    chat(&mut draft, 0, 300);
+    draft.survey = Some(draft.links.clone());
+    draft.links.retain(|link| (&*link.from, &*link.to) != ("pass", "east0"));
+    let name = Plan::make(&draft).unwrap().sitings[0].add_to(&mut draft);
+    let has = |rows: &[LinkRow], to| rows.iter().any(|link| link.from == name && link.to == to);
+    assert!(
+        has(&draft.survey.unwrap(), "east0") && has(&draft.links, "east1") && !has(&draft.links, "east0")
+    );
+}
+
+#[test]
 fn a_few_payments_can_make_a_busier_hour_than_more_texts() {
     let mut draft = two_towns();
     chat(&mut draft, 0, 60);
@@ -168,7 +181,7 @@ fn shopping(payments: u32) -> Draft {
     draft.events.push(Line { t: 0.0, verb: Verb::Move { handset: "eve".into(), spot: "market".into() } });
     draft.events.extend((1..=payments).map(|n| {
         let (id, payer, payee) = (format!("p{n}"), "eve".into(), "ann".into());
-        let t = 3500.0 * f64::from(n) / f64::from(payments);
+        let t = 10_800.0 + 3500.0 * f64::from(n) / f64::from(payments);
         Line { t, verb: Verb::Pay { id, payer, payee, amount: 1, handset: None } }
     }));
     draft
@@ -190,6 +203,17 @@ fn a_plan_that_copes_only_if_payments_go_round_a_busy_relay_is_not_passed() {
     assert!(plan.bottlenecks[0].load < 0.5, "{plan}");
     assert_eq!(plan.verdict.outlook, Outlook::Tight);
     assert!(plan.verdict.reasons[1].ends_with("unless they go round it."), "{plan}");
+}
+
+#[test]
+fn a_market_that_opens_as_the_radios_start_is_not_passed() {
+    let mut draft = shopping(100);
+    draft.events.iter_mut().skip(1).for_each(|line| line.t -= 10_800.0);
+    let verdict = Plan::make(&draft).unwrap().verdict;
+    assert!(
+        verdict.outlook == Outlook::Tight && verdict.reasons[1].contains("three hours before"),
+        "{verdict}"
+    );
 }
 
 #[test]

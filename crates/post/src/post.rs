@@ -1,5 +1,6 @@
 mod listing;
 
+use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -29,7 +30,7 @@ pub struct Post {
     life: Life,
     started: Time,
     dice: Dice,
-    conversations: BTreeMap<Pair, Conversation>,
+    conversations: BTreeMap<Pair, Box<Conversation>>,
     inbox: Inbox,
     /// Every text on the disk, whoever wrote it, with how many had arrived by then.
     requests: BTreeMap<RequestId, u64>,
@@ -78,7 +79,8 @@ impl Post {
         let is_kept = |pair: &Pair| held.contains(&pair.own);
         let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
         let mut taken = BTreeSet::new();
-        for ((pair, position), mut written) in OUTBOX.load::<BTreeMap<_, _>>(disk)? {
+        for row in OUTBOX.sorted(disk)? {
+            let ((pair, position), mut written) = row?;
             // A text from before that count was kept is placed by the clock. None is placed before an earlier one.
             let counted = written_after.get(&written.request).copied();
             let after = counted.unwrap_or_else(|| self.inbox.arrived_by(pair.own, written.at));
@@ -142,7 +144,7 @@ impl Post {
         let pair = Pair { own: text.sender, peer: text.recipient };
         self.real_conversation(pair).ok_or(TextError::UnknownRecipient)?;
         if !self.requests.contains_key(&request)
-            && let Some(Conversation { outgoing, .. }) = self.conversations.get_mut(&pair)
+            && let Some(Conversation { outgoing, .. }) = self.conversations.get_mut(&pair).map(Box::as_mut)
         {
             self.requests.insert(request, self.inbox.arrived);
             WRITTEN_AFTER.put(&mut self.effects.writes, &request, &self.inbox.arrived);
@@ -289,7 +291,7 @@ impl Post {
     }
 
     fn find_timeout(&mut self) {
-        self.timeout = self.conversations.values().filter_map(Conversation::poll_timeout).min();
+        self.timeout = self.conversations.values().filter_map(|it| it.poll_timeout()).min();
     }
 
     fn read_names<'a>(&self, from: HandsetId, bytes: &'a [u8]) -> Option<(Pair, Reader<'a>)> {
@@ -308,7 +310,7 @@ impl Post {
         let secret = self.household.get(&pair.own)?;
         self.charter.members.get(pair.peer.index())?;
         let open = || Conversation::new(&self.charter, secret, pair, self.life, self.started, self.load);
-        Some(self.conversations.entry(pair).or_insert_with(open))
+        Some(self.conversations.entry(pair).or_insert_with(|| Box::new(open())))
     }
 
     /// There is none with a vacancy.

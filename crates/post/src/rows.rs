@@ -99,6 +99,8 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
     let (counts, mut counted) = (WRITTEN_AFTER.load::<BTreeMap<_, _>>(backup)?, Vec::new());
+    // As `Writes` the texts would take twice the memory.
+    let mut added = Disk::new();
     for row in OUTBOX.rows(backup) {
         let (key @ (pair, at), written) = row?;
         if !fits(&pair) {
@@ -108,7 +110,7 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
         let request = held.map_or_else(|| claim_id(&mut taken, written.request), |held| held.request);
         counted.extend(counts.get(&written.request).map(|&count| (request, count)));
         if held.is_none() || written.is_overtaken && own_acked.get(&pair) <= Some(&at) {
-            OUTBOX.put(&mut writes, &key, &Written { request, ..written });
+            OUTBOX.insert(&mut added, &key, &Written { request, ..written });
         }
     }
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
@@ -117,8 +119,9 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     drop(fitting);
     drop((own, backed_up, taken, counts));
     let reached = add_reached(disk, backup, &mut writes)?;
-    add_inbox(disk, backup, &reached, counted, &mut writes)?;
+    add_inbox(disk, backup, &reached, counted, &mut writes, &mut added)?;
     writes.apply_to(disk);
+    disk.extend(added);
     Ok(fits_all)
 }
 
@@ -153,6 +156,7 @@ fn add_inbox(
     reached: &BTreeMap<Pair, Reached>,
     counted: Vec<(RequestId, u64)>,
     writes: &mut Writes,
+    added: &mut Disk,
 ) -> Result<(), Damaged> {
     let (own, backed_up) = (inbox(disk)?, inbox(backup)?);
     let own_copies = BTreeMap::from_iter(own.iter().map(|(number, it)| (gist(it), (*number, it.folder))));
@@ -181,7 +185,7 @@ fn add_inbox(
         let mut next = if own_count == 0 { 0 } else { own_count.max(backup_count) };
         let mut put = |old_number: u64, stored: &Stored| {
             let number = next.max(old_number.min(backup_count));
-            INBOX.put(writes, &number, stored);
+            INBOX.insert(added, &number, stored);
             next = number + 1;
             number
         };
@@ -202,7 +206,8 @@ fn add_inbox(
         of_backup.entry(u64::MAX).or_insert(next);
         // A text that was written here stays before the next that its writer received. A housemate's is no guide, since
         // their backup can put it anywhere.
-        for ((Pair { own, .. }, _), written) in OUTBOX.load::<Vec<_>>(disk)? {
+        for row in OUTBOX.rows(disk) {
+            let ((Pair { own, .. }, _), written) = row?;
             let Some(count) = own_counts.get(&written.request) else { continue };
             let later = of_own.range((own, *count)..=(own, u64::MAX)).next();
             places.insert(written.request, later.map_or(next, |(_, &number)| number));
@@ -212,7 +217,7 @@ fn add_inbox(
         let place = of_backup.range(count..).next().map_or(0, |(_, &number)| number);
         places.entry(request).and_modify(|own| *own = place.min(*own)).or_insert(place);
     }
-    places.iter().for_each(|(request, place)| WRITTEN_AFTER.put(writes, request, place));
+    places.iter().for_each(|(request, place)| WRITTEN_AFTER.insert(added, request, place));
     Ok(())
 }
 
@@ -287,18 +292,20 @@ fn copy<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
 
 /// In order of arrival, which the keys on the disk are not.
 fn inbox(disk: &Disk) -> Result<Vec<(u64, Stored)>, Damaged> {
-    Ok(INBOX.load::<BTreeMap<_, _>>(disk)?.into_iter().collect())
+    INBOX.sorted(disk)?.collect()
 }
 
 /// Each as far as its first missing text.
 fn outboxes(disk: &Disk) -> Result<BTreeMap<Pair, Vec<Written>>, Damaged> {
     let mut outboxes = BTreeMap::<_, Vec<_>>::new();
-    for ((pair, position), written) in OUTBOX.load::<BTreeMap<_, _>>(disk)? {
+    for row in OUTBOX.sorted(disk)? {
+        let ((pair, position), written) = row?;
         let outbox = outboxes.entry(pair).or_default();
         if outbox.len() as u64 == position {
             outbox.push(written);
         }
     }
+    outboxes.values_mut().for_each(Vec::shrink_to_fit);
     Ok(outboxes)
 }
 

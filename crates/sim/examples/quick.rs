@@ -25,28 +25,12 @@ struct Args {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let (Args { scenario, mut options }, began) = (Args::parse(), Instant::now());
+    let (Args { scenario, options }, began) = (Args::parse(), Instant::now());
     let mut scenario = Scenario::load(&scenario, options.seed)?;
     options.cut_short(&mut scenario);
     let mut simulation = Simulation::new(&scenario, Mischief::default(), options.backlog());
     let mut overdue_max = 0;
-    let mut fork_at: u64 = std::env::var("FORK_AT").map_or(u64::MAX, |it| it.parse().unwrap());
-    unsafe extern "C" { fn fork() -> i32; fn wait(s: *mut i32) -> i32; }
     while simulation.advance() {
-        if simulation.now().as_secs() >= fork_at { 'f: { unsafe {
-            fork_at = u64::MAX; harrow_base::probe::flush(); let mut st = 0;
-            for (i, spec) in std::env::var("FORKS").unwrap().split(';').enumerate() {
-                if i >= 6 { wait(&mut st); }
-                if fork() == 0 {
-                    let mut w = spec.split(' '); let name = w.next().unwrap();
-                    for kv in w { let (k, v) = kv.split_once('=').unwrap(); std::env::set_var(k, v); }
-                    harrow_base::probe::renew(&format!("{name}.f")); options.out = name.into();
-                    break 'f;
-                }
-            }
-            while wait(&mut st) > 0 {}
-            return Ok(());
-        }}}
         let (seconds, overdue) = (simulation.now().as_secs(), simulation.watcher().overdue(simulation.now()));
         overdue_max = overdue_max.max(overdue);
         if seconds.is_multiple_of(3600) || simulation.watcher().gives_up(simulation.now()) {

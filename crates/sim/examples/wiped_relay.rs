@@ -1,4 +1,4 @@
-//! How long a wiped relay takes to catch up: `wiped_relay SCENARIO HOUR`.
+//! How long a wiped relay takes to vote again: `wiped_relay SCENARIO HOUR`.
 //!
 //! At that hour the first seat of each ward loses its disk, and starts again a minute later.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 
 use harrow_base::Time;
-use harrow_node::Node;
+use harrow_node::Relay;
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::{Draft, Scenario};
 use harrow_sim::Simulation;
@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     while !waking.is_empty() && simulation.advance() {
         let minutes = simulation.now().since(Time::from_secs(start_s)).as_secs() / 60;
         let is_back = |relay: &_, _: &mut _| {
-            minutes > 0 && simulation.relay(From::from(*relay)).is_some_and(Node::is_settled)
+            minutes > 0 && simulation.relay(From::from(*relay)).is_some_and(Relay::is_awake)
         };
         for (relay, members) in waking.extract_if(.., is_back) {
             println!("{}, in a ward of {members}: {minutes} minutes", charter.relay_name(relay));

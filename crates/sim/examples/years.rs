@@ -72,7 +72,11 @@ fn main() {
              {took:.1?} with {heap} B of heap. The stallholder has {} B of rows",
             at_s / (24 * HOUR_S),
             certificates(disk).expect("it can be read").len(),
-            closed_books(disk).expect("it can be read").iter().map(|it| it.closing.length).sum::<u32>(),
+            closed_books(disk)
+                .expect("it can be read")
+                .iter()
+                .map(|it| it.checkpoint.totals.length)
+                .sum::<u32>(),
             bytes(disk),
             bytes(&disks[&scenario.handset_of(MemberId(0))]),
         );

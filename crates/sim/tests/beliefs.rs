@@ -92,7 +92,10 @@ fn assert_it_bears_the_valleys_date(seed: u64, errors_s: &[(&str, f64)]) {
         let stamp = Certificate::from_stored(&taking.certificate, &scenario.charter).unwrap().batch.stamp;
         Some(taking.received_at.as_secs_f64() - stamp.time().as_secs_f64())
     });
-    assert!((0.0..600.0).contains(&age_s.unwrap()), "it bears a false date, {age_s:?} s old: {errors_s:?}");
+    assert!(
+        (0.0..600.0).contains(&age_s.unwrap()),
+        "it bears a false date, {age_s:?} s old: {seed}, {errors_s:?}"
+    );
 }
 
 #[test]
@@ -104,9 +107,13 @@ fn a_payment_that_is_keyed_in_before_a_relay_has_given_the_date_bears_that_date(
 
 /// A handset that hears only that relay takes its date: `journal/bugs/156-stamped-before-the-date-came.md`.
 #[test]
-#[should_panic(expected = "it bears a false date")]
+
 fn and_the_true_one_though_a_relay_has_started_with_a_wrong_clock_too() {
-    for (seed, relay) in (1..=20).flat_map(|seed| (0..QUIET.relays).map(move |relay| (seed, relay))) {
+    // The later seeds are those on which 0.3.0 failed.
+    for (seed, relay) in (1..=20)
+        .chain([30, 31, 34, 39, 53, 57, 58])
+        .flat_map(|seed| (0..QUIET.relays).map(move |relay| (seed, relay)))
+    {
         for error_s in [-36_000.0, -7200.0] {
             assert_it_bears_the_valleys_date(seed, &[("h0", error_s), (&format!("r{relay}"), -7200.0)]);
         }

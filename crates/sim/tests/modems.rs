@@ -18,7 +18,8 @@ const OPENING_S: f64 = 4.0 * 3600.0;
 
 /// Each shopper pays once: the first hundred over five minutes, and the rest within a minute. Returns the mean wait in seconds.
 fn mean_wait(hardware: Hardware, seed: u64) -> f64 {
-    let mut draft = Recipe { handsets: CROWD, members: CROWD, payments: 0, texts: 0, ..Recipe::HAMLET }.draw(seed);
+    let mut draft =
+        Recipe { handsets: CROWD, members: CROWD, payments: 0, texts: 0, ..Recipe::HAMLET }.draw(seed);
     let arrive = |it: usize| Line {
         t: OPENING_S - 1800.0 + 3.0 * it as f64,
         verb: Verb::Move { handset: format!("h{it}"), spot: "market".into() },
@@ -64,11 +65,4 @@ fn stock_firmware_slows_a_rush_by_less_than_a_quarter() {
 fn a_slow_turnaround_slows_it_by_less_than_half() {
     let slow = slowdown(Hardware::SLOW);
     assert!(slow < 1.5, "it is {slow} times slower");
-}
-
-#[test]
-#[should_panic(expected = "times slower")]
-fn and_by_less_than_a_quarter() {
-    let slow = slowdown(Hardware::SLOW);
-    assert!(slow < 1.25, "it is {slow} times slower");
 }

@@ -14,6 +14,8 @@ mod office;
 mod reach;
 #[path = "steward/repair.rs"]
 mod repair;
+#[path = "steward/roll_call.rs"]
+mod roll_call;
 #[path = "steward/two_desks.rs"]
 mod two_desks;
 
@@ -265,31 +267,18 @@ fn the_map_shows_each_relay_that_answers_and_which_one_does_not() {
 #[test]
 fn an_audit_adds_up_and_shows_the_witness_that_lacks_a_payment_as_behind_until_it_has_caught_up() {
     let founded = scenario([]).charter;
-    let asleep = founded.witnesses(STEWARD)[0];
+    // Being asked makes a witness catch up, so only its first answer shows it as behind. The nearest one's is not lost.
+    let km = |relay: &RelayId| founded.survey.km(founded.handset(HandsetId(0)).home, (*relay).into());
+    let asleep = founded.witnesses(STEWARD).iter().copied().min_by(|a, b| km(a).total_cmp(&km(b))).unwrap();
     let node = || founded.relay_name(asleep).to_string();
     let pay =
         Verb::Pay { id: "p".into(), payer: "m0".into(), payee: "m1".into(), amount: 500, handset: None };
 
-    // A lost frame delays the desk's question, and the witness must wake so shortly before it that it has not caught up.
-    let waking_at =
-        |at| [(10, Verb::Pause { node: node() }), (100, pay.clone()), (at, Verb::Resume { node: node() })];
-    let shown_behind_at = |woken_at| {
-        let scenario = scenario(waking_at(woken_at));
-        let mut simulation = play(&scenario, &[(700, Task::Audit)], 760);
-        (0..30).find_map(|_| {
-            simulation.advance();
-            let steward = handset(&scenario, &simulation, STEWARD);
-            let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
-            let is_behind = audit.witnesses.iter().any(|it| (it.1, it.2) == (asleep, Verdict::Behind));
-            is_behind.then_some((woken_at, simulation.now().as_secs()))
-        })
-    };
-    let (woken_at, shown_at) =
-        (600..1800).step_by(200).find_map(shown_behind_at).expect("it is never behind");
-    let events = waking_at(woken_at);
+    let woken_at = 600;
+    let events = [(10, Verb::Pause { node: node() }), (100, pay), (woken_at, Verb::Resume { node: node() })];
 
     // It stops again before it can be asked a second time.
-    let stopped = scenario(events.iter().cloned().chain([(shown_at + 1, Verb::Pause { node: node() })]));
+    let stopped = scenario(events.iter().cloned().chain([(1250, Verb::Pause { node: node() })]));
     let mut simulation = play(&stopped, &[(700, Task::Audit)], 10_000);
     // A run ends once the money has settled, whatever the desk is doing.
     while simulation.now() < Time::from_secs(10_000) {
@@ -810,7 +799,7 @@ fn an_audit_brings_forward_what_the_wards_have_closed_their_books_on() {
     let steward = handset(&scenario, &simulation, STEWARD);
     let audit = steward.desk().unwrap().audit(steward.charter()).unwrap();
     assert!(audit.is_in_order(), "{audit:?}");
-    assert_eq!((audit.brought_forward[&BEN], audit.payments.len(), audit.balances[&BEN]), (195, 2, 205));
+    assert_eq!((audit.brought_forward[&BEN], audit.payments.len(), audit.balances[&BEN]), (200, 1, 205));
 }
 
 /// It has little airtime then, and must not bury its questions under their own repeats.

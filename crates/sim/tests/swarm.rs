@@ -228,7 +228,6 @@ fn tills_tell_the_truth_of_their_sales_and_refund_a_taking_once() {
 }
 
 #[test]
-#[should_panic(expected = "every account can pay again")]
 fn a_payee_with_no_credit_can_soon_spend_a_payment_from_a_ward_with_dead_witnesses() {
     let failures = Trial::draw_with_deaths_and_rivals(1150).play(()).failures;
     assert!(failures.is_empty(), "{failures:?}");

@@ -7,14 +7,14 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Change, Steward};
 use harrow_charter::{Address, Charter, Urgency};
-use harrow_ledger::papers::Wire;
+use harrow_ledger::papers::{Wire, page_of};
 use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
 use harrow_payments::{Turn, Witness};
 use serde::{Deserialize, Serialize};
 
 use crate::curbs::Coverage;
 use crate::message::{
-    Answer, LogHead, Message, Page, Promise, Question, Report, SERIAL_COUNT_BITS, Summary, short,
+    Answer, LogHead, Message, Page, Promise, Question, Report, SERIAL_COUNT_BITS, Settled, Summary, short,
 };
 use crate::pace::if_idle;
 use crate::vitals::{Symptoms, Vitals};
@@ -181,8 +181,13 @@ impl Answerer {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
             }
             Question::Totals { ward, page } => {
-                let closed = witness_of(ward)?.closed_books()?;
-                Answer::Totals { ward, until: closed.closing.until, page, bytes: closed.page(page) }
+                let closed = witness_of(ward)?.books().closed()?;
+                Answer::Totals {
+                    ward,
+                    name: closed.checkpoint.totals.name(),
+                    page,
+                    bytes: page_of(closed.bytes(), page),
+                }
             }
             Question::Position { member, since, ward } => {
                 let witness =
@@ -229,12 +234,13 @@ fn page(
     Some(Page {
         ward: witness.ward(),
         summary: Summary::of(stretch().map(|(key, _)| key)),
-        settled: (from == 0).then(|| Summary::of_orders(stretch().map(|(_, it)| it))),
+        settled: (from == 0)
+            .then(|| Settled::of(stretch().map(|(_, it)| it), &witness.books().totals().cut())),
         records,
         end: (from == 0)
             .then(|| witness.own_records(until, LOG_END)?.last())
             .flatten()
             .map(|(key, _)| position(key) + 1),
-        closing: witness.closed_books().filter(|_| from == 0).map(|it| it.closing.clone()),
+        checkpoint: witness.books().checkpoint().filter(|_| from == 0).cloned(),
     })
 }

@@ -18,6 +18,7 @@ use crate::board::Board;
 use crate::gossip::{Doubts, Gossip, urgency_for_handsets};
 use crate::message::{Message, Pull};
 use crate::pace::{Bucket, is_idle};
+use crate::parameters::roll_call::START_UP;
 use crate::repair::RelayRepair;
 use crate::tree::{Tree, stand_ins};
 use crate::vitals::Symptoms;
@@ -65,6 +66,7 @@ pub enum Audience {
 
 pub struct Crier {
     id: RelayId,
+    started_at: Time,
     answerer: Answerer,
     watchdog: Watchdog,
     tree: Tree,
@@ -101,6 +103,7 @@ impl Crier {
         }
         let mut crier = Self {
             id,
+            started_at: turn.now,
             answerer: Answerer::new(secret.clone(), disk)?,
             watchdog: Watchdog::new(turn, id, secret.clone(), disk)?,
             tree: Tree::new(turn.charter),
@@ -194,12 +197,15 @@ impl Crier {
             }
             Message::Pull(pull) => self.hear_pull(turn, from, &pull),
             Message::Cried(notice) if notice.village.is_none() => _ = self.keep(turn, &notice),
-            Message::Ping { .. } if is_device(from) => self
-                .gossip
-                .may_answer(turn.now, from)
-                .then(|| Message::Pong.send(turn, from, Urgency::Payment))?,
+            Message::Ping { .. } if is_device(from) => self.gossip.may_answer(turn.now, from).then(|| {
+                Message::Pong { has_just_started: turn.now.since(self.started_at) < START_UP }.send(
+                    turn,
+                    from,
+                    Urgency::Payment,
+                )
+            })?,
             Message::Ping { is_repeat } => self.watchdog.hear_ping(turn, relay_at(from)?, is_repeat),
-            Message::Pong => self.watchdog.hear_pong(turn.now, relay_at(from)?),
+            Message::Pong { .. } => self.watchdog.hear_pong(turn.now, relay_at(from)?),
             Message::AlarmHeard { tag } => self.watchdog.hear_acknowledgement(turn, tag),
             Message::Cried(_)
             | Message::Alarm { .. }

@@ -8,7 +8,7 @@ use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::Signature;
 use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
-use harrow_ledger::papers::{Closing, Record, RecordKey, Stamp};
+use harrow_ledger::papers::{Checkpoint, Cut, Record, RecordKey, Reference};
 use harrow_ledger::witness::{NetPosition, Position};
 use harrow_payments::Turn;
 use harrow_payments::message::Nonce;
@@ -89,7 +89,10 @@ pub enum Message {
     Ping {
         is_repeat: bool,
     },
-    Pong,
+    Pong {
+        /// The relay started so lately that its neighbours, if they did too, may have no airtime to answer.
+        has_just_started: bool,
+    },
     /// A relay to the desk, unasked.
     Alarm {
         alarm: Alarm,
@@ -178,7 +181,7 @@ pub enum Answer {
     Books(Page),
     Totals {
         ward: WardId,
-        until: Stamp,
+        name: Reference,
         page: u32,
         bytes: Vec<u8>,
     },
@@ -211,13 +214,13 @@ pub struct Page {
     pub summary: Summary,
     /// Of the orders that they certify and the numbers that are bypassed, for a stretch that starts where the log does. One order can have
     /// several certificates, and a liar can make more, so it is by this that books are judged.
-    pub settled: Option<Summary>,
+    pub settled: Option<Settled>,
     /// Certificates, and any bypasses, as they go on the air.
     pub records: Vec<Vec<u8>>,
     /// For the same: a place just past its last certificate, if that is later than the stretch.
     pub end: Option<Position>,
     /// The witness's latest, for a stretch that starts where the log does.
-    pub closing: Option<Closing>,
+    pub checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,6 +267,23 @@ impl LogHead {
     }
 }
 
+/// The numbers that some records end, in short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settled {
+    pub all: Summary,
+    /// Those that the checkpoint does not count. Witnesses may differ in which of the others they still hold.
+    pub open: Summary,
+}
+
+impl Settled {
+    pub fn of<'a>(records: impl Iterator<Item = &'a Record> + Clone, closed: &Cut) -> Self {
+        Self {
+            all: Summary::of_orders(records.clone(), &Cut::default()),
+            open: Summary::of_orders(records, closed),
+        }
+    }
+}
+
 /// A stretch of a log, in short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -276,7 +296,7 @@ impl Summary {
         Self::of_items(keys.map(|key| key.hash))
     }
 
-    pub fn of_orders<'a>(records: impl Iterator<Item = &'a Record>) -> Self {
+    pub fn of_orders<'a>(records: impl Iterator<Item = &'a Record>, closed: &Cut) -> Self {
         let mut numbers = BTreeSet::new();
         for record in records {
             match record {
@@ -284,9 +304,10 @@ impl Summary {
                     numbers.extend(it.certified().map(|(_, it)| (it.payer, it.seq, Some(it))))
                 }
                 Record::Bypass(it) => _ = numbers.insert((it.0.payer, it.0.seq, None)),
-                Record::Statement(_) | Record::Voucher(_) | Record::Totals(_) => {}
+                Record::Voucher(_) | Record::Totals(_) => {}
             }
         }
+        numbers.retain(|&(payer, seq, _)| seq >= closed.at(payer));
         Self::of_items(numbers.iter().map(|it| postcard::to_allocvec(it).expect("an order is plain data")))
     }
 

@@ -30,6 +30,10 @@ pub(crate) mod roll_call {
     pub const CALL_GAP: Duration = Duration::from_secs(60);
     /// A silent seat is called so many times, since one call in ten is lost by chance.
     pub const CALLS: u32 = 3;
+    /// Relays that start together spend all the airtime that they earn on catching up, for up to this long.
+    pub const START_UP: Duration = Duration::from_secs(900);
+    /// Between the calls that wait for that.
+    pub const START_UP_GAP: Duration = Duration::from_secs(180);
     /// From the start of one roll call to the next. It bounds the airtime that a member can have the relays spend.
     pub const REST: Duration = Duration::from_secs(300);
 }

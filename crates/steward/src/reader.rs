@@ -195,7 +195,7 @@ impl Reader {
             | Message::StoodIn { .. }
             | Message::Question { .. }
             | Message::Ping { .. }
-            | Message::Pong
+            | Message::Pong { .. }
             | Message::Alarm { .. }
             | Message::AlarmHeard { .. }
             | Message::Answer { .. } => None,

@@ -15,14 +15,21 @@ pub struct RollCall {
     /// Each seat's relay, and whether it has been heard from since.
     pub seats: [(RelayId, bool); SEATS],
     calls: u32,
+    /// Some seat has just started. So may the silent ones, which then cannot answer yet.
+    is_starting: bool,
     /// When the silent seats are called again, or given up.
     due: Option<Time>,
 }
 
 impl RollCall {
     pub fn begin(turn: &mut Turn, seats: [RelayId; SEATS]) -> Self {
-        let mut roll_call =
-            Self { began_at: turn.now, seats: seats.map(|it| (it, false)), calls: 0, due: None };
+        let mut roll_call = Self {
+            began_at: turn.now,
+            seats: seats.map(|it| (it, false)),
+            calls: 0,
+            is_starting: false,
+            due: None,
+        };
         roll_call.handle_timeout(turn);
         roll_call
     }
@@ -39,7 +46,7 @@ impl RollCall {
 
     /// Whether it is too soon for another.
     pub fn is_recent(&self, now: Time) -> bool {
-        now.since(self.began_at) < REST
+        now.since(self.began_at) < REST || !self.is_over()
     }
 
     pub fn hear_from(&mut self, from: Address) {
@@ -49,12 +56,21 @@ impl RollCall {
         self.due = self.due.filter(|_| self.seats.iter().any(|(_, is_heard)| !is_heard));
     }
 
+    pub fn hear_of_start(&mut self) {
+        self.is_starting = true;
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.due
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        self.due = (self.calls < CALLS).then_some(turn.now + CALL_GAP);
+        let may_be_starting = self.is_starting || self.seats.iter().all(|(_, is_heard)| !is_heard);
+        self.due = if self.calls < CALLS {
+            Some(turn.now + CALL_GAP)
+        } else {
+            (may_be_starting && turn.now.since(self.began_at) < START_UP).then_some(turn.now + START_UP_GAP)
+        };
         self.calls += 1;
         let ping = Message::Ping { is_repeat: self.calls > 1 };
         for &(relay, _) in self.seats.iter().filter(|(_, is_heard)| !is_heard && !self.is_over()) {

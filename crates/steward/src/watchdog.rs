@@ -118,7 +118,12 @@ impl Watchdog {
         let message = Message::Alarm { tag: alarm.tag(&self.secret, &steward.key), alarm: alarm.clone() };
         // As a text it could wait for hours on a market day, which is when it matters most.
         message.send(turn, Address::Handset(steward.handset), Urgency::Payment);
-        self.raised = Some(Raised { alarm, tries, again_at: turn.now + ALARM_AGAIN.after(tries) });
+        // An alarm that only withdraws an unacknowledged one is not repeated. The desk is most likely off, and has heard neither.
+        let is_withdrawal = tries == 0 && !is_news(&alarm.symptoms, &self.told);
+        // A relay's own faults often strike all relays at once, and only a death must be known within the hour.
+        let is_own_fault = alarm.symptoms.silent == self.told.silent && !alarm.symptoms.faults.is_empty();
+        let again_at = turn.now + if is_own_fault { ALARM_GAP_MAX } else { ALARM_AGAIN.after(tries) };
+        self.raised = (!is_withdrawal).then_some(Raised { alarm, tries, again_at });
     }
 
     pub fn hear_acknowledgement(&mut self, turn: &mut Turn, tag: u32) {
@@ -138,7 +143,7 @@ impl Watchdog {
             let earlier = last.filter(|_| is_repeat).map_or(0, |&(count, _)| count);
             self.answered.insert(from, (earlier.saturating_add(1), turn.now));
             self.hear_pong(turn.now, from);
-            Message::Pong.send(turn, Address::Relay(from), Urgency::Payment);
+            Message::Pong { has_just_started: false }.send(turn, Address::Relay(from), Urgency::Payment);
         }
     }
 

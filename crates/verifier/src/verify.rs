@@ -9,24 +9,16 @@ use crate::directory::{Directory, Key};
 use crate::{Certificate, Order};
 
 const TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const QUORUM: usize = 5;
+pub const QUORUM: usize = 5;
 
 impl Certificate {
     /// The orders that it certifies, or why it is not genuine.
     pub fn verify(&self, directory: &Directory) -> Result<Vec<Order>> {
         ensure!(!self.votes.is_empty(), "nobody voted");
-        let signature = G1Affine::from_compressed(&self.signature).into_option();
-        let signature = signature.context("the signature is no point of G1")?;
-        let ward = directory.wards.get(usize::from(self.ward)).context("there is no such ward")?;
-        let is_signed_by = |(bench, keys): (usize, &[Key; _])| {
-            let hashes = self.vote_messages(&directory.id, bench).map(|message| hash(&message));
-            let hashes: Vec<_> = hashes.collect();
-            let (generator, negated) = (G2Prepared::from(G2Affine::generator()), -signature);
-            let voters = hashes.iter().zip(self.votes.iter().map(|vote| &keys[vote.seat].0));
-            let pairs: Vec<_> = voters.chain([(&negated, &generator)]).collect();
-            multi_miller_loop(&pairs).final_exponentiation() == Gt::identity()
+        let messages = |bench| {
+            self.votes.iter().map(|vote| vote.seat).zip(self.vote_messages(&directory.id, bench)).collect()
         };
-        ensure!(ward.benches.iter().enumerate().any(is_signed_by), "no bench signed it");
+        verify_sum(&self.signature, self.ward, directory, messages)?;
         Ok(self.certified())
     }
 
@@ -56,8 +48,7 @@ impl Certificate {
     }
 
     fn vote_messages(&self, id: &[u8], bench: usize) -> impl Iterator<Item = Vec<u8>> {
-        let heading = if bench == 0 { "harrow vote\0".into() } else { format!("harrow vote {bench}\0") };
-        let start = [heading.as_bytes(), id, &self.digest()].concat();
+        let start = [heading("vote", bench).as_bytes(), id, &self.digest()].concat();
         self.votes.iter().map(move |vote| {
             let objections = vote.objections.iter().flat_map(|(&place, &why)| [place, why]);
             start.iter().copied().chain(objections).collect()
@@ -81,6 +72,32 @@ impl Order {
         ]
         .concat()
     }
+}
+
+pub fn heading(kind: &str, bench: usize) -> String {
+    if bench == 0 { format!("harrow {kind}\0") } else { format!("harrow {kind} {bench}\0") }
+}
+
+/// Whether it is the sum of the signatures of some one bench. `messages` gives each seat with what it signed.
+pub fn verify_sum(
+    signature: &[u8; 48],
+    ward: u16,
+    directory: &Directory,
+    messages: impl Fn(usize) -> Vec<(usize, Vec<u8>)>,
+) -> Result<()> {
+    let signature = G1Affine::from_compressed(signature).into_option();
+    let signature = signature.context("the signature is no point of G1")?;
+    let ward = directory.wards.get(usize::from(ward)).context("there is no such ward")?;
+    let is_signed_by = |(bench, keys): (usize, &[Key; _])| {
+        let hashes =
+            Vec::from_iter(messages(bench).iter().map(|(seat, message)| (hash(message), &keys[*seat].0)));
+        let (generator, negated) = (G2Prepared::from(G2Affine::generator()), -signature);
+        let pairs: Vec<_> =
+            hashes.iter().map(|(hash, key)| (hash, *key)).chain([(&negated, &generator)]).collect();
+        multi_miller_loop(&pairs).final_exponentiation() == Gt::identity()
+    };
+    ensure!(ward.benches.iter().enumerate().any(is_signed_by), "no bench signed it");
+    Ok(())
 }
 
 fn hash(message: &[u8]) -> G1Affine {

@@ -1,20 +1,22 @@
 //! The second verifier agrees with the document and with what handsets accept, and takes no forgery.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::Time;
+use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change};
 use harrow_charter::{Charter, HandsetId, MemberId};
 use harrow_ledger::papers;
 use harrow_node::{Notice, Taking};
+use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::Recipe;
-use harrow_scenario::{Scenario, Seen};
-use harrow_sim::Simulation;
+use harrow_scenario::{NodeId, Scenario, Seen};
 use harrow_sim::mischief::{Mischief, Prank};
+use harrow_sim::{Happening, Simulation, Watcher};
 use harrow_steward::desk::Task;
-use harrow_verifier::{Certificate, Directory, Order, Vote};
+use harrow_verifier::{Certificate, Checkpoint, Directory, Order, Vote};
 
 const EXAMPLE: &str = "b01194e820efb1f586d800c04f9327bd5b7dde7a953693a02acbc9de1bda504d682d56\
                        22c8de05f418c2db2e216891a78c2b03eebfb8bfee1423dd3f89369502c7af898f7e23";
@@ -227,6 +229,48 @@ fn claims_rounds_ids_tags_and_refunds_give_the_digest_that_the_ledger_signs() {
             let digest = batch.digest();
             let bytes = papers::Certificate { batch, tally: papers::Tally::default() }.to_stored(&charter);
             assert_eq!(Certificate::parse(&bytes, &directory).unwrap().digest(), digest);
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_proves_the_sums_of_its_certificates_and_with_a_bit_flipped_proves_nothing() {
+    let recipe = Recipe { minutes: 30, payments: 40, texts: 0, faults: 0, ..Recipe::HAMLET };
+    let mut draft = recipe.draw(1);
+    draft.events.push(Line { t: 3.0 * 3600.0, verb: Verb::Audit });
+    draft.sort_events();
+    let (scenario, mut saved) = (Scenario::found(&draft).unwrap(), Checkpoints(Vec::new()));
+    let history = Simulation::new(&scenario, Mischief::default(), &mut saved).finish().record.history;
+    let (books, directory) = (saved.0.pop().expect("a checkpoint was made"), exported(&scenario.charter));
+    let bytes = papers::Wire::to_bytes(&books.checkpoint, &scenario.charter);
+    let proven = Checkpoint::verify(&bytes, books.bytes(), &directory).unwrap();
+
+    let mut paid = BTreeMap::new();
+    for (_, seen) in history {
+        if let Seen::Notice(Notice::Received(it)) = seen
+            && proven.accounts.get(&it.payer.0.into()).is_some_and(|&(next, _)| u64::from(it.seq) < next)
+        {
+            *paid.entry(it.payee.0.into()).or_default() += u128::from(it.amount.hundredths());
+        }
+    }
+    assert!(paid.len() > 1 && proven.paid == paid);
+
+    for bit in (0..(bytes.len() + books.bytes().len()) * 8).step_by(3) {
+        let mut forged = [&bytes, books.bytes()].concat();
+        forged[bit / 8] ^= 0x80 >> (bit % 8);
+        let (checkpoint, totals) = forged.split_at(bytes.len());
+        assert!(Checkpoint::verify(checkpoint, totals, &directory).is_err(), "bit {bit}");
+    }
+}
+
+struct Checkpoints(Vec<papers::ClosedBooks>);
+
+impl Watcher for Checkpoints {
+    fn watch(&mut self, _: Time, _: Option<NodeId>, happening: Happening) {
+        if let Happening::Saved(writes) = happening {
+            let mut written = Disk::new();
+            writes.clone().apply_to(&mut written);
+            self.0.extend(harrow_ledger::audit::closed_books(&written).unwrap());
         }
     }
 }

@@ -49,15 +49,22 @@ impl Page {
         }
     }
 
-    fn insert(&mut self, key: &[u8], value: &[u8]) {
+    /// Returns a page that is to follow this one, with its first key, if there is no room here.
+    fn insert(&mut self, key: &[u8], value: &[u8]) -> Option<(Vec<u8>, Self)> {
         let mut row = Vec::with_capacity(key.len() + value.len() + 4);
         for bytes in [key, value] {
             row = super::encode(&bytes.len(), row);
             row.extend_from_slice(bytes);
         }
         let place = self.place_of(key);
+        // Rows that come in order fill each page, and leave no gaps in the heap.
+        if place.start == self.0.len() && place.start > 0 && place.start + row.len() > PAGE_BYTES_MAX {
+            row.reserve_exact(PAGE_BYTES_MAX.saturating_sub(row.len()));
+            return Some((key.into(), Self(row)));
+        }
         self.0.reserve_exact(row.len().saturating_sub(place.len()));
         self.0.splice(place, row);
+        self.split()
     }
 
     /// The later half and its first key, if the page is too large and has more than one row.
@@ -98,8 +105,7 @@ impl Disk {
             Some((_, page)) => page,
             None => self.pages.entry(Vec::new()).or_default(),
         };
-        page.insert(key, value.as_ref());
-        let later = page.split();
+        let later = page.insert(key, value.as_ref());
         self.pages.extend(later);
     }
 

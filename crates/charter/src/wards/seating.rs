@@ -55,7 +55,7 @@ impl<'a> Seating<'a> {
         let from_market = market.map(|_| (0..ways.relays()).map(mean).collect()).unwrap_or_default();
         // There is no rush without a market, and more wards are no help once every relay has a seat.
         let members_carried =
-            market.map_or(members, |_| (harrow_base::knob!("WARD", MEMBERS_CARRIED as f32) as usize).max(members * SEATS / ways.relays()));
+            market.map_or(members, |_| MEMBERS_CARRIED.max(members * SEATS / ways.relays()));
         Self { ways, from_market, from_homes: vec![OnceCell::new(); ways.sites()], members_carried }
     }
 

@@ -66,7 +66,8 @@ pub enum Command {
         #[command(flatten)]
         handset: Handset,
     },
-    /// Call the member's seven witnesses by radio, and say which answer. It takes up to three minutes, and within five
+    /// Call the member's seven witnesses by radio, and say which answer. It takes up to three minutes, or 15 after a power cut.
+    /// Within five
     /// of a call it gives that one's findings
     Witnesses(Handset),
     /// List one member's payments in and out

@@ -1,6 +1,7 @@
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::ensure;
 use harrow_plan::Plan;
 
 /// Find the bottleneck, the relays that nobody can do without, and where one more would help most
@@ -11,6 +12,9 @@ pub struct Args {
     /// Write the scenario with the best new relay to this folder, to try the advice with `harrow sim`
     #[arg(long, value_name = "FOLDER")]
     add_relay: Option<PathBuf>,
+    /// How many relays to add, each where it helps most once those before it stand
+    #[arg(long, value_name = "N", default_value = "1", requires = "add_relay")]
+    relays: NonZeroU8,
     /// Print the plan as JSON
     #[arg(long)]
     json: bool,
@@ -25,10 +29,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         print!("{plan}");
     }
     if let Some(folder) = args.add_relay {
-        let best = plan.sitings.first().context("no new relay would help, so nothing was written")?;
-        let name = best.add_to(&mut draft);
+        ensure!(!plan.sitings.is_empty(), "no new relay would help, so nothing was written");
+        let (mut first, mut names) = (Some(plan), Vec::new());
+        for _ in 0..args.relays.get() {
+            let plan = first.take().map_or_else(|| Plan::make(&draft), Ok)?;
+            let Some(best) = plan.sitings.first() else { break };
+            names.push(best.add_to(&mut draft));
+        }
         draft.write(&folder)?;
-        eprintln!("\nWrote {}, with the relay {name}.", folder.display());
+        let relays = if names.len() == 1 { "relay" } else { "relays" };
+        eprintln!("\nWrote {}, with the {relays} {}.", folder.display(), names.join(", "));
     }
     Ok(())
 }

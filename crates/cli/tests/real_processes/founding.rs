@@ -77,6 +77,15 @@ fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
 }
 
 #[test]
+fn a_plan_adds_as_many_relays_as_are_asked_for() {
+    let exchange = Exchange::with(SEVENTH, "");
+    succeeds(&mut exchange.run("plan", &["--add-relay", &exchange.at("more"), "--relays", "2"]));
+    let sites = fs::read_to_string(exchange.at("more/sites.csv")).unwrap();
+    assert_eq!(sites.matches(",relay,").count(), 9, "{sites}");
+    succeeds(&mut harrow(&["sim", &exchange.at("more"), "--out", &exchange.at("run")]));
+}
+
+#[test]
 fn a_plan_that_cannot_work_is_refused_by_every_command_with_the_reason() {
     for (places, reason) in [
         ("", "the plan has 6: add 1 more"),

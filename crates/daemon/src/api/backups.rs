@@ -2,24 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::body::Bytes;
-use axum::extract::DefaultBodyLimit;
-use axum::extract::rejection::BytesRejection;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::disk::Disk;
 use harrow_node::Handset;
 use serde::{Deserialize, Serialize};
 
+use super::upload::Upload;
 use super::{Caller, Household, Problem, Reply};
 use crate::backup::Sealer;
 use crate::desk_files::DeskFiles;
 use crate::driver::Turn;
 use crate::restore::restore;
 use crate::{Folder, Store, StoreError, backup, hold};
-
-/// Ten years at the busiest stall.
-pub(super) const BACKUP_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loss {
@@ -28,9 +23,7 @@ pub struct Loss {
 }
 
 pub fn routes() -> Router<Arc<Household>> {
-    Router::new()
-        .route("/v1/backup", get(back_up).post(take_backup).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
-        .route("/v1/loss/dismiss", post(dismiss))
+    Router::new().route("/v1/backup", get(back_up).post(take_backup)).route("/v1/loss/dismiss", post(dismiss))
 }
 
 async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
@@ -53,15 +46,15 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
     Ok(caller.handle.ask(gather).await??.finish(charter.id))
 }
 
-async fn take_backup(caller: Caller, file: Result<Bytes, BytesRejection>) -> Reply<Loss> {
+async fn take_backup(caller: Caller, Upload(file): Upload) -> Reply<Loss> {
     let charter = caller.charter();
     let seeds = caller.folder.keys()?.by_member(&charter);
     let past = hold(&caller.past_seeds).clone();
     let sealers =
         seeds.iter().map(|(&member, &seed)| (member, past.get(&member).cloned().unwrap_or(vec![seed])));
-    let (file, exchange, sealers) = (file?, charter.id, sealers.collect());
+    let (exchange, sealers) = (charter.id, sealers.collect());
     // On the node's thread, whose allocator has the memory that the start freed.
-    let opened = caller.handle.ask(move |_| backup::open(&file, exchange, &sealers)).await??;
+    let opened = caller.handle.ask(move |_| backup::open(file, exchange, &sealers)).await??;
     let sees = caller.sees();
     let add = move |store: &Store, folder: &Folder| {
         let restored = restore(store.disk()?, opened, &charter, &seeds, sees)?;

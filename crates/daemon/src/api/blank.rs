@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
-use super::backups::BACKUP_BYTES_MAX;
 use super::locks::{Door, Resident, pin_problem, read_words};
+use super::upload::Upload;
 use super::{Problem, Reply};
 use crate::pins::Pins;
 use crate::restore::{restore, trial};
@@ -84,7 +84,7 @@ pub fn routes(
         .route("/v1/recovery/application", post(apply))
         .route("/v1/recovery/move", post(prove_move))
         .route("/v1/recovery/charter", post(take_charter).layer(DefaultBodyLimit::max(CHARTER_BYTES_MAX)))
-        .route("/v1/recovery/finish", post(finish).layer(DefaultBodyLimit::max(BACKUP_BYTES_MAX)))
+        .route("/v1/recovery/finish", post(finish))
         .merge(joining::routes())
         .merge(Problem::for_the_rest(
             "this handset has no account yet: join or recover one, on its pages or with `harrow recover`",
@@ -212,14 +212,14 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
 async fn finish(
     blank: Shared,
     form: Result<Query<Finish>, QueryRejection>,
-    file: Result<Bytes, BytesRejection>,
+    Upload(file): Upload,
 ) -> Reply<Door> {
-    let (Query(Finish { first }), file, blank) = (form?, file?, hold(&blank));
+    let (Query(Finish { first }), blank) = (form?, hold(&blank));
     if blank.seeds.is_empty() {
         return Err(Problem::invalid("enter your recovery words first"));
     }
     let opened =
-        (!file.is_empty()).then(|| backup::open(&file, blank.charter.id, &blank.past_seeds)).transpose()?;
+        (!file.is_empty()).then(|| backup::open(file, blank.charter.id, &blank.past_seeds)).transpose()?;
     let store = blank.own_store()?;
     let disk = store.disk()?;
     if let Some(opened) = opened {

@@ -8,7 +8,8 @@ use harrow_daemon::backup;
 use serde_json::{Value, json};
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, freeze, get, rows_of, sealed_by_ann, shared_with_ann, steward, unpack,
+    AMENDMENTS, WITHHELD, freeze, get, planted_by_ann, rows_of, sealed_by_ann, shared_with_ann, steward,
+    unpack,
 };
 
 /// Each member's count of takings and sales.
@@ -63,13 +64,7 @@ async fn a_made_up_backup_plants_nothing_in_a_housemates_wallet_or_desk_and_no_n
     TICKS.put(&mut forged, &MemberId(0), &700);
     Table::new(0x79).put(&mut forged, &(), &u32::MAX);
     Table::new(0x71).put(&mut forged, &1_u32, &(1_u32, None::<u16>, "Pay Ann".to_owned(), signature));
-    let mut rows = Disk::new();
-    forged.apply_to(&mut rows);
-
-    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
-    let disk = rows_of(&ada.0);
-    rows.retain(|key, value| disk.get(key) == Some(value));
-    assert_eq!(rows, Disk::new());
+    assert_eq!(planted_by_ann(forged, &ann, &ada, &charter).await, Disk::new());
 }
 
 /// The marks say that amendments may not leave, and that a request which Ada has yet to make was overtaken.
@@ -77,16 +72,11 @@ async fn a_made_up_backup_plants_nothing_in_a_housemates_wallet_or_desk_and_no_n
 async fn a_made_up_backup_plants_no_mark_on_amendments_or_on_a_request_to_come() {
     let valley = unpack("1");
     let (ada, ann, charter, _) = shared_with_ann(&valley, &[]).await;
-    let (mut forged, mut rows) = (Writes::default(), Disk::new());
+    let mut forged = Writes::default();
     AMENDMENTS.put(&mut forged, &9, &freeze(&charter));
     WITHHELD.put(&mut forged, &(), &1);
     Table::new(0x2b).put(&mut forged, &71_u64, &());
-    forged.apply_to(&mut rows);
-
-    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
-    let disk = rows_of(&ada.0);
-    rows.retain(|key, value| disk.get(key) == Some(value));
-    assert_eq!(rows, Disk::new());
+    assert_eq!(planted_by_ann(forged, &ann, &ada, &charter).await, Disk::new());
 }
 
 /// Ann has guessed the id of Ada's text, and gives it to one of her own.

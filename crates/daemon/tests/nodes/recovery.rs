@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, rows_of,
+    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann,
     sealed_by_ann, steward, unlock, unpack, with_steward,
 };
 
@@ -109,16 +109,11 @@ async fn the_desk_is_the_stewards_though_a_housemate_is_recovered_first() {
 async fn a_housemate_who_is_recovered_first_plants_nothing_in_the_desk_by_a_backup() {
     let valley = unpack("1");
     let (client, ann, charter) = desk_recovered_by_ann(&valley, "Ada").await;
-    let (mut forged, mut rows) = (Writes::default(), Disk::new());
+    let mut forged = Writes::default();
     AMENDMENTS.put(&mut forged, &9, &freeze(&charter));
     WITHHELD.put(&mut forged, &(), &1);
     Table::new(0x79).put(&mut forged, &(), &u32::MAX);
-    forged.apply_to(&mut rows);
-
-    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, &charter)).await.unwrap();
-    let disk = rows_of(&client.0);
-    rows.retain(|key, value| disk.get(key) == Some(value));
-    assert_eq!(rows, Disk::new());
+    assert_eq!(planted_by_ann(forged, &ann, &client, &charter).await, Disk::new());
 }
 
 /// Ann is made the first member of Bruno's handset, so that no PIN stands in her way.
@@ -175,7 +170,7 @@ async fn a_backup_brings_back_a_random_stewards_key_for_the_steward_and_for_no_h
     std::fs::write(client.0.path().join("expected.json"), list).unwrap();
     let has_key = |file: &[u8]| {
         let seeds = [(charter.named("Ann").unwrap(), vec![Words([7; 32]).seed(0)])].into();
-        let rows = backup::open(file, charter.id, &seeds).unwrap().rows;
+        let rows = backup::open(file.to_vec(), charter.id, &seeds).unwrap().rows;
         rows.iter().any(|(_, row)| row.windows(32).any(|bytes| bytes == [100; 32]))
     };
     assert!(!has_key(&ann.download("/v1/backup").await.unwrap()));

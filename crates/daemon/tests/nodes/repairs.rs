@@ -9,7 +9,7 @@ use harrow_base::{Start, Time};
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Amount, Charter, MemberId};
 use harrow_daemon::{Client, ClientError, Folder, Store, run_handset};
-use harrow_ledger::papers::{Certificate, ClosedBooks, Closing, Deed, Order, Record, Stamp, Totals};
+use harrow_ledger::papers::{Certificate, ClosedBooks, Deed, Order, Record, Totals};
 use harrow_node::pairing::{SALES, Sale};
 use harrow_node::{Atlas, Boot, Handset, Owner};
 use tempfile::TempDir;
@@ -116,10 +116,7 @@ fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lack
         let payment = Order { deed: Deed::Pay { payee: member, amount: Amount::ZERO }, ..order };
         let (paying, paid) = (with(Order { payer: member, ..order }), with(payment));
         let key = (ward, Record::Certificate(with(order)).key());
-        let closed = |totals: Totals| {
-            let bytes = totals.to_bytes();
-            ClosedBooks::read(&Closing::unsigned(ward, Stamp(0), &bytes), &bytes).unwrap()
-        };
+        let closed = |totals: Totals| ClosedBooks::unsigned(ward, totals);
         let sale = SALES.load::<Vec<_>>(&payees).unwrap().remove(0).1;
         let sale = Sale { seller: own, customer: Some(member), ..sale };
         let taking = payees.iter().find(|(key, _)| key[0] == 0x23).unwrap().1;
@@ -137,7 +134,7 @@ fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lack
                 Table::new(0x75).put(
                     it,
                     &ward,
-                    &closed(Totals { paid: [(member, 0)].into(), ..Totals::default() }),
+                    &closed(Totals { paid: [(member, Default::default())].into(), ..Totals::default() }),
                 )
             },
             &|it| Table::new(0x21).put(it, &own, &account(&paying)),

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use harrow_base::disk::{Disk, Table};
+use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::{Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Steward, Successor};
@@ -163,4 +163,14 @@ pub async fn unlock(client: &Client, member: &str) -> Visit {
     let unlocked: Value =
         client.post("/v1/unlock", &json!({ "member": member, "pin": "2580" })).await.unwrap();
     Visit { session: unlocked["session"].as_str().map(String::from), ..client.visit() }
+}
+
+/// Ann restores a backup of these rows. Returns those that have reached the handset's disk.
+pub async fn planted_by_ann(forged: Writes, ann: &Visit, handset: &Client, charter: &Charter) -> Disk {
+    let mut rows = Disk::new();
+    forged.apply_to(&mut rows);
+    ann.upload::<Value>("/v1/backup", sealed_by_ann(&rows, charter)).await.unwrap();
+    let disk = rows_of(&handset.0);
+    rows.retain(|key, value| disk.get(key) == Some(value));
+    rows
 }

@@ -40,13 +40,13 @@ async fn an_upgrade_keeps_texts_payments_takings_sales_and_a_witness_log() {
 }
 
 /// The archive has one witness, the night after it had closed the books on 44 of 48 payments. Five signed the totals
-/// as format 1 wrote them.
+/// as format 1 wrote them. It still holds one of the 44, in a batch with a later payment.
 #[tokio::test]
 async fn an_upgrade_keeps_closed_books_and_their_closing_still_verifies() {
     let valley = unpack("1-closed-books");
     let relay = start(folder(&valley, "format-1"), run_relay).await;
     let audit = audit(&relay.0.charter().unwrap(), &Pairings, [(RelayId(6), &rows_of(&relay.0))]);
-    assert_eq!((audit.findings, audit.payments), (vec![], 4));
+    assert_eq!((audit.findings, audit.payments), (vec![], 5));
     assert_eq!(Vec::from_iter(audit.balances.into_values()), [-160, 480, -160, 0, -160, 0]);
 }
 

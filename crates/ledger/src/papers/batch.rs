@@ -11,6 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire, stored};
 use crate::rules::{Round, Seq, VOUCHERS};
+use crate::wire_fields;
+
+pub const DAY: Duration = Duration::from_secs(86_400);
+/// Certificates are kept for this many whole days, for members who have missed one and for the steward's record. It is
+/// under a week, so that a log holds one market day and not two.
+pub(crate) const KEPT_DAYS: u32 = 5;
 
 /// When a clerk says that it closed a batch. It is a label to sort by, and may be out by a day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,8 +29,13 @@ impl Stamp {
         Self((time.as_secs() / Self::UNIT.as_secs()).try_into().unwrap_or(u32::MAX))
     }
 
+    /// The midnight from which certificates are kept on this date, even if a checkpoint counts them.
+    pub fn horizon(date: Time) -> Self {
+        Self::at(Time::from_secs(Self::at(date).day().saturating_sub(KEPT_DAYS.into()) * DAY.as_secs()))
+    }
+
     pub fn day(self) -> u64 {
-        self.time().as_secs() / super::DAY.as_secs()
+        self.time().as_secs() / DAY.as_secs()
     }
 
     pub fn time(self) -> Time {
@@ -43,7 +54,7 @@ impl Wire for Stamp {
 }
 
 /// 24 bits of a hash, to name something that the hearer probably holds. A clash costs only time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reference(pub [u8; 3]);
 
 impl Reference {
@@ -52,15 +63,7 @@ impl Reference {
     }
 }
 
-impl Wire for Reference {
-    fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.bytes(&self.0);
-    }
-
-    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        from.array().map(Self)
-    }
-}
+wire_fields!(Reference { 0 });
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
@@ -230,17 +233,4 @@ impl Submission {
     }
 }
 
-impl Wire for Submission {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.batch.emit(to, charter);
-        self.grounds.emit(to, charter);
-        self.prevotes.emit(to, charter);
-        self.signature.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let (batch, grounds) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        let (prevotes, signature) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
-        Ok(Self { batch, signature, grounds, prevotes })
-    }
-}
+wire_fields!(Submission { batch, grounds, prevotes, signature });

@@ -7,13 +7,13 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Reports, SignedOrder, Wire};
+use super::{Order, Reports, SignedOrder};
 use crate::rules::{self, Round, Seq};
+use crate::wire_fields;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bypass(pub Reports);
@@ -51,15 +51,7 @@ impl Bypass {
     }
 }
 
-impl Wire for Bypass {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.0.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Wire::parse(from, charter).map(Self)
-    }
-}
+wire_fields!(Bypass { 0 });
 
 impl Reports {
     /// The round as of which they are [cause](rules::cause) to promise the last one, if they are.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Batch, Order, Seat, Seats, Wire, seat_key, stored, witness_heading};
 use crate::rules::{Objection, Seq};
+use crate::wire_fields;
 
 /// The orders that one witness turned down, by their place in the batch. It voted for all the others.
 pub type Objections = BTreeMap<u8, Objection>;
@@ -162,13 +163,4 @@ impl Certificate {
     }
 }
 
-impl Wire for Certificate {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.batch.emit(to, charter);
-        self.tally.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { batch: Wire::parse(from, charter)?, tally: Wire::parse(from, charter)? })
-    }
-}
+wire_fields!(Certificate { batch, tally });

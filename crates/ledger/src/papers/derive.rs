@@ -1,9 +1,9 @@
 //! Implements [`Wire`](super::Wire) for a type that is written as its parts are.
 
-/// For a struct: its fields, in the order given.
+/// For a struct: its fields, by name or number, in the order given.
 #[macro_export]
 macro_rules! wire_fields {
-    ($name:ident { $($field:ident),* $(,)? }) => {
+    ($name:ident { $($field:tt),* $(,)? }) => {
         impl $crate::papers::Wire for $name {
             fn emit(&self, to: &mut harrow_base::bits::Writer, charter: &harrow_charter::Charter) {
                 $($crate::papers::Wire::emit(&self.$field, to, charter);)*

@@ -9,6 +9,7 @@ use harrow_charter::{Charter, QUORUM, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::{Seat, Seats, Wire, seat_key, witness_heading};
+use crate::wire_fields;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
@@ -30,8 +31,16 @@ impl Endorsement {
         self.signers.count()
     }
 
-    pub fn has_quorum(&self) -> bool {
+    /// Whether five witnesses of any one bench did sign the message, as the charter of their time heads it.
+    pub(super) fn is_proof(
+        &self,
+        ward: WardId,
+        message: impl Fn(&Charter) -> Vec<u8>,
+        charter: &Charter,
+        verifier: &dyn Verifier,
+    ) -> bool {
         self.count() >= QUORUM
+            && charter.ever(ward, &[], |then| self.is_genuine(ward, message(then), then, verifier))
     }
 
     pub(super) fn is_genuine(
@@ -46,16 +55,7 @@ impl Endorsement {
     }
 }
 
-impl Wire for Endorsement {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.signers.emit(to, charter);
-        self.signature.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { signers: Wire::parse(from, charter)?, signature: Wire::parse(from, charter)? })
-    }
-}
+wire_fields!(Endorsement { signers, signature });
 
 /// Something that witnesses can put their names to.
 pub trait Attestation: Serialize {
@@ -93,9 +93,8 @@ impl<T: Attestation> Endorsed<T> {
         self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
     }
 
-    /// Whether five witnesses did sign it, of any one bench.
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.endorsement.has_quorum() && charter.ever(self.ward, &[], |then| self.is_genuine(then, verifier))
+        self.endorsement.is_proof(self.ward, |then| self.message(then), charter, verifier)
     }
 }
 

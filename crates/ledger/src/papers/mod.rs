@@ -4,7 +4,7 @@ mod batch;
 mod bypass;
 mod certificate;
 mod check;
-mod closing;
+mod checkpoint;
 mod credits;
 mod derive;
 mod endorsement;
@@ -15,20 +15,20 @@ mod pages;
 mod pledge;
 mod record;
 mod sale_link;
-mod statement;
 mod stored;
 mod total;
+mod totals;
 mod unlocking;
 mod verified;
 
 use alloc::vec::Vec;
 
-pub use batch::{Batch, Reference, Stamp, Submission};
+pub(crate) use batch::KEPT_DAYS;
+pub use batch::{Batch, DAY, Reference, Stamp, Submission};
 pub use bypass::Bypass;
 pub use certificate::{Certificate, Objections, Phase, Tally};
 pub use check::{AgeSecs, Check, Credited, View};
-pub use closing::DAY;
-pub use closing::{Carried, ClosedBooks, Closing, Copying, Totals};
+pub use checkpoint::{Checkpoint, ClosedBooks, Height};
 pub use credits::{BroughtForward, Ceiling, Challenge, Cut, RunningTotals, Voucher};
 pub use endorsement::{Attestation, Endorsed, Endorsement};
 use harrow_base::bits::{Malformed, Reader, Writer};
@@ -43,8 +43,8 @@ pub use pledge::Pledge;
 pub use record::{Record, RecordKey};
 pub use sale_link::{Memo, NOTE_BYTES_MAX, PaidFor, SaleLink, SaleNumber};
 use serde::{Deserialize, Serialize};
-pub use statement::{Figures, Statement};
 pub use total::Total;
+pub use totals::{AccountState, Claimed, Totals};
 pub use unlocking::{Clearance, Grounds, Opening, Reports, first_round, is_keys_own};
 pub use verified::Verified;
 
@@ -126,13 +126,19 @@ impl Wire for WardId {
     }
 }
 
-impl Wire for Signature {
-    fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.bytes(&self.0);
+crate::wire_fields!(Signature { 0 });
+
+impl<T: Wire + Copy + Default, const N: usize> Wire for [T; N] {
+    fn emit(&self, to: &mut Writer, charter: &Charter) {
+        self.iter().for_each(|item| item.emit(to, charter));
     }
 
-    fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        from.array().map(Self)
+    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
+        let mut items = [T::default(); N];
+        for item in &mut items {
+            *item = T::parse(from, charter)?;
+        }
+        Ok(items)
     }
 }
 

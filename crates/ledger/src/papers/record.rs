@@ -1,21 +1,20 @@
-//! What a witness keeps until the books are closed on it: anything that five witnesses have signed.
+//! What a witness keeps in its log: anything that five witnesses have signed.
 
 use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;
 use serde::{Deserialize, Serialize};
 
-use super::{Bypass, Certificate, Endorsed, RunningTotals, Stamp, Statement, Voucher};
+use super::{Bypass, Certificate, Endorsed, RunningTotals, Stamp, Voucher};
 use crate::wire_variants;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     Certificate(Certificate),
-    Statement(Statement),
     Bypass(Bypass),
     Voucher(Endorsed<Voucher>),
     Totals(Endorsed<RunningTotals>),
 }
-wire_variants!(Record { 0 Certificate, 1 Voucher, 2 Bypass, 3 Totals, 4 Statement });
+wire_variants!(Record { 0 Certificate, 1 Voucher, 2 Bypass, 3 Totals });
 
 /// Records that prove the same thing have the same key, whoever signed them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,10 +31,6 @@ impl Record {
                 let places = certificate.backed().fold(0u64, |places, (place, _)| places | 1 << place);
                 hasher.update(&certificate.batch.digest()).update(&places.to_be_bytes());
                 certificate.batch.stamp
-            }
-            Self::Statement(statement) => {
-                hasher.update(&statement.contents());
-                statement.figures.until
             }
             Self::Voucher(voucher) => {
                 hasher.update(b"voucher").update(&voucher.contents());
@@ -61,9 +56,6 @@ impl Record {
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         match self {
             Self::Certificate(it) => it.backed().next().is_some() && it.is_genuine(charter, verifier),
-            Self::Statement(it) => {
-                it.has_quorum() && charter.ever(it.ward, &[], |then| it.is_genuine(then, verifier))
-            }
             Self::Bypass(it) => it.is_proof(charter, verifier),
             Self::Voucher(it) => it.is_proof(charter, verifier),
             Self::Totals(it) => it.is_proof(charter, verifier),

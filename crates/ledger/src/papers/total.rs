@@ -83,16 +83,25 @@ impl Wire for Total {
 
 const LOW_BITS: u32 = 60;
 
-/// A sum of payments, which is never negative. It can outgrow any one amount, so it has a high and a low part.
+/// A sum of payments is never negative. It can outgrow any one amount, so it has a high and a low part. Stored totals
+/// have this form too, so it must not change.
+pub(super) fn emit_sum(sum: i128, to: &mut Writer) {
+    to.number((sum >> LOW_BITS) as u64, 0);
+    to.number(sum as u64 % (1 << LOW_BITS), 12);
+}
+
+pub(super) fn parse_sum(from: &mut Reader) -> Result<i128, Malformed> {
+    let (high, low): (u32, _) = (from.small(0)?, from.number(12)?);
+    // A low part that ran over into the high one could make a sum that cannot be passed on.
+    (low < 1 << LOW_BITS).then_some((i128::from(high) << LOW_BITS) + i128::from(low)).ok_or(Malformed)
+}
+
 impl Wire for i128 {
     fn emit(&self, to: &mut Writer, _: &Charter) {
-        to.number((self >> LOW_BITS) as u64, 0);
-        to.number(*self as u64 % (1 << LOW_BITS), 12);
+        emit_sum(*self, to);
     }
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
-        let (high, low): (u32, _) = (from.small(0)?, from.number(12)?);
-        // A low part that ran over into the high one could make a sum that cannot be passed on.
-        (low < 1 << LOW_BITS).then_some((Self::from(high) << LOW_BITS) + Self::from(low)).ok_or(Malformed)
+        parse_sum(from)
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Batch, Bypass, Order, Phase, Seat, Seats, Tally, Wire, heading, seat_key, witness_heading};
 use crate::rules::{LAST_ROUND, Opener, Report, Round, Seq};
+use crate::wire_fields;
 
 /// A thief with the key can use up these rounds, and no more, so the account's next key finds some left.
 const ROUNDS_PER_KEY: usize = 4096;
@@ -227,16 +228,7 @@ impl Tally {
     }
 }
 
-impl Wire for Clearance {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.batch.emit(to, charter);
-        self.prevotes.emit(to, charter);
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        Ok(Self { batch: Wire::parse(from, charter)?, prevotes: Wire::parse(from, charter)? })
-    }
-}
+wire_fields!(Clearance { batch, prevotes });
 
 /// Why witnesses may prevote for an order in a round after the first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

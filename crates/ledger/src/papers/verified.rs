@@ -8,9 +8,7 @@ use core::ops::Deref;
 use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;
 
-use super::{
-    Attestation, Bypass, Certificate, ClosedBooks, Closing, Endorsed, Opening, Record, Reports, Submission,
-};
+use super::{Attestation, Bypass, Certificate, ClosedBooks, Endorsed, Opening, Record, Reports, Submission};
 
 /// A paper, or a reference to one, that has passed its type's `verify`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +79,6 @@ verified_by! {
     Record::is_proof;
     /// Its reports are genuine, and enough to bypass the number.
     Bypass::is_proof;
-    /// Five witnesses signed it.
-    Closing::is_proof;
     /// Five witnesses signed these totals.
     ClosedBooks::is_proof;
 }

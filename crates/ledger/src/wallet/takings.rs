@@ -141,10 +141,11 @@ impl Takings {
         };
         let mut by_ward = Vec::from_iter((0..charter.wards.len()).map(empty));
         let ward_of = |payer| charter.is_member(payer).then(|| charter.member(payer).ward.index());
-        for ((_, payer, seq), held) in
-            TAKINGS.load::<Vec<_>>(disk)?.into_iter().filter(|((to, ..), _)| *to == payee)
-        {
-            by_ward[ward_of(payer).ok_or(TAKINGS.damaged())?].held.insert((payer, seq), held);
+        for row in TAKINGS.rows(disk) {
+            let ((to, payer, seq), held) = row?;
+            if to == payee {
+                by_ward[ward_of(payer).ok_or(TAKINGS.damaged())?].held.insert((payer, seq), held);
+            }
         }
         for ((_, payer), archived) in
             ARCHIVES.load::<Vec<_>>(disk)?.into_iter().filter(|((to, _), _)| *to == payee)

@@ -87,7 +87,8 @@ impl WitnessCore {
     }
 
     pub fn draft_brought_forward(&self, member: MemberId, charter: &Charter) -> Endorsed<BroughtForward> {
-        let (total, cut) = (self.books.carried_to(member), self.books.cut().to_bytes(self.ward, charter));
+        let (cut, total) = self.books.brought_forward(Some(member));
+        let cut = cut.to_bytes(self.ward, charter);
         Endorsed::unsigned(self.ward, BroughtForward { member, total, cut: Manifest::of(&cut) })
     }
 

@@ -9,15 +9,15 @@
 //! | [`promise`](WitnessCore::promise) | a report | `promising.rs` |
 //! | [`reissue`](WitnessCore::reissue) | a vote for settled orders | `reissue.rs` |
 //! | [`vouch`](WitnessCore::vouch) and the like | what the ward has paid others | `attesting.rs` |
-//! | [`endorse_closing`](WitnessCore::endorse_closing) | a closing | `closing.rs` |
+//! | [`sign_checkpoint`](WitnessCore::sign_checkpoint) | a checkpoint | `checkpoints.rs` |
 //!
 //! `catch_up/` decides when a witness is awake. `docs/safety.md` lists the invariants.
 
 mod attesting;
 pub(crate) mod books;
 pub(crate) mod catch_up;
+mod checkpoints;
 mod checks;
-mod closing;
 mod doubts;
 mod history;
 pub(crate) mod locks;
@@ -44,7 +44,6 @@ pub use self::catch_up::{
     doubt_seats, keep_only_ward, open_seats, trust_seat,
 };
 use self::checks::Freshness;
-use self::closing::SignedClosings;
 pub use self::locks::Locks;
 pub use self::paper::Paper;
 pub use self::position::NetPosition;
@@ -64,7 +63,8 @@ pub struct WitnessCore {
     locks: Locks,
     /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
     deadlocked: BTreeMap<MemberId, (Seq, Round)>,
-    closings: SignedClosings,
+    /// The last checkpoint that it has signed.
+    signed: Option<ClosedBooks>,
     freshness: Freshness,
     catch_up: CatchUp,
     #[cfg(feature = "lying")]
@@ -80,7 +80,7 @@ impl WitnessCore {
         disk: &Disk,
         start: Start,
     ) -> Result<Self, Damaged> {
-        let books = Books::load(ward, disk, context.charter)?;
+        let books = Books::load(ward, disk)?;
         let locks = Locks::load(ward, disk)?;
         let seats = context.charter.ward(ward).seats;
         let is_successor =
@@ -89,7 +89,8 @@ impl WitnessCore {
             Start::Founding => Memory::Checked,
             Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
         };
-        let mut core = Self {
+        let catch_up = CatchUp::new(ward, memory, books.is_sparse(), context.writes);
+        Ok(Self {
             ward,
             seat,
             seats,
@@ -97,14 +98,12 @@ impl WitnessCore {
             books,
             locks,
             deadlocked: BTreeMap::new(),
-            closings: SignedClosings::load(ward, disk)?,
+            signed: checkpoints::load_signed(ward, disk)?,
             freshness: Freshness::new(context, start),
-            catch_up: CatchUp::new(ward, memory, context.writes),
+            catch_up,
             #[cfg(feature = "lying")]
             is_lying: false,
-        };
-        core.recover_signed_totals(context);
-        Ok(core)
+        })
     }
 
     pub fn ward(&self) -> WardId {
@@ -121,7 +120,9 @@ impl WitnessCore {
 
     /// Whether [`Self::learn`] would enter this record, so that it is worth verifying.
     pub fn lacks(&self, record: &Record) -> bool {
-        self.books.record(&record.key()).is_none() && !self.books.has_outlived(record)
+        let key = record.key();
+        // A peer with another date may list what is stale here, and its comparison must end all the same.
+        self.books.record(&key).is_none() && (!self.books.has_outlived(record) || self.catch_up.awaits(&key))
     }
 
     /// Enters a record in the books, and releases the locks that it ends. Returns the peers who had listed it in a
@@ -149,13 +150,9 @@ impl WitnessCore {
         Some(self.catch_up.cross_off(&key))
     }
 
-    /// For an auditor: what stands in for the certificates that have been dropped.
-    pub fn closed_books(&self) -> Option<&ClosedBooks> {
-        self.books.closed()
-    }
-
     /// For an auditor: the certificates of this ward's own batches in one stretch of the log, and its bypasses, in order.
-    /// `None` while it is waking: it may have been wiped, and five such would agree that there is nothing.
+    /// It leaves out the old ones that the checkpoint counts. `None` until it has caught up: it may have been wiped, and five
+    /// such would agree that there is nothing.
     pub fn own_records(
         &self,
         from: Position,
@@ -164,11 +161,7 @@ impl WitnessCore {
         let (from, until) = (from.min(until).min(LOG_END), until.min(LOG_END));
         let records =
             self.books.stretch(from, Some(until)).filter_map(|key| Some((key, self.books.record(key)?)));
-        let own = records.filter(|(_, record)| match record {
-            Record::Certificate(certificate) => certificate.batch.ward == self.ward,
-            Record::Bypass(_) => true,
-            _ => false,
-        });
-        self.is_awake().then_some(own)
+        let is_wanted = |it| self.books.is_own(it) && !self.books.totals().supplant(it, self.books.horizon());
+        self.has_recent_records().then_some(records.filter(move |(_, record)| is_wanted(record)))
     }
 }

@@ -5,14 +5,14 @@ use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::WitnessCore;
-use crate::papers::Order;
+use crate::papers::{Order, Wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetPosition {
     /// What the ward's members have paid the member, less what the member has paid if this is their ward.
     pub net: i128,
-    /// Of the closing and the payments that were added up. Equal sums would not show that nothing is missing, since
-    /// each witness could lack a different payment of the same amount.
+    /// Of the payments to the member that were added up, and how many numbers the member has used. Equal sums would not
+    /// show that nothing is missing, since each witness could lack a different payment of the same amount.
     digest: [u8; 16],
 }
 
@@ -25,17 +25,9 @@ impl WitnessCore {
         {
             return None;
         }
-        let (mut net, mut hasher) = (0, blake3::Hasher::new());
-        if let Some(closed) = self.books.closed() {
-            net = closed.totals.paid.get(&member).unwrap_or(&0) - closed.totals.account(member).spent;
-            hasher.update(&closed.closing.digest);
-        }
-        let own = self.books.settled_orders().filter(|order| charter.member(order.payer).ward == self.ward);
-        for order in own.filter(concerns) {
-            let is_taking = order.payment().is_some_and(|(payee, _)| payee == member);
-            net += order.amount() * (i128::from(is_taking) - i128::from(order.payer == member));
-            hasher.update(&order.canonical());
-        }
+        let (paid, account) = (self.books.paid_by(self.ward, member), self.books.account(member));
+        let (net, mut hasher) = (paid.sum - account.spent, blake3::Hasher::new());
+        hasher.update(&(paid, account.next).to_bytes(charter));
         let mut digest = [0; 16];
         hasher.finalize_xof().fill(&mut digest);
         Some(NetPosition { net, digest })

@@ -17,7 +17,7 @@ use crate::rules::{Objection, Standing};
 pub enum Footing {
     /// The account's key has signed it.
     Signed,
-    /// The witness is waking, and three peers have voted for it. So it may have too, before any curb, move or closing.
+    /// The witness is waking, and three peers have voted for it. So it may have too, before any curb or move.
     /// For a prevote, one peer is enough.
     Recalled,
     /// One or two have, under a key since moved, and they may be liars in league with the thief. Or more have voted for a rival.
@@ -25,7 +25,7 @@ pub enum Footing {
 }
 
 impl Footing {
-    /// A recalled order was covered when a sound peer voted for it, and a closing may since have dropped the proof.
+    /// A recalled order was covered when a sound peer voted for it, and the proof may since have been dropped.
     /// Taking a vote up signs nothing, so the funds are judged again before the order can get a certificate.
     pub(super) fn excuse(self, verdict: Result<(), Objection>) -> Result<(), Objection> {
         if (self, verdict) == (Self::Recalled, Err(Objection::Funds)) { Ok(()) } else { verdict }

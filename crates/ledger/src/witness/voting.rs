@@ -6,7 +6,7 @@ use harrow_charter::Charter;
 use super::WitnessCore;
 use super::terms::Footing;
 use crate::Context;
-use crate::papers::{Closing, Objections, Phase, Submission, Tally, Verified};
+use crate::papers::{DAY, Objections, Phase, Submission, Tally, Verified};
 
 /// What came of [`WitnessCore::vote`].
 #[derive(Debug, Default)]
@@ -18,11 +18,12 @@ pub struct Cast {
 }
 
 impl WitnessCore {
-    /// Whether the batch is this ward's, is signed with today's keys, and bears about today's date.
+    /// Whether the batch is this ward's, is signed with today's keys, and bears about today's date. A false stamp is not
+    /// unsafe, but its certificate would be dropped too soon, or be kept for too long.
     pub fn is_in_order(&self, submission: Verified<&Submission>, charter: &Charter, date: Time) -> bool {
         submission.batch.ward == self.ward
             && submission.is_current(charter)
-            && !Closing::is_misdated(submission.batch.stamp, date)
+            && date.abs_diff(submission.batch.stamp.time()) <= DAY
     }
 
     /// Adds this seat's vote to `tally`, or its prevote if the batch needs `prevotes` and has none yet. Prevotes or a

@@ -14,37 +14,47 @@ const SHORT_LIFE: Duration = Duration::from_secs(1200);
 
 const MARKET: usize = 2;
 
-/// When the word of each port's jam dies, and then that of a market.
 #[derive(Default)]
-pub struct Jams([Time; 3]);
+pub struct Jams {
+    /// When the word of each port's jam dies, and then that of a market.
+    until: [Time; 3],
+    /// Whether that market has been known to be large since it began.
+    is_large: bool,
+}
 
 impl Jams {
     pub fn is_on(&self, now: Time, port: Port) -> bool {
-        now < self.0[port as usize]
+        now < self.until[port as usize]
     }
 
     /// Whether a crowd has lately been heard in a market anywhere in the valley.
     pub fn is_market_on(&self, now: Time) -> bool {
-        now < self.0[MARKET]
+        now < self.until[MARKET]
+    }
+
+    pub fn is_market_large(&self, now: Time) -> bool {
+        self.is_large && self.is_market_on(now)
     }
 
     /// This relay hears such a crowd itself.
-    pub fn note_market(&mut self, now: Time) {
-        self.0[MARKET] = now + LIFE;
+    pub fn note_market(&mut self, now: Time, is_large: bool) {
+        self.is_large = is_large || self.is_market_large(now);
+        self.until[MARKET] = now + LIFE;
     }
 
     /// This relay has such a backlog itself.
     pub fn note(&mut self, now: Time, port: Port) {
-        self.0[port as usize] = now + LIFE;
+        self.until[port as usize] = now + LIFE;
     }
 
     /// It has a backlog that is short, and slow to move.
     pub fn note_slow(&mut self, now: Time, port: Port) {
-        self.0[port as usize] = self.0[port as usize].max(now + SHORT_LIFE);
+        self.until[port as usize] = self.until[port as usize].max(now + SHORT_LIFE);
     }
 
     pub fn hear(&mut self, now: Time, ages: JamAges) {
-        for (until, age) in self.0.iter_mut().zip(ages.0) {
+        self.is_large = ages.1 || self.is_market_large(now);
+        for (until, age) in self.until.iter_mut().zip(ages.0) {
             let left = age.map(|age| LIFE.saturating_sub(JamAges::STEP * (u32::from(age) + 1)));
             *until = left.map_or(*until, |left| (now + left).max(*until));
         }
@@ -52,6 +62,9 @@ impl Jams {
 
     pub fn ages(&self, now: Time) -> JamAges {
         let age = |until: Time| LIFE.saturating_sub(until.since(now)).div_duration_f32(JamAges::STEP) as u8;
-        JamAges(self.0.map(|until| Some(age(until)).filter(|&age| age < JamAges::AGES)))
+        JamAges(
+            self.until.map(|until| Some(age(until)).filter(|&age| age < JamAges::AGES)),
+            self.is_market_large(now),
+        )
     }
 }

@@ -2,7 +2,7 @@
 //! `journal/contention.md` has the trials.
 
 use harrow_base::radio::SpreadingFactor::{self, Sf7};
-use harrow_base::radio::{Answer, Command, Heard, Tuning};
+use harrow_base::radio::{Answer, Command, Heard, TURNAROUND, Tuning};
 use harrow_base::{Duration, Time};
 
 use rand::Rng;
@@ -55,15 +55,14 @@ const REMINDER_CLEARS: u8 = 2;
 const SLOTS_PER_LOAD: f32 = 90.0;
 /// An offer that follows another within this is a repeat: the room is too crowded for the first to have been heard.
 const OFFER_MEMORY: Duration = Duration::from_secs(15);
-/// The slot for which the backoffs are given, and the most that a longer one stretches them by.
-const USUAL_SLOT: Duration = Duration::from_millis(15);
+/// Backoffs are given for the usual turnaround. A longer one stretches them by this at most.
 const STRETCH_MAX: f32 = 8.0;
 
 impl Rank {
     fn clears(self) -> u8 {
         match self {
             Self::Text => TEXT_CLEARS,
-            Self::Reminder => harrow_base::knob!("RC", REMINDER_CLEARS as f32) as u8,
+            Self::Reminder => REMINDER_CLEARS,
             Self::Corner => 2,
             _ => 1,
         }
@@ -87,9 +86,9 @@ impl Rank {
     /// for as few collisions, attempts must be rarer by the square of the slot.
     fn draw_backoff(self, core: &mut Core, busy: u8, sf: SpreadingFactor) -> Duration {
         let slot = core.atlas.slot(Sf7);
-        let slowness = slot.div_duration_f32(USUAL_SLOT);
+        let slowness = slot.div_duration_f32(slot - core.atlas.turnaround() + TURNAROUND);
         let span = self.backoff(busy) * (1 << (sf as u32 - Sf7 as u32));
-        let st = if matches!(self, Self::Answer | Self::First | Self::Call) && harrow_base::knob!("NOST") { 1.0 } else { (slowness * slowness).clamp(1.0, STRETCH_MAX) }; slot + core.jitter(span.mul_f32(st).min(Duration::from_secs_f32(harrow_base::knob!("OMAX", 1000.0))))
+        slot + core.jitter(span.mul_f32((slowness * slowness).clamp(1.0, STRETCH_MAX)))
     }
 }
 
@@ -190,9 +189,8 @@ impl Access {
             Rank::Answer => (0, 1),
             Rank::Call | Rank::First => (1, slots),
             Rank::Offer => (1, 3),
-            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text | Rank::Corner => {
-                (1 + slots, 6)
-            }
+            Rank::NarrowOffer | Rank::Rest | Rank::Question | Rank::Reminder | Rank::Text => (1 + slots, 6),
+            Rank::Corner => (1 + slots, 14),
         };
         let (gap, end) = (core.atlas.slot(Sf7) * first, core.atlas.slot(Sf7) * (first + count));
         // On a crowded channel, the only safe time to start is in a slot after a frame.
@@ -259,6 +257,10 @@ impl Access {
             }
             _ => self.last_end = now,
         }
+    }
+
+    pub fn turns_texts_away(&self) -> bool {
+        self.text_refusals >= Self::QUESTION_TRIES
     }
 
     pub fn is_crowded_out(&self) -> bool {

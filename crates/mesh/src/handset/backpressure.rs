@@ -2,6 +2,7 @@
 //! traveller, or its reader's return, will deliver it for nothing.
 
 use harrow_base::Time;
+use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_charter::{RelayId, SiteId};
 
 use super::Handset;
@@ -9,9 +10,10 @@ use super::carrying::Stop;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Held, Lodging, patience};
-use crate::parameters::backpressure::{BUSY_SHARE, FAR_KM, FAR_WAIT, PASSAGE, REVIEW, WAIT_MAX};
+use crate::parameters::backpressure::{FAR_KM, FAR_WAIT, PASSAGE, REVIEW, WAIT_MAX};
+use crate::parameters::forwarding::HELPED_CHANCE_MIN;
 use crate::route::Route;
-use crate::wire::Hop;
+use crate::wire::{Hop, Sharing};
 
 impl Handset {
     /// The market whose crowd this handset is in, or lives beside.
@@ -27,40 +29,44 @@ impl Handset {
         held.piece.port == Port::Post && (self.is_in_square() || self.was_in_crowd(now))
     }
 
-    /// Whether a market is on, and the relays have nothing to spare.
-    fn are_relays_needed(&self, now: Time) -> bool {
-        let is_busy = || self.core.neighbours.usual_scarcity(now).share() > BUSY_SHARE;
-        self.core.jams.is_market_on(now) && (self.core.jams.is_on(now, Port::Post) || is_busy())
+    /// Whether a market is on, and the relays have nothing to spare for this piece.
+    fn are_relays_needed(&self, now: Time, held: &Held) -> bool {
+        self.core.market_holds(now, held) && self.core.are_relays_busy(now)
     }
 
     fn is_passing_through(&self, now: Time) -> bool {
         self.journey.stop == Stop::Elsewhere
             && now.since(self.journey.since) < PASSAGE
-            && self.core.jams.is_market_on(now)
+            && self.core.jams.is_market_large(now)
     }
 
     /// Word of a move costs the relays about as much as the parcels that it guides, and a shopper's is soon out of date.
     pub(super) fn keeps_move_quiet(&self, now: Time) -> bool {
         let is_trade_on = self.trade_heard.is_some_and(|at| now.since(at) < PASSAGE);
         self.is_passing_through(now)
-            || is_trade_on && self.square().is_some() && self.core.jams.is_market_on(now)
+            || is_trade_on && self.square().is_some() && self.core.jams.is_market_large(now)
     }
 
     /// Whether a text is for travellers to take to the market, and there to hand over to its reader's village.
     pub(super) fn goes_by_market(&self, now: Time, held: &Held) -> bool {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         // The town's people need no second traveller, and the relays round them are the busiest.
+        let towns = [self.end(), held.piece.to].map(|end| end.is_of_market_town(atlas));
         let is_worth_it = |home: SiteId| {
-            (atlas.charter().survey.km(here, home) > FAR_KM || held.piece.to.is_of_market_town(atlas))
+            (atlas.charter().survey.km(here, home) > FAR_KM || towns[0] != towns[1])
                 && atlas.nearest_market(home) == atlas.nearest_market(here)
+        };
+        let may_hear = |&square: &SiteId| {
+            self.locator.place().sf == Sf7 && atlas.chance(here, square, Sf7) >= HELPED_CHANCE_MIN
         };
         held.own
             && held.piece.is_text()
             && self.journey.stop == Stop::Home
             && now.since(held.since) < FAR_WAIT
-            && self.are_relays_needed(now)
+            && self.are_relays_needed(now, held)
             && !self.is_narrow()
-            && !self.end().is_of_market_town(atlas)
+            && !self.was_in_crowd(now)
+            && (!towns[0] || atlas.markets.iter().any(may_hear))
             && held.piece.to.home(atlas).is_some_and(|home| is_worth_it(home.spot))
     }
 
@@ -70,8 +76,10 @@ impl Handset {
         let from = if route.channel.is_some() { self.access.rush_until } else { self.access.texts_from };
         let pause = match route.hop {
             Hop::Relay { near, .. } if held.piece.is_mail() && self.spares(now, held, near) => {
-                // At the market, a stranger's neighbours will bring it home. Nothing would tell this handset when they have.
-                let is_handed_over = self.was_in_crowd(now) && !self.is_neighbour(held.piece.to);
+                // At a large market, a stranger's neighbours will bring it home. Nothing would tell this handset when they have.
+                let is_handed_over = self.core.jams.is_market_large(now)
+                    && self.was_in_crowd(now)
+                    && !self.is_neighbour(held.piece.to);
                 if held.lodging != Lodging::None && (is_handed_over || !held.own) {
                     (held.own, held.stale) = (false, now);
                 }
@@ -89,13 +97,20 @@ impl Handset {
         let has_backlog = self.core.neighbours.scarcity_of(now, relay).level() > Scarcity::BUSY;
         // The market's own townspeople make no journey.
         let may_travel = !held.piece.to.is_of_market_town(&self.core.atlas);
+        // Nine in ten that travellers took for another village have arrived, and their acks are the last to leave a jam.
+        let awaits_ack = self.core.jams.is_on(now, Port::Post)
+            && held.piece.sharing == Sharing::Carry
+            && !self.is_neighbour(held.piece.to);
         let is_lodged = held.lodging != Lodging::None;
+        // A copy may use a relay only to cross its reader's village. Its writer's own will go the whole way if need be.
+        let is_astray = !(held.own || self.journey.stop == Stop::Home && self.is_neighbour(held.piece.to));
         held.lodging == Lodging::Elsewhere
+            || is_astray
             || now.since(held.since) < WAIT_MAX
                 && if self.was_in_crowd(now) || self.journey.stop == Stop::Market {
-                    has_backlog || may_travel && (self.are_relays_needed(now) || !held.own)
+                    has_backlog || may_travel && (self.are_relays_needed(now, held) || !held.own)
                 } else {
-                    may_travel && is_lodged && (self.core.jams.is_market_on(now) || !held.own)
+                    may_travel && is_lodged && (self.core.market_holds(now, held) || awaits_ack || !held.own)
                         || self.is_passing_through(now)
                         || held.piece.is_shared() && self.goes_by_market(now, held)
                 }

@@ -5,9 +5,13 @@ use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use harrow_base::Time;
+use harrow_charter::HandsetId;
 
+use super::carrying::Stop;
 use crate::hop::Held;
-use crate::parameters::carrying::{BYTES_MAX, COPIES_MAX, COPY_LIFE, FATES_MAX, NEWS_MAX, TRIED_MEMORY};
+use crate::parameters::carrying::{
+    BRINGERS_MAX, BYTES_MAX, COPIES_MAX, COPY_LIFE, FATES_MAX, NEWS_MAX, TRIED_MEMORY,
+};
 use crate::wire::{Digest, Piece, Pocket, Sharing};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +36,8 @@ struct Copy {
     digest: Digest,
     heard: Time,
     stage: Stage,
+    /// Where it was heard. It is not carried back there.
+    origin: Stop,
     /// The lowest makes room first. It is random, so that full bags differ and every piece is in some.
     lot: u16,
 }
@@ -42,17 +48,33 @@ impl Copy {
     }
 }
 
-/// Both lists are oldest first.
+/// All lists are oldest first.
 #[derive(Default)]
 pub struct Bag {
     copies: Vec<Copy>,
     fates: VecDeque<(Digest, Fate)>,
+    /// Who was first heard to bring each piece to this place, and so answers for it here.
+    bringers: VecDeque<(Digest, HandsetId)>,
 }
 
 impl Bag {
     pub fn fate(&self, now: Time, digest: Digest) -> Option<Fate> {
         let (_, fate) = *self.fates.iter().rfind(|(known, _)| *known == digest)?;
         (!matches!(fate, Fate::Tried(at) if now.since(at) >= TRIED_MEMORY)).then_some(fate)
+    }
+
+    /// Notes that this handset has brought a piece. Whether it is the one to deliver it.
+    pub fn note_bringer(&mut self, now: Time, digest: Digest, bringer: HandsetId) -> bool {
+        let first = self.bringers.iter().rfind(|(known, _)| *known == digest).map(|&(_, first)| first);
+        if first.is_none() {
+            self.bringers.drain(..(self.bringers.len() + 1).saturating_sub(BRINGERS_MAX));
+            self.bringers.push_back((digest, bringer));
+        }
+        first.is_none_or(|first| first == bringer) && self.fate(now, digest).is_none()
+    }
+
+    pub fn latest_brought(&self, count: usize) -> Vec<Digest> {
+        self.bringers.iter().rev().take(count).map(|(digest, _)| *digest).collect()
     }
 
     /// Returns the copy that this makes needless.
@@ -67,17 +89,20 @@ impl Bag {
         (fate == Fate::Done).then(|| self.copies.remove(place).piece)
     }
 
-    pub fn keep(&mut self, now: Time, piece: &Piece, digest: Digest, lot: u16) {
+    pub fn keep(&mut self, now: Time, origin: Stop, piece: &Piece, digest: Digest, lot: u16) {
         if self.copies.iter().any(|copy| copy.digest == digest && copy.piece.sharing >= piece.sharing) {
             return;
         }
         self.copies.retain(|copy| now.since(copy.heard) < COPY_LIFE && copy.digest != digest);
-        self.copies.push(Copy { piece: piece.clone(), digest, heard: now, stage: Stage::Kept, lot });
+        // Doubling would leave a full bag with room for two.
+        self.copies.reserve_exact(1);
+        self.copies.push(Copy { piece: piece.clone(), digest, heard: now, stage: Stage::Kept, origin, lot });
         while self.copies.len() > COPIES_MAX
             || self.copies.iter().map(|copy| copy.piece.bytes.len()).sum::<usize>() > BYTES_MAX
         {
-            let lowest = self.copies.iter().map(|copy| copy.lot).min();
-            self.copies.retain(|copy| Some(copy.lot) != lowest);
+            let worth = |copy: &Copy| (copy.origin == origin || copy.stage != Stage::Kept, copy.lot);
+            let lowest = self.copies.iter().map(worth).min();
+            self.copies.retain(|copy| Some(worth(copy)) != lowest);
         }
     }
 
@@ -85,17 +110,16 @@ impl Bag {
         self.copies.iter().filter(|copy| copy.piece.to.pocket() == Some(reader)).map(Copy::held).collect()
     }
 
-    /// The handset has come to another place, where the newest `count` of the copies that are `of_use` may be new.
-    /// Returns the latest that were done with at the last place.
-    pub fn arrive(&mut self, now: Time, count: usize, of_use: impl Fn(&Piece) -> bool) -> Vec<Digest> {
-        self.copies.retain(|copy| {
-            now.since(copy.heard) < COPY_LIFE && copy.piece.sharing == Sharing::Carry && of_use(&copy.piece)
-        });
-        for (place, copy) in self.copies.iter_mut().rev().enumerate() {
-            // It is not carried back.
-            copy.piece.sharing = Sharing::Keep;
-            copy.stage = if place < count { Stage::Brought } else { Stage::Kept };
+    /// The handset has come to a stop, where the copies from elsewhere that are `of_use` may be new. It drops none, since it
+    /// may be wrong about that. Returns the latest that were done with at the last place.
+    pub fn arrive(&mut self, now: Time, stop: Stop, of_use: impl Fn(&Piece) -> bool) -> Vec<Digest> {
+        self.copies.retain(|copy| now.since(copy.heard) < COPY_LIFE);
+        for copy in &mut self.copies {
+            let is_brought =
+                copy.origin != stop && copy.piece.sharing == Sharing::Carry && of_use(&copy.piece);
+            copy.stage = if is_brought { Stage::Brought } else { Stage::Kept };
         }
+        self.bringers.clear();
         self.fates.retain(|(_, fate)| *fate == Fate::Done);
         self.fates.iter().rev().take(NEWS_MAX).map(|(digest, _)| *digest).collect()
     }
@@ -111,8 +135,8 @@ impl Bag {
             .collect()
     }
 
-    /// Those that were listed, and that no answer has named.
-    pub fn take_new(&mut self) -> Vec<Held> {
+    /// Those that were listed, and that have not been tried since.
+    pub fn take_listed(&mut self) -> Vec<Held> {
         let listed = self.copies.iter_mut().filter(|copy| copy.stage == Stage::Listed);
         listed
             .map(|copy| {
@@ -120,10 +144,6 @@ impl Bag {
                 copy.held()
             })
             .collect()
-    }
-
-    pub fn is_listed(&self, digest: Digest) -> bool {
-        self.copies.iter().any(|copy| (copy.digest, copy.stage) == (digest, Stage::Listed))
     }
 
     pub fn has_unlisted(&self) -> bool {

@@ -1,5 +1,5 @@
 //! Store-carry-forward between a village and its market. A handset that comes to either sends a *query* that lists what it has
-//! brought, and delivers what no *report* then names. Reports also tell all who have a copy that a piece has been delivered.
+//! brought, and delivers what the answer says is new. *Reports* tell all who have a copy that a piece has been delivered.
 
 use alloc::vec::Vec;
 
@@ -7,12 +7,12 @@ use harrow_base::{Duration, Time};
 use harrow_charter::{HandsetId, SiteId, Urgency};
 use rand::Rng;
 
-use super::Handset;
 use super::bag::Fate;
+use super::{Handset, Name};
 use crate::Port;
 use crate::hop::{Held, Lodging};
 use crate::parameters::carrying::{
-    ANSWER_LIFE, ANSWER_SPREAD, RESPONDERS, SETTLING, TASK_LIFE, TRIED_MEMORY,
+    ANSWER_LIFE, ANSWER_SPREAD, BROUGHT_LIFE, QUERY_DIGESTS, RESPONDERS, SETTLING, TASK_LIFE, TRIED_MEMORY,
 };
 use crate::wire::{Digest, End, Piece, Pocket, Sharing, Summary};
 
@@ -38,7 +38,6 @@ struct Query {
     due: Time,
     /// How often it has been asked.
     rounds: u8,
-    is_answered: bool,
 }
 
 impl Journey {
@@ -65,19 +64,21 @@ impl Handset {
             return;
         }
         let query = (stop != Stop::Elsewhere && self.core.jams.is_market_on(self.journey.since))
-            .then_some(Query { due: now + SETTLING, rounds: 0, is_answered: false });
+            .then_some(Query { due: now + SETTLING, rounds: 0 });
         self.journey = Journey { stop, since: now, query };
         self.core.custody.let_go(|held| {
             held.piece.port == Port::Post && (held.is_for_earshot || held.piece.is_shared() && !held.own)
         });
         if query.is_some() {
-            // The market's air is dear, and what is not brought there is still delivered when its reader comes home.
-            let count = if stop == Stop::Market { Summary::digests_max(&atlas) } else { usize::MAX };
             let village = self.village;
             let of_use = |piece: &Piece| {
                 piece.is_text() && (stop == Stop::Market || piece.to.village(&atlas) == village)
             };
-            let news = self.bag.arrive(now, count, of_use);
+            let taken = self.bag.latest_brought(Summary::digests_max(&atlas));
+            if let Some(to) = self.village_end().filter(|_| stop == Stop::Home && !taken.is_empty()) {
+                self.say_summary(now, now + 4 * SETTLING..now + TASK_LIFE, to, &Summary::Taken(taken));
+            }
+            let news = self.bag.arrive(now, stop, of_use);
             self.report(now, SETTLING, self.village_end().filter(|_| !news.is_empty()), &[], &news);
         }
     }
@@ -100,27 +101,32 @@ impl Handset {
     }
 
     pub(super) fn tend_query(&mut self, now: Time) {
-        let Some(mut query) = self.journey.query.take_if(|query| query.due <= now) else { return };
-        if self.is_trading && self.was_in_crowd(now) && !query.is_answered {
+        let Some(query) = self.journey.query.take_if(|query| query.due <= now) else { return };
+        if self.is_trading && self.was_in_crowd(now) {
             // It would not hear the answers.
-            self.journey.query = Some(Query { due: now + ANSWER_LIFE, rounds: 0, ..query });
-            return;
-        }
-        if query.is_answered || usize::from(query.rounds) == RESPONDERS.len() {
-            for copy in self.bag.take_new() {
-                self.forward(now, Duration::ZERO, copy);
-            }
-            if !self.bag.has_unlisted() {
-                return;
-            }
-            query.rounds = 0;
-        }
-        let carried = self.bag.list(Summary::digests_max(&self.core.atlas));
-        let is_answered = carried.is_empty();
-        self.journey.query = Some(Query { due: now + TASK_LIFE, rounds: query.rounds + 1, is_answered });
-        if let Some(to) = self.village_end() {
+            self.journey.query = Some(Query { due: now + ANSWER_LIFE, rounds: 0 });
+        } else if usize::from(query.rounds) == RESPONDERS.len() {
+            self.deliver_listed(now, |_| true);
+        } else if let Some(to) = self.village_end() {
+            let carried = self.bag.list(QUERY_DIGESTS.min(Summary::digests_max(&self.core.atlas)));
+            self.journey.query =
+                (!carried.is_empty()).then_some(Query { due: now + TASK_LIFE, rounds: query.rounds + 1 });
             self.say_summary(now, now..now + TASK_LIFE, to, &Summary::Query { round: query.rounds, carried });
         }
+    }
+
+    /// Delivers what is wanted of the copies that were listed, and asks about older ones. The market's air is dear, so there it
+    /// stops once most of a list was known.
+    fn deliver_listed(&mut self, now: Time, is_wanted: impl Fn(Digest) -> bool) {
+        let Name::Household(id) = self.name else { return };
+        let mut copies = self.bag.take_listed();
+        let listed = copies.len();
+        copies.retain(|copy| self.bag.note_bringer(now, copy.digest(), id) && is_wanted(copy.digest()));
+        let goes_on =
+            self.bag.has_unlisted() && (self.journey.stop == Stop::Home || 8 * copies.len() >= listed);
+        self.journey.query = goes_on.then_some(Query { due: now, rounds: 0 });
+        self.core.wake_at(now);
+        copies.into_iter().for_each(|copy| self.forward(now, now..now + BROUGHT_LIFE, copy));
     }
 
     /// A summary of this handset's is going on the air.
@@ -167,18 +173,46 @@ impl Handset {
 
     /// Whether this handset is among the few who answer a question that has been asked so often before.
     fn is_responder(&mut self, round: u8) -> bool {
-        let responders = RESPONDERS[usize::from(round).min(RESPONDERS.len() - 1)];
-        self.echoes.may_give() && self.core.dice.random::<f32>() * (self.villagers as f32) < responders
+        self.is_among(RESPONDERS[usize::from(round).min(RESPONDERS.len() - 1)])
     }
 
-    /// Says what it knows of these pieces, if it is among those who answer.
-    pub(super) fn answer(&mut self, now: Time, round: u8, digests: &[Digest]) {
-        if !digests.is_empty() && self.is_responder(round) {
-            let known = digests.iter().filter(|&&digest| self.bag.fate(now, digest).is_some());
-            let (done, tried): (Vec<_>, Vec<_>) =
-                known.partition(|&&it| self.bag.fate(now, it) == Some(Fate::Done));
+    /// Draws a lot that about so many of its village's handsets win.
+    pub(super) fn is_among(&mut self, winners: f32) -> bool {
+        self.echoes.may_give() && self.core.dice.random::<f32>() * (self.villagers as f32) < winners
+    }
+
+    /// Says that a piece which has been shared here is kept, or has been delivered, if it is among those who answer.
+    pub(super) fn confirm(&mut self, now: Time, round: u8, digest: Digest) {
+        if self.is_responder(round) {
+            let digests = [digest];
+            let (done, tried) = digests.split_at((self.bag.fate(now, digest) == Some(Fate::Done)).into());
             let wait = self.core.jitter(ANSWER_SPREAD);
-            self.report(now, wait, self.village_end(), &tried, &done);
+            self.report(now, wait, self.village_end(), tried, done);
+        }
+    }
+
+    /// All who hear a query note what it lists, so even one who missed a delivery knows that the piece is not new.
+    fn hear_query(&mut self, now: Time, asker: HandsetId, round: u8, mut carried: Vec<Digest>) {
+        let may_answer = !carried.is_empty() && self.journey.query.is_none();
+        carried.truncate(QUERY_DIGESTS);
+        carried.retain(|&digest| self.bag.note_bringer(now, digest, asker));
+        if let Some(to) = self.village_end().filter(|_| may_answer && self.is_responder(round)) {
+            let (due, answer) = (
+                now + self.core.jitter(ANSWER_SPREAD),
+                Summary::Wanted { asker: asker.0 as u8, wanted: carried },
+            );
+            self.say_summary(now, due..due + ANSWER_LIFE, to, &answer);
+        }
+    }
+
+    /// The first answer to a query suppresses the rest.
+    fn hear_wanted(&mut self, now: Time, asker: u8, wanted: &[Digest]) {
+        self.core.custody.let_go(
+            |held| matches!(held.summary(), Some(Summary::Wanted { asker: ours, .. }) if ours == asker),
+        );
+        let is_awaited = self.journey.query.is_some_and(|it| it.rounds > 0 && it.due <= now + ANSWER_LIFE);
+        if is_awaited && matches!(self.name, Name::Household(id) if id.0 as u8 == asker) {
+            self.deliver_listed(now, |digest| wanted.contains(&digest));
         }
     }
 
@@ -188,12 +222,12 @@ impl Handset {
             matches!(piece.to, End::Around(it) if Some(self.core.atlas.village(it.spot)) == self.village);
         match (Summary::parse(&piece.bytes), piece.from.pocket()) {
             (Ok(Summary::Query { round, carried }), Some(Pocket::Handset(newcomer))) if is_ours => {
-                self.answer(
-                    now,
-                    round,
-                    &carried[..carried.len().min(Summary::digests_max(&self.core.atlas))],
-                );
+                self.hear_query(now, newcomer, round, carried);
                 self.welcome(now, newcomer);
+            }
+            (Ok(Summary::Wanted { asker, wanted }), _) if is_ours => self.hear_wanted(now, asker, &wanted),
+            (Ok(Summary::Taken(digests)), _) => {
+                digests.into_iter().for_each(|digest| self.core.custody.lodge(digest))
             }
             (Ok(Summary::Report { tried, done }), _) => {
                 self.let_go_of(now, &tried, &done);
@@ -231,7 +265,11 @@ impl Handset {
                 };
                 // The newcomer's news comes first, and may name this very piece.
                 if let Some(wait) = wait {
-                    self.forward(now, SETTLING / 4 + wait, Held { lodging: Lodging::Elsewhere, ..copy });
+                    self.forward(
+                        now,
+                        now + SETTLING / 4 + wait..now + TASK_LIFE,
+                        Held { lodging: Lodging::Elsewhere, ..copy },
+                    );
                 }
             }
         }
@@ -254,12 +292,13 @@ impl Handset {
     }
 
     fn hear_report(&mut self, now: Time, spot: SiteId, tried: &[Digest], done: &[Digest]) {
-        if let Some(query) =
-            self.journey.query.as_mut().filter(|it| it.rounds > 0 && it.due <= now + ANSWER_LIFE)
-        {
-            query.is_answered |=
-                tried.iter().chain(done).any(|&it| self.bag.is_listed(it)) || tried.len() + done.len() == 0;
-        }
+        // Whoever told the village first tells the relay too.
+        self.core.custody.waiting.retain(|held| match (held.piece.to, held.summary()) {
+            (End::Relay(_), Some(Summary::Report { tried, done: ours })) if held.due > now => {
+                !tried.is_empty() || ours.iter().any(|digest| !done.contains(digest))
+            }
+            _ => true,
+        });
         self.core.custody.waiting.retain_mut(|held| {
             let (Some(Summary::Report { tried: mut ours, done: mut our_done }), End::Around(_)) =
                 (held.summary(), held.piece.to)

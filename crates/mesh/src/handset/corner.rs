@@ -9,17 +9,13 @@ use super::Handset;
 use crate::clock::Clock;
 use crate::hop::{Held, Lodging};
 use crate::route::Route;
+use crate::timetable::{PERIOD, Turn};
 use crate::wire::{End, Header, Hop, Pocket, TICK};
 
-/// How often a corner opens, and for how long.
-const PERIOD: Duration = Duration::from_secs(24);
-const OPEN: Duration = Duration::from_millis(2400);
-/// Nothing is begun this near either end, since clocks differ and a frame takes time.
+/// Nothing is begun this near either end, since clocks differ and a frame takes time. The last overlaps the next turn.
 const MARGINS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(400));
-/// Those who have waited for a corner begin within this.
-const SPREAD: Duration = Duration::from_millis(1400);
-/// From one corner's opening to the next on its channel.
-const TURN_MS: u64 = 2000;
+/// Those who have waited for a corner begin within this share of the time between its margins.
+const SPREAD_SHARE: f32 = 0.8;
 /// How many frames the crowd's time is a mean of.
 const CLOCK_FRAMES: u16 = 256;
 /// A clock that is further out than this is broken, or lies.
@@ -46,13 +42,12 @@ impl CrowdClock {
         self.ahead_s += (near_date(ahead_s) - self.ahead_s) / f64::from(self.frames);
     }
 
-    /// When the corner with this turn opened, if it is open, and otherwise when it will.
-    fn opening(&self, now: Time, turn: u16) -> Time {
-        let period_ms = PERIOD.as_millis() as u64;
-        let phase_ms =
-            u64::from(turn) * TURN_MS + ((self.ahead_s * 1000.0) as i64).rem_euclid(period_ms as i64) as u64;
-        let opened = now - Duration::from_millis((now.as_micros() / 1000 + phase_ms) % period_ms);
-        if now.since(opened) < OPEN { opened } else { opened + PERIOD }
+    fn corner(&self, now: Time, Turn { channel, start, length }: Turn) -> Corner {
+        let crowds_ms = (now.as_micros() / 1000) as i64 + (self.ahead_s * 1000.0) as i64;
+        let phase_ms = (crowds_ms - start.as_millis() as i64).rem_euclid(PERIOD.as_millis() as i64);
+        let (opened, length) = (now - Duration::from_millis(phase_ms as u64), length + MARGINS.1);
+        let opens = if now.since(opened) < length { opened } else { opened + PERIOD };
+        Corner { tuning: Tuning { channel, sf: Sf7 }, opens, length }
     }
 }
 
@@ -61,27 +56,28 @@ impl CrowdClock {
 pub struct Corner {
     pub tuning: Tuning,
     opens: Time,
+    length: Duration,
 }
 
 impl Corner {
     pub fn is_open(self, now: Time) -> bool {
-        (self.opens..self.opens + OPEN).contains(&now)
+        (self.opens..self.opens + self.length).contains(&now)
     }
 
     fn is_over(self, now: Time) -> bool {
-        now >= self.opens + OPEN
+        now >= self.opens + self.length
     }
 
     pub fn next_change(self, now: Time) -> Time {
-        if now < self.opens { self.opens } else { self.opens + OPEN }
+        if now < self.opens { self.opens } else { self.opens + self.length }
     }
 }
 
 impl Handset {
-    fn corner_at(&self, now: Time, rank: u16) -> Option<Corner> {
-        let (channel, turn) = self.core.atlas.channels.corner(rank)?;
-        self.was_in_crowd(now)
-            .then(|| Corner { tuning: Tuning { channel, sf: Sf7 }, opens: self.clock.opening(now, turn) })
+    fn corner_at(&self, now: Time, rank: usize) -> Option<Corner> {
+        let turns = &self.core.atlas.corners;
+        let turn = turns[rank.checked_rem(turns.len())?];
+        self.was_in_crowd(now).then(|| self.clock.corner(now, turn))
     }
 
     /// The market town's people are in earshot at home too, where some must always listen for echoes. So they are spread
@@ -90,7 +86,7 @@ impl Handset {
         let atlas = &self.core.atlas;
         match end {
             End::Pocket(Pocket::Handset(id), _) if end.is_of_market_town(atlas) => {
-                self.corner_at(now, id.0 as u16)
+                self.corner_at(now, id.index())
             }
             End::Around(place) if atlas.village(place.spot) == atlas.village(self.square()?) => None,
             End::Around(place) => self.corner_at(now, atlas.village_rank(place.spot)),
@@ -120,11 +116,15 @@ impl Handset {
         self.visits.extend([corner, Corner { opens: corner.opens + PERIOD, ..corner }]);
     }
 
-    /// Where a piece is said, if not on the common channel. Every third try is made there, for a reader who is trading.
+    /// Where a piece is said, if not on the common channel. One who attends no corner is tried only there. So is any other who was heard
+    /// in the square on every third try, in case they are paying, though the first of those does not wait for a busy channel.
     pub(super) fn corner_for(&self, now: Time, held: &Held) -> Option<Corner> {
         let is_forwarded =
             held.lodging == Lodging::Elsewhere && held.piece.to.is_of_market_town(&self.core.atlas);
-        let is_its_turn = (held.pocket_misses % 3 != 2 || !self.is_reader_here(held)) && !is_forwarded;
+        let is_skipped = held.pocket_misses == 2 && self.access.turns_texts_away();
+        let is_for_payer = held.pocket_misses % 3 == 2 && self.was_reader_heard(held) && !is_skipped;
+        let has_no_corner = self.presence.keeps_stall(held.piece.to) || self.is_beyond_square(held.piece.to);
+        let is_its_turn = !(is_for_payer || is_forwarded || has_no_corner);
         (is_its_turn && self.is_text_in_market(now, held)).then(|| self.corner_of(now, held.piece.to))?
     }
 
@@ -135,15 +135,16 @@ impl Handset {
 
     /// Puts off a piece until its corner is open. Whether it did.
     pub(super) fn await_corner(&mut self, now: Time, held: &mut Held, route: Route) -> bool {
-        let Some(Corner { opens, .. }) = route.channel.and_then(|_| self.corner_for(now, held)) else {
+        let Some(Corner { opens, length, .. }) = route.channel.and_then(|_| self.corner_for(now, held))
+        else {
             return false;
         };
-        let (first, last) = (opens + MARGINS.0, opens + OPEN - MARGINS.1);
+        let (first, last) = (opens + MARGINS.0, opens + length - MARGINS.1);
         if (first..last).contains(&now) {
             return false;
         }
         held.put_off(if now < first { first } else { first + PERIOD });
-        held.due += self.core.jitter(SPREAD);
+        held.due += self.core.jitter(last.since(first).mul_f32(SPREAD_SHARE));
         true
     }
 }

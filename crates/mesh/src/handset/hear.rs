@@ -35,6 +35,10 @@ impl Handset {
         if atlas.markets.contains(&header.speaker.site()) {
             let was_in_crowd = self.was_in_crowd(now);
             self.access.heard_market(now);
+            if self.departure.is_probing(now) {
+                self.core.wake_at(now);
+            }
+            self.departure.hear_market(now, heard, self.access.load(now));
             if let Speaker::Handset { id, .. } = header.speaker {
                 self.presence.hear(now, id);
             }
@@ -132,6 +136,8 @@ impl Handset {
             let is_question = |held: &Held| is_asking(held.urgency, held.purpose, held.piece.to);
             if !self.core.atlas.is_in_square(before.spot) && self.core.custody.payments().any(is_question) {
                 self.await_answer(now);
+            } else if !self.is_in_square() {
+                self.answer_due = self.answer_due.min(now);
             }
         }
         if let Speaker::Relay { id, scarcity } = speaker {

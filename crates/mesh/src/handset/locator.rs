@@ -244,7 +244,7 @@ impl Locator {
         if is_relay {
             self.relay_heard = now;
             self.relays_heard.insert(site, now);
-            self.choose_sf(core, now, site, was_lost);
+            self.choose_sf(core, now, site, snr_db, was_lost);
         }
         if self.place.spot != before.spot {
             self.note_move(atlas, now, before.spot, site, snr_db);
@@ -295,7 +295,8 @@ impl Locator {
     }
 
     /// With the relay of its spot gone, or far fainter than surveyed, a handset listens at whatever the one that answered needs.
-    fn choose_sf(&mut self, core: &Core, now: Time, relay: SiteId, was_lost: bool) {
+    /// It may be wrong about its spot, so it never turns to a spreading factor at which it would have missed this very frame.
+    fn choose_sf(&mut self, core: &Core, now: Time, relay: SiteId, snr_db: f32, was_lost: bool) {
         let atlas = &*core.atlas;
         let usual = atlas.place(self.place.spot).sf;
         if (was_lost || self.place.sf != usual) && !atlas.markets.contains(&self.place.spot) {
@@ -305,6 +306,7 @@ impl Locator {
             let chance = |sf, loss_db| link.map_or(0.0, |link| atlas.chance_over(link, sf, loss_db));
             let enough = |&sf: &SpreadingFactor| {
                 sf >= usual
+                    && snr_db > sf.snr_floor_db()
                     && (is_keeper || chance(sf, 0.0) >= 0.75)
                     && chance(sf, loss_db) >= LISTENING_CHANCE
             };

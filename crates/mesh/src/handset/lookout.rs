@@ -74,7 +74,7 @@ impl Handset {
     fn may_watch(&self, now: Time) -> bool {
         !self.is_trading
             && self.core.atlas.markets.contains(&self.locator.place().spot)
-            && (self.core.atlas.channels.wide() || harrow_base::knob!("LOOK"))
+            && self.core.atlas.channels.echoes().is_some()
             && self.echoes.may_give()
             && self.in_crowd(now)
     }
@@ -89,7 +89,6 @@ impl Handset {
         let echo = frame.body.echo.filter(|_| frame.is_for_lookouts(&self.core.atlas))?;
         let is_able = self.lookout.delivery.is_none()
             && self.may_watch(now)
-            && (heard.tuning.channel != COMMON || self.is_on_watch(now))
             && !self.echoes.is_busy()
             && self.echoes.can_afford(&self.core, now, echo.span(heard.bytes.len(), echo.copies), true)
             && echo.is_sound(&self.core.atlas, heard.bytes.len());

@@ -6,6 +6,7 @@ mod backpressure;
 mod bag;
 mod carrying;
 mod corner;
+mod departure;
 mod echo;
 mod exits;
 mod hear;
@@ -30,6 +31,7 @@ use self::access::Access;
 use self::bag::Bag;
 use self::carrying::Journey;
 use self::corner::{Corner, CrowdClock};
+use self::departure::Departure;
 use self::echo::Echoes;
 use self::locator::Locator;
 use self::presence::Presence;
@@ -85,6 +87,7 @@ pub struct Handset {
     answer_due: Time,
     owed: Vec<Owed>,
     access: Access,
+    departure: Departure,
 }
 
 impl Handset {
@@ -149,13 +152,14 @@ impl Handset {
             answer_due: Time::ZERO,
             owed: Vec::new(),
             access: Access::default(),
+            departure: Departure::default(),
         }
     }
 
     pub fn send(&mut self, now: Time, port: Port, parcel: Parcel) {
         let Some(mut to) = End::of(&self.core.atlas, parcel.to) else { return };
         if let End::Ward(ward) = to
-            && parcel.bytes.len() > self.core.atlas.one_frame_bytes
+            && parcel.bytes.len() > crate::wire::one_frame_bytes(self.core.atlas.charter(), 1)
         {
             to = self.sender(now).nearest_seat(ward, &[]).map_or(to, End::Relay);
         }
@@ -179,7 +183,7 @@ impl Handset {
 
     /// In a square, a ward's answer comes on a channel of its own.
     fn await_answer(&mut self, now: Time) {
-        if self.core.atlas.is_in_square(self.locator.place().spot) {
+        if self.is_in_square() && !self.departure.has_left {
             self.answer_due = now + patience::ANSWER_WAIT;
         }
     }
@@ -205,12 +209,22 @@ impl Handset {
         }
     }
 
+    pub fn note_sale(&mut self, now: Time, payer: HandsetId, payee: HandsetId) {
+        if self.was_in_crowd(now) {
+            self.presence.hear_sale(now, payer, payee);
+        }
+    }
+
     pub fn listened_for(&self, now: Time) -> Duration {
         if self.room.is_some() { Duration::ZERO } else { now.since(self.left_room_at.max(self.answer_due)) }
     }
 
     pub fn square_silent_for(&self, now: Time) -> Duration {
         self.access.crowd_heard.map_or(Duration::MAX, |at| now.since(at)).min(self.listened_for(now))
+    }
+
+    pub fn has_left_market(&self) -> bool {
+        self.departure.has_left
     }
 
     pub fn is_in_home_village(&self) -> bool {
@@ -250,6 +264,7 @@ impl Handset {
         self.core.give_up_stale(now);
         self.core.neighbours.age(now);
         self.tend_sounding(now);
+        self.tend_departure(now);
         self.locator.handle_timeout(&mut self.core, now);
         if self.in_crowd(now) {
             self.locator.call_off_search(now);

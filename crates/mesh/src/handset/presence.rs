@@ -1,4 +1,4 @@
-//! Who has lately been heard in the square. Every frame names its speaker in the clear, and both sides of a sale speak.
+//! Who has lately been heard in the square. Every frame names its speaker in the clear, and a certificate its payers and payees.
 
 use alloc::vec::Vec;
 
@@ -6,27 +6,60 @@ use harrow_base::Time;
 use harrow_charter::HandsetId;
 
 use crate::parameters::carrying::PRESENCE_SPAN;
+use crate::wire::{End, Pocket};
 
-/// Two generations of a bit for each handset, the newer first.
 #[derive(Default)]
 pub struct Presence {
-    heard: [Vec<u8>; 2],
-    turned_at: Time,
+    all: Recent,
+    /// Those who were paid. They never leave the common channel.
+    stalls: Recent,
 }
 
 impl Presence {
     pub fn hear(&mut self, now: Time, id: HandsetId) {
+        self.all.hear(now, id);
+        self.stalls.age(now);
+    }
+
+    pub fn hear_sale(&mut self, now: Time, payer: HandsetId, payee: HandsetId) {
+        [payer, payee].into_iter().for_each(|id| self.all.hear(now, id));
+        self.stalls.hear(now, payee);
+    }
+
+    pub fn has(&self, end: End) -> bool {
+        self.all.has(end)
+    }
+
+    pub fn keeps_stall(&self, end: End) -> bool {
+        self.stalls.has(end)
+    }
+}
+
+/// Two generations of a bit for each handset, the newer first.
+#[derive(Default)]
+struct Recent {
+    heard: [Vec<u8>; 2],
+    turned_at: Time,
+}
+
+impl Recent {
+    fn age(&mut self, now: Time) {
         if now.since(self.turned_at) >= PRESENCE_SPAN {
             let newer = core::mem::take(&mut self.heard[0]);
             self.heard[1] = if now.since(self.turned_at) < 2 * PRESENCE_SPAN { newer } else { Vec::new() };
             self.turned_at = now;
         }
+    }
+
+    fn hear(&mut self, now: Time, id: HandsetId) {
+        self.age(now);
         let (newer, byte) = (&mut self.heard[0], id.index() / 8);
         newer.resize(newer.len().max(byte + 1), 0);
         newer[byte] |= 1 << (id.index() % 8);
     }
 
-    pub fn has(&self, id: HandsetId) -> bool {
+    fn has(&self, end: End) -> bool {
+        let Some(Pocket::Handset(id)) = end.pocket() else { return false };
         self.heard
             .iter()
             .filter_map(|bits| bits.get(id.index() / 8))

@@ -1,6 +1,8 @@
 //! Mail that its reader does not answer is *shared* with the reader's village. Every villager who hears it keeps a copy in its
 //! [bag](super::bag). At home, those nearer to the reader also forward it: each has a turn, and the first suppresses the rest.
 
+use core::ops::Range;
+
 use harrow_base::radio::Heard;
 use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Time};
@@ -11,12 +13,12 @@ use super::bag::Fate;
 use super::{Handset, Name};
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::carrying::TASK_LIFE;
+use crate::parameters::carrying::{OUTSKIRTS_BRINGERS, TASK_LIFE};
 use crate::parameters::forwarding::{
     CANDIDATES, DIRECT_CHANCE_MIN, FAINT_MARGIN_DB, HELPED_CHANCE_MIN, SLOT, SLOTS_AHEAD, SLOTS_FIRST,
     SURE_CHANCE,
 };
-use crate::wire::{End, Hop, Piece, Place, Pocket, Receipt, Sharing, Speaker};
+use crate::wire::{End, Hop, Piece, Place, Receipt, Sharing, Speaker};
 
 /// Where a piece is tried before any relay is, how often on its reader alone, and how often in all.
 #[derive(Clone, Copy)]
@@ -60,7 +62,10 @@ impl Handset {
             match held.urgency {
                 _ if is_helper => (here, 0, 2),
                 Urgency::Errand => (here, 3, if is_here { 3 } else { 1 }),
-                _ if is_here => (here, 1, 4),
+                _ if self.presence.keeps_stall(held.piece.to) => (here, 4, 4),
+                _ if self.is_beyond_square(held.piece.to) => (here, 0, 3),
+                _ if self.was_reader_heard(held) => (here, 1, 6),
+                _ if is_here => (here, 1, if held.own { 4 } else { 2 }),
                 _ => (here, 0, if is_unconfirmed { 3 } else { 1 + u8::from(held.lodging == Lodging::None) }),
             }
         } else if is_helper {
@@ -71,18 +76,30 @@ impl Handset {
             let alone = u8::from(is_near && held.own);
             (place, alone, alone + if held.lodging == Lodging::None || held.own { 2 } else { 1 })
         } else {
-            // Nobody answers, and one frame that collided would leave it with no traveller.
-            self.goes_by_market(now, held).then_some((here, 0, 2))?
+            // Nobody answers, and one frame that collided would leave it with no traveller. The square drowns half of a town's.
+            let all = if self.end().is_of_market_town(atlas) { 4 } else { 2 };
+            self.goes_by_market(now, held).then_some((here, 0, all))?
         };
         Some(Tries { place, alone, all })
     }
 
     /// Whether a piece's reader is likely to be in the square. One for whom it was brought was not at home.
     pub(super) fn is_reader_here(&self, held: &Held) -> bool {
-        let to = held.piece.to;
-        to.is_of_market_town(&self.core.atlas)
-            || !held.own && self.is_neighbour(to)
-            || matches!(to.pocket(), Some(Pocket::Handset(id)) if self.presence.has(id))
+        self.was_reader_heard(held) || !held.own && self.is_neighbour(held.piece.to)
+    }
+
+    /// Whether it has been heard in the square lately, or lives beside it.
+    pub(super) fn was_reader_heard(&self, held: &Held) -> bool {
+        held.piece.to.is_of_market_town(&self.core.atlas) || self.presence.has(held.piece.to)
+    }
+
+    /// Whether this end lives in the market's town, but too far out to hear the square well, and has not been heard there.
+    pub(super) fn is_beyond_square(&self, end: End) -> bool {
+        let atlas = &self.core.atlas;
+        let is_far = |(square, home): (SiteId, Place)| atlas.chance(square, home.spot, Sf7) < SURE_CHANCE;
+        end.is_of_market_town(atlas)
+            && !self.presence.has(end)
+            && self.square().zip(end.home(atlas)).is_some_and(is_far)
     }
 
     /// What a direct try asks of those who overhear it. A copy that is kept must be called back once the piece is delivered,
@@ -139,6 +156,15 @@ impl Handset {
         if speaker.site() == home.spot {
             self.core.custody.lodge(digest);
         }
+        // The town's outskirts need no traveller, since some who hear them are in earshot of the square.
+        let is_for_square = copy.piece.sharing == Sharing::Carry && !is_for_us && !is_in_slot;
+        if is_for_square && self.was_in_crowd(now) && self.is_beyond_square(copy.piece.from) {
+            if self.is_among(OUTSKIRTS_BRINGERS[usize::from(is_faint)]) {
+                let piece = Piece { sharing: Sharing::Keep, ..copy.piece };
+                self.forward(now, now..now + TASK_LIFE, Held::new(now, piece));
+            }
+            return;
+        }
         if !self.echoes.may_give()
             || !(is_for_us || self.is_neighbour(copy.piece.from) && self.square().is_none())
         {
@@ -146,7 +172,7 @@ impl Handset {
         }
         let fate = self.bag.fate(now, digest);
         if fate != Some(Fate::Done) && copy.piece.sharing >= Sharing::Keep {
-            self.bag.keep(now, &copy.piece, digest, self.core.dice.random());
+            self.bag.keep(now, self.journey.stop, &copy.piece, digest, self.core.dice.random());
         }
         if is_tried {
             self.bag.note(digest, Fate::Tried(now));
@@ -155,14 +181,19 @@ impl Handset {
             // One from another village lets go of the piece on hearing that it is kept.
             let is_stranger = !self.is_neighbour(End::Pocket(speaker.pocket().unwrap_or(reader), home));
             if fate == Some(Fate::Done) || is_stranger {
-                self.answer(now, u8::from(fate.is_some() && is_stranger), &[digest]);
+                self.confirm(now, u8::from(fate.is_some() && is_stranger), digest);
             }
         } else if let Some(wait) = self.turn_to_help(home, receipt.0.into(), is_faint) {
             if fate == Some(Fate::Done) {
                 self.report(now, wait, self.village_end(), &[], &[digest]);
+                self.report(now, wait, helps.map(End::Relay), &[], &[digest]);
             } else if fate.is_none() && is_for_us && is_nearer && !(self.is_trading && self.was_in_crowd(now))
             {
-                self.forward(now, wait, Held { lodging: Lodging::Elsewhere, helps, ..copy });
+                self.forward(
+                    now,
+                    now + wait..now + TASK_LIFE,
+                    Held { lodging: Lodging::Elsewhere, helps, ..copy },
+                );
             }
         }
     }
@@ -177,11 +208,11 @@ impl Handset {
         (turn < CANDIDATES[usize::from(is_faint)]).then(|| SLOT * (first + turn))
     }
 
-    /// Takes on the delivery of another's piece.
-    pub(super) fn forward(&mut self, now: Time, wait: Duration, mut copy: Held) {
+    /// Takes on the delivery of another's piece, for this span.
+    pub(super) fn forward(&mut self, now: Time, span: Range<Time>, mut copy: Held) {
         if !self.core.custody.holds(copy.gist) {
-            copy.put_off(now + wait);
-            self.core.hold(now, Held { stale: now + TASK_LIFE, ..copy });
+            copy.put_off(span.start);
+            self.core.hold(now, Held { stale: span.end, ..copy });
         }
     }
 

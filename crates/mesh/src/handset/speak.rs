@@ -70,6 +70,7 @@ impl Handset {
         let is_outside = self.locator.awaits_answer(now) || self.is_visiting && self.waits_to_speak_in_room();
         match (self.ack_tuning, self.room) {
             (Some(tuning), _) if self.core.custody.awaits_prompt_ack() => tuning,
+            _ if self.departure.is_probing(now) => Tuning { channel: COMMON, sf: SpreadingFactor::Sf7 },
             (_, Some(ward)) if !is_outside => {
                 Tuning { channel: self.core.atlas.channels.room(ward), sf: SpreadingFactor::Sf7 }
             }

@@ -191,6 +191,9 @@ impl Handset {
                     tries.filter(|it| held.pocket_misses >= it.all && held.piece.is_shared())
                 {
                     if held.lodging == Lodging::Elsewhere {
+                        // The relay may not have heard these tries, and would repeat its own for a reader who is at market.
+                        let helped = held.helps.filter(|_| held.piece.sharing == Sharing::Carry);
+                        self.report(now, Duration::ZERO, helped.map(End::Relay), &[held.digest()], &[]);
                         continue;
                     }
                     let is_sure = self.core.atlas.chance(self.locator.place().spot, place.spot, place.sf)

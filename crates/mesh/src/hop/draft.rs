@@ -117,11 +117,6 @@ impl Draft {
         let (bytes, receipt) =
             wire::seal(&core.atlas, core.clock.date(self.stamp.unwrap_or(now)), self.speaker, &self.body);
         let airtime = core.atlas.charter().band.time_on_air(self.tuning.sf, bytes.len());
-        if harrow_base::probe::is_on() {
-            let kinds: Vec<_> = self.taken.iter().map(|(_, it)| alloc::format!("{}~{}", harrow_base::probe::kind(&it.piece.bytes).unwrap_or_else(|| alloc::format!("{:?}", it.piece.port)), it.sendings)).collect();
-            let hop = match self.taken.first().map(|it| it.0.hop) { Some(Hop::Relay { .. }) => "R", Some(Hop::Any(_)) => "A", Some(Hop::Pocket) => "P", Some(Hop::All) => "B", None if self.body.hail => "hail", None if !self.body.acks.is_empty() => "ack", None => "-" };
-            harrow_base::probe::call(&bytes, alloc::format!("{:.1},{hop},{}", core.shares.allowance(now, false).headroom.as_secs_f32(), kinds.join(";")));
-        }
         let weight = |held: &Held| held.piece.bytes.len() + LABEL_BYTES;
         let slow = self.taken.iter().filter(|(_, held)| held.urgency != Urgency::Payment);
         let slow_share = slow.map(|(_, held)| weight(held)).sum::<usize>() as f32 / bytes.len() as f32;
@@ -155,7 +150,7 @@ impl Draft {
             + core.atlas.turnaround()
             + airtime
             + self.body.echo.map_or(Duration::ZERO, |echo| patience::echo_wait(echo, bytes.len()));
-        let slot = patience::taker_slot(patience::is_patient(&core.atlas, self.speaker, self.body.echo));
+        let slot = patience::taker_slot(patience::is_patient(self.speaker, self.body.echo));
         // A handset is its own echo, and has nothing to wait for.
         if self.body.echo.is_none() || matches!(self.speaker, Speaker::Relay { .. }) {
             core.custody.flights.extend(self.into_flights(ended, receipt, slot, scarcity));

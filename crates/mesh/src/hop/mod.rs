@@ -24,6 +24,7 @@ pub use seen::Seen;
 use crate::airtime::{Jams, Shares};
 use crate::clock::Clock;
 use crate::health::{Contacts, OtherVersions};
+use crate::parameters::backpressure::{BUSY_SHARE, SMALL_MARKET_WAIT};
 use crate::route::Neighbours;
 use crate::wire::{self, Age, End, Piece};
 use crate::{Atlas, Event, Port};
@@ -120,12 +121,14 @@ impl Core {
     pub fn cut(&mut self, now: Time, port: Port, from: End, to: End, parcel: &Parcel) -> Vec<Held> {
         let mut all = Vec::new();
         let is_one_hop = from.pocket().is_some() && to == End::Nearby;
-        let room = self.atlas.one_frame_bytes + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
+        let is_fixed = |end| matches!(end, End::Relay(_) | End::Ward(_)) || end == End::Nearby && !is_one_hop;
+        let fixed_ends = u32::from(is_fixed(from)) + u32::from(is_fixed(to));
+        let room = wire::one_frame_bytes(self.atlas.charter(), fixed_ends)
+            + if is_one_hop { wire::ONE_HOP_BYTES } else { 0 };
         let is_text = Piece::new(port, parcel.urgency, from, to, Vec::new()).is_text();
         let (age, age_bytes) = if is_text { (Age::default(), Age::BYTES_MAX) } else { (Age::UNKNOWN, 0) };
         for piece in pieces::cut(port, from, to, parcel, room.saturating_sub(age_bytes)) {
             let piece = Piece { age, ..piece };
-            harrow_base::probe::name(&piece.bytes);
             let mut held = Held { own: true, purpose: parcel.purpose, ..Held::new(now, piece) };
             if self.custody.holds(held.gist) && !matches!(to, End::Nearby | End::Room(_)) {
                 continue;
@@ -155,6 +158,18 @@ impl Core {
     /// Whether this is no duplicate. From now on it would be.
     pub fn is_new(&mut self, now: Time, held: &Held) -> bool {
         self.seen.insert(now, held.piece.name(held.gist), patience::memory(held.piece.urgency))
+    }
+
+    /// Whether a market is on, and this piece must leave the relays to it. A small one has few travellers and little mail, so there
+    /// mail waits only while the relays are busy, and not for long.
+    pub fn market_holds(&self, now: Time, held: &Held) -> bool {
+        let waited = now.since(held.since) + held.piece.age.at_most().unwrap_or_default();
+        let may_wait = held.piece.is_mail() && waited < SMALL_MARKET_WAIT;
+        self.jams.is_market_large(now) || self.jams.is_market_on(now) && may_wait && self.are_relays_busy(now)
+    }
+
+    pub fn are_relays_busy(&self, now: Time) -> bool {
+        self.jams.is_on(now, Port::Post) || self.neighbours.usual_scarcity(now).share() > BUSY_SHARE
     }
 
     /// A piece has reached the end of its way.

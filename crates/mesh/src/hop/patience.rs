@@ -4,7 +4,6 @@ use harrow_base::Duration;
 use harrow_base::radio::SpreadingFactor;
 use harrow_charter::Urgency;
 
-use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::cost::ACK_FRAME_BYTES;
 use crate::wire::{Echo, End, Opened, Piece, Speaker};
@@ -66,14 +65,14 @@ pub fn far_wait(urgency: Urgency, scarcity: Scarcity) -> Duration {
     ack_wait(urgency, SpreadingFactor::Sf7, false, scarcity)
 }
 
-/// Whether the takers of a frame leave each other time for an echo.
-pub fn is_patient(atlas: &Atlas, speaker: Speaker, echo: Option<Echo>) -> bool {
+/// Whether the takers of a frame leave each other time for an echo, or for a slow frame that waits for a gap.
+pub fn is_patient(speaker: Speaker, echo: Option<Echo>) -> bool {
     let is_busy = matches!(speaker, Speaker::Relay { scarcity, .. } if scarcity.level() >= PATIENT_SCARCITY);
-    (atlas.channels.wide() || harrow_base::knob!("PAT")) && (is_busy || echo.is_some())
+    is_busy || echo.is_some()
 }
 
 pub fn taker_slot(is_patient: bool) -> Duration {
-    if is_patient { PATIENT_SLOT.mul_f32(harrow_base::knob!("PS", 1.0)) } else { TAKER_SLOT }
+    if is_patient { PATIENT_SLOT } else { TAKER_SLOT }
 }
 
 /// How long after a frame has ended its last copy has, if the first slots were not taken.

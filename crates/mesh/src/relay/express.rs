@@ -31,7 +31,7 @@ struct Standby {
     held: Option<Held>,
     rivals: Rivals,
     takers: Takers,
-    /// How long after the last copy of the frame its turn comes. `None` for the first taker, which need not wait.
+    /// How long after the last copy of the frame its turn comes. `None` for a first taker that need not wait.
     turn: Option<Duration>,
     due: Time,
 }
@@ -117,7 +117,8 @@ impl Relay {
             // It would only keep the piece waiting, so any other taker goes first.
             (true, true) => slot * takers.iter().count() as u32 + ANSWER_SLOT * place,
         };
-        let turn = Some(turn).filter(|turn| !turn.is_zero() || harrow_base::knob!("WAIT") && self.core.atlas.channels.is_single());
+        // On a single channel the copies that are still to come would keep the other takers from hearing the first.
+        let turn = Some(turn).filter(|turn| !turn.is_zero() || self.core.atlas.channels.is_single());
         let (held, due) = (is_new.then_some(fresh), turn.map_or(now, |turn| last_end + turn));
         if self.express.standbys.len() < STANDBYS_MAX {
             self.express.standbys.push(Standby { name, held, rivals, takers, turn, due });

@@ -166,7 +166,9 @@ impl Relay {
         let is_away = held.piece.to.village(&self.core.atlas) != Some(self.core.atlas.village(known.spot));
         let is_untold = !self.whereabouts.is_told(pocket) && now.since(as_of) > UNTOLD_LIFE;
         let was_shopping = self.core.jams.is_market_on(as_of) && is_untold;
+        let has_waited = self.core.jams.is_market_on(now) && !self.core.market_holds(now, held);
         if is_away
+            && !has_waited
             && held.urgency != Urgency::Payment
             && (was_shopping || held.piece.is_mail() && self.is_shopping(now, pocket, known))
         {
@@ -199,8 +201,7 @@ impl Relay {
     /// The handset did not answer. Whether the piece is still worth keeping.
     pub(super) fn keep_looking(&mut self, now: Time, held: &mut Held) -> bool {
         let End::Pocket(pocket, place) = held.piece.to else { return false };
-        let is_market_day =
-            self.may_be_shopping(now, held.piece.to) && !self.core.atlas.markets.contains(&place.spot);
+        let is_market_day = self.may_be_shopping(now, held) && !self.core.atlas.markets.contains(&place.spot);
 
         let misses = usize::from(held.pocket_misses);
         held.pocket_misses += 1;
@@ -243,12 +244,20 @@ impl Relay {
             let market = atlas.nearest_market(home.spot);
             let is_stranger =
                 held.piece.as_of.is_none() && self.whereabouts.find(&self.core.atlas, now, pocket).is_none();
+            let is_certificate = held.is_fresh_payment() && held.piece.is_signed();
+            let guess_age = if is_market_day {
+                // Visitors send no word, and a payment cannot wait for its payee to come home.
+                (is_certificate && held.piece.as_of.is_none() && !self.is_at_market(held.piece.from))
+                    .then_some(PAYMENT_AGE)
+            } else {
+                // Word of its move may have been lost on the way, or when this relay restarted.
+                is_stranger.then_some(GUESS_AGE)
+            };
             if place.spot != home.spot {
                 // Home is where word of its next move will go.
                 turn(held, End::Pocket(pocket, home), Moment::of(&self.core.clock, now - TEXT_AGE / 4));
-            } else if let (true, Some(market)) = (is_stranger && !is_market_day, market) {
-                // Word of its move may have been lost on the way, or when this relay restarted.
-                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - GUESS_AGE));
+            } else if let Some((age, market)) = guess_age.zip(market) {
+                turn(held, End::Pocket(pocket, market), Moment::of(&self.core.clock, now - age));
             }
         }
         true

@@ -5,7 +5,7 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::hop::Held;
+use crate::hop::{Held, patience};
 use crate::wire::{End, Piece};
 
 /// A market's batches queue on their clerks' handsets, which send them again. One that came out of a relay's queue any
@@ -43,7 +43,11 @@ impl Relay {
             // A late payment's certificate has waited for its turn at its source, and its payee is waiting here.
             (_, End::Pocket(..)) if bytes.len() > SIGNATURE_BYTES && self.is_at_market(to) => {}
             (End::Pocket(..), End::Pocket(..)) => held.is_aside = true,
-            (End::Pocket(..), _) => held.is_aside = is_market_on,
+            (End::Pocket(..), _) => held.is_aside = is_market_on && !patience::is_batch(&held.piece),
+            // A payer who has gone home is told how a payment ended that its payee already has.
+            (End::Relay(_), End::Pocket(..)) => {
+                held.is_aside = is_market_on && bytes.len() > patience::BATCH_BYTES
+            }
             _ => {}
         }
     }

@@ -14,7 +14,7 @@ use crate::atlas::USEFUL_DB_MIN;
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
 use crate::parameters::backpressure::{
-    IDLE_CROWD_MAX, VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX,
+    IDLE_CROWD_MAX, LARGE_VISITORS_MIN, VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX,
 };
 
 use crate::parameters::forwarding::{DIRECT_CHANCE_MIN, SURE_CHANCE};
@@ -37,7 +37,7 @@ impl Visitors {
         if self.heard.len() < VISITORS_MIN {
             return false;
         }
-        self.heard.pop_front();
+        self.heard.drain(..self.heard.len().saturating_sub(LARGE_VISITORS_MIN));
         let same_crowd = self.crowd.filter(|&(_, heard_at)| now.since(heard_at) < IDLE_CROWD_MAX);
         let active_at = same_crowd.map_or(now, |(active_at, _)| active_at);
         self.crowd = Some((active_at, now));
@@ -62,7 +62,7 @@ impl Relay {
             && self.is_louder_than_from_home(speaker, heard)
             && self.visitors.hear(now, pocket)
         {
-            self.core.jams.note_market(now);
+            self.core.jams.note_market(now, self.visitors.heard.len() == LARGE_VISITORS_MIN);
         }
         let is_batch = |(_, piece): &(Hop, Piece)| matches!(piece.to, End::Ward(_)) && piece.is_signed();
         if atlas.markets.contains(&place.spot) && frame.body.pieces.iter().any(is_batch) {
@@ -70,12 +70,16 @@ impl Relay {
         }
         for (hop, piece) in frame.body.pieces.iter().filter(|(_, piece)| piece.port == Port::Post) {
             if *hop == Hop::All
-                && let Ok(Summary::Report { done, .. }) = Summary::parse(&piece.bytes)
+                && let Ok(Summary::Report { tried, done }) = Summary::parse(&piece.bytes)
             {
                 self.core.custody.let_go(|held| held.piece.is_mail() && done.contains(&held.digest()));
+                if piece.to == End::Relay(self.id) && self.core.jams.is_market_on(now) {
+                    tried.into_iter().for_each(|digest| self.core.custody.lodge(digest));
+                }
             } else if piece.sharing == Sharing::Carry
                 && piece.to.home(&atlas) == Some(place)
-                && self.may_be_shopping(now, piece.to)
+                && self.core.jams.is_market_on(now)
+                && !piece.to.is_of_market_town(&atlas)
             {
                 // The reader's next-door neighbours have it. If they do not deliver it now, they will when the reader is back.
                 self.core.custody.lodge(Digest::of(piece, piece.gist()));
@@ -90,15 +94,15 @@ impl Relay {
         heard.snr_db > link.map_or(USEFUL_DB_MIN, |link| link.snr_db) + VISITOR_MARGIN_DB
     }
 
-    /// Whether one who is not found at home is most likely on a visit to a market, and will be heard coming back.
-    pub(super) fn may_be_shopping(&self, now: Time, reader: End) -> bool {
-        self.core.jams.is_market_on(now) && !reader.is_of_market_town(&self.core.atlas)
+    /// Whether a reader who is not found at home is taken to be on a visit to a market, and waited for.
+    pub(super) fn may_be_shopping(&self, now: Time, held: &Held) -> bool {
+        self.core.market_holds(now, held) && !held.piece.to.is_of_market_town(&self.core.atlas)
     }
 
     /// Whether a piece is left to its reader's neighbours until the reader is heard, or the market is over.
     pub(super) fn awaits_homecoming(&self, now: Time, held: &Held) -> bool {
         held.lodging == Lodging::WithNeighbours
-            && self.may_be_shopping(now, held.piece.to)
+            && self.may_be_shopping(now, held)
             && now.since(held.since) < WAIT_MAX
     }
 
@@ -113,13 +117,13 @@ impl Relay {
             return route;
         }
         match route.hop {
-            Hop::Pocket if held.pocket_misses > 0 && self.may_be_shopping(now, to) => {
+            Hop::Pocket if held.pocket_misses > 0 && self.may_be_shopping(now, held) => {
                 held.piece.sharing = Sharing::Carry
             }
             Hop::Pocket => {
                 let is_sure =
                     held.pocket_misses == 0 && atlas.chance(self.id, place.spot, place.sf) >= SURE_CHANCE;
-                if !is_sure || self.may_be_shopping(now, to) {
+                if !is_sure || self.may_be_shopping(now, held) {
                     held.piece.sharing = Sharing::Forward;
                 }
             }

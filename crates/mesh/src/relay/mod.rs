@@ -98,6 +98,8 @@ pub struct Relay {
     inquiry: Inquiry,
     /// When it will have all the airtime for broadcasts on request saved up again.
     cries_rested: Time,
+    /// When it last told of jams on a trunk, and on the common channel.
+    jams_told_at: [Time; 2],
     links: LinkState,
     crowd: Crowd,
     spent: Spent,
@@ -132,6 +134,7 @@ impl Relay {
             time_answers: TimeAnswers::default(),
             inquiry: Inquiry::default(),
             cries_rested: Time::ZERO,
+            jams_told_at: [Time::ZERO; 2],
             links: LinkState::new(&mut core, id, secret, now),
             crowd: Crowd::default(),
             spent: Spent::default(),
@@ -156,7 +159,9 @@ impl Relay {
                     .filter(|(known, _)| !is_told || known.spot == home.spot);
                 to = End::Pocket(pocket, known.map_or(home, |(place, _)| place));
             }
-            End::Ward(ward) if parcel.bytes.len() > self.core.atlas.one_frame_bytes => {
+            End::Ward(ward)
+                if parcel.bytes.len() > crate::wire::one_frame_bytes(self.core.atlas.charter(), 2) =>
+            {
                 to = self.sender(now).nearest_seat(ward, &[]).map_or(to, End::Relay);
             }
             _ => {}

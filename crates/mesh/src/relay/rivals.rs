@@ -35,7 +35,7 @@ impl Rivals {
             later,
             sender: atlas.relay_at(frame.speaker.site()).filter(|_| waits),
             bytes: piece.bytes.len() + OVERHEAD_BYTES,
-            are_patient: patience::is_patient(atlas, frame.speaker, frame.body.echo),
+            are_patient: patience::is_patient(frame.speaker, frame.body.echo),
         }
     }
 }
@@ -76,7 +76,7 @@ impl Relay {
                 |ack| if let Ack::Plain(sf) = ack { (sf, None) } else { (Sf7, link.map(|link| link.to)) };
             (ack.map(how), cost_ms)
         };
-        let spots = atlas.spot_links(self.id.into()).iter().filter(|_| rivals.are_patient && !harrow_base::knob!("NOACK"));
+        let spots = atlas.spot_links(self.id.into()).iter().filter(|_| rivals.are_patient);
         spots
             .map(|link| weigh(Some(link)))
             .fold(weigh(None), |best, other| if other.1 < best.1 { other } else { best })

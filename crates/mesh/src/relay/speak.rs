@@ -12,7 +12,7 @@ use crate::Port;
 use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
-use crate::parameters::backpressure::PASSAGE;
+use crate::parameters::backpressure::REVIEW;
 use crate::route::{Route, cost};
 use crate::wire::{Body, End, Hop, JamAges, Piece, Speaker};
 
@@ -109,9 +109,18 @@ impl Relay {
         if !self.core.atlas.has_travellers() && self.core.custody.is_starving(now, Port::Ledger) {
             self.core.jams.note_slow(now, Port::Ledger);
         }
+        // A market's frames come every few seconds, and the word changes far more slowly.
+        let is_trade =
+            draft.is_prompt || draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
+        let told_at = &mut self.jams_told_at[usize::from(draft.tuning.channel == COMMON)];
+        if is_trade && now.since(*told_at) < JamAges::STEP {
+            return;
+        }
         draft.body.jams = self.core.jams.ages(now);
         if !draft.fits(&self.core.atlas, allowed) {
             draft.body.jams = JamAges::default();
+        } else if draft.body.jams != JamAges::default() {
+            *told_at = now;
         }
     }
 
@@ -269,7 +278,7 @@ impl Relay {
             return Some(route);
         }
         if self.awaits_homecoming(now, held) {
-            self.core.custody.waiting[index].put_off(now + PASSAGE / 4);
+            self.core.custody.waiting[index].put_off(now + REVIEW);
             return None;
         }
         let mut held = held.clone();

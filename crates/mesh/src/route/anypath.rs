@@ -26,7 +26,7 @@ const DELAY_MS: f32 = 50.0;
 
 /// A piece that is lost unnoticed costs its payers a timeout, which is worth this many full frames however
 /// short it is. Weighed by their own length, three times as many seals were lost.
-const LOST_FRAMES: f32 = 20.0;
+const LOST_FRAMES: f32 = 30.0;
 const LOST_FRAME_BYTES: usize = 200;
 
 /// With more of the air than this taken by payments, echoes spoil each other out of the sender's hearing.
@@ -84,7 +84,7 @@ impl Sender<'_> {
         let earshot = |from, to: SiteId| Earshot {
             echo: self
                 .atlas
-                .relay_at(to).filter(|_| !harrow_base::knob!("FIRST") && !harrow_base::knob!("NOACK"))
+                .relay_at(to)
                 .map_or(0.0, |to| ACK_ECHO_SHARE * odds.echo_clear() * self.atlas.ack_echo_chance(from, to)),
             ..Earshot::of(odds, from, to)
         };
@@ -104,7 +104,7 @@ impl Sender<'_> {
             let trusted = reaches
                 .iter()
                 .filter(|reach| {
-                    reach.echo.is_some() && (!self.is_relay() || self.din.trade < harrow_base::knob!("TRUST", TRUSTED_TRADE_MAX))
+                    reach.echo.is_some() && (!self.is_relay() || self.din.trade < TRUSTED_TRADE_MAX)
                 })
                 .map(|reach| (reach, true));
             let routes = (verified.chain(trusted)).filter_map(|(reach, is_trusted)| {
@@ -147,7 +147,7 @@ impl Sender<'_> {
         let Outcome { cost_ms, untaken, answered } = self.outcome(plan, takers, chances);
         let frame_ms = (reach.cost_ms + (1.0 - reach.confirmed) * DELAY_MS) / reach.confirmed;
         let (chance, untaken_ms) = match is_trusted {
-            true => (1.0 - untaken, harrow_base::knob!("LF", LOST_FRAMES) * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
+            true => (1.0 - untaken, LOST_FRAMES * airtime_ms(Sf7, LOST_FRAME_BYTES) * self.usual_price),
             false => (answered, DELAY_MS),
         };
         let cost_ms = (frame_ms + cost_ms + untaken * untaken_ms) / (1.0 - untaken);

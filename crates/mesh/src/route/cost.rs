@@ -17,7 +17,7 @@ pub const RIDING_ACK_MS: f32 = 10.0;
 /// An ack is sent at the lowest spreading factor at which it is heard this often.
 const ACK_CHANCE: f32 = 0.6;
 /// An echoed hop, with its share of acks and forks.
-const ECHOED_HOP_FRAMES: f32 = 2.3;
+const ECHOED_HOP_FRAMES: f32 = 2.8;
 
 pub fn airtime_ms(sf: SpreadingFactor, bytes: usize) -> f32 {
     sf.time_on_air(bytes).as_secs_f32() * 1000.0

@@ -58,7 +58,7 @@ pub struct Hush {
 
 impl Hush {
     pub fn fork_ms(bytes: usize) -> f32 {
-        harrow_base::knob!("FF", FORK_FRAMES) * airtime_ms(Sf7, bytes)
+        FORK_FRAMES * airtime_ms(Sf7, bytes)
     }
 
     /// Someone who wastes `stake_ms` unless it hears.

@@ -42,7 +42,7 @@ impl Sender<'_> {
 
     fn watched_market(&self, piece: &Piece) -> Option<SiteId> {
         let (End::Pocket(_, place), true) = (piece.to, piece.is_answer()) else { return None };
-        (self.is_market_on && (self.atlas.channels.wide() || harrow_base::knob!("LOOK"))).then_some(())?;
+        (self.is_market_on && self.atlas.channels.echoes().is_some()).then_some(())?;
         self.atlas.market_in_earshot(place.spot)
     }
 

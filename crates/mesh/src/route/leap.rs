@@ -16,8 +16,8 @@ use crate::wire::Echo;
 const SENT_MIN: f32 = 0.5;
 /// Nor unless it adds this much to the far relay's chance.
 const GAIN_MIN: f32 = 0.2;
-/// What a millisecond of an echo is worth. At a quarter of this, handsets sent 4% more and texts were no sooner.
-const ECHO_PRICE: f32 = 0.06;
+/// What a millisecond of an echo is worth. Handsets have forty times the relays' airtime: `journal/text-costs.md`.
+const ECHO_PRICE: f32 = 0.015;
 
 pub(super) struct Leap {
     pub echo: Echo,
@@ -30,7 +30,7 @@ impl Sender<'_> {
     /// Only to one of `steps`, since a label can name only a relay that the survey links to this one.
     pub(super) fn leaps(&self, size: f32, steps: &[Step]) -> Vec<Leap> {
         let mut leaps = Vec::new();
-        if !self.is_relay() || !(self.atlas.channels.wide() || harrow_base::knob!("LEAP")) {
+        if !self.is_relay() || self.atlas.channels.echoes().is_none() {
             return leaps;
         }
         let has_room = |far: &&Step| 1.0 - far.chances[0].1 > GAIN_MIN;
@@ -40,11 +40,11 @@ impl Sender<'_> {
             let sent = hearers.peek().map_or(0.0, |_| self.echo_chance(link));
             for mut far in hearers.take_while(|_| sent > SENT_MIN) {
                 let plain = far.chances[0].1;
-                for sf in [Sf9, Sf10] {
-                    let echo = Echo { spot: link.to, sf, copies: 1, is_ack: false };
+                for (sf, copies) in [(Sf9, 1), (Sf10, 1), (Sf10, 2)] {
+                    let echo = Echo { spot: link.to, sf, copies, is_ack: false };
                     let gain = (1.0 - plain) * sent * self.odds().copies(echo, far.relay);
                     far.chances[0] = (Sf7, plain + gain);
-                    let cost_ms = ECHO_PRICE * size * airtime_ms(sf, USUAL_BYTES);
+                    let cost_ms = ECHO_PRICE * f32::from(copies) * size * airtime_ms(sf, USUAL_BYTES);
                     if gain > GAIN_MIN {
                         leaps.push(Leap { echo, far, cost_ms });
                     }

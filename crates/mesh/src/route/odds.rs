@@ -55,8 +55,8 @@ impl<'a> Odds<'a> {
     fn single_clear(self, from: SiteId, link: &Link, sf: SpreadingFactor) -> f32 {
         let margin_db = if sf == Sf7 { -CAPTURE_DB } else { rejection_db(sf) };
         let share = if sf == Sf7 && self.atlas.chatter_db(from) > SENSED_DB { SENSED_SHARE } else { 1.0 };
-        let chatter = share * harrow_base::knob!("SQL", SQUARE_LOSS) * self.din.market() * self.drowning(link, margin_db);
-        libm::expf(-harrow_base::knob!("QL", QUIET_LOSS) - COMMON_LOSS * self.rivalry(link) - chatter)
+        let chatter = share * SQUARE_LOSS * self.din.market() * self.drowning(link, margin_db);
+        libm::expf(-QUIET_LOSS - COMMON_LOSS * self.rivalry(link) - chatter)
     }
 
     /// The share of copies that other copies spare.

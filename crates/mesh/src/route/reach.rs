@@ -15,14 +15,14 @@ const SENT_MAX: f32 = 0.98;
 /// A spot is not asked unless its echo is this likely to be sent and heard.
 const CONFIRMED_MIN: f32 = 0.45;
 /// What a millisecond of an echo is worth. It delays the piece, so idle relays do without,
-const ECHO_DELAY_PRICE: f32 = 0.03;
+const ECHO_DELAY_PRICE: f32 = 0.08;
 /// and it fills a channel and drains a battery, which counts beside the price of relays' airtime.
 const ECHO_AIRTIME_PRICE: f32 = 0.001;
 /// It costs more where it is likely to spoil another.
-const ECHO_CROWDING_PRICE: f32 = 0.02;
+const ECHO_CROWDING_PRICE: f32 = 0.05;
 /// And more as a spot's residents near the end of what they can give: this share of the time each, counting those
 /// who are away. Small spots on the way to a market ran out, and one retry in ten was for that.
-const ECHO_SPENT_PRICE: f32 = 0.06;
+const ECHO_SPENT_PRICE: f32 = 0.12;
 const RESIDENT_DUTY: f32 = 0.004;
 
 pub struct Reach {
@@ -61,7 +61,7 @@ impl<'a> Sender<'a> {
         let (odds, mut reaches) = (self.odds(), Vec::new());
         let common = self.plain(bytes, Sf7, |link| odds.common_clear(self.site, link));
         let echo = |spot, (sf, copies)| Echo { spot, sf, copies, is_ack: true };
-        for link in self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site && !(harrow_base::knob!("FIRST") && self.is_relay())) {
+        for link in self.atlas.spot_links(self.site).iter().filter(|link| link.to != self.site) {
             let sent = self.echo_chance(link);
             let strengths = self.strengths().filter(|_| sent >= CONFIRMED_MIN);
             reaches.extend(strengths.filter_map(|it| self.echoed(bytes, echo(link.to, it), sent, &common)));
@@ -82,7 +82,7 @@ impl<'a> Sender<'a> {
 
     /// A handset gets no ack, and in a market a lone or faint frame can be lost at every taker at once.
     fn strengths(&self) -> impl Iterator<Item = (SpreadingFactor, u8)> {
-        ECHO_STRENGTHS.into_iter().filter(|&(sf, copies)| if self.is_relay() { f32::from(copies) <= harrow_base::knob!("COP", 3.0) } else { sf > Sf8 && copies > 1 })
+        ECHO_STRENGTHS.into_iter().filter(|&(sf, copies)| self.is_relay() || sf > Sf8 && copies > 1)
     }
 
     fn plain(&self, bytes: usize, sf: SpreadingFactor, clear: impl Fn(&Link) -> f32) -> Reach {

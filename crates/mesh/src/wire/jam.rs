@@ -3,9 +3,9 @@
 use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 
-/// For the ledger, for the post and then for a market, how many whole steps ago that was known.
+/// For the ledger, for the post and then for a market, how many whole steps ago that was known. Then whether the market is large.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct JamAges(pub [Option<u8>; 3]);
+pub struct JamAges(pub [Option<u8>; 3], pub bool);
 
 impl JamAges {
     pub const STEP: Duration = Duration::from_secs(90);
@@ -18,6 +18,7 @@ impl JamAges {
             out.flag(age.is_some());
             age.into_iter().for_each(|age| out.index(age.into(), Self::AGES.into()));
         }
+        self.0[2].into_iter().for_each(|_| out.flag(self.1));
     }
 
     pub(super) fn parse(input: &mut Reader) -> Result<Self, Malformed> {
@@ -25,6 +26,8 @@ impl JamAges {
             return Ok(Self::default());
         }
         let mut age = || input.flag()?.then(|| Ok(input.index(Self::AGES.into())? as u8)).transpose();
-        Some(Self([age()?, age()?, age()?])).filter(|it| *it != Self::default()).ok_or(Malformed)
+        let ages = [age()?, age()?, age()?];
+        let is_large = ages[2].is_some() && input.flag()?;
+        Some(Self(ages, is_large)).filter(|it| *it != Self::default()).ok_or(Malformed)
     }
 }

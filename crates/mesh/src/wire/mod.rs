@@ -77,12 +77,14 @@ pub(crate) fn frame_bytes(atlas: &Atlas, speaker: Speaker, body: &Body) -> usize
     header + body.len(atlas, speaker) + TAG_BYTES + body.echo.map_or(0, |_| Echo::MARK_BYTES)
 }
 
-/// The room that is left for a parcel on the hop with the longest headers.
-pub(crate) fn one_frame_bytes(charter: &Charter) -> usize {
+/// The room that is left for a parcel on the hop with the longest headers, if so many of its two ends are relays or wards.
+pub(crate) fn one_frame_bytes(charter: &Charter, fixed_ends: u32) -> usize {
     let (site, relay) = (width(charter.survey.sites.len()), width(charter.relays.len()));
     let pocket_end = (1 + width(charter.capacity().handsets)).max(5 + 16) + 4 + site;
     let piece = 2 + 2 * relay.min(6) + 26 + pocket_end;
     let from_handset = 20 + site + width(charter.capacity().members) + 16 + 9 + 9 + 2 * PROOF_BITS + piece;
     let from_relay = 20 + site + 8 + 4 + piece + pocket_end + 20 + AVOID_MAX as u32 * relay;
-    charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + from_handset.max(from_relay).div_ceil(8) as usize) + harrow_base::knob!("XB", 0.0) as usize
+    let saved = fixed_ends * pocket_end.saturating_sub(3 + relay.max(width(charter.wards.len())));
+    let bits = from_handset.max(from_relay) - saved;
+    charter.band.max_frame_bytes.saturating_sub(TAG_BYTES + bits.div_ceil(8) as usize)
 }

@@ -24,8 +24,12 @@ impl Digest {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Summary {
-    /// "I have just come, and have these. Which are needless?" `round` counts how often it has gone unanswered.
+    /// "I have just come, and have these. Which are new here?" `round` counts how often it has gone unanswered.
     Query { round: u8, carried: Vec<Digest> },
+    /// The answer to a query: "These are new." `asker` is the low byte of its handset's number.
+    Wanted { asker: u8, wanted: Vec<Digest> },
+    /// "I have come from the market, and these had been brought there."
+    Taken(Vec<Digest>),
     /// "These have been tried here and are kept, and these need no more carrying."
     Report { tried: Vec<Digest>, done: Vec<Digest> },
 }
@@ -38,13 +42,23 @@ impl Summary {
 
     pub fn emit(&self) -> Vec<u8> {
         let mut out = Writer::new();
-        out.flag(matches!(self, Self::Query { .. }));
         match self {
             Self::Query { round, carried } => {
+                out.fixed(0b11, 2);
                 out.number((*round).into(), 0);
                 emit_digests(carried, &mut out);
             }
+            Self::Wanted { asker, wanted } => {
+                out.fixed(0b100, 3);
+                out.fixed((*asker).into(), u8::BITS);
+                emit_digests(wanted, &mut out);
+            }
+            Self::Taken(digests) => {
+                out.fixed(0b101, 3);
+                emit_digests(digests, &mut out);
+            }
             Self::Report { tried, done } => {
+                out.flag(false);
                 [tried, done].into_iter().for_each(|it| emit_digests(it, &mut out))
             }
         }
@@ -54,7 +68,9 @@ impl Summary {
     pub fn parse(bytes: &[u8]) -> Result<Self, Malformed> {
         let input = &mut Reader::new(bytes);
         Ok(match input.flag()? {
-            true => Self::Query { round: input.small(0)?, carried: parse_digests(input)? },
+            true if input.flag()? => Self::Query { round: input.small(0)?, carried: parse_digests(input)? },
+            true if input.flag()? => Self::Taken(parse_digests(input)?),
+            true => Self::Wanted { asker: input.fixed(u8::BITS)? as u8, wanted: parse_digests(input)? },
             false => Self::Report { tried: parse_digests(input)?, done: parse_digests(input)? },
         })
     }

@@ -55,8 +55,11 @@ fn a_village_that_overhears_the_last_hop_but_one_spares_its_keeper_the_last() {
 #[test]
 fn a_summary_that_is_cut_short_is_not_read() {
     assert!(Summary::parse(&[]).is_err());
-    // A query that counts one digest, and has four bits of it.
-    assert!(Summary::parse(&[0b1111_0000]).is_err());
+    // A query that counts one digest, and has three bits of it.
+    assert!(Summary::parse(&[0b1111_1000]).is_err());
+    // And an answer that has three, and a traveller's list.
+    assert!(Summary::parse(&[0b1000_0000, 0b0001_1000]).is_err());
+    assert!(Summary::parse(&[0b1011_1000]).is_err());
 }
 
 /// The frames in which relay 4, which is sending for a third of its budget, passes on twenty acks.

@@ -2,7 +2,7 @@
 
 use harrow_base::Start;
 use harrow_base::radio::SpreadingFactor::Sf10;
-use harrow_charter::Urgency::Text;
+use harrow_charter::Urgency::{Payment, Text};
 use harrow_charter::{RelayId, SiteId};
 use harrow_mesh::Role;
 use harrow_mesh::wire::{self, Advertisement, End};
@@ -185,4 +185,29 @@ fn a_true_advertisement_is_believed() {
         valley.frames.iter().find(|it| it.1 == 2).unwrap().2.tuning.sf
     };
     assert!(sf_after(valley, &advertisement) > sf_after(valley, &[]));
+}
+
+#[test]
+fn a_lost_handset_does_not_turn_to_a_spreading_factor_at_which_it_would_have_missed_the_frame() {
+    let valley = &mut Valley::of(atlas_of(BAND, with_link(survey(), 2, WEST.0, Some(-12.0)), &[WEST]), 0);
+    (0..RELAYS).for_each(|relay| valley.switch_off(relay));
+    let last_body = |valley: &Valley| {
+        let (at, _, frame) = valley.frames.last()?;
+        Some(wire::open(&valley.atlas, *at, &frame.bytes).ok()?.body)
+    };
+    let listening_after = |valley: &mut Valley, relay: usize, snr_db: f32| {
+        valley.hear(ANN, &valley.beacon(relay, valley.now), Sf10, snr_db);
+        valley.frames.clear();
+        valley.run(60);
+        last_body(valley).unwrap().listening
+    };
+    valley.send(ANN, address(0), Payment, b"anyone");
+    let is_lost = (0..3600).any(|_| {
+        valley.run(1);
+        last_body(valley).is_some_and(|body| body.hail)
+    });
+    assert!(is_lost);
+    assert_eq!(listening_after(valley, 2, -12.0), Sf10);
+    assert_eq!(listening_after(valley, 0, -14.5), Sf10);
+    assert!(listening_after(valley, 0, 14.0) < Sf10);
 }

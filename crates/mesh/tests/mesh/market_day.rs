@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use harrow_base::radio::{Frame, Portion, Purpose};
 use harrow_base::{Duration, Start};
 use harrow_charter::Urgency::{Errand, Payment, Text};
-use harrow_charter::{Address, HandsetId, Parcel, SiteId};
+use harrow_charter::{Address, HandsetId, Parcel, SiteId, Survey};
 use harrow_mesh::wire;
 use harrow_mesh::{Atlas, Event, Port, Role};
 
@@ -24,11 +24,10 @@ const WALKER: usize = SHOPPERS.end;
 const STAYER: usize = WALKER + 1;
 const LETTER: &[u8] = &[7; 40];
 
-static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| two_villages_and(&[]));
+static TWO_VILLAGES: LazyLock<Arc<Atlas>> = LazyLock::new(|| two_villages_and(survey(), &[]));
 
 /// These homes come after the villagers'.
-fn two_villages_and(others: &[SiteId]) -> Arc<Atlas> {
-    let mut survey = survey();
+fn two_villages_and(mut survey: Survey, others: &[SiteId]) -> Arc<Atlas> {
     for (number, site) in survey.sites.iter_mut().enumerate() {
         site.village = if [6, 7, EAST.index()].contains(&number) {
             "east"
@@ -60,6 +59,31 @@ fn market_day_in(atlas: Arc<Atlas>, seed: u64) -> Valley {
     valley
 }
 
+const WESTERNER: usize = VILLAGERS.end;
+const THRONG: Range<usize> = WESTERNER + 1..WESTERNER + 127;
+
+static WITH_THRONG: LazyLock<Arc<Atlas>> = LazyLock::new(|| {
+    two_villages_and(survey(), &Vec::from_iter([WEST].into_iter().chain(THRONG.map(|_| EAST))))
+});
+
+/// The throng comes for a while, which makes the market a large one until it ends.
+fn large_market_day(seed: u64) -> Valley {
+    let mut day = market_day_in(WITH_THRONG.clone(), seed);
+    let valley = &mut day;
+    THRONG.for_each(|node| valley.carry(node, MARKET));
+    for _ in 0..6 {
+        cry(valley, 3);
+        trade(valley, 20);
+    }
+    for node in THRONG.chain(THRONG) {
+        valley.send(node, Address::Nearby, Payment, b"a sale");
+        valley.run(2);
+    }
+    THRONG.for_each(|node| valley.switch_off(node));
+    trade(valley, 900);
+    day
+}
+
 /// So that a newcomer soon knows where it is.
 fn cry(valley: &mut Valley, relay: usize) {
     let bytes = valley.now.as_secs().to_le_bytes().into();
@@ -82,15 +106,54 @@ fn trade(valley: &mut Valley, seconds: u64) {
     }
 }
 
-/// The frames of these senders that had something as long as the letter in them.
+/// The frames of these senders that had something as long as the letter in them, unless that is seen to be something else.
 fn letters(valley: &Valley, senders: Range<usize>) -> Vec<&Frame> {
     let is_letter = |it: &Portion| (it.is_repeat || it.purpose != Purpose::Orders) && it.bytes == 46;
-    let frames = valley.frames.iter().filter(|(_, node, _)| senders.contains(node));
-    frames.map(|(_, _, frame)| frame).filter(|frame| frame.purposes.iter().any(is_letter)).collect()
+    let lacks_it = |opened: wire::Opened| opened.body.pieces.iter().all(|(_, piece)| piece.bytes != LETTER);
+    let frames = valley.frames.iter().filter(|(at, node, frame)| {
+        senders.contains(node)
+            && frame.purposes.iter().any(is_letter)
+            && !wire::open(&valley.atlas, *at, &frame.bytes).is_ok_and(lacks_it)
+    });
+    frames.map(|(_, _, frame)| frame).collect()
 }
 
 fn days(story: impl Fn(&mut Valley) -> bool) -> usize {
     (0..10).filter(|&seed| story(&mut market_day(seed))).count()
+}
+
+fn large_days(story: impl Fn(&mut Valley) -> bool) -> usize {
+    (0..10).filter(|&seed| story(&mut large_market_day(seed))).count()
+}
+
+#[test]
+fn a_payment_from_home_finds_a_payee_who_came_to_market_during_trade() {
+    let story = |valley: &mut Valley| {
+        valley.send(WALKER, address(7), Text, b"still at home");
+        trade(valley, 60);
+        walk(valley, WALKER, MARKET);
+        // A payer sends its certificate until it has a receipt.
+        for _ in 0..3 {
+            valley.send(STAYER, address(WALKER), Payment, &[9; 60]);
+            trade(valley, 200);
+        }
+        valley.has(WALKER, &[9; 60])
+    };
+    assert_eq!((days(story), large_days(story)), (10, 10));
+}
+
+#[test]
+fn at_a_small_market_among_idle_relays_no_text_waits_for_a_traveller() {
+    let valley = &mut market_day(0);
+    for (round, caller) in (0..600).zip(CALLERS.cycle()) {
+        if round == 540 {
+            valley.send(STAYER, address(SHOPPER), Text, LETTER);
+        }
+        valley.send(caller, Address::Nearby, Payment, b"a sale");
+        valley.run(10);
+    }
+    assert_eq!(valley.with(STAYER, |mesh, now| mesh.is_market_day(now)), Some(true));
+    assert!(valley.has(SHOPPER, LETTER));
 }
 
 #[test]
@@ -170,14 +233,14 @@ fn came_by_hand(valley: &Valley, reader: usize) -> bool {
     valley.has(reader, LETTER) && letters(valley, 0..RELAYS).is_empty()
 }
 
-/// On how many of so many days the letter has come by hand when the story ends. It must arrive on all.
+/// On how many of so many days the letter has come by hand when the story ends. It must arrive on all, within an hour of trade.
 fn days_by_hand(days: u64, story: impl Fn(&mut Valley) -> usize) -> usize {
     let is_by_hand = |&seed: &u64| {
         let valley = &mut market_day(seed);
         let reader = story(valley);
         let is_by_hand = came_by_hand(valley, reader);
         if !valley.has(reader, LETTER) {
-            close(valley, 4500);
+            trade(valley, 3600);
         }
         assert!(valley.has(reader, LETTER), "seed {seed}");
         is_by_hand
@@ -216,25 +279,55 @@ fn so_does_one_bring_a_text_for_the_town_however_near_that_is() {
     assert!(days >= 7, "{days}");
 }
 
+#[test]
+fn a_text_from_the_towns_outskirts_is_taken_into_the_square_by_one_who_hears_both() {
+    let survey = with_link(survey(), 4, HOLLOW.0, Some(10.0));
+    let atlas = two_villages_and(with_link(survey, MARKET.0, HOLLOW.0, Some(-10.0)), &[HOLLOW]);
+    let is_by_hand = |&seed: &u64| {
+        let valley = &mut market_day_in(atlas.clone(), seed);
+        write(valley, VILLAGERS.end, SHOPPER);
+        came_by_hand(valley, SHOPPER)
+    };
+    let days = (0..10).filter(is_by_hand).count();
+    assert!(days >= 5, "{days}");
+}
+
+/// Nobody from the west is in the square, so there is no handing over to report.
+#[test]
+fn a_writer_who_hears_that_its_text_reached_the_market_does_not_give_it_to_the_relays_as_well() {
+    let is_spared = |&seed: &u64| {
+        let valley = &mut large_market_day(seed);
+        write(valley, STAYER, WESTERNER);
+        walk(valley, WALKER, MARKET);
+        walk(valley, FRIEND, EAST);
+        trade(valley, 2 * 3600 + 600);
+        let is_spared = letters(valley, 0..RELAYS).is_empty();
+        close(valley, 4500);
+        assert!(valley.has(WESTERNER, LETTER), "seed {seed}");
+        is_spared
+    };
+    let days = (0..10).filter(is_spared).count();
+    assert!(days >= 6, "{days}");
+}
+
 /// Nobody from the west is in the square to say so, but the writer cannot tell that from a lost answer.
 #[test]
 fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_the_close() {
-    let (atlas, westerner) = (two_villages_and(&[WEST]), VILLAGERS.end);
     for seed in 0..3 {
-        let valley = &mut market_day_in(atlas.clone(), seed);
-        write(valley, SHOPPER, westerner);
+        let valley = &mut large_market_day(seed);
+        write(valley, SHOPPER, WESTERNER);
         trade(valley, 180);
         walk(valley, SHOPPER, EAST);
         trade(valley, 2 * 3600);
         assert!(letters(valley, 0..RELAYS).is_empty());
         close(valley, 4500);
-        assert!(valley.has(westerner, LETTER));
+        assert!(valley.has(WESTERNER, LETTER));
     }
 }
 
 #[test]
 fn one_who_goes_home_brings_a_text_through_a_stop_of_most_of_an_hour_and_sends_no_word_from_there() {
-    let days = days(|valley| {
+    let days = large_days(|valley| {
         write(valley, SHOPPER, STAYER);
         valley.frames.clear();
         valley.carry(FRIEND, WEST);
@@ -309,6 +402,45 @@ fn the_relays_carry_it_after_the_close_when_nobody_has_travelled() {
         });
         assert_eq!(days, 10);
     }
+}
+
+#[test]
+fn at_a_small_market_they_do_so_within_the_hour() {
+    for (writer, reader) in [(STAYER, SHOPPER), (SHOPPER, STAYER)] {
+        let days = days_by_hand(20, |valley| {
+            write(valley, writer, reader);
+            reader
+        });
+        assert_eq!(days, 0);
+    }
+}
+
+#[test]
+fn a_stallholder_is_not_looked_for_in_a_corner() {
+    let valley = &mut market_day(0);
+    let [payer, payee] = [CALLERS.start, SHOPPER].map(|node| HandsetId::at(node - RELAYS));
+    valley.with(SHOPPER, |mesh, now| mesh.note_trade(now, true, false));
+    valley.with(FRIEND, |mesh, now| mesh.note_sale(now, payer, payee));
+    valley.send(FRIEND, address(SHOPPER), Text, LETTER);
+    trade(valley, 90);
+    assert!(valley.has(SHOPPER, LETTER));
+    assert!(letters(valley, SHOPPERS).iter().all(|frame| frame.tuning.channel == 0));
+}
+
+/// Its reader is off, so the square has no delivery to report.
+#[test]
+fn what_one_traveller_has_brought_is_not_brought_again_half_an_hour_later() {
+    let days = large_days(|valley| {
+        valley.switch_off(SHOPPER);
+        write(valley, STAYER, SHOPPER);
+        walk(valley, WALKER, MARKET);
+        let was_brought = !letters(valley, WALKER..WALKER + 1).is_empty();
+        trade(valley, 1800);
+        valley.frames.clear();
+        walk(valley, STAYER + 1, MARKET);
+        was_brought && letters(valley, STAYER + 1..STAYER + 2).is_empty()
+    });
+    assert!(days >= 7, "{days}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ export const TOO_BUSY = "The relays are busy, which is probably the reason. They
 
 /** @param {Witnesses} found */
 export function rollCall({ calling, answered, silent }) {
-  if (calling) return `Calling your witnesses: ${answered.length} of 7 have answered so far. This takes up to three minutes.`;
+  if (calling) return `Calling your witnesses: ${answered.length} of 7 have answered so far. This takes up to three minutes, or fifteen if relays may have just started.`;
   if (silent.length === 0) return "All seven of your witnesses answered.";
   if (answered.length === 0) return "None of your witnesses answered, so the way to them is probably cut. Tell the steward.";
   const names = `No answer from ${new Intl.ListFormat("en-GB").format(silent)}: down, or out of reach.`;

@@ -8,8 +8,8 @@ use harrow_ledger::{wire_fields, wire_variants};
 
 use super::address::AddressWire;
 use crate::papers::{
-    BroughtForward, Certificate, Challenge, Check, Endorsed, Nonce, Reference, RunningTotals, Seats, Stamp,
-    Total, Voucher, Wire,
+    BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, Reference, RunningTotals,
+    Seats, Stamp, Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
@@ -81,8 +81,9 @@ pub enum Draft {
     /// With the nonces of the checks that wait for the totals.
     Challenge((Challenge, Vec<Nonce>)),
     BroughtForward(Endorsed<BroughtForward>),
+    Checkpoint(Checkpoint),
 }
-wire_variants!(Draft { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Challenge, 5 BroughtForward });
+wire_variants!(Draft { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Challenge, 5 BroughtForward, 6 Checkpoint });
 
 impl Draft {
     pub fn signers(&self) -> Seats {
@@ -93,6 +94,7 @@ impl Draft {
             Self::Totals((it, _)) => it.endorsement.signers,
             Self::Challenge((it, _)) => (0..SEATS).filter(|&seat| it.0[seat] != 0).collect(),
             Self::BroughtForward(it) => it.endorsement.signers,
+            Self::Checkpoint(it) => it.endorsement.signers,
         }
     }
 

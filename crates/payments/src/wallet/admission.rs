@@ -14,8 +14,8 @@ use super::bustle::Bustle;
 use super::purse::Purse;
 use super::purse::shared_fence::{beginning_after, has_large_market};
 use crate::parameters::admission::{
-    AGE_SHARE, GATHERING, LATE_AGE, LEVEL_MAX, LEVELS_PER_STEP, LOOK, LULL_WAIT_MAX, NARROW_QUEUE_MAX,
-    OFFERING, QUEUE_MAX, SLOT, SLOT_PERIOD, STALLHOLDERS_SHARE,
+    AGE_SHARE, DRY_SHORTFALL, DRY_WAIT_MAX, GATHERING, LATE_AGE, LEVEL_MAX, LEVELS_PER_STEP, LOOK,
+    LULL_WAIT_MAX, NARROW_QUEUE_MAX, OFFERING, QUEUE_MAX, SLOT, SLOT_PERIOD, STALLHOLDERS_SHARE,
 };
 use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::turn::Turn;
@@ -88,19 +88,21 @@ impl Purse {
     }
 
     fn is_queue_too_long(&self, turn: &Turn, keyed: &Keyed, bustle: &Bustle) -> bool {
-        let longest = if turn.is_narrow() { NARROW_QUEUE_MAX.mul_f32(harrow_base::knob!("NQ", 1.0)) } else { QUEUE_MAX };
+        let longest = if turn.is_narrow() { NARROW_QUEUE_MAX } else { QUEUE_MAX };
         let from_takings = i128::from(keyed.purchase.amount) - self.credit_left(turn);
         let longest = match from_takings > 0 {
-            true => longest.mul_f32(harrow_base::knob!("SS", STALLHOLDERS_SHARE)),
+            true => longest.mul_f32(STALLHOLDERS_SHARE),
             false => longest + turn.now.since(keyed.keyed_at).mul_f32(AGE_SHARE),
         };
         // Evidence costs the relays as much as ten to thirty payments, and a rush may bring takings that need none.
-        let awaits_lull = bustle.is_rush(turn.now)
-            && turn.now.since(keyed.keyed_at) < LULL_WAIT_MAX
+        let (waited, queue_wait) = (turn.now.since(keyed.keyed_at), bustle.queue_wait(turn, self.ward));
+        let is_dry = bustle.lane(self.ward).shortfall(turn.now) > DRY_SHORTFALL && !queue_wait.is_zero();
+        let awaits_lull = (bustle.is_rush(turn.now) && waited < LULL_WAIT_MAX
+            || is_dry && waited < DRY_WAIT_MAX)
             && self.evidence.falls_short(&self.till, self.ward, from_takings);
         turn.carrier.is_in_crowd()
             && self.payer.account().signed.is_none()
-            && (bustle.queue_wait(turn, self.ward) > longest || awaits_lull)
+            && (queue_wait > longest || awaits_lull)
     }
 
     /// A device that is catching up with its account asks only for certificates, and may have many to ask for.

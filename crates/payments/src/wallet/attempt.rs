@@ -13,6 +13,7 @@ use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
 use super::purse::Purse;
+use super::purse::shared_fence::next_joint_retry;
 use crate::message::Message;
 use crate::papers::{Order, Reports, Submission};
 use crate::rules::Objection;
@@ -56,6 +57,8 @@ const STAMP_SLACK: Duration = Duration::from_secs(15);
 
 pub struct Attempt {
     due: Time,
+    /// A claim that nothing waits for is put off until then.
+    rests_until: Option<Time>,
     tries: u32,
     /// When the latest try began. `None` once the witnesses have answered it.
     began: Option<Time>,
@@ -79,6 +82,7 @@ impl Attempt {
     pub fn new(now: Time) -> Self {
         Self {
             due: now,
+            rests_until: None,
             tries: 0,
             began: None,
             questions: 0,
@@ -93,7 +97,7 @@ impl Attempt {
     }
 
     pub fn due(&self) -> Time {
-        self.due
+        self.rests_until.unwrap_or(self.due)
     }
 
     /// Whatever has held the order back has spaced its tries enough.
@@ -174,9 +178,14 @@ impl Purse {
             None => return self.attempt = None,
         };
         let (is_walking, gathers_until) = (self.is_walking(), self.gathers_until(turn, bustle));
+        let may_rest = self.is_claim_unhurried(turn, bustle);
         let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until)));
-        if turn.now < attempt.due {
+        attempt.rests_until.take_if(|_| !may_rest);
+        if turn.now < attempt.due() {
             return;
+        }
+        if attempt.rests_until.take().is_none() && may_rest && attempt.began.is_some() {
+            return attempt.rests_until = Some(next_joint_retry(turn, self.member, RETRY_SPREAD));
         }
         if first_round.is_some_and(|order| attempt.inquire(turn, &order, is_walking, bustle)) {
             return;
@@ -271,10 +280,13 @@ impl Purse {
         attempt.due = turn.after_about(pause_after(attempt.objections, &self.payer));
         (attempt.began, attempt.objections) = (None, attempt.objections + 1);
         (attempt.answered_at, attempt.ballot) = (turn.now, None);
-        attempt.told_settled += u32::from(objections.contains(&Objection::Settled));
+        // A chained order shares the objection to the one before it, which another batch may have settled.
+        let is_settled =
+            objections.contains(&Objection::Settled) && heard.certificate.batch.before(place).is_none();
+        attempt.told_settled += u32::from(is_settled);
 
         let is_repeated = attempt.objections > 1;
-        if objections.contains(&Objection::Settled) && (is_repeated || self.payer.lacks_epoch()) {
+        if is_settled && (is_repeated || self.payer.lacks_epoch()) {
             self.catch_up(turn.now);
         }
         let votes = heard.certificate.tally.votes.iter();

@@ -20,8 +20,9 @@ use crate::papers::{Certificate, Order, Record};
 use crate::parameters::deliveries::{
     BUSY_TIMEOUT_MAX, DRY_TIMEOUT_MIN, EARSHOT_TRIES, FORGOTTEN_WAIT, IDLE_TIMEOUT_MAX, IN_EARSHOT,
     IN_ORDER_WAIT, JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES,
-    TIMEOUT_MIN, URGENT_FOR,
+    QUIET_EARSHOT_TRIES, TIMEOUT_MIN, URGENT_FOR,
 };
+use crate::parameters::pacing::BUSY_PAYMENTS;
 use crate::parameters::receipts::{BULLETINS, NARROW_GAP};
 use crate::parameters::visit::ASK_NEIGHBOURS;
 use crate::rules::Seq;
@@ -90,6 +91,8 @@ impl Tries {
     /// Makes whatever try is due, and says how soon to look again.
     fn poll(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
         let is_unpaid = owed.owed_link().is_none();
+        // Only another payer of the batch can bring the receipt home.
+        let is_shared = owed.certificate.batch.chains().nth(1).is_some();
         if bustle.is_at_market(turn) {
             let question = self.ask(owed, is_unpaid);
             turn.send(
@@ -97,13 +100,15 @@ impl Tries {
                 Urgency::Payment,
                 &question,
             );
-            if is_unpaid && self.in_earshot >= if is_far(turn, owed) { 1 } else { EARSHOT_TRIES } {
+            let crowding = (bustle.payments(turn.now) / BUSY_PAYMENTS).min(1.0);
+            let tries = ((EARSHOT_TRIES as f32 * crowding) as u32).max(QUIET_EARSHOT_TRIES);
+            if is_unpaid && self.in_earshot >= if is_far(turn, owed) { 1 } else { tries } {
                 self.poll_relays(turn, owed, bustle);
             }
             let wait = IN_EARSHOT.after(self.in_earshot) + bustle.receipt_spread(turn.now);
             self.in_earshot += 1;
             if narrow::is_throng(turn) { wait.max(NARROW_GAP * 2) } else { wait }
-        } else if self.was_broadcast && bustle.visit.awaits_neighbours(turn) {
+        } else if self.was_broadcast && is_shared && bustle.visit.awaits_neighbours(turn) {
             let Order { payer, seq, .. } = owed.order;
             if is_unpaid {
                 turn.send(

@@ -56,9 +56,9 @@ impl Drawer {
     }
 
     /// Whether the sum is known, though not every payment in it may be. One that comes while the floor stands for forgotten
-    /// ones may be among those or beyond them.
+    /// ones may be among those or beyond them, and so may one that came before a later check raised the floor.
     pub fn is_exact(&self) -> bool {
-        self.is_exact_but_for(0)
+        self.is_exact_but_for(0) && (self.forgotten() == 0 || self.held.total().sum == self.doubt.held)
     }
 
     /// Whether a check would most likely add nothing before the backfill has ended. What the ward has listed is seldom new.

@@ -13,7 +13,7 @@ use super::drawer::Drawer;
 use super::till::Till;
 use super::vouchers::Vouchers;
 use crate::message::Message;
-use crate::papers::{Certificate, Closing, Endorsed, Record, Stamp, Voucher};
+use crate::papers::{Certificate, Endorsed, Record, Stamp, Voucher};
 use crate::parameters::evidence::*;
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -101,7 +101,7 @@ impl Evidence {
         if needed <= 0 {
             return true;
         }
-        self.forget_closed(Closing::latest_at(turn.date()));
+        self.forget_closed(Stamp::horizon(turn.date()));
         let others = || (0..turn.charter.wards.len()).map(WardId::at).filter(|&ward| ward != home);
         let needed = needed - till.drawers[home.index()].at_least();
         for ward in others() {
@@ -111,7 +111,7 @@ impl Evidence {
         let (mut shown, mut steps) = (self.shown.clone(), Vec::new());
         let total = |shown: &BTreeMap<WardId, Shown>| shown.values().map(Shown::total).sum::<i128>();
         let mut certificates = 0;
-        while total(&shown) < needed && certificates <= (harrow_base::knob!("CM", CERTIFICATES_MAX as f32) as usize) {
+        while total(&shown) < needed && certificates <= CERTIFICATES_MAX {
             let step = |ward: WardId| {
                 let now = shown.get(&ward).cloned().unwrap_or_default();
                 let (after, record) =
@@ -127,8 +127,8 @@ impl Evidence {
             steps.push((ward, after, record));
         }
 
-        let is_whole = total(&shown) >= needed && certificates <= (harrow_base::knob!("CM", CERTIFICATES_MAX as f32) as usize);
-        self.has_more &= certificates > (harrow_base::knob!("CM", CERTIFICATES_MAX as f32) as usize);
+        let is_whole = total(&shown) >= needed && certificates <= CERTIFICATES_MAX;
+        self.has_more &= certificates > CERTIFICATES_MAX;
         if !is_whole {
             // The wards that can prove most come first, and as many are asked as it takes.
             let unproven = |ward: WardId| till.drawers[ward.index()].at_least() - self.shown[&ward].total();
@@ -143,7 +143,7 @@ impl Evidence {
             }
             // Behind queues the voucher is most likely on its way.
             let is_ripe = !turn.is_queueing() && turn.now.since(self.shown_at) >= IN_TRANSIT.first;
-            if certificates <= (harrow_base::knob!("CM", CERTIFICATES_MAX as f32) as usize) || !is_ripe || !is_vain {
+            if certificates <= CERTIFICATES_MAX || !is_ripe || !is_vain {
                 return false;
             }
             steps.pop();

@@ -11,7 +11,7 @@ use harrow_charter::{Address, Charter, MemberId, Urgency};
 use rand::Rng;
 
 use crate::message::{Message, Paid};
-use crate::papers::Certificate;
+use crate::papers::{Certificate, Order};
 use crate::parameters::gossip::{ANSWER_SPREAD, ANSWERS_MAX, BATCHES_MAX};
 use crate::parameters::receipts::PER_FRAME;
 use crate::rules::Seq;
@@ -22,10 +22,19 @@ use crate::turn::Turn;
 pub struct Gossip(VecDeque<Carried>);
 
 struct Carried {
-    certificate: Certificate,
+    /// As stored, which takes a sixth of the memory.
+    certificate: Vec<u8>,
+    /// Each order's payer, and its number unless it is a claim.
+    orders: Vec<(MemberId, Option<Seq>)>,
     receipts: Vec<Paid>,
     answers: u32,
     answer_at: Option<Time>,
+}
+
+impl Carried {
+    fn certificate(&self, charter: &Charter) -> Option<Certificate> {
+        Certificate::from_stored(&self.certificate, charter).ok()
+    }
 }
 
 fn are_neighbours(members: [MemberId; 2], charter: &Charter) -> bool {
@@ -40,12 +49,15 @@ impl Gossip {
         let has_neighbour = certificate
             .certified()
             .any(|(_, it)| it.payer != own && are_neighbours([own, it.payer], charter));
-        if has_neighbour && self.0.iter().all(|it| it.certificate.batch != certificate.batch) {
+        let is_same = |it: &Carried| it.certificate(charter).is_some_and(|it| it.batch == certificate.batch);
+        if has_neighbour && !self.0.iter().any(is_same) {
+            let listed = |it: &Order| (it.payer, certificate.order_of(it.payer, it.seq).map(|_| it.seq));
             if self.0.len() >= BATCHES_MAX {
                 self.0.pop_front();
             }
             self.0.push_back(Carried {
-                certificate: certificate.clone(),
+                certificate: certificate.to_stored(charter),
+                orders: certificate.batch.orders.iter().map(listed).collect(),
                 receipts: Vec::new(),
                 answers: 0,
                 answer_at: None,
@@ -56,8 +68,7 @@ impl Gossip {
     /// A receipt does not name its order, so it is kept with its payer's latest batch.
     pub fn hear_receipts(&mut self, receipts: &[Paid], own: MemberId, charter: &Charter) {
         for paid in receipts.iter().filter(|it| it.payer != own && are_neighbours([own, it.payer], charter)) {
-            let has_payer =
-                |it: &&mut Carried| it.certificate.batch.orders.iter().any(|order| order.payer == paid.payer);
+            let has_payer = |it: &&mut Carried| it.orders.iter().any(|&(payer, _)| payer == paid.payer);
             if let Some(carried) = self.0.iter_mut().rfind(has_payer)
                 && carried.receipts.len() < PER_FRAME
                 && !carried.receipts.contains(paid)
@@ -69,8 +80,7 @@ impl Gossip {
 
     /// Says whether there is now an answer to give.
     pub fn hear_question(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq) -> bool {
-        let knows =
-            |it: &&mut Carried| it.answers < ANSWERS_MAX && it.certificate.order_of(payer, seq).is_some();
+        let knows = |it: &&mut Carried| it.answers < ANSWERS_MAX && it.orders.contains(&(payer, Some(seq)));
         let Some(carried) = self.0.iter_mut().find(knows) else { return false };
         carried.answer_at.get_or_insert(turn.now + ANSWER_SPREAD.mul_f32(turn.dice.random()));
         true
@@ -86,7 +96,7 @@ impl Gossip {
                 continue;
             }
             carried.answers += 1;
-            let certificate = carried.certificate.clone();
+            let Some(certificate) = carried.certificate(turn.charter) else { continue };
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, load: None });
             if !carried.receipts.is_empty() {
                 turn.send(

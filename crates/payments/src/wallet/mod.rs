@@ -108,7 +108,8 @@ impl Wallet {
         let purse = |(member, secret): &(MemberId, Secret)| {
             Purse::load(turn, *member, secret.clone(), is_guest, disk, start)
         };
-        let purses: Vec<_> = members.iter().map(purse).collect::<Result<_, _>>()?;
+        let mut purses: Vec<_> = members.iter().map(purse).collect::<Result<_, _>>()?;
+        purses.shrink_to_fit();
         let wards: BTreeSet<_> = purses.iter().map(|purse| purse.ward).collect();
         let mut wallet = Self {
             purses,
@@ -172,7 +173,9 @@ impl Wallet {
     /// Says whether anything came of it. In a market most messages concern somebody else.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         if matches!(message, Message::Cry { .. } | Message::Departed { .. } | Message::Delayed { .. }) {
-            self.bustle.visit.hear_trade(turn);
+            let shortfall =
+                self.clerks.first().map_or(0.0, |it| self.bustle.lane(it.ward).shortfall(turn.now));
+            self.bustle.visit.hear_trade(turn, shortfall);
         }
         let mut mattered = false;
         for clerk in &mut self.clerks {
@@ -291,6 +294,12 @@ impl Wallet {
                 }
             }
         }
+    }
+
+    /// The handset has been carried out of a market.
+    pub fn handle_departure(&mut self, turn: &mut Turn) {
+        self.clerks.iter_mut().for_each(|clerk| clerk.leave_market(turn.now));
+        self.handle_timeout(turn);
     }
 
     /// The charter has changed, and with it perhaps a payee's key or a member's limit.

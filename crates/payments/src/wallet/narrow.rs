@@ -32,5 +32,5 @@ pub fn batch_gap(turn: &Turn) -> Duration {
     }
     let (least, per_strain) =
         if turn.charter.band.channels > 1 { GAPS } else { (SINGLE_GAP, SINGLE_GAP_PER_STRAIN) };
-    least.mul_f32(harrow_base::knob!("NG", 1.0)) + per_strain.mul_f32(turn.carrier.strain() * harrow_base::knob!("NS", 1.0))
+    least + per_strain.mul_f32(turn.carrier.strain())
 }

@@ -65,7 +65,7 @@ impl Bustle {
     fn least_interval(&self, turn: &Turn, ward: WardId) -> Duration {
         (self.market_gap(turn, ward) * self.wards_in_trade(turn.now))
             .max(self.ward_gap(turn, ward))
-            .mul_f32(harrow_base::knob!("QM", QUEUE_MARGIN))
+            .mul_f32(QUEUE_MARGIN)
             .max(self.queue_wait(turn, ward))
             .min(INTERVAL_MAX)
     }
@@ -88,22 +88,34 @@ impl Bustle {
     }
 
     /// The time between two batches that the ward's witnesses and the relays on its way can sustain, and that keeps at most
-    /// a window of them in flight. A full batch costs the same whenever it leaves, so it waits only for relays that are nearly dry.
+    /// a window of them in flight.
     fn ward_gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let (now, lane) = (turn.now, self.lane(ward));
+        let in_flight_for = lane.silence(now).unwrap_or(lane.round_trip(now));
+        self.dry_gap(turn, ward).max(in_flight_for.div_f32(WINDOW)).min(INTERVAL_MAX)
+    }
+
+    /// A full batch costs the same whenever it leaves, so it waits only for relays that are nearly dry.
+    fn dry_gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let when_dry = match self.is_at_market(turn) {
             true => DRY_MARKET_GAP.mul_f32(one_in(turn, ward)).clamp(DRY_GAP_MIN, DRY_GAP_MAX),
             false => DRY_VILLAGE_GAP,
         };
-        let (shortfall, in_flight_for) =
-            (lane.shortfall(now), lane.silence(now).unwrap_or(lane.round_trip(now)));
-        when_dry.mul_f32(shortfall * shortfall * harrow_base::knob!("DRY", 1.0)).max(in_flight_for.div_f32(WINDOW)).min(INTERVAL_MAX)
+        let shortfall = self.lane(ward).shortfall(turn.now);
+        when_dry.mul_f32(shortfall * shortfall)
     }
 
     /// The least time between two of the ward's batches. A large ward has a larger share of the market's.
     pub fn gap(&self, turn: &Turn, ward: WardId) -> Duration {
         let one_in = one_in(turn, ward).clamp(1.0, turn.charter.fellow_wards(ward).count() as f32);
         self.market_gap(turn, ward).mul_f32(one_in).max(self.ward_gap(turn, ward))
+    }
+
+    /// The earliest that a batch of this age may follow the last, whatever the queue says. Batches that are sent again would
+    /// otherwise keep dry relays dry. The oldest goes first, and the others hear it.
+    pub fn next_slot(&self, turn: &Turn, ward: WardId, age: Duration) -> Time {
+        let lead = OLDEST_LEAD * age.div_duration_f32(age + HEARD_QUEUE_MAX / 4);
+        self.lane(ward).left_at().map_or(Time::ZERO, |at| at + self.ward_gap(turn, ward).mul_f32(1.0 - lead))
     }
 
     /// How long a batch that joined the ward's queue now would wait in it.
@@ -142,6 +154,6 @@ impl Bustle {
         }
         let fullness = (bytes as f32 / turn.carrier.piece_bytes() as f32).min(1.0);
         let for_length = usual.mul_f32(1.0 + FULL_FRAME_DELAY * libm::powf(fullness, 4.0));
-        for_length.max(self.market_gap(turn, ward) * TIMEOUT_GAPS)
+        for_length.max(self.market_gap(turn, ward) * TIMEOUT_GAPS).max(self.dry_gap(turn, ward))
     }
 }

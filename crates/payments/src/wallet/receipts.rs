@@ -16,6 +16,7 @@ use super::links::Links;
 use super::{narrow, reading};
 use crate::message::{Message, Paid};
 use crate::papers::Batch;
+use crate::parameters::deliveries::URGENT_FOR;
 use crate::parameters::receipts::{
     AMPLE_RESERVE, BULLETIN_LIFE, BULLETINS, GAP_PER_SHORTFALL, LISTED_MAX, NARROW_GAP, PER_FRAME,
     REPEAT_GAP, RESERVE_PER_READING,
@@ -38,12 +39,18 @@ pub fn urgency_of_answer(turn: &Turn, payer: MemberId, payee: MemberId, asker: A
 
 #[derive(Default)]
 pub struct Receipts {
-    /// When each that goes to one address was owed, and whether it has been sent.
-    addressed: BTreeMap<(Counted, Address), (Time, bool)>,
+    addressed: BTreeMap<(Counted, Address), Addressed>,
     /// By when, in which room, and how many readings came before.
     readings: BTreeMap<(Time, Address, u32), Vec<Counted>>,
     bulletin: BTreeMap<Counted, Listed>,
     next_bulletin_at: Time,
+}
+
+/// A receipt that goes to one address.
+struct Addressed {
+    owed_at: Time,
+    is_sent: bool,
+    is_late: bool,
 }
 
 /// Ordered by its claim to a place in the next bulletin.
@@ -58,11 +65,20 @@ struct Listed {
 
 impl Receipts {
     pub fn send(&mut self, now: Time, order: Counted, to: Address) {
+        self.send_again(now, order, to, Duration::ZERO);
+    }
+
+    /// For a payment that came this long ago. Nobody is standing by for a late receipt, so it shares frames with the texts.
+    pub fn send_again(&mut self, now: Time, order: Counted, to: Address, age: Duration) {
         if matches!(to, Address::InEarshot(_)) {
             return self.list(now, order, 1);
         }
-        self.addressed.retain(|_, (at, is_sent)| !*is_sent || now.since(*at) < REPEAT_GAP);
-        self.addressed.entry((order, to)).or_insert((now, false));
+        self.addressed.retain(|_, it| !it.is_sent || now.since(it.owed_at) < REPEAT_GAP);
+        self.addressed.entry((order, to)).or_insert(Addressed {
+            owed_at: now,
+            is_sent: false,
+            is_late: age > URGENT_FOR,
+        });
     }
 
     fn list(&mut self, now: Time, order: Counted, prompts: u8) {
@@ -95,9 +111,9 @@ impl Receipts {
     }
 
     pub fn due(&self) -> Option<Time> {
-        let unsent = self.addressed.values().filter(|(_, is_sent)| !is_sent);
+        let unsent = self.addressed.values().filter(|it| !it.is_sent);
         earliest([
-            unsent.map(|(at, _)| *at).min(),
+            unsent.map(|it| it.owed_at).min(),
             self.readings.keys().next().map(|&(at, ..)| at),
             self.bulletin_due(),
         ])
@@ -110,11 +126,14 @@ impl Receipts {
             let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
             turn.send(to, Urgency::Payment, &Message::Receipts { paid });
         };
-        for ((order, to), (_, is_sent)) in self.addressed.iter_mut().filter(|(_, (_, is_sent))| !is_sent) {
+        for ((order, to), it) in self.addressed.iter_mut().filter(|(_, it)| !it.is_sent) {
             let payee = order.payment().map_or(order.payer, |(payee, _)| payee);
-            let urgency = urgency_of_answer(turn, order.payer, payee, *to);
+            // From a market a text may wait for the close.
+            let is_late = it.is_late && !turn.carrier.is_in_crowd();
+            let urgency =
+                if is_late { Urgency::Text } else { urgency_of_answer(turn, order.payer, payee, *to) };
             turn.send(*to, urgency, &Message::Receipt { tag: tag(order) });
-            *is_sent = true;
+            it.is_sent = true;
         }
         for ((_, room, repeats), orders) in self.readings.extract_if(.., |(at, ..), _| *at <= now) {
             if turn.carrier.reserve() >= RESERVE_PER_READING * repeats {

@@ -140,6 +140,10 @@ impl Room {
         }
     }
 
+    pub fn close_early(&mut self, now: Time) {
+        self.leaves_at = now;
+    }
+
     /// Takes an order off the tray, because its number is settled or it is being replaced.
     pub fn withdraw(&mut self, payer: MemberId) {
         self.tray.retain(|held| held.order.payer != payer);
@@ -335,7 +339,7 @@ impl Room {
     }
 
     fn is_full(tray: &[SignedOrder], turn: &Turn) -> bool {
-        batch_bytes(tray, turn) + harrow_base::knob!("SB", SPARE_BYTES as f32) as usize > (turn.carrier.piece_bytes() as f32 * harrow_base::knob!("BF", 1.0)) as usize
+        batch_bytes(tray, turn) + SPARE_BYTES > turn.carrier.piece_bytes()
             || tray.iter().flat_map(SignedOrder::chain).count() + SignedOrder::AHEAD_MAX >= Batch::ORDERS_MAX
     }
 
@@ -344,7 +348,7 @@ impl Room {
     fn would_overflow(&self, turn: &Turn, offer: SignedOrder) -> bool {
         let others = self.tray.iter().filter(|held| held.order.payer != offer.order.payer);
         let tray = Vec::from_iter(others.copied().chain([offer]));
-        batch_bytes(&tray, turn) + CALL_BYTES > (turn.carrier.piece_bytes() as f32 * harrow_base::knob!("BF", 1.0)) as usize
+        batch_bytes(&tray, turn) + CALL_BYTES > turn.carrier.piece_bytes()
     }
 }
 

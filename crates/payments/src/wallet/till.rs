@@ -224,15 +224,17 @@ impl Till {
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
         match self.counted(turn, payer, seq) {
             Some(order) if matches!(from, Address::Guest { .. }) => self.receipts.send(turn.now, order, from),
-            Some(order) => self.receipts.send(turn.now, order, home),
+            Some(order) => {
+                let age = self.held(payer, seq).map(|held| turn.date().since(held.received_on));
+                self.receipts.send_again(turn.now, order, home, age.unwrap_or_default())
+            }
             None => {
                 // A guest's certificate may be on no other device.
                 let to = if matches!(from, Address::Guest { .. }) { from } else { home };
-                turn.send(
-                    to,
-                    urgency_of_answer(turn, payer, self.member, to),
-                    &Message::Missed { payer, seq },
-                )
+                let urgency = urgency_of_answer(turn, payer, self.member, to);
+                // A payment waits for this. Said to all, it goes ahead of receipts, and the aggregator can answer too.
+                let to = if let Address::InEarshot(_) = to { Address::Nearby } else { to };
+                turn.send(to, urgency, &Message::Missed { payer, seq })
             }
         }
     }

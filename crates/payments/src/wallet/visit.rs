@@ -3,23 +3,24 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId};
 
-use crate::parameters::visit::{MEMORY, NEIGHBOURS_STAY, SILENCE, STALLS_STAY, STRAIN_STEP};
+use crate::parameters::visit::{MEMORY, NEIGHBOURS_STAY, SILENCE, STALLS_STAY, STRAIN_MAX, STRAIN_STEP};
 use crate::turn::Turn;
 
 #[derive(Clone, Copy, Default)]
 pub struct Visit {
     /// When a market's trade was last heard.
     heard_at: Option<Time>,
-    /// How far its relays had then spent their reserves.
+    /// How far its relays, or those on the way to the ward, had then spent their reserves.
     strain: f32,
 }
 
 impl Visit {
-    /// A batch or a certificate has been announced in earshot.
-    pub fn hear_trade(&mut self, turn: &Turn) {
+    /// A batch or a certificate has been announced in earshot. `shortfall` is that of the way to the household's ward.
+    pub fn hear_trade(&mut self, turn: &Turn, shortfall: f32) {
         // Every handset in the square hears every announcement, so most are passed over.
         if !self.is_within(turn, SILENCE / 10) && turn.carrier.is_in_crowd() {
-            *self = Self { heard_at: Some(turn.now), strain: turn.carrier.strain() + harrow_base::knob!("LATE", 0.0) };
+            *self =
+                Self { heard_at: Some(turn.now), strain: turn.carrier.strain().max(STRAIN_MAX * shortfall) };
         }
     }
 

@@ -1,132 +1,152 @@
-//! Catching up with a closing. A witness that holds the old records does the sums itself. One that does not,
-//! such as an emptied one, copies the totals from its peers, page by page, and checks them against the closing.
-
-use alloc::vec::Vec;
+//! Catching up with a checkpoint. A witness that holds the records does the sums itself. One that does not, such as a
+//! wiped one, copies the totals from its peers, page by page, and checks them by their hash.
 
 use harrow_base::Time;
 use harrow_charter::{SEATS, Urgency};
 
 use super::Witness;
-use crate::message::Message;
-use crate::papers::{ClosedBooks, Closing, Copying, Seat, Seats, Stamp};
-use crate::turn::{Backoff, Turn};
-
-/// A page takes 1.3 s on the air, which a spent relay earns in about two minutes.
-const PAGE_WAIT: Backoff = Backoff::secs(120, 1800);
+use crate::message::{Message, Request, Try};
+use crate::papers::{Checkpoint, ClosedBooks, Download, Reference, Seat, Seats, page_of};
+use crate::parameters::checkpoints::PAGE_WAIT;
+use crate::turn::Turn;
 
 pub struct Copyist {
-    copying: Copying,
-    asked: Seat,
-    /// Who gave the pages so far.
+    checkpoint: Checkpoint,
+    download: Download,
+    /// Who has been asked for a page of this copy. Nobody else may spoil it.
+    asked: Seats,
+    last_asked: Seat,
+    /// Who gave its pages.
     givers: Seats,
-    /// Those among whom is one that gave a false page.
-    suspects: Seats,
+    /// Those that were silent, or gave a false copy.
+    passed_over: Seats,
+    /// Peers share the airtime of a copy until one has been spoilt. After that each copy is from one peer.
+    has_been_spoilt: bool,
     silences: u32,
     pub due: Time,
 }
 
 impl Witness {
-    pub(super) fn peers(&self) -> impl Iterator<Item = Seat> + use<> {
-        Seats::default().with(self.seat).others().iter()
+    pub(super) fn tell_checkpoint(&self, turn: &mut Turn, peer: Seat) {
+        let checkpoint = self.core.books().checkpoint().cloned();
+        turn.send(self.address_of(peer), Urgency::Payment, &Message::Closed { ward: self.ward, checkpoint });
     }
 
-    pub(super) fn tell_closing(&self, turn: &mut Turn, peer: Seat) {
-        let closing = self.core.books().closed().map(|closed| closed.closing.clone());
-        turn.send(self.address_of(peer), Urgency::Text, &Message::Closed { ward: self.ward, closing });
-    }
-
-    pub(super) fn hear_closing(&mut self, turn: &mut Turn, peer: Seat, closing: Option<Closing>) {
-        let (until, own) = (closing.as_ref().map(|closing| closing.until), self.core.books().closed_until());
-        if until < own && peer != self.seat {
-            self.tell_closing(turn, peer);
+    pub(super) fn hear_checkpoint(&mut self, turn: &mut Turn, peer: Seat, checkpoint: Option<Checkpoint>) {
+        let own = self.core.books().checkpoint();
+        if checkpoint.as_ref().map(|it| it.height) < own.map(|it| it.height) && peer != self.seat {
+            self.tell_checkpoint(turn, peer);
         }
-        // Dates do not say which of two closings is the later if one was made under a false date, so the other is tried.
-        let is_premature =
-            |until: Option<Stamp>| until.is_some_and(|it| Closing::is_premature(it, turn.date()));
-        self.copyist
-            .take_if(|it| it.asked == peer && until == own && is_premature(Some(it.copying.closing.until)));
-        let awaited = self.copyist.as_ref().map(|copyist| copyist.copying.closing.until);
-        let is_news = |closing: &Closing| {
-            [own, awaited].into_iter().all(|known| until > known || until != known && is_premature(known))
-                && self.closer.outdated != Some(closing.digest)
-                && closing.ward == self.ward
-                && closing.is_proof(turn.charter, turn.verifier)
+        let is_news = |it: &Checkpoint| {
+            own.is_none_or(|own| it.may_follow(own))
+                && self.checkpointer.outdated != Some(it.totals.digest)
+                && it.ward == self.ward
+                && it.is_proof(turn.charter, turn.verifier)
         };
-        let Some(closing) = closing.filter(is_news) else { return };
-        let totals = self.core.books().totals_until(closing.until, turn.charter).to_bytes();
-        if let Some(closed) = ClosedBooks::read(&closing, &totals) {
-            return self.close_books(turn, closed);
+        let Some(checkpoint) = checkpoint.filter(is_news) else { return };
+        // Liars can show a checkpoint whose totals nobody gives, and that must not keep the witness from an earlier one.
+        let gives_way = |it: &Copyist| {
+            checkpoint.height > it.checkpoint.height
+                || it.silences > 1 && checkpoint.totals != it.checkpoint.totals
+        };
+        if let Some(closed) = self.core.totals_of(&checkpoint) {
+            self.close_books(turn, &closed);
+        } else if self.copyist.as_ref().is_none_or(gives_way) {
+            let (download, due) = (Download::new(checkpoint.totals), turn.now);
+            let (asked, givers, passed_over, has_been_spoilt, silences) = Default::default();
+            self.copyist = Some(Copyist {
+                checkpoint,
+                download,
+                asked,
+                last_asked: self.seat,
+                givers,
+                passed_over,
+                has_been_spoilt,
+                silences,
+                due,
+            });
+            self.ask_for_page(turn);
         }
-        let (givers, suspects) = Default::default();
-        let copying = Copying::new(closing);
-        self.copyist = Some(Copyist { copying, asked: peer, givers, suspects, silences: 0, due: turn.now });
-        self.ask_for_page(turn);
     }
 
+    /// It gives up once every peer has been silent. A comparison brings the checkpoint up again, if any peer has it.
     pub(super) fn tend_copying(&mut self, turn: &mut Turn) {
         if let Some(copyist) = self.copyist.as_mut().filter(|copyist| copyist.due <= turn.now) {
-            (copyist.asked, copyist.silences) = (copyist.asked + 1, copyist.silences + 1);
-            // Those who were passed over may be the only ones left.
-            if copyist.silences.is_multiple_of(SEATS as u32) {
-                copyist.suspects = Seats::default();
-            }
+            copyist.passed_over = copyist.passed_over.with(copyist.last_asked);
+            copyist.silences += 1;
+            self.copyist.take_if(|it| it.silences >= SEATS as u32);
             self.ask_for_page(turn);
         }
     }
 
     fn ask_for_page(&mut self, turn: &mut Turn) {
-        let Some(copyist) = &mut self.copyist else { return };
-        let mut in_turn = (copyist.asked..copyist.asked + SEATS).map(|seat| seat % SEATS);
-        let peer = in_turn.find(|&seat| !copyist.suspects.with(self.seat).contains(seat));
+        let Some(mut copyist) = self.copyist.take() else { return };
+        if copyist.passed_over.with(self.seat).count() == SEATS {
+            copyist.passed_over = Seats::default();
+        }
+        let Copyist { last_asked, passed_over, has_been_spoilt, .. } = copyist;
+        let stays = has_been_spoilt && !passed_over.contains(last_asked);
+        let peer =
+            self.cheapest_peer(turn, passed_over.with(last_asked)).filter(|_| !stays).unwrap_or(last_asked);
+        (copyist.asked, copyist.last_asked) = (copyist.asked.with(peer), peer);
         copyist.due = turn.after_about(PAGE_WAIT.after(copyist.silences / 2));
-        let Some(peer) = peer else { return };
-        copyist.asked = peer;
-        let (until, page) = (copyist.copying.closing.until, copyist.copying.next_page());
+        let request = Request::Page((copyist.checkpoint.totals.name(), copyist.download.next_page()));
+        let ask = Message::Ask { ward: self.ward, request, attempt: Try::default() };
+        turn.send(self.address_of(peer), Urgency::Payment, &ask);
+        self.copyist = Some(copyist);
+    }
+
+    pub(super) fn give_page(&self, turn: &mut Turn, peer: Seat, name: Reference, page: u32) {
+        let Some(closed) = self.core.books().closed().filter(|it| it.checkpoint.totals.name() == name) else {
+            return self.tell_checkpoint(turn, peer);
+        };
+        let mut bytes = page_of(closed.bytes(), page);
+        bytes.iter_mut().filter(|_| self.core.is_lying()).for_each(|byte| *byte ^= 1);
         turn.send(
             self.address_of(peer),
-            Urgency::Text,
-            &Message::WantTotals { ward: self.ward, until, page },
+            Urgency::Payment,
+            &Message::Page { ward: self.ward, name, page, bytes },
         );
     }
 
-    pub(super) fn give_page(&self, turn: &mut Turn, peer: Seat, until: Stamp, page: u32) {
-        match self.core.books().closed() {
-            Some(closed) if closed.closing.until == until => {
-                let mut bytes: Vec<_> = closed.page(page);
-                bytes.iter_mut().filter(|_| self.core.is_lying()).for_each(|byte| *byte ^= 1);
-                let totals = Message::Totals { ward: self.ward, until, page, bytes };
-                turn.send(self.address_of(peer), Urgency::Text, &totals);
-            }
-            _ => self.tell_closing(turn, peer),
-        }
-    }
-
-    pub(super) fn hear_page(&mut self, turn: &mut Turn, peer: Seat, until: Stamp, page: u32, bytes: &[u8]) {
-        // A peer that was asked earlier may still answer, but nobody else may spoil the copy.
-        let is_heeded = |copyist: &&mut Copyist| copyist.asked == peer || copyist.givers.contains(peer);
-        let Some(copyist) = self.copyist.as_mut().filter(is_heeded) else { return };
-        if !copyist.copying.add(until, page, bytes) {
+    pub(super) fn hear_page(
+        &mut self,
+        turn: &mut Turn,
+        peer: Seat,
+        name: Reference,
+        page: u32,
+        bytes: &[u8],
+    ) {
+        let Some(copyist) = self.copyist.as_mut().filter(|it| it.asked.contains(peer)) else { return };
+        if !copyist.download.add(name, page, bytes) {
             return;
         }
         (copyist.givers, copyist.silences) = (copyist.givers.with(peer), 0);
-        if copyist.copying.is_whole() {
-            if let Some(closed) = copyist.copying.finish() {
-                return self.close_books(turn, closed);
+        if copyist.download.is_whole() {
+            let bytes = copyist.download.finish().unwrap_or_default();
+            if let Ok(closed) = (copyist.checkpoint.clone(), bytes).try_into() {
+                return self.close_books(turn, &closed);
+            } else if core::mem::take(&mut copyist.givers).count() == 1 {
+                copyist.passed_over = copyist.passed_over.with(peer);
             }
-            copyist.suspects = copyist.suspects.iter().chain(copyist.givers.iter()).collect();
-            copyist.givers = Seats::default();
+            (copyist.asked, copyist.has_been_spoilt) = (Seats::default(), true);
         }
         self.ask_for_page(turn);
     }
 
-    fn close_books(&mut self, turn: &mut Turn, closed: ClosedBooks) {
-        self.copyist = None;
+    fn close_books(&mut self, turn: &mut Turn, closed: &ClosedBooks) {
+        self.copyist.take_if(|it| !it.checkpoint.may_follow(&closed.checkpoint));
         let verified = closed.verify(turn.charter, turn.verifier);
         if verified.is_some_and(|it| self.core.close_books(&mut turn.context(), it)) {
+            self.checkpointer.note_checkpoint();
             self.watch_all(turn);
             self.follow_comparisons(turn.now);
+            if !self.core.has_recent_records() {
+                self.catch_up.suspect_gap(turn);
+            }
         } else {
-            self.closer.outdated = Some(closed.closing.digest);
+            self.checkpointer.outdated = Some(closed.checkpoint.totals.digest);
+            self.checkpointer.is_forked |= !self.core.books().totals().follow(closed.totals());
         }
     }
 }

@@ -11,6 +11,7 @@ use super::Witness;
 use super::lobby::Aside;
 use crate::message::{AskTotals, Asker, Draft, Message, Request, Route, Try};
 use crate::papers::{Ceiling, Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
+use crate::parameters::checkpoints::UNANIMOUS_TRIES;
 use crate::parameters::drafts::{DUPLICATE_WINDOW, REDRAFTS_MAX, REMEMBERED_MAX};
 use crate::turn::Turn;
 
@@ -33,7 +34,7 @@ impl PassedDrafts {
 
 /// Totals can be signed only until the next batch changes them, and an answer that stood in a queue would be asked for again.
 fn urgency_of(draft: &Draft, route: Route) -> Urgency {
-    if matches!(draft, Draft::Totals(_) | Draft::Challenge(_)) {
+    if matches!(draft, Draft::Totals(_) | Draft::Challenge(_) | Draft::Checkpoint(_)) {
         Urgency::Payment
     } else {
         route.attempt.urgency()
@@ -91,7 +92,7 @@ impl Witness {
     }
 
     fn give_page_of_cut(&self, turn: &mut Turn, to: Address, name: Reference, page: u32) {
-        let cut = self.core.books().cut().to_bytes(self.ward, turn.charter);
+        let cut = self.core.books().brought_forward(None).0.to_bytes(self.ward, turn.charter);
         if Manifest::of(&cut).name() == name {
             turn.send(
                 to,
@@ -109,6 +110,9 @@ impl Witness {
 
     pub(super) fn review_draft(&mut self, turn: &mut Turn, mut draft: Draft, mut route: Route) {
         self.lobby.hear_of_aside(turn.now, Aside::Draft);
+        if let Draft::Checkpoint(_) = draft {
+            self.checkpointer.note_try(route.attempt);
+        }
         let earlier_signers = draft.signers();
         let has_signed = self.sign_draft(turn, &mut draft);
         let overruled =
@@ -128,6 +132,7 @@ impl Witness {
             Draft::Reissue(certificate) => self.core.reissue(&turn.context(), certificate),
             Draft::Voucher(voucher) => self.core.vouch(&turn.context(), voucher),
             Draft::BroughtForward(paper) => self.core.sign_brought_forward(&turn.context(), paper),
+            Draft::Checkpoint(checkpoint) => self.core.sign_checkpoint(&mut turn.context(), checkpoint),
             Draft::Check(check) => {
                 let has_signed = self.core.add_view(&turn.context(), check);
                 has_signed && check.is_unanimous()
@@ -155,9 +160,13 @@ impl Witness {
         if !is_new || route.redrafts > REDRAFTS_MAX {
             return;
         }
-        // A challenge is for every seat that is up.
+        // These are for every seat that is up.
+        let is_for_all = match draft {
+            Draft::Checkpoint(_) => route.attempt.number < UNANIMOUS_TRIES,
+            _ => matches!(draft, Draft::Challenge(_)),
+        };
         let is_awaited = |seat| !route.visited.contains(seat) && !self.doubtful_seats(turn).contains(seat);
-        let is_open_ended = matches!(draft, Draft::Challenge(_)) && (0..SEATS).any(is_awaited);
+        let is_open_ended = is_for_all && (0..SEATS).any(is_awaited);
         let stops = draft.signers_wanted().max(is_open_ended.into());
         if stops == 0 {
             self.deliver_draft(turn, draft, route);
@@ -189,6 +198,7 @@ impl Witness {
             Draft::Challenge((it, _)) if route.asker.0 == self.address_of(self.seat) => {
                 return self.hear_challenge(turn, it);
             }
+            Draft::Checkpoint(it) => return self.finish_checkpoint(turn, it, route),
             draft => Message::Signed { ward: self.ward, draft },
         };
         turn.send(route.asker.0, urgency, &message);

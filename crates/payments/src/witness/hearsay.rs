@@ -6,18 +6,22 @@ use alloc::vec::Vec;
 use core::cell::OnceCell;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, QUORUM};
+use harrow_charter::{Address, QUORUM, Urgency};
 use harrow_ledger::witness::Books;
 
 use super::Witness;
-use crate::message::Want;
-use crate::papers::{Certificate, Record, RecordKey, Reference, Seat, Seats, Submission, Tally, Verified};
+use crate::message::{Message, Want};
+use crate::papers::{
+    Certificate, Record, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally, Verified,
+};
 
 use crate::turn::{Backoff, Turn};
 
 /// From the last sign of a tour to asking how it ended.
 const PATIENCE: Backoff = Backoff::secs(12, 120);
 const DRY_PATIENCE: Duration = Duration::from_secs(200);
+/// No aggregator sees to a batch for this long, so one whose stamp is further from the date had a wrong clock.
+const STAMP_ERROR_MAX: Duration = Duration::from_secs(1500);
 const ASKS_MAX: u32 = 3;
 const BATCHES_MAX: usize = 128;
 
@@ -42,6 +46,7 @@ struct Rumour {
     /// The peers that were heard to have a hand in its tour.
     involved: Seats,
     called_at: Option<Time>,
+    was_sent_back: bool,
     ask_at: Option<Time>,
     asks: u32,
 }
@@ -133,7 +138,13 @@ impl Witness {
             return false;
         }
         let Some(submission) = self.hearsay.verify(turn, &submission) else { return false };
+        let sealed = self.hearsay.certificate(batch, self.core.books());
+        let is_clash = sealed.is_some_and(|it| it.batch != submission.batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
+        // A reference is short, and another batch's seal would answer this one for as long as it was remembered.
+        if is_clash {
+            *rumour = Rumour { at: turn.now, ..Rumour::default() };
+        }
         rumour.submission = Some((submission, clerk));
         if let Some(tally) = rumour.tally.take() {
             self.hear_seal(turn, None, batch, tally);
@@ -141,6 +152,28 @@ impl Witness {
         self.guests.hear_batch(turn.now, batch);
         self.resume_tours(turn);
         true
+    }
+
+    /// A till would take a misdated payment for an earlier one. So the first voter tells the aggregator the date, once, in
+    /// place of voting. Says whether it did. Behind queues the batch is more likely to be that old.
+    pub(super) fn sends_back_misdated(&mut self, turn: &mut Turn, batch: Reference) -> bool {
+        let is_sure = self.is_awake()
+            && turn.carrier.knows_date()
+            && !turn.is_backlogged()
+            && !turn.is_any_jam_on()
+            && !self.totals.is_market_on(turn.now);
+        if let Some(Rumour { submission: Some((submission, clerk)), was_sent_back, .. }) =
+            self.hearsay.rumours.get_mut(&batch)
+            && is_sure
+            && !submission.batch.has_two_phases()
+            && !submission.batch.is_from_market()
+            && turn.date().abs_diff(submission.batch.stamp.time()) > STAMP_ERROR_MAX
+            && !core::mem::replace(was_sent_back, true)
+        {
+            turn.send(*clerk, Urgency::Payment, &Message::Misdated { batch, stamp: Stamp::at(turn.date()) });
+            return true;
+        }
+        false
     }
 
     pub(super) fn hear_call(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
@@ -184,7 +217,7 @@ impl Witness {
             }
             let peer = self
                 .cheapest_peer(turn, involved.others().with(self.seat))
-                .filter(|&peer| self.trips.is_in_earshot(self.seat, peer));
+                .filter(|&peer| self.topology.is_in_earshot(self.seat, peer));
             let anyone = self.cheapest_peer(turn, Seats::default());
             let rumour = self.hearsay.rumour(turn.now, batch);
             let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
@@ -201,6 +234,6 @@ impl Witness {
 
     /// Said to all, with no ack, where the peer will most likely hear it.
     pub(super) fn aloud_to(&self, peer: Seat) -> Address {
-        if self.trips.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
+        if self.topology.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
     }
 }

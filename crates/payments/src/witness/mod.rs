@@ -3,8 +3,8 @@
 mod absences;
 pub(crate) mod allowance;
 mod catch_up;
+mod checkpoints;
 mod checks;
-mod closing;
 mod copying;
 mod drafts;
 mod guests;
@@ -17,12 +17,13 @@ mod notices;
 mod nudges;
 mod supplies;
 mod telling;
+mod topology;
 mod totals;
 mod tour;
 mod trips;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{Start, Time};
+use harrow_base::{Duration, Start, Time};
 use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
 use harrow_ledger::witness::{Paper, WitnessCore};
@@ -30,8 +31,8 @@ use harrow_ledger::witness::{Paper, WitnessCore};
 use self::absences::Absences;
 use self::allowance::Allowances;
 use self::catch_up::CatchUp;
+use self::checkpoints::Checkpointer;
 use self::checks::HeldChecks;
-use self::closing::Closer;
 use self::copying::Copyist;
 use self::drafts::PassedDrafts;
 use self::guests::Guests;
@@ -42,10 +43,11 @@ use self::notices::Notices;
 use self::nudges::Nudges;
 use self::supplies::Supplies;
 use self::telling::Told;
+use self::topology::Topology;
 use self::totals::Totals;
 use self::trips::Trips;
-use crate::message::{Draft, Message, Step, is_device};
-use crate::papers::{Certificate, Order, Record, Seat};
+use crate::message::{Draft, Message, Request, Step, is_device};
+use crate::papers::{Certificate, Order, Record, Seat, Seats};
 use crate::turn::{Turn, earliest};
 
 /// The most records that one request brings back.
@@ -64,9 +66,10 @@ pub struct Witness {
     lobby: Lobby,
     means: Means,
     trips: Trips,
+    topology: Topology,
     absences: Absences,
     catch_up: CatchUp,
-    closer: Closer,
+    checkpointer: Checkpointer,
     copyist: Option<Copyist>,
     passed_drafts: PassedDrafts,
     nudges: Nudges,
@@ -101,10 +104,11 @@ impl Witness {
             guests: Guests::default(),
             lobby: Lobby::default(),
             means: Means::default(),
-            trips: Trips::new(turn.charter, ward),
+            trips: Trips::default(),
+            topology: Topology::new(turn, ward),
             absences: Absences::default(),
             catch_up,
-            closer: Closer::new(turn.now, seat),
+            checkpointer: Checkpointer::default(),
             copyist: None,
             passed_drafts: PassedDrafts::default(),
             nudges: Nudges::default(),
@@ -116,6 +120,7 @@ impl Witness {
         };
         witness.watch_all(turn);
         witness.schedule_poll(turn);
+        witness.schedule_checkpoint(turn);
         Ok(witness)
     }
 
@@ -155,6 +160,7 @@ impl Witness {
         } else if !self.is_for_this_ward(turn, message) || self.hear_other_ward(turn, from, message) {
             return;
         }
+        self.topology.review(turn, self.ward);
         if is_device(from) {
             if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
@@ -213,19 +219,20 @@ impl Witness {
                 self.hear_challenge(turn, challenge)
             }
             Message::Sign { draft, route, .. } => self.review_draft(turn, draft, route),
-            Message::Want { of, want, .. } => {
+            Message::Want { of, first, want, .. } => {
                 self.guests.hear_want(turn.now, peer);
                 self.hearsay.hear_want(turn, want);
                 if of.contains(self.seat) {
-                    self.supply(turn, peer, of, want);
+                    self.supply(turn, peer, of, first, want);
                 }
             }
             Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
             Message::Open { opening } => self.hear_paper(turn, Paper::Opening(opening)),
-            Message::Close { closing, trip } => self.review_closing(turn, closing, trip),
-            Message::Closed { closing, .. } => self.hear_closing(turn, peer, closing),
-            Message::WantTotals { until, page, .. } => self.give_page(turn, peer, until, page),
-            Message::Totals { until, page, bytes, .. } => self.hear_page(turn, peer, until, page, &bytes),
+            Message::Closed { checkpoint, .. } => self.hear_checkpoint(turn, peer, checkpoint),
+            Message::Ask { request: Request::Page((name, page)), .. } => {
+                self.give_page(turn, peer, name, page)
+            }
+            Message::Page { name, page, bytes, .. } => self.hear_page(turn, peer, name, page, &bytes),
             Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
             Message::Awake { .. } => self.hear_awake(turn, peer),
             Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
@@ -275,18 +282,18 @@ impl Witness {
                 self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
             }
             Message::Sign { draft, route, .. } => self.pass_draft(turn, draft, route, peer),
-            Message::Close { closing, trip } => self.pass_closing(turn, closing, trip.past(peer)),
             Message::Compare { question, .. } => self.hear_stranded_question(turn, peer, question.of),
             _ => {}
         }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        self.core.heed_date(&mut turn.context());
         self.tend_tours(turn);
         self.ask_for_the_missed(turn);
         self.send_supplies(turn);
         self.tend_catch_up(turn);
-        self.tend_closing(turn);
+        self.tend_checkpoint(turn);
         self.tend_copying(turn);
         self.send_nudges(turn);
         self.send_notice(turn);
@@ -301,7 +308,7 @@ impl Witness {
             self.hearsay.due(),
             self.supplies.due(),
             Some(self.catch_up.due()),
-            Some(self.closer.due()),
+            Some(self.checkpointer.due),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
             self.notices.due(),
@@ -320,8 +327,7 @@ impl Witness {
             | Message::Signed { ward, .. }
             | Message::Want { ward, .. }
             | Message::Closed { ward, .. }
-            | Message::WantTotals { ward, .. }
-            | Message::Totals { ward, .. }
+            | Message::Page { ward, .. }
             | Message::Compare { ward, .. }
             | Message::Fetch { ward, .. }
             | Message::Awake { ward }
@@ -331,7 +337,6 @@ impl Witness {
                 turn.charter.member(*payer).ward
             }
             Message::Noted { member, .. } => turn.charter.member(*member).ward,
-            Message::Close { closing, .. } => closing.ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
             }
@@ -381,6 +386,17 @@ impl Witness {
     /// For a member whose takings seem to fall short.
     fn ask_after_undecided(&self, turn: &mut Turn, payee: MemberId) {
         self.core.books().undecided_to(payee).for_each(|order| ask_payee(turn, order));
+    }
+
+    /// When it is next this seat's turn at something that the seats do in turn, `gap` apart. The date only deals out the
+    /// turns, so that a restart does not put one off.
+    fn next_turn(&self, turn: &Turn, gap: Duration) -> Time {
+        let (gap_s, round_s) = (gap.as_secs(), gap.as_secs() * SEATS as u64);
+        turn.now + Duration::from_secs(round_s - (turn.date().as_secs() + gap_s * self.seat as u64) % round_s)
+    }
+
+    fn peers(&self) -> impl Iterator<Item = Seat> + use<> {
+        Seats::default().with(self.seat).others().iter()
     }
 
     fn seat_of(&self, address: Address) -> Option<Seat> {

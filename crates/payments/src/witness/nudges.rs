@@ -55,10 +55,10 @@ impl Witness {
     /// Starts or stops watching an account, after anything has happened to it.
     pub(super) fn watch(&mut self, turn: &Turn, payer: MemberId) {
         let account = self.core.books().account(payer);
-        let claim = self.core.books().claim(payer, account.next);
+        let claim = self.core.books().claimed(payer, account.next);
         let seq = if self.core.locks().is_open(payer) {
             account.next
-        } else if account.guest_was_last && claim.is_none_or(|(it, _)| it.is_from_guest()) {
+        } else if account.guest_was_last && claim.is_none_or(|it| it.is_guests) {
             account.next - 1
         } else {
             self.nudges.0.remove(&payer);

@@ -1,5 +1,5 @@
 //! Answering a peer that has missed something. It cannot know who has it, so it asks all in earshot. Those
-//! that can answer wait their turn, the best placed first, and hold their peace once one has.
+//! that can answer wait their turn, first the one whose airtime is cheapest, and hold their peace once one has.
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -15,8 +15,8 @@ use crate::rules::Seq;
 use crate::turn::Turn;
 
 const OWED_MAX: usize = 16;
-/// A seat lets the others answer first, by up to so many slots as it spends its saved airtime.
-const RELUCTANT_SLOTS: f32 = 4.0;
+/// The time that the first to answer has. It may have to wait for the common channel.
+const FIRSTS_SLOTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Supplies(Vec<(Time, Message)>);
@@ -42,11 +42,14 @@ impl Witness {
     pub(super) fn want(&self, turn: &mut Turn, peer: Seat, want: Want) {
         let to = self.aloud_to(peer);
         let of = if to == Address::Nearby {
-            self.trips.in_earshot_of(self.seat)
+            self.topology.in_earshot_of(self.seat)
         } else {
             Seats::default().with(peer)
         };
-        turn.send(to, Urgency::Payment, &Message::Want { ward: self.ward, of, want });
+        // Only the asker can choose. Peers who each judged their own airtime would often answer together.
+        let first =
+            of.iter().min_by_key(|&peer| self.cost_of_answer(turn, peer) as u64).into_iter().collect();
+        turn.send(to, Urgency::Payment, &Message::Want { ward: self.ward, of, first, want });
     }
 
     pub(super) fn want_account(&self, payer: MemberId) -> Want {
@@ -58,10 +61,10 @@ impl Witness {
         )
     }
 
-    pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, asked: Seats, want: Want) {
+    pub(super) fn supply(&mut self, turn: &mut Turn, peer: Seat, asked: Seats, first: Seats, want: Want) {
         let is_aloud = self.aloud_to(peer) == Address::Nearby;
-        let depletion = if asked.count() > 1 { Spare::of(turn.carrier.reserve()).depletion() } else { 0.0 };
-        let slots = self.trips.place_among(asked, self.seat, peer) + (depletion * RELUCTANT_SLOTS) as u32;
+        let place = self.topology.place_among(first.iter().fold(asked, Seats::without), self.seat, peer);
+        let slots = if first.contains(self.seat) { 0 } else { first.count() as u32 * FIRSTS_SLOTS + place };
         for answer in self.answers(turn, want) {
             if !is_aloud {
                 turn.send(self.address_of(peer), Urgency::Payment, &answer);

@@ -61,6 +61,10 @@ impl Totals {
         self.pulls.clear();
     }
 
+    pub fn is_market_on(&self, now: Time) -> bool {
+        now < self.market_until
+    }
+
     pub fn due(&self) -> Option<Time> {
         let pulls = self.pulls.values().filter(|it| it.tries_left > 0).map(|it| it.query.due);
         earliest([Some(self.poll.1), self.demand.map(|it| it.due), pulls.min()])
@@ -73,14 +77,8 @@ fn refresh_interval(turn: &Turn) -> Duration {
 }
 
 impl Witness {
-    /// The date only deals out the turns, so that a restart does not put one off.
     pub(super) fn schedule_poll(&mut self, turn: &Turn) {
-        let interval_s = (POLL_INTERVAL + turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER)).as_secs();
-        let round_s = interval_s * SEATS as u64;
-        let due = turn.now
-            + Duration::from_secs(
-                round_s - (turn.date().as_secs() + interval_s * self.seat as u64) % round_s,
-            );
+        let due = self.next_turn(turn, POLL_INTERVAL + turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER));
         self.totals.poll = (due, due);
     }
 
@@ -161,7 +159,7 @@ impl Witness {
     }
 
     pub(super) fn is_busy_for_upkeep(&self, turn: &Turn) -> bool {
-        !turn.are_relays_idle() || turn.is_any_jam_on() || turn.now < self.totals.market_until
+        !turn.are_relays_idle() || turn.is_any_jam_on() || self.totals.is_market_on(turn.now)
     }
 
     fn poll_wards(&mut self, turn: &mut Turn) {

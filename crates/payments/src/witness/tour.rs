@@ -181,7 +181,9 @@ impl Witness {
         else {
             return self.do_without_batch(turn, guest);
         };
-        if self.hold(turn, &submission, &mut guest) {
+        if guest.step.progress() == 0 && self.sends_back_misdated(turn, batch) {
+            return;
+        } else if self.hold(turn, &submission, &mut guest) {
             return self.guests.admit(guest);
         }
         let Guest { from, mut step, .. } = guest;
@@ -302,7 +304,8 @@ impl Witness {
         self.lobby.hear_of_tour(turn.now, batch);
         // A seat that cannot vote would take the step out of the hands of a slower one that can.
         let may_take = |&seat: &Seat| seat == next || !self.catch_up.is_waking(turn.now, seat);
-        step.takers = self.trips.takers(self.seat, &ranked.into_iter().filter(may_take).collect::<Vec<_>>());
+        step.takers =
+            self.topology.takers(self.seat, &ranked.into_iter().filter(may_take).collect::<Vec<_>>());
         step.is_being_called = self.hearsay.was_called_since(batch, turn.now - HOLD);
         if step.takers.is_empty() {
             self.entrust_step(turn, next, step);

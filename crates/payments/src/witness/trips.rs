@@ -4,14 +4,14 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::radio::SpreadingFactor;
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, QUORUM, RelayId, SEATS, SiteId, WardId};
+use harrow_charter::{QUORUM, SEATS};
 use rand::Rng;
 
 use super::Witness;
 use super::lobby::Aside;
-use crate::message::{Step, Trip};
+use super::topology::Prices;
+use crate::message::Trip;
 use crate::papers::{Reference, Seat, Seats};
 use crate::turn::Turn;
 
@@ -20,93 +20,21 @@ const REMEMBERED_MAX: usize = 1024;
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.
 const WAKING_PROBE_GAP: Duration = Duration::from_secs(720);
-/// The size of a frame with a sum of votes in it.
-const FRAME_BYTES: usize = 66;
 /// Makes a seat that is catching up, or seems down, the last to be tried.
 const LAST_RESORT: f32 = 1e6;
 /// And one that may be down, dearer than any way round it.
 const SILENT_FACTOR: f32 = 100.0;
 /// At full strength, prices sent tours a long way round to whichever seat was idlest.
 const PRICE_POWER: f32 = 0.85;
-/// What the last witness's frame is worth for each peer that cannot overhear it, and must be told.
-const TELLING_SHARE: f32 = 0.7;
 
-/// Two seats that hear each other this often can do without acks.
-const EARSHOT_CHANCE: f32 = 0.7;
-const TAKER_CHANCE_MIN: f32 = 0.55;
-/// A step that the mesh must carry, with acks and perhaps by way of other relays, costs this many times more.
-const DETOUR: f32 = 2.0;
-
+#[derive(Default)]
 pub struct Trips {
     /// How far each lap had got when it was last here.
     progress: BTreeMap<(Reference, u8), (Time, usize)>,
     probed_at: Time,
-    /// The airtime in milliseconds that a frame takes from seat to seat, retries included.
-    hops: [[f32; SEATS]; SEATS],
-    /// The chance that a frame said aloud by one seat is heard by another.
-    hears: [[f32; SEATS]; SEATS],
 }
 
 impl Trips {
-    pub fn new(charter: &Charter, ward: WardId) -> Self {
-        let seats = charter.ward(ward).seats;
-        let chance = |from: RelayId, to: RelayId, sf| {
-            let link = charter.survey.link(SiteId::from(from), to.into());
-            link.map_or(0.0, |link| link.delivery(sf, charter.band.fading_db))
-        };
-        let hop = |from, to| {
-            let ms = |sf: SpreadingFactor| {
-                let both_ways = chance(from, to, sf) * chance(to, from, sf);
-                1000.0 * sf.time_on_air(FRAME_BYTES).as_secs_f32() / both_ways.max(0.01)
-            };
-            SpreadingFactor::ALL.map(ms).into_iter().fold(f32::MAX, f32::min)
-        };
-        let mut hops = seats.map(|from| seats.map(|to| hop(from, to)));
-        for via in 0..SEATS {
-            for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
-                hops[from][to] = hops[from][to].min(hops[from][via] + hops[via][to]);
-            }
-        }
-        let hears = seats.map(|from| {
-            seats.map(|to| if from == to { 1.0 } else { chance(from, to, SpreadingFactor::Sf7) })
-        });
-        for (from, to) in (0..SEATS).flat_map(|from| (0..SEATS).map(move |to| (from, to))) {
-            hops[from][to] *= if hears[from][to] < TAKER_CHANCE_MIN { DETOUR } else { 1.0 };
-        }
-        Self { progress: BTreeMap::new(), probed_at: Time::ZERO, hops, hears }
-    }
-
-    pub fn is_in_earshot(&self, one: Seat, other: Seat) -> bool {
-        self.hears[one][other].min(self.hears[other][one]) >= EARSHOT_CHANCE
-    }
-
-    pub fn in_earshot_of(&self, seat: Seat) -> Seats {
-        (0..SEATS).filter(|&other| other != seat && self.is_in_earshot(seat, other)).collect()
-    }
-
-    /// How many of these seats are better placed than `seat` to answer `asker`, and be heard by the rest doing it.
-    pub fn place_among(&self, asked: Seats, seat: Seat, asker: Seat) -> u32 {
-        let merit = |seat: Seat| self.hears[seat][asker] * self.hears[seat].iter().sum::<f32>();
-        asked.iter().filter(|&other| (merit(other), other) > (merit(seat), seat)).count() as u32
-    }
-
-    /// Whom to name in a step that is said aloud, out of seats in order of preference. None of them, if
-    /// the first is out of earshot.
-    pub fn takers(&self, from: Seat, ranked: &[Seat]) -> Vec<Seat> {
-        let mut takers: Vec<Seat> = Vec::new();
-        for &seat in ranked.iter().skip_while(|_| self.hears[from][ranked[0]] < TAKER_CHANCE_MIN) {
-            // One that would not hear those before it go on would fork the tour.
-            let would_be_silenced = takers.iter().all(|&before| self.hears[before][seat] >= EARSHOT_CHANCE);
-            if self.hears[from][seat] >= TAKER_CHANCE_MIN
-                && would_be_silenced
-                && takers.len() < Step::TAKERS_MAX
-            {
-                takers.push(seat);
-            }
-        }
-        takers
-    }
-
     /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
     /// branch that is ahead goes on from here. Left alone, forks multiply just when airtime is shortest.
     pub fn is_ahead(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
@@ -127,32 +55,10 @@ impl Trips {
         let best = self.progress.get(&(subject, trip.lap)).map_or(0, |&(_, best)| best);
         !self.is_ahead(now, subject, trip, signatures) && progress_of(trip, signatures) < best
     }
-
-    /// The cheapest way to visit `stops` more seats from `from` and leave.
-    fn plan(&self, from: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
-        if stops == 0 || free.count() == 0 {
-            let frame_ms = 1000.0 * SpreadingFactor::Sf7.time_on_air(FRAME_BYTES).as_secs_f32();
-            let unheard: f32 = self.hears[from].iter().map(|chance| 1.0 - chance).sum();
-            return prices.leaving[from] + prices.usual * frame_ms * TELLING_SHARE * unheard;
-        }
-        free.iter().map(|next| self.plan_through(from, next, free, stops, prices)).fold(f32::MAX, f32::min)
-    }
-
-    fn plan_through(&self, from: Seat, next: Seat, free: Seats, stops: usize, prices: &Prices) -> f32 {
-        prices.sending[from] * self.hops[from][next] + self.plan(next, free.without(next), stops - 1, prices)
-    }
 }
 
 fn progress_of(trip: Trip, signatures: usize) -> usize {
     signatures * (SEATS + 1) + trip.visited.count()
-}
-
-/// What a millisecond of each seat's airtime is worth just now.
-struct Prices {
-    sending: [f32; SEATS],
-    usual: f32,
-    /// What it costs to get from each seat back to where the trip began.
-    leaving: [f32; SEATS],
 }
 
 impl Witness {
@@ -207,23 +113,24 @@ impl Witness {
             core::array::from_fn(|seat| self.price_of(turn, seat) * turn.dice.random_range(1.0..1.2));
         let usual = sending.into_iter().fold(f32::MAX, f32::min);
         // The seats are in order of their distance from the market, where most trips start.
-        let onward = |seat: Seat| if seat == 0 { 0.0 } else { usual * self.trips.hops[seat][0] / 2.0 };
+        let onward = |seat: Seat| if seat == 0 { 0.0 } else { usual * self.topology.hops[seat][0] / 2.0 };
         let leaving = core::array::from_fn(|seat| {
-            sending[seat] * self.trips.hops[seat].into_iter().fold(f32::MAX, f32::min) + onward(seat)
+            sending[seat] * self.topology.hops[seat].into_iter().fold(f32::MAX, f32::min) + onward(seat)
         });
         let (free, prices) = (visited.with(self.seat).others(), Prices { sending, usual, leaving });
         let cost =
-            |next| (self.trips.plan_through(self.seat, next, free, stops.max(1), &prices) as u64, next);
+            |next| (self.topology.plan_through(self.seat, next, free, stops.max(1), &prices) as u64, next);
         let ranked: BTreeSet<_> = free.iter().map(cost).collect();
         ranked.into_iter().map(|(_, seat)| seat).collect()
     }
 
     /// The peer that is cheapest to ask for something, leaving some out.
     pub(super) fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
-        let cost = |&seat: &Seat| {
-            (self.price_of(turn, seat) * self.trips.hops[seat][self.seat] * turn.dice.random_range(1.0..1.3))
-                as u64
-        };
+        let cost = |&seat: &Seat| (self.cost_of_answer(turn, seat) * turn.dice.random_range(1.0..1.3)) as u64;
         except.with(self.seat).others().iter().min_by_key(cost)
+    }
+
+    pub(super) fn cost_of_answer(&self, turn: &Turn, peer: Seat) -> f32 {
+        self.price_of(turn, peer) * self.topology.hops[peer][self.seat]
     }
 }

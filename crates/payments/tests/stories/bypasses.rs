@@ -6,7 +6,7 @@ use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, SEATS};
-use harrow_ledger::audit::{chained_votes, closed_books, open_votes};
+use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
 use harrow_ledger::papers::{
     Batch, Bypass, Certificate, Clearance, Grounds, Mark, Opening, Order, Record, Reports, Stamp, Submission,
 };
@@ -108,7 +108,7 @@ fn a_payment_that_two_liars_hid_outlives_the_bypass_and_weeks_of_closings() {
     assert_ann_can_spend(&mut exchange, LIMIT - 301);
     exchange.wait_s(8 * 24 * HOUR_S);
     let witness = exchange.witnesses(ANN)[0];
-    assert_eq!(closed_books(&exchange.disks[&witness]).unwrap()[0].totals.account(ANN).open_from, 0);
+    assert_eq!(closed_books(&exchange.disks[&witness]).unwrap()[0].totals().account(ANN).next, 0);
     show(&mut exchange, &hidden, DAN);
     let spent = exchange.pay(DAN, BEN, LIMIT + 200);
     exchange.wait_s(3 * HOUR_S);
@@ -440,8 +440,8 @@ fn witnesses_that_are_put_back_in_turn_take_up_the_votes_that_were_chained_to_an
     }
 }
 
-/// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has closed its books on the
-/// first, the two count as 100. The `theft` comes before that, and then each of its four voters loses its disk in turn.
+/// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has dropped the first, it can
+/// prove only 100 to a peer. The `theft` comes before that, and then each of its four voters loses its disk in turn.
 fn votes_after_takings_were_closed_on(theft: impl Fn(&mut Exchange), kept: Order) {
     for is_wiped in [false, true] {
         let mut exchange = exchange();
@@ -468,8 +468,8 @@ fn votes_after_takings_were_closed_on(theft: impl Fn(&mut Exchange), kept: Order
         theft(&mut exchange);
         exchange.heal();
         exchange.wait_s(3 * 24 * HOUR_S);
-        let closed = closed_books(&exchange.disks[&witnesses[0]]).unwrap();
-        assert_eq!(Vec::from_iter(closed[0].totals.proven.values().copied()), [100]);
+        let held = certificates(&exchange.disks[&witnesses[0]]).unwrap();
+        assert_eq!(held.iter().filter(|it| it.batch.orders[0].payer == VENDOR).count(), 1);
         for witness in FOUR.iter().map(|&seat| witnesses[seat]) {
             exchange.restart_from(witness, if is_wiped { Default::default() } else { old[&witness].clone() });
             exchange.wait_s(HOUR_S);

@@ -54,6 +54,23 @@ fn a_cheats_two_batches_with_one_name_keep_no_witness_from_waking() {
     assert_eq!([false, true].map(after_four_restarts), [(4, Some(Completed)); 2]);
 }
 
+#[test]
+fn a_batch_that_has_the_name_of_a_sealed_one_is_voted_on() {
+    let mut exchange = Exchange::new();
+    let [first, second] = [ANN, CAT].map(|payer| {
+        let marked = move |random| Order { mark: Some(Mark::new(random)), ..order(payer, 0, BEN, 1) };
+        let batch = chain(&exchange, &[marked(0)]).batch;
+        (0..).map(marked).map(move |it| (Batch { orders: vec![it], ..batch.clone() }.reference(), it))
+    });
+    let names: BTreeMap<_, _> = first.take(5000).collect();
+    for order in second.into_iter().find_map(|(name, it)| Some([*names.get(&name)?, it])).unwrap() {
+        let submission = chain(&exchange, &[order]);
+        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.wait_s(30);
+    }
+    assert_eq!(exchange.audit().balances[&BEN], 2);
+}
+
 /// A witness passes on any figure that a lying peer drafts.
 #[test]
 fn a_sum_that_a_witness_can_read_can_be_read_again_once_it_has_passed_it_on() {

@@ -1,10 +1,10 @@
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::stewardship::{Change, Membership};
-use harrow_charter::{Address, MemberId, WardId};
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::{certificates, closed_books, open_votes};
 use harrow_ledger::papers::{
-    Certificate, ClosedBooks, Closing, Deed, Order, Record, SignedOrder, Stamp, Submission,
+    Certificate, Checkpoint, ClosedBooks, Deed, Height, Order, Record, SignedOrder, Stamp, Submission,
 };
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{self, Completed, Refused, Released};
@@ -12,7 +12,9 @@ use harrow_payments::wallet::{PaidFor, Waiting, mark_as_restored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::checkpoints::put_dated_closing;
 use crate::exchange::*;
+use crate::kinds::{drafts_checkpoint, is_page};
 use crate::stewards_word::{self, amend, freeze};
 
 pub const DAY_S: u64 = 86_400;
@@ -26,11 +28,11 @@ pub fn trade(exchange: &mut Exchange, payer: MemberId, payee: MemberId) {
     }
 }
 
-fn closed(exchange: &Exchange, relay: Address) -> Option<ClosedBooks> {
+pub fn closed(exchange: &Exchange, relay: Address) -> Option<ClosedBooks> {
     closed_books(&exchange.disks[&relay]).unwrap().pop()
 }
 
-fn held(exchange: &Exchange, relay: Address) -> usize {
+pub fn held(exchange: &Exchange, relay: Address) -> usize {
     certificates(&exchange.disks[&relay]).unwrap().len()
 }
 
@@ -42,7 +44,7 @@ fn show_all(exchange: &mut Exchange, disk: &Disk, from: Address, to: Address) {
 }
 
 /// The member can spend all but nothing more than this.
-fn assert_can_spend(exchange: &mut Exchange, member: MemberId, sum: u64) {
+pub fn assert_can_spend(exchange: &mut Exchange, member: MemberId, sum: u64) {
     let requests = [sum, 1].map(|sum| exchange.pay(member, DAN, sum));
     exchange.settle();
     assert_eq!(requests.map(|request| exchange.outcome(request)), [Some(Completed), Some(Refused)]);
@@ -53,16 +55,16 @@ fn a_ward_keeps_only_an_accounts_last_certificate_after_a_week_and_not_before() 
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(5 * 86_400);
-    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Close { .. })));
+    assert_eq!(exchange.witnesses(ANN).map(|witness| held(&exchange, witness)), [30; 7]);
     exchange.wait_s(2 * 86_400);
     assert_eq!(exchange.witnesses(ANN).map(|witness| held(&exchange, witness)), [1; 7]);
-    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::Totals { .. })));
+    assert!(!exchange.said.iter().any(|(.., message)| is_page(message)));
     assert_eq!(exchange.audit().balances[&BEN], 300);
     assert_can_spend(&mut exchange, BEN, LIMIT + 300);
 }
 
 #[test]
-fn a_false_date_by_radio_does_not_close_the_books_early() {
+fn a_false_date_by_radio_has_no_certificate_dropped_early() {
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);
     // The witnesses' own clocks go on as before, and the date by radio leaps a week.
@@ -70,7 +72,10 @@ fn a_false_date_by_radio_does_not_close_the_books_early() {
     exchange.clock_lags.extend(witnesses.map(|witness| (witness, leap)));
     exchange.now += leap;
     exchange.wait_s(2 * 86_400);
-    assert!(witnesses.iter().all(|&witness| closed(&exchange, witness).is_none()));
+    assert_eq!(witnesses.map(|witness| held(&exchange, witness)), [30; 7]);
+    // By now they are old by any clock.
+    exchange.wait_s(4 * 86_400);
+    assert_eq!(witnesses.map(|witness| held(&exchange, witness)), [1; 7]);
 }
 
 #[test]
@@ -89,169 +94,13 @@ fn three_witnesses_whose_own_clocks_are_days_ahead_go_on_voting() {
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
-fn set_clocks(exchange: &mut Exchange, time: Time) {
+pub fn set_clocks(exchange: &mut Exchange, time: Time) {
     exchange.now = time;
     Vec::from_iter(exchange.disks.keys().copied()).into_iter().for_each(|it| exchange.switch_on(it));
 }
 
-/// The books are closed under a date that is two weeks ahead, and the first witness then goes off. The others trade on,
-/// and close an earlier midnight that counts more. Returns the false closing.
-fn with_a_false_closing_overtaken() -> (Exchange, Closing) {
-    let mut exchange = Exchange::new();
-    trade(&mut exchange, ANN, BEN);
-    let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
-    set_clocks(&mut exchange, true_time + Duration::from_secs(2 * WEEK_S));
-    exchange.wait_s(DAY_S);
-    let premature = closed(&exchange, witnesses[0]).unwrap().closing;
-    set_clocks(&mut exchange, true_time);
-    exchange.switch_off(witnesses[0]);
-    trade(&mut exchange, ANN, BEN);
-    exchange.wait_s(WEEK_S);
-    let later = closed(&exchange, witnesses[1]).unwrap();
-    assert!(later.closing.until < premature.until && later.totals.account(ANN).spent == 590);
-    (exchange, premature)
-}
-
-/// The first release signs a closing under a date that is a month ahead, and keeps neither its totals nor a list of midnights.
-/// All is then upgraded, the date is put right, and the ward trades for a week. Returns the false midnight.
-fn upgrade_after_a_false_closing(exchange: &mut Exchange) -> Stamp {
-    trade(exchange, ANN, BEN);
-    let true_time = exchange.now;
-    set_clocks(exchange, true_time + Duration::from_secs(30 * DAY_S));
-    exchange.wait_s(DAY_S);
-    let (midnight, _) = Table::<WardId, (Stamp, [u8; 32])>::new(0x14)
-        .load::<Vec<_>>(&exchange.disks[&exchange.witnesses(ANN)[0]])
-        .unwrap()[0]
-        .1;
-    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| !matches!(key[0], 0x17 | 0x18)));
-    exchange.heal();
-    set_clocks(exchange, true_time);
-    trade(exchange, ANN, BEN);
-    exchange.wait_s(WEEK_S);
-    midnight
-}
-
-fn assert_is_closed_before(exchange: &Exchange, midnight: Stamp) {
-    let is_closed = |witness| closed(exchange, witness).is_some_and(|it| it.closing.until < midnight);
-    assert!(exchange.witnesses(ANN).into_iter().all(is_closed), "the books were not closed");
-}
-
-#[test]
-fn a_ward_closes_its_books_again_after_the_first_releases_false_closing_but_not_at_its_midnight() {
-    let mut exchange = Exchange::new();
-    let midnight = upgrade_after_a_false_closing(&mut exchange);
-    assert_is_closed_before(&exchange, midnight);
-    set_clocks(&mut exchange, midnight.time() - Duration::from_secs(DAY_S));
-    exchange.wait_s(DAY_S / 2);
-    for _ in 0..8 {
-        trade(&mut exchange, ANN, BEN);
-        exchange.wait_s(DAY_S);
-        assert_ne!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until, midnight);
-    }
-    assert!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().closing.until > midnight);
-}
-
-fn stop_false_closings_at_four(exchange: &mut Exchange) {
-    let deaf = exchange.witnesses(ANN)[4..].to_vec();
-    let far = exchange.now + Duration::from_secs(WEEK_S);
-    exchange.lose(move |from, to, it| {
-        matches!(it, Message::Close { closing, .. } if closing.until.time() > far)
-            && (deaf.contains(&to) || deaf.contains(&from))
-    });
-}
-
-#[test]
-fn so_it_does_if_only_four_signed_the_false_closing() {
-    let mut exchange = Exchange::new();
-    stop_false_closings_at_four(&mut exchange);
-    let midnight = upgrade_after_a_false_closing(&mut exchange);
-    assert_is_closed_before(&exchange, midnight);
-}
-
-/// The sums of the false closing count Cat's orders, and no true midnight's do until Cat signs another.
-#[test]
-#[should_panic(expected = "the books were not closed")]
-fn and_though_a_member_has_paid_only_under_the_false_date() {
-    let mut exchange = Exchange::new();
-    stop_false_closings_at_four(&mut exchange);
-    trade(&mut exchange, ANN, BEN);
-    let true_time = exchange.now;
-    set_clocks(&mut exchange, true_time + Duration::from_secs(60 * DAY_S));
-    for _ in 0..2 {
-        exchange.pay(CAT, BEN, 1);
-        exchange.wait_s(600);
-    }
-    exchange.wait_s(WEEK_S);
-    exchange.heal();
-    set_clocks(&mut exchange, true_time);
-    exchange.switch_off(handset(CAT));
-    for _ in 0..3 {
-        trade(&mut exchange, ANN, BEN);
-        exchange.wait_s(WEEK_S);
-    }
-    assert_is_closed_before(&exchange, Stamp::at(exchange.now));
-}
-
-/// Four signed it, and a liar has kept the fifth signature to itself until the ward has closed an earlier midnight.
-#[test]
-fn the_next_closing_supersedes_that_false_one_should_it_be_completed() {
-    let mut exchange = Exchange::new();
-    stop_false_closings_at_four(&mut exchange);
-    let midnight = upgrade_after_a_false_closing(&mut exchange);
-    let seats = *exchange.charter.witnesses(ANN);
-    let later = closed(&exchange, Address::Relay(seats[0])).unwrap();
-    let drafts = exchange.said.iter().filter_map(|(.., it)| match it {
-        Message::Close { closing, .. } if closing.until == midnight => Some(closing),
-        _ => None,
-    });
-    let mut hidden = drafts.max_by_key(|it| it.endorsement.count()).unwrap().clone();
-    assert_eq!(hidden.endorsement.count(), 4);
-    hidden.sign(6, &relay_secret(seats[6]), &exchange.charter);
-    for witness in exchange.witnesses(ANN) {
-        let message = Message::Closed { ward: hidden.ward, closing: Some(hidden.clone()) };
-        exchange.say(Address::Relay(seats[6]), witness, message);
-    }
-    exchange.wait_s(DAY_S);
-    assert!(exchange.witnesses(ANN).iter().all(|&it| closed(&exchange, it).as_ref() == Some(&later)));
-    assert_can_spend(&mut exchange, BEN, LIMIT + 600);
-}
-
-/// The first release closes two false midnights, and remembers only the second. One witness is off from the first until
-/// that date comes round, and takes the ward's new closing of it for the one that it holds.
-#[test]
-#[should_panic(expected = "it woke without the payments in between")]
-fn nor_does_it_close_again_an_earlier_false_midnight_of_the_first_release() {
-    let mut exchange = Exchange::new();
-    let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
-    let set_clocks = |exchange: &mut Exchange, days| {
-        set_clocks(exchange, true_time + Duration::from_secs(days * DAY_S));
-        if days != 14 {
-            exchange.switch_off(witnesses[0]);
-        }
-    };
-    trade(&mut exchange, ANN, BEN);
-    set_clocks(&mut exchange, 14);
-    exchange.wait_s(DAY_S);
-    let first = closed(&exchange, witnesses[0]).unwrap().closing.until;
-    set_clocks(&mut exchange, 15);
-    trade(&mut exchange, ANN, BEN);
-    set_clocks(&mut exchange, 30);
-    exchange.wait_s(DAY_S);
-    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| !matches!(key[0], 0x17 | 0x18)));
-    set_clocks(&mut exchange, 8);
-    trade(&mut exchange, ANN, BEN);
-    while Closing::latest_at(exchange.now) < first {
-        exchange.wait_s(DAY_S);
-    }
-    exchange.wait_s(6 * 3600);
-    exchange.switch_on(witnesses[0]);
-    exchange.wait_s(3600);
-    let [own, wards] = [0, 1].map(|seat| closed(&exchange, witnesses[seat]).unwrap().totals);
-    assert!(own == wards || !exchange.is_awake(witnesses[0]), "it woke without the payments in between");
-}
-
 /// Ann pays Cat 700 while the date is two months ahead, and the books are closed on that. The date is put right, and the
-/// ward closes an earlier midnight. All then restart.
+/// ward makes another checkpoint. All then restart.
 fn with_a_taking_stamped_after_the_last_closing() -> Exchange {
     let mut exchange = Exchange::new();
     let (witness, true_time) = (exchange.witnesses(ANN)[0], exchange.now);
@@ -263,7 +112,7 @@ fn with_a_taking_stamped_after_the_last_closing() -> Exchange {
         set_clocks(&mut exchange, next_time);
         closed(&exchange, witness).unwrap()
     });
-    assert!(closings[1].closing.until < closings[0].closing.until && closings[0].totals.paid[&CAT] == 700);
+    assert!(closings[1].supersede(&closings[0]) && closings[0].totals().paid[&CAT].sum == 700);
     exchange
 }
 
@@ -274,7 +123,7 @@ fn assert_cat_has_700(exchange: &mut Exchange) {
 }
 
 #[test]
-fn closed_takings_count_once_after_a_closing_of_an_earlier_midnight() {
+fn closed_takings_count_once_after_the_date_has_gone_back() {
     assert_cat_has_700(&mut with_a_taking_stamped_after_the_last_closing());
 }
 
@@ -320,20 +169,14 @@ fn closed_takings_count_once_though_the_false_midnight_is_forgotten() {
 
 fn with_totals_of_an_earlier_version() -> Exchange {
     let mut exchange = with_a_taking_stamped_after_the_last_closing();
-    let seats = exchange.charter.witnesses(ANN);
-    let ClosedBooks { closing, mut totals } = closed(&exchange, Address::Relay(seats[0])).unwrap();
-    totals.later_midnight = None;
-    let mut closing = Closing::unsigned(closing.ward, closing.until, &totals.to_bytes());
-    (0..5).for_each(|seat| closing.sign(seat, &relay_secret(seats[seat]), &exchange.charter));
-    let (ward, books) = (closing.ward, ClosedBooks { closing, totals });
-    for witness in seats.map(Address::Relay) {
-        put_row(&mut exchange, witness, Table::new(0x13), &ward, &books);
-    }
+    let totals = closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals().clone();
+    let (witnesses, midnight) = (exchange.witnesses(ANN), Stamp::horizon(exchange.now));
+    put_dated_closing(&mut exchange, &witnesses, midnight, &totals);
     exchange
 }
 
 /// The node restarts with it.
-fn put_row<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
+pub fn put_row<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
     exchange: &mut Exchange,
     node: Address,
     table: Table<K, V>,
@@ -387,39 +230,6 @@ fn a_taking_that_is_stamped_after_the_last_closing_may_have_been_refunded() {
     assert_cat_refunds_no_more(&mut exchange, show);
 }
 
-/// Nothing more is paid. The witness that holds the false closing shows it to a peer, and withholds its totals.
-#[test]
-fn a_false_closing_holds_no_witness_up_once_its_date_has_passed() {
-    let (mut exchange, premature) = with_a_false_closing_overtaken();
-    let witnesses = exchange.witnesses(ANN);
-    exchange.wait_s(10 * DAY_S);
-    let message = Message::Closed { ward: premature.ward, closing: Some(premature) };
-    exchange.say(witnesses[0], witnesses[1], message);
-    exchange.settle();
-    exchange.switch_on(witnesses[0]);
-    exchange.settle();
-}
-
-/// Witnesses take the same midnight for the same closing, so one with the false closing would wake without what was dropped.
-#[test]
-fn the_midnight_of_a_false_closing_is_not_closed_again() {
-    let (mut exchange, premature) = with_a_false_closing_overtaken();
-    let witnesses = exchange.witnesses(ANN);
-    // The eve of that midnight.
-    exchange.wait_s(DAY_S);
-    trade(&mut exchange, ANN, BEN);
-    while Closing::latest_at(exchange.now) < premature.until {
-        exchange.wait_s(DAY_S);
-    }
-    exchange.wait_s(6 * 3600);
-    exchange.switch_on(witnesses[0]);
-    exchange.wait_s(3600);
-    assert!(closed(&exchange, witnesses[1]).unwrap().closing.until < premature.until);
-    assert!(!exchange.is_awake(witnesses[0]));
-    exchange.wait_s(DAY_S);
-    exchange.settle();
-}
-
 /// Another handset of Ann's trades, and the books are closed on that under a false date. By the true one, her first
 /// handset's last payment is too young for it to be behind any closing.
 #[test]
@@ -454,13 +264,13 @@ fn a_handset_that_is_behind_a_false_closing_does_not_wait_for_the_date_to_catch_
 fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
     for signers in [3, 5] {
         let mut exchange = Exchange::new();
+        exchange.lose(|_, _, it| drafts_checkpoint(it));
         trade(&mut exchange, ANN, BEN);
         let (witnesses, true_time) = (exchange.witnesses(ANN), exchange.now);
         set_clocks(&mut exchange, true_time + Duration::from_secs(52 * WEEK_S));
         exchange.wait_s(60);
         witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
-        exchange
-            .lose(move |_, to, it| matches!(it, Message::Close { .. }) && witnesses[signers..].contains(&to));
+        exchange.lose(move |_, to, it| drafts_checkpoint(it) && witnesses[signers..].contains(&to));
         exchange.wait_s(86_400);
         assert_eq!(closed(&exchange, witnesses[0]).is_some(), signers == 5);
 
@@ -472,7 +282,7 @@ fn a_ward_closes_its_books_again_after_a_night_under_a_false_date() {
         exchange.resume(away);
         exchange.settle();
         for books in witnesses.map(|witness| closed(&exchange, witness).unwrap()) {
-            assert!(books.closing.until.time() < exchange.now && books.totals.account(ANN).spent == 590);
+            assert!(books.totals().account(ANN).spent == 600);
         }
         assert_can_spend(&mut exchange, BEN, LIMIT + 600);
     }
@@ -494,7 +304,7 @@ fn a_date_by_radio_that_is_set_back_gets_no_young_request_paid_twice() {
 
     exchange.date_set_back = Duration::ZERO;
     exchange.wait_s(2 * 86_400);
-    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals.paid[&CAT], 500);
+    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals().paid[&CAT].sum, 500);
     exchange.restart_from(handset(ANN), backup);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
@@ -531,7 +341,7 @@ fn a_batch_that_is_kept_for_one_payers_sake_does_not_pay_the_others_payee_twice(
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
     let first = exchange.witnesses(ANN)[0];
-    let totals = closed(&exchange, first).unwrap().totals;
+    let totals = closed(&exchange, first).unwrap().totals().clone();
     let kept = certificates(&exchange.disks[&first]).unwrap();
     assert!(kept.iter().flat_map(|it| it.certified()).any(|(_, order)| totals.counts(order)));
     exchange.switch_on(handset(CAT));
@@ -548,7 +358,10 @@ fn a_payment_whose_payee_was_away_for_weeks_is_still_delivered_from_a_blank_hand
     trade(&mut exchange, ANN, BEN);
     exchange.switch_off(handset(ANN));
     exchange.wait_s(WEEK_S);
-    assert_eq!(closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals.account(ANN).open_from, 30);
+    assert_eq!(
+        closed(&exchange, exchange.witnesses(ANN)[0]).unwrap().totals().account(ANN).unreceipted_from,
+        30
+    );
 
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.switch_on(handset(CAT));
@@ -569,9 +382,7 @@ fn an_emptied_witness_starts_from_the_totals_with_two_peers_down_and_a_third_lyi
     exchange.wait_s(900);
     assert!(exchange.is_awake(witnesses[0]));
     assert_eq!(closed(&exchange, witnesses[0]), closed(&exchange, witnesses[2]));
-    let is_false_page = |(from, _, message): &(_, _, Message)| {
-        *from == witnesses[1] && matches!(message, Message::Totals { .. })
-    };
+    let is_false_page = |(from, _, message): &(_, _, Message)| *from == witnesses[1] && is_page(message);
     assert!(exchange.said[said..].iter().any(is_false_page));
     assert_can_spend(&mut exchange, ANN, LIMIT - 300);
 }
@@ -582,7 +393,7 @@ fn an_emptied_witness_does_not_vote_until_it_has_the_totals() {
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
     let first = exchange.witnesses(ANN)[0];
-    exchange.lose(|_, _, message| matches!(message, Message::Totals { .. }));
+    exchange.lose(|_, _, message| is_page(message));
     exchange.restart_from(first, Disk::new());
     exchange.wait_s(3600);
     assert!(!exchange.is_awake(first));
@@ -605,34 +416,7 @@ fn a_witness_that_slept_through_two_closings_catches_up() {
         (closed(&exchange, witnesses[0]), held(&exchange, witnesses[0])),
         (closed(&exchange, witnesses[1]), 1)
     );
-    assert_eq!(closed(&exchange, witnesses[0]).unwrap().totals.paid[&BEN], 890);
-}
-
-#[test]
-fn no_sound_witness_signs_or_believes_a_liars_totals() {
-    let mut exchange = Exchange::new();
-    trade(&mut exchange, ANN, BEN);
-    exchange.lose(|_, _, message| matches!(message, Message::Close { .. }));
-    exchange.wait_s(WEEK_S);
-    let draft = |(.., message): &(_, _, Message)| match message {
-        Message::Close { closing, trip } => Some((closing.clone(), *trip)),
-        _ => None,
-    };
-    let (true_closing, trip) = exchange.said.iter().rev().find_map(draft).unwrap();
-    exchange.heal();
-
-    let Address::Relay(liar) = exchange.witnesses(ANN)[6] else { unreachable!() };
-    let seat = exchange.charter.witnesses(ANN).iter().position(|&it| it == liar).unwrap();
-    let mut closing = Closing::unsigned(true_closing.ward, Closing::latest_at(exchange.now), b"all to me");
-    closing.sign(seat, &relay_secret(liar), &exchange.charter);
-    let (ward, said) = (closing.ward, exchange.said.len());
-    for peer in &exchange.witnesses(ANN)[..6] {
-        exchange.say(Address::Relay(liar), *peer, Message::Close { closing: closing.clone(), trip });
-        exchange.say(Address::Relay(liar), *peer, Message::Closed { ward, closing: Some(closing.clone()) });
-    }
-    exchange.wait_s(60);
-    assert!(exchange.said[said..].iter().filter_map(draft).all(|(it, _)| it.endorsement.count() == 1));
-    assert!(!exchange.said.iter().any(|(.., message)| matches!(message, Message::WantTotals { .. })));
+    assert_eq!(closed(&exchange, witnesses[0]).unwrap().totals().paid[&BEN].sum, 900);
 }
 
 #[test]
@@ -642,8 +426,7 @@ fn takings_from_another_ward_can_be_spent_once_across_a_closing() {
     exchange.wait_s(60);
     trade(&mut exchange, VENDOR, CAT);
     exchange.wait_s(WEEK_S);
-    let totals = closed(&exchange, exchange.witnesses(VENDOR)[0]).unwrap().totals;
-    assert_eq!(totals.proven.into_values().collect::<Vec<_>>(), [400]);
+    assert_eq!(held(&exchange, exchange.witnesses(VENDOR)[0]), 1);
     exchange.pay(BEN, VENDOR, 50);
     exchange.wait_s(60);
     assert_can_spend(&mut exchange, VENDOR, 150);
@@ -1275,24 +1058,19 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
 /// Five have signed its bytes as they were.
 #[test]
 fn a_closing_from_before_takeovers_were_kept_still_verifies() {
-    let mut exchange = Exchange::new();
-    trade(&mut exchange, ANN, BEN);
-    exchange.wait_s(WEEK_S);
-    let ClosedBooks { closing, totals } = closed(&exchange, exchange.witnesses(ANN)[0]).unwrap();
-    let bytes = postcard::to_allocvec(&(&totals.accounts, &totals.paid, &totals.proven)).unwrap();
-    let old =
-        ClosedBooks::read(&Closing::unsigned(closing.ward, closing.until, &bytes), &bytes).unwrap().totals;
-    assert_eq!((old.to_bytes(), &old.accounts), (bytes, &totals.accounts));
+    let (accounts, paid) = (vec![(ANN, 29u32, 290i128, None::<()>)], vec![(BEN, 290i128)]);
+    let ward = |member| charter().member(member).ward;
+    let bytes = postcard::to_allocvec(&(accounts, paid, vec![(CAT, ward(VENDOR), 7i128)])).unwrap();
+    let closing = Checkpoint::unsigned(ward(ANN), Height::Midnight(Stamp(0)), &bytes);
+    let old = ClosedBooks::try_from((closing, bytes.clone())).unwrap();
+    assert_eq!((old.bytes(), old.totals().account(ANN).next), (&bytes[..], 29));
+    assert_eq!((old.totals().paid[&BEN].sum, old.totals().proven[&(CAT, ward(VENDOR))]), (290, 7));
 }
 
-/// The witnesses' totals are as in format 2, and they have no history. Only an audit would see that this is not signed.
+/// The witnesses have an earlier release's closing, and no history.
 fn forget_takeovers(exchange: &mut Exchange) {
-    for witness in exchange.witnesses(ANN) {
-        let (mut books, mut writes) = (closed(exchange, witness).unwrap(), Writes::default());
-        books.totals.takeovers = None;
-        Table::new(0x13).put(&mut writes, &books.closing.ward, &books);
-        writes.apply_to(exchange.disks.get_mut(&witness).unwrap());
-    }
+    let totals = closed(exchange, exchange.witnesses(ANN)[0]).unwrap().totals().clone();
+    put_dated_closing(exchange, &exchange.witnesses(ANN), Stamp::horizon(exchange.now), &totals);
     crate::history::forget(exchange, &[0, 1, 2, 3, 4, 5, 6], true);
 }
 
@@ -1337,7 +1115,7 @@ fn a_batch_that_is_stamped_days_ago_gets_no_vote() {
     for (stamp, payments) in [(stamp, 0), (Stamp::at(exchange.now), 1)] {
         let orders = [order.sign(&secret(ANN), &exchange.charter)];
         let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
-        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.insist(GUEST, exchange.witnesses(ANN)[0], submission);
         exchange.wait_s(60);
         assert_eq!(exchange.audit().payments, payments);
     }
@@ -1352,7 +1130,7 @@ fn a_batch_that_is_stamped_days_ahead_gets_no_vote() {
     for (stamp, payments) in [(Stamp(u32::MAX), 0), (hours_ahead(25), 0), (hours_ahead(23), 1)] {
         let orders = [order.sign(&secret(ANN), &exchange.charter)];
         let submission = Submission::gather(&orders, stamp, &exchange.charter).unwrap();
-        exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Submit { submission });
+        exchange.insist(GUEST, exchange.witnesses(ANN)[0], submission);
         exchange.wait_s(60);
         assert_eq!(exchange.audit().payments, payments);
     }
@@ -1383,7 +1161,7 @@ fn recovered_after(days: u64) -> (i128, Option<Outcome>) {
 
     exchange.wait_s(days * DAY_S);
     let first = exchange.witnesses(VENDOR)[0];
-    assert_eq!(closed_books(&exchange.disks[&first]).unwrap().len(), usize::from(days > 3));
+    assert_eq!(held(&exchange, first) < 30, days > 3);
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(3 * 3600);
     let paid = exchange.audit().balances[&CAT];
@@ -1426,9 +1204,8 @@ fn a_payee_who_was_long_away_gets_the_certificate_though_the_payers_handset_has_
     }
 }
 
-/// They need only Cat's certificate and the last, but no order can tell them so.
+/// They need only Cat's certificate and the last.
 #[test]
-#[should_panic(expected = "the payer's books are still open")]
 fn a_payee_who_is_long_gone_does_not_keep_the_payers_books_open() {
     let (exchange, _) = trade_while_cat_is_away();
     let kept = exchange.witnesses(ANN).map(|witness| held(&exchange, witness));

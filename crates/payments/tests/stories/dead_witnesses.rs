@@ -49,7 +49,7 @@ fn offer_only_to(exchange: &mut Exchange, submission: &Submission, seats: &[usiz
     let cast = if submission.batch.has_two_phases() { open_prevotes } else { open_votes };
     for witness in seats.iter().map(|&seat| witnesses[seat]) {
         exchange.lose(move |from, to, _| from != handset(DAN) || to != witness);
-        exchange.say(handset(DAN), witness, Message::Submit { submission: submission.clone() });
+        exchange.insist(handset(DAN), witness, submission.clone());
         exchange.wait_s(1);
         have_voted &= order.is_claim() || cast(&exchange.disks[&witness]).unwrap().contains(&vote);
     }

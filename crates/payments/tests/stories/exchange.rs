@@ -11,6 +11,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::signature::{Claim, Pairings, Signature, Verifier};
 use harrow_charter::{
     Address, Amount, Charter, Founding, HandsetId, Link, MemberId, NewMember, RelayId, Site, SiteId, Survey,
+    Urgency,
 };
 use harrow_ledger::audit::{Audit, audit, certificates};
 use harrow_ledger::papers::{Order, Record, SaleNumber, Stamp, Submission, Wire};
@@ -129,6 +130,8 @@ struct Network {
     strain_at_home: f32,
     is_jammed: bool,
     is_in_square: bool,
+    is_market_day: bool,
+    unheard_relay: Option<Address>,
     piece_bytes: usize,
     clock_lag: Duration,
     date_set_back: Duration,
@@ -154,6 +157,15 @@ impl Carrier for Network {
 
     fn is_in_crowd(&self) -> bool {
         self.market.is_some()
+    }
+
+    fn is_market_day(&self) -> bool {
+        self.is_market_day
+    }
+
+    fn link(&self, charter: &Charter, from: RelayId, to: RelayId) -> Option<Link> {
+        let is_heard = [from, to].iter().all(|&it| self.unheard_relay != Some(Address::Relay(it)));
+        charter.survey.link(from.into(), to.into()).copied().filter(|_| is_heard)
     }
 
     fn is_in_square(&self) -> bool {
@@ -214,6 +226,10 @@ pub struct Exchange {
     pub is_jammed: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
+    /// Whether relays say that a crowd has gathered.
+    pub is_market_day: bool,
+    /// One whose links to other relays have been measured as useless, whatever the survey says.
+    pub unheard_relay: Option<Address>,
     pub piece_bytes: usize,
     /// How far these nodes' own clocks are behind. The radio gives them the true date.
     pub clock_lags: BTreeMap<Address, Duration>,
@@ -224,6 +240,7 @@ pub struct Exchange {
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
+    pub last_urgency: BTreeMap<Address, Urgency>,
     pub notices: Vec<(Address, Notice)>,
     /// The keys that these members' handsets start with, in place of their first.
     pub moved_keys: BTreeMap<MemberId, Secret>,
@@ -264,12 +281,15 @@ impl Exchange {
             strain_at_home: 0.0,
             is_jammed: false,
             is_in_square: false,
+            is_market_day: false,
+            unheard_relay: None,
             piece_bytes: 180,
             clock_lags: BTreeMap::new(),
             date_set_back: Duration::ZERO,
             is_date_known: true,
             disks: BTreeMap::new(),
             said: Vec::new(),
+            last_urgency: BTreeMap::new(),
             notices: Vec::new(),
             moved_keys: BTreeMap::new(),
             stale: BTreeMap::new(),
@@ -369,6 +389,8 @@ impl Exchange {
                 strain_at_home: self.strain_at_home,
                 is_jammed: self.is_jammed,
                 is_in_square: self.is_in_square,
+                is_market_day: self.is_market_day,
+                unheard_relay: self.unheard_relay,
                 piece_bytes: self.piece_bytes,
                 clock_lag,
                 date_set_back: self.date_set_back,
@@ -380,6 +402,7 @@ impl Exchange {
         effects.writes.apply_to(self.disks.entry(node).or_default());
         self.notices.extend(effects.notices.into_iter().map(|notice| (node, notice)));
         for parcel in effects.parcels {
+            self.last_urgency.insert(node, parcel.urgency);
             self.say(node, parcel.to, Message::from_bytes(&parcel.bytes, &self.charter).unwrap());
         }
         result
@@ -509,12 +532,22 @@ impl Exchange {
         prices.into_iter().any(|price| self.verdict_on(seller, sale, price) == Some(true))
     }
 
+    /// Submits a batch as a cheat would: again and unchanged, if it is sent back for its date.
+    pub fn insist(&mut self, clerk: Address, witness: Address, submission: Submission) {
+        let (said, message) = (self.said.len(), Message::Submit { submission });
+        self.say(clerk, witness, message.clone());
+        self.wait_s(0);
+        if self.said[said..].iter().any(|(.., it)| matches!(it, Message::Misdated { .. })) {
+            self.say(clerk, witness, message);
+        }
+    }
+
     /// Ann's altered handset is its own clerk, and dates the batch as it likes. Returns what would show it to the payee.
     pub fn certify_as_ann(&mut self, order: Order, stamp: Stamp) -> Message {
         let orders = [order.sign(&secret(ANN), &self.charter)];
         let submission = Submission::gather(&orders, stamp, &self.charter).unwrap();
         let witness = self.witnesses(ANN)[0];
-        self.say(handset(ANN), witness, Message::Submit { submission });
+        self.insist(handset(ANN), witness, submission);
         self.wait_s(60);
         let mut all = certificates(&self.disks[&witness]).unwrap().into_iter();
         Message::Show {

@@ -47,7 +47,7 @@ fn submit_among(exchange: &mut Exchange, seats: &[Address], submission: &Submiss
     exchange.lose(move |_, to, it| {
         !hearers.contains(&to) || matches!(it, Message::Seal { .. } | Message::Show { .. })
     });
-    exchange.say(GUEST, seats[0], Message::Submit { submission: submission.clone() });
+    exchange.insist(GUEST, seats[0], submission.clone());
     exchange.wait_s(60);
     exchange.heal();
 }

@@ -391,3 +391,18 @@ fn a_false_claim_of_a_jam_only_delays_a_backlogged_payer() {
 fn a_false_claim_of_a_jam_holds_a_backlogged_payer_for_one_slot_at_most() {
     assert_eq!(made_under_a_false_jam(HOUR * 2 / 3), 12);
 }
+
+#[test]
+fn a_restarted_handset_puts_its_check_off_until_the_market_has_ended() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(600);
+    exchange.said.clear();
+    exchange.is_market_day = true;
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(1800);
+    assert!(!exchange.said.iter().any(|(.., it)| crate::kinds::asks_check(it)));
+    exchange.is_market_day = false;
+    exchange.wait_s(600);
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}

@@ -32,3 +32,11 @@ pub fn is_notice(message: &Message) -> bool {
 pub fn is_drafting(message: &Message) -> bool {
     matches!(message, Message::Ask { .. } | Message::Sign { .. })
 }
+
+pub fn drafts_checkpoint(message: &Message) -> bool {
+    matches!(message, Message::Sign { draft: Draft::Checkpoint(_), .. })
+}
+
+pub fn is_page(message: &Message) -> bool {
+    matches!(message, Message::Page { .. })
+}

@@ -1,7 +1,7 @@
 //! Shoppers who leave a large market before their payments have ended.
 
 use harrow_base::RequestId;
-use harrow_charter::{Address, MemberId};
+use harrow_charter::{Address, MemberId, Urgency};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use harrow_payments::wallet::Waiting;
@@ -82,6 +82,20 @@ fn among_idle_relays_the_payer_does_not_wait_for_neighbours() {
 }
 
 #[test]
+fn nor_does_one_who_was_alone_in_the_batch() {
+    let mut exchange = large_market();
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    let request = exchange.pay(ANN, VENDOR, 5);
+    while exchange.balance(ANN) == 0 {
+        trade_for(&mut exchange, 20);
+    }
+    be_at_home(&mut exchange, &[ANN]);
+    exchange.heal();
+    trade_for(&mut exchange, 600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
 fn nor_does_a_later_payment() {
     let (mut exchange, _) = ann_leaves_her_order();
     let request = exchange.pay(ANN, CAT, 5);
@@ -113,6 +127,17 @@ fn an_aggregator_who_goes_home_finishes_the_batch_and_one_payee_calls_it_out() {
     trade_for(&mut exchange, 100);
     assert!(are_completed(&exchange, &requests));
     assert_eq!(relayed(&exchange, BEN, 0), Vec::<&Message>::new());
+}
+
+#[test]
+fn an_aggregator_who_finds_that_it_has_left_sends_the_batch_at_once() {
+    let mut exchange = large_market();
+    pay_in_turn(&mut exchange, &[ANN, BEN], 4);
+    be_at_home(&mut exchange, &[ANN]);
+    assert_eq!(relayed(&exchange, ANN, 0), Vec::<&Message>::new());
+    exchange.with_wallet(ANN, |wallet, turn| wallet.handle_departure(turn));
+    exchange.wait_s(5);
+    assert_eq!(exchange.balance(VENDOR), 200);
 }
 
 /// Nobody takes their orders. They go home, where the ward is out of reach until the payments are late.
@@ -175,4 +200,49 @@ fn a_late_payment_can_be_released_at_once() {
     exchange.release(ANN, requests[0]);
     exchange.wait_s(120);
     assert_eq!(exchange.outcome(requests[0]), Some(Released));
+}
+
+#[test]
+fn a_receipt_that_is_asked_for_much_later_travels_as_a_text_unless_from_a_market() {
+    let urgency = |age_s, market| {
+        let mut exchange = Exchange::new();
+        exchange.pay(ANN, VENDOR, 100);
+        exchange.wait_s(age_s);
+        exchange.market = market;
+        let question = Message::WantReceipt { payer: ANN, seq: 0, payee: VENDOR };
+        exchange.say(handset(ANN), handset(VENDOR), question);
+        exchange.wait_until_said(|message| matches!(message, Message::Receipt { .. }));
+        exchange.last_urgency[&handset(VENDOR)]
+    };
+    assert_eq!(urgency(300, None), Urgency::Payment);
+    assert_eq!(urgency(HOUR, None), Urgency::Text);
+    assert_eq!(urgency(HOUR, Some(0.0)), Urgency::Payment);
+}
+
+#[test]
+fn a_claim_ahead_of_need_is_tried_once_an_hour_until_a_payment_needs_it() {
+    let mut exchange = Exchange::with_market(150);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|_, _, it| is_claim(it));
+    while !exchange.said.iter().any(|(.., it)| is_claim(it)) {
+        exchange.wait_s(60);
+    }
+    exchange.wait_s(HOUR + 1200);
+    let tries = exchange.said.iter().filter(|(.., it)| is_claim(it)).count();
+    assert!((3..=4).contains(&tries), "{tries}");
+    exchange.heal();
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payee_who_is_not_at_a_quiet_market_is_soon_paid_by_relays() {
+    let mut exchange = large_market();
+    be_at_home(&mut exchange, &[BEN]);
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(240);
+    assert_eq!(exchange.balance(BEN), 100);
 }

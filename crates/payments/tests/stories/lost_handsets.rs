@@ -301,7 +301,7 @@ fn a_payment_that_a_spare_device_finishes_reaches_its_payee() {
 /// A blank handset starts with no airtime, and so puts off what has most likely arrived.
 #[test]
 fn the_payee_has_the_lost_handsets_payment_before_the_replacements_next() {
-    for is_certified in [false, true] {
+    for (is_certified, is_lost) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut exchange = Exchange::new();
         if is_certified {
             exchange.pay(ANN, BEN, 800);
@@ -322,13 +322,13 @@ fn the_payee_has_the_lost_handsets_payment_before_the_replacements_next() {
             usize::from(!is_certified),
             "what it has finished goes at once"
         );
-        // The first try at the earlier payment is lost.
+        // The first try at the earlier payment may be lost. A dry handset then needs 80 s to earn another.
         let is_earlier = |it: &Message| matches!(it, Message::Show { record: Record::Certificate(it) } if it.order_of(ANN, 0).is_some());
-        exchange.lose(move |_, to, it| to == handset(BEN) && is_earlier(it));
+        exchange.lose(move |_, to, it| is_lost && to == handset(BEN) && is_earlier(it));
         let second = exchange.pay(ANN, BEN, 801);
         exchange.wait_s(30);
         exchange.heal();
-        exchange.wait_s(if is_certified { 150 } else { 30 });
+        exchange.wait_s(if is_certified && is_lost { 150 } else { 30 });
         assert_eq!(exchange.outcome(second), Some(Completed));
         assert_eq!(Vec::from_iter(exchange.takings(BEN).iter().map(|it| it.amount.hundredths())), [800, 801]);
     }

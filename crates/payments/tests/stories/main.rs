@@ -3,6 +3,7 @@
 mod audits;
 mod bypasses;
 mod cheats;
+mod checkpoints;
 mod claims;
 mod clashing_names;
 mod clogging;

@@ -2,11 +2,11 @@
 
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::Stamp;
+use harrow_ledger::papers::{Certificate, Stamp};
 use harrow_payments::message::{Load, Message, Queue, Spare, Ticket};
 use harrow_payments::wallet::Outcome::Completed;
 
-use crate::cheats::{order, signed_by};
+use crate::cheats::{chain, order, signed_by};
 use crate::exchange::*;
 
 /// Someone in the crowd who takes no other part.
@@ -168,6 +168,8 @@ fn a_stall_that_is_short_of_airtime_reads_once_and_answers_later_questions_toget
 /// Ann's batch is lost three times. How long she then waits before sending it again.
 fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
     let mut exchange = market(0.0);
+    // With less, the later batch's seal would also lengthen the interval.
+    exchange.reserve = Duration::from_secs(14);
     exchange.lose(|from, _, message| {
         is_in_room(message) || from == handset(ANN) && matches!(message, Message::Submit { .. })
     });
@@ -236,8 +238,9 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     };
     let usual = after(VENDOR, 14);
     assert_eq!(after(VENDOR, 0).as_secs(), usual.as_secs());
-    let [drawn_down, dry] = [6, 0].map(|in_hand_s| after(BEN, in_hand_s));
-    assert!(drawn_down < usual * 3 && dry > drawn_down * 2, "{usual:?}, {drawn_down:?}, {dry:?}");
+    let waits = [9, 6, 0].map(|in_hand_s| after(BEN, in_hand_s).as_secs());
+    assert!(usual.as_secs() < waits[0] && waits.is_sorted_by(|a, b| a + 15 < *b), "{usual:?}, {waits:?}");
+    assert!(waits[0] < 120 && waits[1] < 145 && (2 * waits[0]..240).contains(&waits[2]), "{waits:?}");
 }
 
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
@@ -296,4 +299,41 @@ fn a_clerk_gives_up_its_batch_when_the_date_has_gone_back() {
         exchange.wait_s(120);
     }
     assert!(are_completed(&exchange, &requests));
+}
+
+/// Ann's order is offered again with a second chained on, too late for its batch.
+#[test]
+fn an_order_that_was_chained_to_a_settled_one_is_offered_again_at_once() {
+    let mut exchange = market(0.0);
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
+    let requests = pay_in_turn(&mut exchange, &[ANN, ANN], 1);
+    let offered = exchange.said.iter().find_map(|(.., it)| match it {
+        Message::Offer { order, .. } => Some(order.order),
+        _ => None,
+    });
+    exchange.wait_until_said(
+        |it| matches!(it, Message::Submit { submission } if submission.batch.orders.len() == 2),
+    );
+    let chained =
+        exchange.said.iter().rfind(|(.., it)| matches!(it, Message::Submit { .. })).unwrap().2.clone();
+    exchange.wait_s(1);
+    exchange.lose(|from, _, it| from == handset(ANN) && matches!(it, Message::Submit { .. }));
+    let ward = Address::Ward(exchange.charter.member(ANN).ward);
+    for message in [Message::Submit { submission: chain(&exchange, &[offered.unwrap()]) }, chained] {
+        let Message::Submit { submission } = message.clone() else { unreachable!() };
+        exchange.say(STRANGER, ward, message);
+        exchange.wait_s(2);
+        let tally = exchange.said.iter().rev().find_map(|(.., it)| match it {
+            Message::Seal { tally, .. } => Some(tally.clone()),
+            _ => None,
+        });
+        let certificate = Certificate { batch: submission.batch, tally: tally.unwrap() };
+        exchange.say(STRANGER, Address::Nearby, Message::Cry { certificate, load: None });
+        exchange.wait_s(1);
+    }
+    exchange.heal();
+    exchange.said.clear();
+    exchange.wait_s(100);
+    assert!(are_completed(&exchange, &requests));
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Missed { .. })));
 }

@@ -695,6 +695,28 @@ fn a_new_taking_does_not_hide_a_smaller_one_that_a_blank_till_has_yet_to_fetch()
     assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (790, true));
 }
 
+/// The till has been shown to lack nothing. A later check, which a handset makes if it may have a rival, finds a payment
+/// that has not come.
+#[test]
+fn nor_does_the_floor_of_a_later_check_hide_a_new_taking() {
+    let mut exchange = Exchange::new();
+    exchange.restart_from(handset(CAT), Disk::new());
+    exchange.settle();
+    exchange
+        .lose(|from, to, it| to == handset(CAT) && from != handset(BEN) && !crate::kinds::answers_check(it));
+    exchange.pay(ANN, CAT, 500);
+    exchange.wait_s(2 * 3600);
+    assert_eq!((exchange.balance(CAT), exchange.takings(CAT).len()), (500, 0));
+
+    exchange.lose(|from, to, _| to == handset(CAT) && from != handset(BEN));
+    exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(60);
+    assert_eq!((exchange.balance(CAT), exchange.takings(CAT).len()), (500, 1));
+    assert!(!exchange.is_balance_checked(handset(CAT), CAT));
+    exchange.settle();
+    assert_eq!((exchange.balance(CAT), exchange.is_balance_checked(handset(CAT), CAT)), (501, true));
+}
+
 /// The ward names both, and the check had counted only the first. The second comes, and the first is lost.
 #[test]
 fn nor_does_a_floor_hide_a_smaller_new_taking_that_the_ward_has_listed() {
@@ -724,4 +746,17 @@ fn nor_does_a_floor_hide_a_smaller_new_taking_that_the_ward_has_listed() {
     assert_eq!(exchange.wallet(CAT).takings().len(), 1);
     assert!(!exchange.is_balance_checked(handset(CAT), CAT) || exchange.balance(CAT) == 3500);
     exchange.settle();
+}
+
+#[test]
+fn a_handset_with_no_airtime_does_not_send_again_what_may_be_in_its_own_queue() {
+    let mut exchange = Exchange::new();
+    exchange.dry = Some(handset(ANN));
+    exchange.lose(|from, _, _| from == handset(ANN));
+    let request = exchange.pay(ANN, BEN, 5);
+    exchange.wait_s(120);
+    assert_eq!(exchange.said.iter().filter(|(from, ..)| *from == handset(ANN)).count(), 1);
+    exchange.heal();
+    exchange.wait_s(60);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

@@ -21,7 +21,11 @@ fn answerers(deaf: Option<Address>) -> Vec<Address> {
     exchange.said.clear();
     exchange.lose(move |_, to, message| Some(to) == deaf && matches!(message, Message::Want { .. }));
     let (ward, want) = (exchange.charter.member(ANN).ward, Want::Account(ANN, 0, Reference([0; 3])));
-    exchange.say(asker, Address::Nearby, Message::Want { ward, of: Seats::default().others(), want });
+    exchange.say(
+        asker,
+        Address::Nearby,
+        Message::Want { ward, of: Seats::default().others(), first: Seats::default(), want },
+    );
     exchange.wait_s(20);
     assert_eq!(held(&exchange), [1, 1]);
     exchange.said.iter().filter(|(.., it)| matches!(it, Message::Show { .. })).map(|it| it.0).collect()
@@ -32,4 +36,22 @@ fn one_peer_supplies_what_two_have_missed_and_the_next_does_if_that_one_did_not_
     let first = answerers(None);
     let next = answerers(first.first().copied());
     assert!(first.len() == 1 && next.len() == 1 && first != next, "{first:?}, {next:?}");
+}
+
+#[test]
+fn votes_are_collected_over_the_links_as_measured() {
+    let mut exchange = Exchange::new();
+    let voters = |exchange: &mut Exchange| {
+        exchange.wait_s(120);
+        exchange.said.clear();
+        exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(30);
+        let steps =
+            exchange.said.iter().filter(|(.., it)| matches!(it, Message::Tour { .. } | Message::Seal { .. }));
+        Vec::from_iter(steps.map(|it| it.0))
+    };
+    let second = voters(&mut exchange)[1];
+    exchange.unheard_relay = Some(second);
+    let voters = voters(&mut exchange);
+    assert!(voters.len() == 5 && !voters.contains(&second), "{voters:?}");
 }

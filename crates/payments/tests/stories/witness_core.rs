@@ -7,8 +7,8 @@ use harrow_charter::stewardship::{Change, Move};
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::Context;
 use harrow_ledger::papers::{
-    Challenge, Check, DAY, HistoryQuery, Nonce, Opening, Order, Record, RunningTotals, Seats, Stamp,
-    Submission, Tally, Total, Verified,
+    Challenge, Check, ClosedBooks, DAY, HistoryQuery, Nonce, Opening, Order, Record, RunningTotals, Seats,
+    Stamp, Submission, Tally, Total, Totals, Verified,
 };
 use harrow_ledger::wallet::Notice;
 use harrow_ledger::witness::{LOG_END, WitnessCore};
@@ -18,7 +18,6 @@ use crate::cheats::order;
 use crate::exchange::*;
 use crate::stewards_word::{WORDS, amend, exchange};
 
-/// Late enough for a closing.
 pub const NOW: Time = Time::from_secs(10 * DAY.as_secs());
 
 pub struct Scratch {
@@ -62,21 +61,20 @@ fn votes(core: &mut WitnessCore, context: &mut Context, submission: &Verified<Su
     tally.backers(0).contains(0)
 }
 
-/// Whether it signs a vote, a report, a page of history and a closing that are for Ann's ward.
+/// Whether it signs a vote, a report, a page of history and a checkpoint that are for Ann's ward.
 fn what_it_signs(of: MemberId, start: Start) -> [bool; 4] {
     let (charter, scratch) = (&charter(), &mut Scratch::new());
     let context = &mut context(charter, scratch);
-    let drafter = first_witness(context, ANN, &Disk::new(), Start::Founding);
     let query = HistoryQuery { member: ANN, from: 0, until: None, all_until: 0, ids: Vec::new() };
-    let mut closing = drafter.draft_closing(context, true).unwrap().closing;
+    let mut checkpoint = ClosedBooks::unsigned(charter.member(ANN).ward, Totals::default()).checkpoint;
 
     let mut core = first_witness(context, of, &Disk::new(), start);
-    core.endorse_closing(context, true, &mut closing);
+    core.sign_checkpoint(context, &mut checkpoint);
     [
         votes(&mut core, context, &submission(order(ANN, 0, BEN, 100), charter)),
         core.promise(context, opening(charter).as_ref(), &mut None),
         core.tell_history(context, &query).is_some(),
-        closing.endorsement.count() > 0,
+        checkpoint.endorsement.count() > 0,
     ]
 }
 

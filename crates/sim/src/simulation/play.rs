@@ -6,6 +6,7 @@ use harrow_air::RadioId;
 use harrow_base::Start;
 use harrow_charter::{Amount, Charter, RelayId};
 use harrow_node::Atlas;
+use harrow_node::Handset;
 use harrow_scenario::{Action, NodeId, Part, Seen};
 use rand::Rng;
 
@@ -75,7 +76,8 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::LieAboutTime(seconds) => station.lie_about_time(seconds),
             Prank::Skew(seconds) => station.extra_skew_s = seconds,
             Prank::Task(task) => self.play_task(id, task),
-            Prank::Refresh => self.refresh(id),
+            Prank::Refresh => self.press(id, Handset::refresh_charter),
+            Prank::CallRoll(member) => self.press(id, |handset, now| handset.call_roll(member, now)),
             Prank::Refit => self.refit(id),
             Prank::Sell(offer) => self.sell(id, offer),
             Prank::Refund { seller, customer } => self.refund(id, seller, customer),

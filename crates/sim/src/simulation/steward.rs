@@ -41,11 +41,12 @@ impl<W: Watcher> Simulation<'_, W> {
         self.drive(id);
     }
 
-    pub(super) fn refresh(&mut self, id: NodeId) {
+    /// A member presses a button, if the handset is on.
+    pub(super) fn press(&mut self, id: NodeId, act: impl FnOnce(&mut Handset, harrow_base::Time)) {
         let station = &mut self.stations[id.index()];
         let clock = station.clock(self.now);
         if let Some(Machine::Handset(handset)) = station.running() {
-            handset.refresh_charter(clock);
+            act(handset, clock);
             self.drive(id);
         }
     }

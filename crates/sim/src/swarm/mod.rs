@@ -260,9 +260,14 @@ impl Trial {
         })
     }
 
-    fn excuse_deadlock<W: Watcher>(&self, failures: &mut Vec<String>, simulation: &Simulation<W>) {
+    fn excuse_deadlock<W: Watcher>(
+        &self,
+        failures: &mut Vec<String>,
+        simulation: &Simulation<((Scrutineer, impl Watcher), W)>,
+    ) {
         if self.mischief.cheats_skip_claims {
-            splits::excuse_deadlock(failures, &self.scenario, simulation);
+            let ((scrutineer, _), _) = simulation.watcher();
+            splits::excuse_deadlock(failures, &self.scenario, simulation, &scrutineer.open_orders());
         }
     }
 

@@ -7,7 +7,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::{MemberId, QUORUM, RelayId, WardId};
 use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
-use harrow_ledger::papers::{Certificate, ClosedBooks, Order, Stamp};
+use harrow_ledger::papers::{Certificate, ClosedBooks, Height, Order};
 use harrow_ledger::rules::{Round, Seq};
 use harrow_node::Notice;
 use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
@@ -36,7 +36,7 @@ pub struct Scrutineer<'a> {
     liars: BTreeSet<NodeId>,
     amnesiacs: BTreeSet<NodeId>,
     /// The digest of each closing that any witness has gone on from.
-    closings: BTreeMap<(WardId, Stamp), [u8; 32]>,
+    checkpoints: BTreeMap<(WardId, Height), [u8; 32]>,
     findings: Vec<String>,
 }
 
@@ -53,7 +53,7 @@ impl<'a> Scrutineer<'a> {
             claimed: BTreeMap::new(),
             liars: BTreeSet::new(),
             amnesiacs: BTreeSet::new(),
-            closings: BTreeMap::new(),
+            checkpoints: BTreeMap::new(),
             findings: Vec::new(),
         }
     }
@@ -63,7 +63,7 @@ impl<'a> Scrutineer<'a> {
         Coverage {
             numbers: self.votes.len(),
             claimed: self.claimed.len(),
-            closings: self.closings.len(),
+            closings: self.checkpoints.len(),
             split: count(|votes| BTreeSet::from_iter(votes.keys().map(|(_, order)| order)).len() > 1),
             unlocked: count(|votes| votes.keys().any(|(round, order)| *round != order.round)),
             ..Coverage::default()
@@ -161,27 +161,38 @@ impl<'a> Scrutineer<'a> {
                 }
             }
         }
-        closed_books(written)?.iter().for_each(|closed| self.check_closing(closed));
+        closed_books(written)?.iter().for_each(|closed| self.check_checkpoint(closed));
         Ok(())
     }
 
     /// Adds the closed numbers up afresh, from the certificates that were ever written.
-    fn check_closing(&mut self, ClosedBooks { closing, totals }: &ClosedBooks) {
-        if *self.closings.entry((closing.ward, closing.until)).or_insert(closing.digest) != closing.digest {
-            self.findings.push("broken: a ward closes its books in one way for one day".into());
+    fn check_checkpoint(&mut self, closed: &ClosedBooks) {
+        let (checkpoint, totals) = (&closed.checkpoint, closed.totals());
+        let digest = checkpoint.totals.digest;
+        if *self.checkpoints.entry((checkpoint.ward, checkpoint.height)).or_insert(digest) != digest {
+            self.findings.push("broken: a ward has one checkpoint at one height".into());
         }
         let (mut spent, mut paid) = (BTreeMap::new(), BTreeMap::new());
         for order in self.certified.iter().filter(|order| totals.counts(order)) {
             *spent.entry(order.payer).or_default() += order.amount();
-            if let Some((payee, _)) = order.payment() {
-                *paid.entry(payee).or_default() += order.amount();
+            if let Some((payee, total)) = order.credit() {
+                *paid.entry(payee).or_default() += total;
             }
         }
+        // An account may have no more than a claim or a bypass.
+        totals.accounts.keys().for_each(|&payer| _ = spent.entry(payer).or_default());
         if paid != totals.paid
             || spent != totals.accounts.iter().map(|(&payer, it)| (payer, it.spent)).collect()
         {
             self.findings.push("broken: closed books are the sum of the certificates".into());
         }
+    }
+
+    /// Those that have votes, at numbers that have no certificate.
+    pub fn open_orders(&self) -> Vec<Order> {
+        let settled = BTreeSet::from_iter(self.certified.iter().map(|it| (it.payer, it.seq)));
+        let open = self.votes.iter().filter(|(number, _)| !settled.contains(number));
+        open.flat_map(|(_, votes)| votes.keys().map(|&(_, order)| order)).collect()
     }
 
     /// Whether the vote was not known before.

@@ -3,34 +3,55 @@
 //!
 //! With three votes on each side only a new key frees the account. Its handset must say so, and nothing unsafe may happen.
 
+use std::collections::BTreeSet;
+
 use harrow_base::Dice;
-use harrow_node::{Node, Trouble};
+use harrow_ledger::papers::Order;
+use harrow_node::{Node, Request, Trouble};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::CATCH_UP_S;
-use harrow_scenario::{Draft, Scenario};
+use harrow_scenario::{Action, Draft, Scenario};
 use rand::Rng;
 
 use super::liars::choose_payer_in_sound_ward;
 use crate::{Simulation, Watcher};
 
-/// The promises that a deadlocked account cannot keep.
-const PROGRESS: [&str; 5] = [
-    "nothing stays pending",
-    "an affordable payment is paid",
-    "every balance is checked in the end",
-    "every node settles",
-    "every account can pay again",
-];
-
-/// Drops the failures of progress, if some handset says that its account is deadlocked.
+/// Drops the failures of progress that concern an account whose handset says that it is deadlocked: its requests, its handset,
+/// the witnesses that hold its locks, and the payees of the orders that it has left open.
 pub fn excuse_deadlock<W: Watcher>(
     failures: &mut Vec<String>,
     scenario: &Scenario,
     simulation: &Simulation<W>,
+    open_orders: &[Order],
 ) {
+    let charter = &scenario.charter;
     let troubles = |node| simulation.handset(node).map(|it| it.troubles(simulation.clock(node)));
-    if scenario.node_ids().filter_map(troubles).flatten().any(|it| matches!(it, Trouble::Deadlock { .. })) {
-        failures.retain(|it| !PROGRESS.iter().any(|promise| it.starts_with(&format!("broken: {promise} "))));
+    let deadlocked = scenario.node_ids().filter_map(troubles).flatten().filter_map(|it| match it {
+        Trouble::Deadlock { name } => charter.named(&name),
+        _ => None,
+    });
+    let mut excuse =
+        |promise: &str, case: &str| failures.retain(|it| *it != format!("broken: {promise} ({case})"));
+    for payer in deadlocked {
+        excuse("every account can pay again", charter.member(payer).name);
+        let mut members = BTreeSet::from([payer]);
+        for &relay in charter.witnesses(payer) {
+            excuse("every node settles", charter.relay_name(relay));
+        }
+        for event in &scenario.events {
+            if let Action::Request(_, Request::Pay(request, purchase)) = &event.action
+                && purchase.payer == payer
+            {
+                excuse("nothing stays pending", &scenario.request_names[request]);
+                excuse("an affordable payment is paid", &scenario.request_names[request]);
+            }
+        }
+        members
+            .extend(open_orders.iter().filter(|it| it.payer == payer).filter_map(|it| Some(it.payment()?.0)));
+        for member in members {
+            excuse("every balance is checked in the end", charter.member(member).name);
+            excuse("every node settles", &scenario.node(scenario.handset_of(member)).name);
+        }
     }
 }
 

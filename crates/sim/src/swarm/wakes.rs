@@ -88,8 +88,8 @@ impl Watcher for Wakes<'_> {
                     shelf.held.extend(certificate.certified().map(|(_, order)| (order.payer, order.seq)));
                 }
                 for closed in closed_books(&written).into_iter().flatten() {
-                    for (&payer, carried) in &closed.totals.accounts {
-                        shelf.held.extend((0..carried.open_from).map(|seq| (payer, seq)));
+                    for (&payer, carried) in &closed.totals().accounts {
+                        shelf.held.extend((0..carried.next).map(|seq| (payer, seq)));
                     }
                 }
                 let ahead: Vec<_> = chained_votes(&written).into_iter().flatten().collect();

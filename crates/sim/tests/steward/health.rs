@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use harrow_base::radio::Purpose;
 use harrow_node::{Node, Trouble};
 
 use super::*;
@@ -68,6 +69,21 @@ fn a_desk_that_was_out_of_reach_vouches_for_no_relay_until_the_alarms_have_come(
         play_on(&mut simulation, next_s);
     }
     assert_eq!(silent(&scenario, &simulation), [dead].into());
+}
+
+#[test]
+fn a_fault_that_comes_and_goes_while_the_desk_is_off_costs_no_airtime_afterwards() {
+    let charter = scenario([]).charter;
+    let upkeep_at_night = |dead: &[RelayId]| {
+        let back = dead.iter().map(|&it| (DEATH + HOUR, Verb::On { node: charter.relay_name(it).into() }));
+        let off = (DEATH, Verb::Off { node: charter.handset(HandsetId(0)).name.into() });
+        let scenario = scenario(deaths(DEATH, dead, &charter).into_iter().chain(back).chain([off]));
+        let frames = play(&scenario, &[], DAY).take_stock().record.frames;
+        let late = frames.iter().filter(|it| scenario.is_relay(it.node) && it.at.as_secs() > 12 * HOUR);
+        late.filter(|it| it.purposes.iter().any(|(usage, _)| usage.purpose == Purpose::Upkeep)).count()
+    };
+    let (calm, after_fault) = (upkeep_at_night(&[]), upkeep_at_night(&relays(&charter)[1..2]));
+    assert!(after_fault <= calm + calm / 2, "{after_fault} frames, against {calm}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Gathering the evidence. The desk compares its own pile of certificates with each witness's in turn, and
 //! fetches and verifies what it lacks. So a certificate crosses the hills once, however many audits count it.
-//! Where a ward has closed its books, the desk copies the totals, and drops the same certificates.
+//! It works the totals of a ward's checkpoint out from its pile, and copies them only if that has gaps.
 //!
 //! No finding rests on a date, since the desk's may be wrong and a clerk's false. Every witness is asked for all that it
 //! holds. Trade goes on meanwhile, so a payment may be gathered without what it rested on. Whatever looks wrong is
@@ -13,7 +13,8 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::{Charter, MemberId, QUORUM, RelayId, SEATS, WardId};
 use harrow_ledger::papers::{
-    Bypass, Certificate, ClosedBooks, Closing, Copying, Order, Record, RecordKey, Seat, Stamp, Wire,
+    Bypass, Certificate, Checkpoint, ClosedBooks, Cut, Download, Order, Record, RecordKey, Reference, Seat,
+    Stamp, Totals, Wire,
 };
 use harrow_ledger::witness::{Position, position};
 use harrow_payments::{Backoff, Turn};
@@ -49,11 +50,11 @@ const RECHECKS: u32 = 2;
 type Stretch = (Position, Position);
 
 /// What a witness said of its books as of the audit's moment.
-#[derive(Clone, Copy)]
 enum Said {
-    Settled(Summary),
-    /// It has yet to take up the ward's last closing.
-    OlderClosing,
+    /// Beyond the cut of its checkpoint.
+    Settled(Summary, Cut),
+    /// Its checkpoint is earlier than the desk's.
+    OlderCheckpoint,
 }
 
 /// The comparison with one seat of a ward.
@@ -65,7 +66,8 @@ struct Visit {
     deferred: BTreeSet<Seat>,
     /// How many times the desk has been round the ward before.
     round: u32,
-    said: Option<Said>,
+    /// What it has settled beyond its checkpoint, and that checkpoint.
+    said: Option<(Summary, Option<Checkpoint>)>,
     /// The next is last.
     stretches: Vec<Stretch>,
     /// The serial of the first question about the next stretch, and whether it listed what the desk holds.
@@ -73,8 +75,8 @@ struct Visit {
     due: Time,
     tries: u32,
     fruitless: u32,
-    /// While this seat has a later closing than the desk.
-    copying: Option<Copying>,
+    /// While the totals of that checkpoint are being fetched.
+    copying: Option<Download>,
 }
 
 impl Visit {
@@ -98,7 +100,10 @@ impl Visit {
             if let Question::Books { held, .. } = &question { Some(held.is_some()) } else { None };
         let serial = asker.ask(turn, turn.charter.ward(ward).seats[self.seat], question, if_idle(turn));
         self.asked = self.asked.or(is_listed.map(|is_listed| (serial, is_listed)));
-        (self.due, self.tries) = (after_patience(turn, AGAIN.after(self.tries)), self.tries + 1);
+        // No question follows the last, so among idle relays there is nothing to back off for.
+        let is_last = self.said.is_none() && self.tries + 1 == TRIES_MAX && is_idle(turn);
+        let wait = AGAIN.after(if is_last { 1 } else { self.tries });
+        (self.due, self.tries) = (after_patience(turn, wait), self.tries + 1);
     }
 }
 
@@ -127,7 +132,7 @@ impl Auditor {
         let (certificates, bypasses) = (PILE.load::<Vec<_>>(disk)?, BYPASSES.load::<Vec<_>>(disk)?);
         let closed: BTreeMap<_, ClosedBooks> = CLOSED.load(disk)?;
         let is_known = |order: &Order| charter.is_member(order.payer) && order.is_listed(charter);
-        let are_known = |ClosedBooks { totals, .. }: &ClosedBooks| {
+        let are_known = |totals: &Totals| {
             totals.accounts.keys().all(|&payer| charter.is_member(payer))
                 && totals.paid.keys().all(|payee| payee.index() < charter.members.len())
         };
@@ -135,7 +140,7 @@ impl Auditor {
             return Err(PILE.damaged());
         } else if !bypasses.iter().all(|(_, it)| charter.is_member(it.0.payer)) {
             return Err(BYPASSES.damaged());
-        } else if !closed.values().all(are_known) {
+        } else if !closed.values().map(ClosedBooks::totals).all(are_known) {
             return Err(CLOSED.damaged());
         }
         let certificates = certificates.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
@@ -206,8 +211,8 @@ impl Auditor {
         keys.skip_while(move |key| position(key) < from).take_while(move |key| position(key) < until)
     }
 
-    fn settled(&self, ward: WardId, until: Position) -> Summary {
-        Summary::of_orders(self.held(ward, (0, until)).map(|key| &self.pile[&(ward, *key)]))
+    fn settled(&self, ward: WardId, until: Position, closed: &Cut) -> Summary {
+        Summary::of_orders(self.held(ward, (0, until)).map(|key| &self.pile[&(ward, *key)]), closed)
     }
 
     /// Returns the relays that it has put off for not answering.
@@ -220,6 +225,9 @@ impl Auditor {
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
         let (was_at_work, mut passed_over) = (!due.is_empty(), Vec::new());
         for (ward, mut visit) in due {
+            if visit.said.is_none() {
+                self.drop_old(turn, ward);
+            }
             let (relay, is_deferred) = (turn.charter.ward(ward).seats[visit.seat], visit.defer(turn));
             passed_over.extend(is_deferred.then_some(relay));
             let is_over = is_deferred
@@ -230,7 +238,9 @@ impl Auditor {
                 Some(question) => visit.ask(turn, asker, ward, question),
                 None => {
                     let has_shown_all = visit.stretches.is_empty() && visit.copying.is_none();
-                    self.summaries.extend(visit.said.map(|said| ((ward, visit.seat), (said, has_shown_all))));
+                    let said =
+                        visit.said.take().map(|(summary, checkpoint)| self.weigh(ward, summary, checkpoint));
+                    self.summaries.extend(said.map(|said| ((ward, visit.seat), (said, has_shown_all))));
                     let Some(next) = self.next_visit(turn, ward, visit) else { continue };
                     visit = next;
                 }
@@ -253,22 +263,32 @@ impl Auditor {
         }
     }
 
-    fn verdict(&self, ward: WardId, seat: Seat, proven: Summary) -> Verdict {
+    fn weigh(&self, ward: WardId, summary: Summary, checkpoint: Option<Checkpoint>) -> Said {
+        let closed = self.closed.get(&ward);
+        match checkpoint.map(|it| it.totals) == closed.map(|it| it.checkpoint.totals) {
+            true => {
+                Said::Settled(summary, closed.map(ClosedBooks::totals).map(Totals::cut).unwrap_or_default())
+            }
+            false => Said::OlderCheckpoint,
+        }
+    }
+
+    fn verdict(&self, ward: WardId, seat: Seat) -> Verdict {
         match self.summaries.get(&(ward, seat)) {
             None | Some((_, false)) => Verdict::Silent,
-            Some((Said::OlderClosing, _)) => Verdict::Behind,
-            Some(&(Said::Settled(said), _)) if said == proven => Verdict::Agrees,
-            Some((Said::Settled(said), _)) if said.count < proven.count => Verdict::Behind,
-            Some((Said::Settled(said), _)) => Verdict::Disagrees { claims: said.count, proven: proven.count },
+            Some((Said::OlderCheckpoint, _)) => Verdict::Behind,
+            Some((Said::Settled(said, cut), _)) => match self.settled(ward, self.moment(), cut) {
+                proven if *said == proven => Verdict::Agrees,
+                proven if said.count < proven.count => Verdict::Behind,
+                proven => Verdict::Disagrees { claims: said.count, proven: proven.count },
+            },
         }
     }
 
     fn next_visit(&self, turn: &Turn, ward: WardId, mut last: Visit) -> Option<Visit> {
-        let (now, seats, proven) =
-            (turn.now, itinerary(turn.charter, ward), self.settled(ward, self.moment()));
-        let differs = |&seat: &Seat| {
-            matches!(self.verdict(ward, seat, proven), Verdict::Behind | Verdict::Disagrees { .. })
-        };
+        let (now, seats) = (turn.now, itinerary(turn.charter, ward));
+        let differs =
+            |&seat: &Seat| matches!(self.verdict(ward, seat), Verdict::Behind | Verdict::Disagrees { .. });
         last.rest.retain(|seat| last.round == 0 || differs(seat));
         if let Some(next) = Visit::new(last.rest, self.moment(), now) {
             return Some(Visit { round: last.round, deferred: last.deferred, ..next });
@@ -287,7 +307,7 @@ impl Auditor {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
-        let Page { ward, summary, settled, ref records, end, ref closing } = *page;
+        let Page { ward, summary, settled, ref records, end, ref checkpoint } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
@@ -296,28 +316,15 @@ impl Auditor {
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
         if visit.said.is_none() {
-            visit.said = Some(Said::Settled(settled.unwrap_or(summary)));
+            visit.said = Some((settled.map_or(summary, |it| it.open), checkpoint.clone()));
             visit.stretches.extend(end.filter(|&end| end > until).map(|end| (until, end)));
-        }
-        let closed_until = self.closed.get(&ward).map(|closed| closed.closing.until);
-        if from == 0 && closing.as_ref().map(|closing| closing.until) != closed_until {
-            // Logs that were closed on different days cannot be compared.
-            let is_premature = closed_until.is_some_and(|until| Closing::is_premature(until, turn.date()));
-            let is_later = |it: &&Closing| {
-                it.ward == ward
-                    && (Some(it.until) > closed_until || is_premature)
-                    && it.is_proof(turn.charter, turn.verifier)
-            };
-            visit.copying = closing.as_ref().filter(is_later).cloned().map(Copying::new);
-            visit.said = Some(Said::OlderClosing);
-            (visit.stretches, visit.due, visit.tries) = (Vec::new(), turn.now, 0);
-            return;
         }
         let reached = records.iter().filter_map(|bytes| self.add(turn, ward, bytes)).max();
 
         let held: Vec<_> = self.held(ward, (from, until)).collect();
         let mut next = Vec::new();
-        let has_nothing_new = summary.count == 0 || from == 0 && settled == Some(self.settled(ward, until));
+        let has_nothing_new = summary.count == 0
+            || from == 0 && settled.map(|it| it.all) == Some(self.settled(ward, until, &Cut::default()));
         if !has_nothing_new && summary != Summary::of(held.iter().copied()) {
             // What is missing is usually recent, so the later part is the smaller.
             let cut =
@@ -331,6 +338,27 @@ impl Auditor {
         visit.stretches.extend(next);
         visit.fruitless = if reached.is_some() { 0 } else { visit.fruitless + 1 };
         (visit.due, visit.tries) = (turn.now, 0);
+        if let Some((_, Some(checkpoint))) = visit.said.clone().filter(|_| visit.stretches.is_empty()) {
+            self.take_up(turn, ward, &checkpoint);
+        }
+    }
+
+    /// For the checkpoint of a witness that has shown all its records.
+    fn take_up(&mut self, turn: &mut Turn, ward: WardId, checkpoint: &Checkpoint) {
+        let closed = self.closed.get(&ward);
+        let is_news =
+            checkpoint.ward == ward && closed.is_none_or(|it| checkpoint.may_follow(&it.checkpoint));
+        if !is_news || !checkpoint.is_proof(turn.charter, turn.verifier) {
+            return;
+        }
+        let totals = closed.map(ClosedBooks::totals).cloned().unwrap_or_default();
+        let records = self.held(ward, (0, Position::MAX)).map(|key| &self.pile[&(ward, *key)]);
+        let tail = Vec::from_iter(records.filter(|it| !totals.cover(it)));
+        if let Some(closed) = ClosedBooks::derive(checkpoint, &totals, &tail) {
+            self.close(turn, closed);
+        } else if let Some(visit) = self.visits.get_mut(&ward) {
+            visit.copying = Some(Download::new(checkpoint.totals));
+        }
     }
 
     pub fn hear_totals(
@@ -338,37 +366,58 @@ impl Auditor {
         turn: &mut Turn,
         relay: RelayId,
         ward: WardId,
-        until: Stamp,
+        name: Reference,
         page: u32,
         bytes: &[u8],
     ) {
-        let is_visited = |visit: &&mut Visit| turn.charter.ward(ward).seats[visit.seat] == relay;
-        let Some(visit) = self.visits.get_mut(&ward).filter(is_visited) else { return };
-        if !visit.copying.as_mut().is_some_and(|copying| copying.add(until, page, bytes)) {
+        let moment = self.moment();
+        let Some(visit) =
+            self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
+        else {
             return;
+        };
+        let (Some(copying), Some((_, Some(checkpoint)))) = (&mut visit.copying, &visit.said) else { return };
+        if name != copying.manifest.name() {
+            // The witness has gone on to another checkpoint, so the visit begins again.
+            (visit.said, visit.copying, visit.stretches) = (None, None, [(0, moment)].into());
+            visit.fruitless += FRUITLESS_MAX / 4;
+            (visit.due, visit.tries) = (turn.now, 0);
+        } else if copying.add(name, page, bytes) {
+            (visit.due, visit.tries) = (turn.now, 0);
+            let bytes = visit.copying.take_if(|it| it.is_whole()).and_then(|mut it| it.finish());
+            if let Some(Ok(closed)) = bytes.map(|bytes| (checkpoint.clone(), bytes).try_into()) {
+                self.close(turn, closed);
+            }
         }
-        (visit.due, visit.tries) = (turn.now, 0);
-        let copied = visit.copying.take_if(|copying| copying.is_whole());
-        let is_later = |it: &ClosedBooks| self.closed.get(&ward).is_none_or(|held| it.supersede(held));
-        let Some(closed) = copied.and_then(|mut copying| copying.finish()).filter(is_later) else { return };
-        for (key, record) in self.pile.extract_if(.., |(of, _), it| *of == ward && closed.supplant(it)) {
+    }
+
+    fn close(&mut self, turn: &mut Turn, closed: ClosedBooks) {
+        let ward = closed.checkpoint.ward;
+        if self.closed.get(&ward).is_none_or(|held| closed.supersede(held)) {
+            CLOSED.put(turn.writes(), &ward, &closed);
+            self.closed.insert(ward, closed);
+        }
+    }
+
+    /// Drops the same records that the witnesses leave out.
+    fn drop_old(&mut self, turn: &mut Turn, ward: WardId) {
+        let Some(totals) = self.closed.get(&ward).map(ClosedBooks::totals) else { return };
+        let horizon = Stamp::horizon(self.moment.unwrap_or_default().time());
+        for (key, record) in
+            self.pile.extract_if(.., |(of, _), it| *of == ward && totals.supplant(it, horizon))
+        {
             match record {
                 Record::Bypass(_) => BYPASSES.remove(turn.writes(), &key),
                 _ => PILE.remove(turn.writes(), &key),
             }
         }
-        CLOSED.put(turn.writes(), &ward, &closed);
-        self.closed.insert(ward, closed);
-        self.summaries.retain(|(of, _), _| *of != ward);
-        self.begin_ward(turn, ward);
     }
 
     /// Keeps a certificate or a bypass of the ward's if it is new and proves something, and returns its place in the log.
     fn add(&mut self, turn: &mut Turn, ward: WardId, bytes: &[u8]) -> Option<Position> {
         let record = Record::from_bytes(bytes, turn.charter).ok()?;
         let key = (ward, record.key());
-        let is_closed = self.closed.get(&ward).is_some_and(|closed| closed.supplant(&record));
-        if is_closed || self.pile.contains_key(&key) || !record.is_proof(turn.charter, turn.verifier) {
+        if self.pile.contains_key(&key) || !record.is_proof(turn.charter, turn.verifier) {
             return None;
         }
         match &record {
@@ -392,12 +441,12 @@ impl Auditor {
         let (as_of, is_finished, mut witnesses) = (moment.time(), self.visits.is_empty(), Vec::new());
         let mut is_complete = is_finished;
         for (ward, seats) in (0..).map(WardId).zip(charter.wards.iter().map(|ward| ward.seats)) {
-            let (proven, visit) = (self.settled(ward, self.moment()), self.visits.get(&ward));
+            let visit = self.visits.get(&ward);
             let verdicts: [_; SEATS] = core::array::from_fn(|seat| match visit {
                 Some(visit) if visit.round == 0 && (visit.seat == seat || visit.rest.contains(&seat)) => {
                     Verdict::Waiting
                 }
-                _ => self.verdict(ward, seat, proven),
+                _ => self.verdict(ward, seat),
             });
             is_complete &= verdicts.iter().filter(|&&it| it == Verdict::Agrees).count() >= QUORUM;
             witnesses.extend(seats.into_iter().zip(verdicts).map(|(relay, verdict)| (ward, relay, verdict)));

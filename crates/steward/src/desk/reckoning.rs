@@ -21,7 +21,7 @@ pub struct Audit {
     /// It is finished, and five witnesses of each ward have shown all that they hold, and agree. Otherwise it neither
     /// clears the books, nor finds anything that a missing certificate would explain.
     pub is_complete: bool,
-    /// The opening balances, and the payments that the wards have closed their books on.
+    /// The opening balances, and the payments that are known only by the wards' checkpoints.
     pub brought_forward: BTreeMap<MemberId, i128>,
     /// The rest, oldest first.
     pub payments: Vec<Entry>,
@@ -76,7 +76,6 @@ pub fn reckon<'a>(
     let name = |member| charter.member(member).name;
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
     let mut brought_forward = charter.opening_balances();
-    brought_forward.retain(|_, balance| *balance != 0);
     let mut findings: Vec<_> =
         closed.values().filter_map(|books| bring_forward(books, &mut brought_forward)).collect();
     let mut accounts: BTreeMap<MemberId, BTreeMap<Seq, (Order, Stamp)>> = BTreeMap::new();
@@ -87,7 +86,7 @@ pub fn reckon<'a>(
             bypassed.insert(bypass.number());
         }
         let Record::Certificate(certificate) = record else { continue };
-        for (_, &order) in certificate.certified().filter(|(_, it)| it.seq >= carried(it.payer).open_from) {
+        for (_, &order) in certificate.certified() {
             if is_judged {
                 let end = judged_until.entry(order.payer).or_default();
                 *end = (order.seq + 1).max(*end);
@@ -110,6 +109,12 @@ pub fn reckon<'a>(
     };
     let mut payments: Vec<_> = accounts.values().flat_map(BTreeMap::values).filter_map(entry).collect();
     payments.sort();
+    // A checkpoint also counts recent payments, which are listed and so are not brought forward.
+    for payment in payments.iter().filter(|it| it.seq < carried(it.payer).next) {
+        *brought_forward.entry(payment.payer).or_default() += i128::from(payment.amount);
+        *brought_forward.entry(payment.payee).or_default() -= i128::from(payment.amount);
+    }
+    brought_forward.retain(|_, sum| *sum != 0);
     let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
     balances.extend(&brought_forward);
     for payment in &payments {
@@ -121,7 +126,7 @@ pub fn reckon<'a>(
     for (&member, account) in accounts.iter().filter(|_| is_complete) {
         let end = judged_until.get(&member).copied().unwrap_or(0);
         let is_missing = |seq: &Seq| !account.contains_key(seq) && !bypassed.contains(&(member, *seq));
-        if let Some(missing) = (carried(member).open_from..end).find(is_missing) {
+        if let Some(missing) = (carried(member).next..end).find(is_missing) {
             findings.push(format!("no witness has shown {}'s number {missing}", name(member)));
         }
         let spent_since: i128 = account.range(end..).map(|(_, (order, _))| order.amount()).sum();

@@ -6,6 +6,7 @@
 mod columns;
 mod orders;
 mod row;
+mod totals;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;

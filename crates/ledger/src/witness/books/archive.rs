@@ -1,9 +1,9 @@
 //! The orders of the ward's own accounts whose certificates have been dropped. No rule of voting reads them.
 //!
-//! A witness archives what it holds when its books are closed, and never fetches what it has missed. So a wiped relay votes
-//! again however long the history, and each seat may have gaps of its own.
+//! A witness archives the orders as it drops their certificates, and never fetches older ones. So each seat may have
+//! gaps of its own.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -11,7 +11,7 @@ use harrow_charter::{MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::Books;
-use crate::papers::{Order, Stamp, Totals};
+use crate::papers::{Order, RecordKey, Stamp};
 use crate::rules::Seq;
 
 /// By the number of the page.
@@ -89,26 +89,41 @@ pub struct Stretch {
 }
 
 impl Books {
-    /// The numbers of the open books, from the first.
-    fn open_endings(&self, payer: MemberId) -> impl Iterator<Item = Ending> {
-        (self.open_from(payer)..self.account(payer).next).map_while(move |seq| {
-            let settled =
-                self.settled.get(&(payer, seq)).map(|(order, key)| Ending::Settled(*order, key.stamp));
-            let bypassed = self.bypassed.get(&(payer, seq));
-            settled.or(bypassed.map(|it| Ending::Bypassed { undecided: it.undecided.clone(), held: it.held }))
-        })
+    fn ending(&self, payer: MemberId, seq: Seq) -> Option<Ending> {
+        let settled = self.settled.get(&(payer, seq)).map(|(order, key)| Ending::Settled(*order, key.stamp));
+        let bypassed = self.bypassed.get(&(payer, seq));
+        settled.or(bypassed.map(|it| Ending::Bypassed { undecided: it.undecided.clone(), held: it.held }))
     }
 
-    /// Takes the archive out of these books, with every number added that the new totals close.
-    pub(super) fn archive_for(&mut self, totals: &Totals, writes: &mut Writes) -> Archive {
-        let mut archive = core::mem::take(&mut self.archive);
-        if archive.origins.is_none() {
-            let origins = self.accounts().map(|it| (it, self.open_from(it))).filter(|(_, seq)| *seq > 0);
-            ORIGINS.put(writes, &self.ward, archive.origins.insert(origins.collect()));
+    /// The account's latest numbers from `from` on, as far back as the log has no gap.
+    fn logged(&self, payer: MemberId, from: Seq) -> Stretch {
+        let account = self.account(payer);
+        let mut endings = Vec::from_iter((from..account.next).rev().map_while(|seq| self.ending(payer, seq)));
+        endings.reverse();
+        let spent_before = account.spent - endings.iter().map(Ending::cost).sum::<i128>();
+        Stretch { first: account.next - endings.len() as Seq, spent_before, endings }
+    }
+
+    /// Before this seat takes up its first checkpoint.
+    pub(super) fn begin_archive(&mut self, writes: &mut Writes) {
+        if self.archive.origins.is_none() {
+            let origins =
+                self.accounts().map(|it| (it, self.open_from(it))).filter(|(_, seq)| *seq > 0).collect();
+            ORIGINS.put(writes, &self.ward, self.archive.origins.insert(origins));
         }
-        for (&member, carried) in &totals.accounts {
-            let (first, mut spent) = (self.open_from(member), self.carried(member).spent);
-            for (seq, ending) in (first..carried.open_from).zip(self.open_endings(member)) {
+    }
+
+    /// Archives each account's numbers up to the last that one of these records ended.
+    pub(super) fn archive_orders_of(&mut self, records: &BTreeSet<RecordKey>, writes: &mut Writes) {
+        let settled = self.settled.iter().map(|(number, (_, key))| (number, key));
+        let ended = settled.chain(self.bypassed.iter().map(|(number, it)| (number, &it.key)));
+        let dropped =
+            BTreeSet::from_iter(ended.filter_map(|(&number, key)| records.contains(key).then_some(number)));
+        let mut archive = core::mem::take(&mut self.archive);
+        for (member, last) in BTreeMap::from_iter(dropped) {
+            let from = archive.pages_from(member, 0).last().map_or(0, |page| page.until);
+            let Stretch { first, spent_before: mut spent, endings } = self.logged(member, from);
+            for (seq, ending) in (first..=last).zip(endings) {
                 let key = (member, seq / NUMBERS_PER_PAGE);
                 let begun = archive.pages.remove(&key).filter(|page| page.until == seq);
                 let page = begun.unwrap_or(Page {
@@ -121,7 +136,7 @@ impl Books {
                 archive.pages.insert(key, Page { until: seq + 1, endings, ..page });
                 spent += ending.cost();
             }
-            let oldest = (carried.open_from / NUMBERS_PER_PAGE).saturating_sub(PAGES_KEPT);
+            let oldest = ((last + 1) / NUMBERS_PER_PAGE).saturating_sub(PAGES_KEPT);
             for ((_, number), _) in archive.pages.extract_if((member, 0)..(member, oldest), |_, _| true) {
                 PAGES.remove(writes, &(self.ward, member, number));
             }
@@ -130,38 +145,40 @@ impl Books {
             }
         }
         archive.pages.values_mut().for_each(|page| page.endings.shrink_to_fit());
-        archive
+        self.archive = archive;
     }
 
     /// It begins at `from`, or else at the first later number that the witness holds.
     pub fn history(&self, payer: MemberId, from: Seq) -> Stretch {
         let mut pages = self.archive.pages_from(payer, from).peekable();
-        let open = (self.open_from(payer), self.carried(payer).spent);
+        let logged = self.logged(payer, from);
+        let open = (logged.first, logged.spent_before);
         let (first, mut spent_before) = pages.peek().map_or(open, |page| (page.first, page.spent_before));
         let mut endings = Vec::new();
         while let Some(page) = pages.next_if(|page| page.first == first + endings.len() as Seq) {
             endings.extend(page.endings());
         }
-        if first + endings.len() as Seq == self.open_from(payer) {
-            endings.extend(self.open_endings(payer));
+        if let Some(overlap) = (first + endings.len() as Seq).checked_sub(logged.first) {
+            endings.extend(logged.endings.into_iter().skip(overlap as usize));
         }
         let unwanted = (from.saturating_sub(first) as usize).min(endings.len());
         spent_before += endings.drain(..unwanted).map(|it| it.cost()).sum::<i128>();
         Stretch { first: first.max(from), spent_before, endings }
     }
 
-    /// The archived payments to a member, newest first.
+    /// The payments to a member whose certificates have been dropped, newest first.
     pub fn archived_payments_to(&self, member: MemberId) -> Vec<Order> {
         let endings = self.archive.pages.values().flat_map(Page::endings);
         let mut paid = Vec::from_iter(endings.filter_map(|ending| match ending {
             Ending::Settled(order, stamp) if order.payment()?.0 == member => Some((stamp, order)),
             _ => None,
         }));
+        paid.retain(|(_, order)| !self.holds(order.payer, order.seq));
         paid.sort();
         paid.into_iter().rev().map(|(_, order)| order).collect()
     }
 
-    /// An order that the books are closed on, and the stamp of its certificate.
+    /// An archived order, and the stamp of its certificate.
     pub(super) fn archived(&self, payer: MemberId, seq: Seq) -> Option<(Order, Stamp)> {
         let page = self.archive.pages_from(payer, seq).next()?;
         match page.endings().nth(seq.checked_sub(page.first)? as usize)? {

@@ -19,7 +19,8 @@ impl Books {
     pub(super) fn bypass(&mut self, bypass: &Bypass, key: RecordKey) {
         let (number @ (payer, seq), held) = (bypass.number(), bypass.held());
         let is_better = self.bypassed.get(&number).is_none_or(|known| (held, key) < (known.held, known.key));
-        if is_better && seq >= self.open_from(payer) && !self.settled.contains_key(&number) {
+        let may_stand = seq >= self.open_from(payer) || bypass.undecided().is_empty();
+        if is_better && may_stand && !self.settled.contains_key(&number) {
             self.bypassed.insert(number, Bypassed { undecided: bypass.undecided(), held, key });
             self.recount(payer);
         }
@@ -34,18 +35,15 @@ impl Books {
         self.bypassed.values().flat_map(|it| &it.undecided)
     }
 
-    /// For an order at a number that is settled or bypassed.
+    /// For an order at a number that is settled or bypassed. What ended that may no longer be known, and it is safer to
+    /// keep a vote that hangs on the order than to forget it.
     pub fn may_have_certificate(&self, order: &Order) -> bool {
-        self.settled(order.payer, order.seq) == Some(order) || self.undecided().any(|it| it == order)
+        self.settled(order.payer, order.seq) == Some(order)
+            || order.seq < self.open_from(order.payer) && !self.holds(order.payer, order.seq)
+            || self.undecided().any(|it| it == order)
     }
 
     pub fn undecided_to(&self, payee: MemberId) -> impl Iterator<Item = &Order> {
         self.undecided().filter(move |order| order.payment().is_some_and(|(to, _)| to == payee))
-    }
-
-    /// The totals have no place for a late certificate, so no closing goes past a number that may have one.
-    pub(super) fn closable_until(&self, payer: MemberId) -> Seq {
-        let first = self.bypassed(payer).find(|(_, it)| !it.undecided.is_empty());
-        first.map_or(Seq::MAX, |(seq, _)| seq).min(self.account(payer).next)
     }
 }

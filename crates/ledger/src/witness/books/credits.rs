@@ -29,16 +29,40 @@ pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Credits, Damaged> {
     Ok(rows.map(|((_, member, from), credit)| ((member, from), credit)).collect())
 }
 
+/// The ward that signed a voucher or running totals, and its figure for each member.
+fn figures_of(record: &Record) -> Option<(WardId, Vec<(MemberId, Credit)>)> {
+    let at_least = |&(member, floor)| (member, Credit { floor, exact: Total::ZERO });
+    let exactly = |&(member, exact): &(_, Total)| (member, Credit { floor: exact.sum, exact });
+    match record {
+        Record::Voucher(it) => Some((it.ward, it.body.lines.iter().map(at_least).collect())),
+        Record::Totals(it) => Some((it.ward, it.body.lines.iter().map(exactly).collect())),
+        _ => None,
+    }
+}
+
 impl Books {
+    /// Whether later papers say more than each line of a voucher or of running totals.
+    pub(super) fn is_superseded(&self, record: &Record) -> bool {
+        figures_of(record).is_some_and(|(from, lines)| {
+            lines.iter().all(|&(member, line)| {
+                self.credits.get(&(member, from)).is_none_or(|known| match record {
+                    Record::Totals(_) => line.exact < known.exact,
+                    _ => line.floor < known.floor || line.floor <= known.exact.sum,
+                })
+            })
+        })
+    }
+
+    /// Keeps all that a member has proven of another ward's payments, before some of the evidence is dropped.
+    pub(super) fn save_floor(&mut self, source @ (member, from): (MemberId, WardId), writes: &mut Writes) {
+        let credit = self.credits.entry(source).or_default();
+        credit.floor = credit.floor.max(self.takings.get(&source).map_or(0, |it| it.sum));
+        CREDITS.put(writes, &(self.ward, member, from), credit);
+    }
+
     /// Takes the figures of a voucher or of running totals. Credits only grow, so papers may come in any order.
     pub(super) fn credit(&mut self, record: &Record, charter: &Charter, writes: &mut Writes) {
-        let at_least = |&(member, floor)| (member, Credit { floor, exact: Total::ZERO });
-        let exactly = |&(member, exact): &(_, Total)| (member, Credit { floor: exact.sum, exact });
-        let (from, lines): (_, Vec<_>) = match record {
-            Record::Voucher(it) => (it.ward, it.body.lines.iter().map(at_least).collect()),
-            Record::Totals(it) => (it.ward, it.body.lines.iter().map(exactly).collect()),
-            _ => return,
-        };
+        let Some((from, lines)) = figures_of(record) else { return };
         for (member, line) in
             lines.into_iter().filter(|(member, _)| charter.member(*member).ward == self.ward)
         {

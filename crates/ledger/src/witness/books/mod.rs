@@ -2,8 +2,9 @@
 
 mod archive;
 mod bypasses;
+mod closed;
 mod credits;
-mod totals;
+mod retention;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -15,9 +16,10 @@ use harrow_charter::{Amount, Charter, MemberId, WardId};
 use self::archive::Archive;
 pub use self::archive::{Ending, Stretch};
 use self::bypasses::Bypassed;
-pub use self::totals::CLOSED;
+pub use self::closed::CLOSED;
+use self::retention::Retention;
 use super::Position;
-use crate::papers::{ClosedBooks, Order, Record, RecordKey, Stamp, Total};
+use crate::papers::{AccountState, Claimed, ClosedBooks, Order, Record, RecordKey, Stamp, Total};
 use crate::rules::{Round, Seq, Standing};
 
 pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
@@ -25,24 +27,11 @@ pub const LOG: Table<(WardId, RecordKey), Record> = Table::new(0x10);
 /// How many of a member's latest takings can be found again for a peer that is short of them.
 const TAKINGS_REMEMBERED: usize = 3;
 
-/// One of the ward's own accounts, as far as its numbers are settled or bypassed without a gap.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Account {
-    pub next: Seq,
-    /// With what is held back at bypassed numbers.
-    pub spent: i128,
-    /// The last number whose order said that all before it were receipted.
-    pub unreceipted_from: Seq,
-    /// Whether the member's own handset has yet to sign after a guest.
-    pub guest_was_last: bool,
-    /// The latest amendment that the account has heeded, and its limit.
-    pub heeded: Option<(u32, Amount)>,
-}
-
 pub struct Books {
     ward: WardId,
-    /// What stands in for the records that have been dropped.
+    /// The latest checkpoint. The log may still hold records that it counts.
     closed: Option<ClosedBooks>,
+    retention: Retention,
     archive: Archive,
     log: BTreeMap<RecordKey, Record>,
     /// A payment is known by its payer and number, however many certificates hold it.
@@ -50,7 +39,7 @@ pub struct Books {
     bypassed: BTreeMap<(MemberId, Seq), Bypassed>,
     /// The latest certified claim at each number of the ward's own accounts.
     claims: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
-    accounts: BTreeMap<MemberId, Account>,
+    accounts: BTreeMap<MemberId, AccountState>,
     /// What each ward has paid each member, by the certificates that have been entered.
     takings: BTreeMap<(MemberId, WardId), Total>,
     credits: credits::Credits,
@@ -58,13 +47,13 @@ pub struct Books {
 }
 
 impl Books {
-    pub(super) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+    pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
         let mut books = Self::carried_forward(ward, closed.remove(&ward), credits::load(ward, disk)?);
         books.archive = Archive::load(ward, disk)?;
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
         for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
-            books.apply(key, record, charter);
+            books.apply(key, record);
         }
         Ok(books)
     }
@@ -76,8 +65,6 @@ impl Books {
             Record::Certificate(certificate) => certificate.backed().any(|(_, order)| {
                 is_ours(order.payer) || order.payment().is_some_and(|(payee, _)| is_ours(payee))
             }),
-            // The ward's own statements say no more than its certificates do.
-            Record::Statement(statement) => is_ours(statement.member) && statement.ward != self.ward,
             Record::Voucher(it) => it.ward != self.ward && it.body.lines.iter().any(|line| is_ours(line.0)),
             Record::Totals(it) => it.ward != self.ward && it.body.to == self.ward,
             Record::Bypass(bypass) => is_ours(bypass.0.payer),
@@ -88,26 +75,21 @@ impl Books {
     pub(super) fn enter(&mut self, key: RecordKey, record: Record, charter: &Charter, writes: &mut Writes) {
         LOG.put(writes, &(self.ward, key), &record);
         self.credit(&record, charter, writes);
-        self.apply(key, record, charter);
+        self.apply(key, record);
     }
 
-    fn apply(&mut self, key: RecordKey, record: Record, charter: &Charter) {
+    fn apply(&mut self, key: RecordKey, record: Record) {
         match &record {
             Record::Certificate(certificate) => {
                 for (_, order) in certificate.backed() {
                     if !order.is_claim() {
                         self.settle(*order, certificate.batch.ward, key);
                     } else if certificate.batch.ward == self.ward
-                        && order.round > self.direct_round(order.payer, order.seq)
+                        && self.claim(order.payer, order.seq).is_none_or(|(it, _)| order.round > it.round)
                     {
                         self.claims.insert((order.payer, order.seq), (*order, key));
                     }
                 }
-            }
-            Record::Statement(statement) if charter.member(statement.member).ward == self.ward => {
-                let credit = self.credits.entry((statement.member, statement.ward)).or_default();
-                credit.floor = credit.floor.max(statement.figures.least);
-                self.remember_taking(statement.member, key);
             }
             Record::Voucher(it) => {
                 it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
@@ -115,17 +97,19 @@ impl Books {
             Record::Totals(it) => {
                 it.body.lines.iter().for_each(|&(member, _)| self.remember_taking(member, key))
             }
-            Record::Statement(_) => {}
             Record::Bypass(bypass) => self.bypass(bypass, key),
         }
         self.log.insert(key, record);
     }
 
     fn settle(&mut self, order: Order, payers_ward: WardId, key: RecordKey) {
-        if order.seq < self.open_from(order.payer) || self.settled.contains_key(&(order.payer, order.seq)) {
+        if self.settled.contains_key(&(order.payer, order.seq)) {
             return;
         }
         self.settled.insert((order.payer, order.seq), (order, key));
+        if self.totals().counts(&order) {
+            return;
+        }
         if let Some((payee, total)) = order.credit() {
             *self.takings.entry((payee, payers_ward)).or_default() += total;
             self.remember_taking(payee, key);
@@ -139,7 +123,7 @@ impl Books {
 
     /// After a change at a number that may have been counted already.
     fn recount(&mut self, payer: MemberId) {
-        self.accounts.insert(payer, self.carried(payer).into());
+        self.accounts.insert(payer, self.totals().account(payer));
         self.count_on(payer);
     }
 
@@ -147,18 +131,13 @@ impl Books {
         let account = self.accounts.entry(payer).or_default();
         loop {
             if let Some((order, _)) = self.settled.get(&(payer, account.next)) {
-                account.unreceipted_from =
-                    if order.all_receipted { order.seq } else { account.unreceipted_from };
-                account.guest_was_last = order.is_from_guest();
-                account.heeded = account.heeded.max(order.heeded());
-                account.spent += order.amount();
+                account.count(order);
             } else if let Some(Bypassed { undecided, held, .. }) = self.bypassed.get(&(payer, account.next)) {
                 account.heeded = account.heeded.max(undecided.iter().filter_map(Order::heeded).max());
-                account.spent += held;
+                (account.next, account.spent) = (account.next + 1, account.spent + held);
             } else {
                 return;
             }
-            account.next += 1;
         }
     }
 
@@ -169,17 +148,22 @@ impl Books {
         latest.truncate(TAKINGS_REMEMBERED);
     }
 
-    pub fn account(&self, member: MemberId) -> Account {
+    pub fn account(&self, member: MemberId) -> AccountState {
         self.accounts.get(&member).copied().unwrap_or_default()
     }
 
-    /// The latest certified claim at this number, and its record.
+    /// The latest certified claim at this number whose record is held, and that record.
     pub fn claim(&self, payer: MemberId, seq: Seq) -> Option<&(Order, RecordKey)> {
         self.claims.get(&(payer, seq))
     }
 
+    /// The latest certified claim at this number, by the log or by the checkpoint.
+    pub fn claimed(&self, payer: MemberId, seq: Seq) -> Option<Claimed> {
+        self.claim(payer, seq).map(|(claim, _)| Claimed::by(claim)).max(self.totals().claim(payer, seq))
+    }
+
     pub fn direct_round(&self, payer: MemberId, seq: Seq) -> Round {
-        self.claim(payer, seq).map_or(0, |(claim, _)| claim.round)
+        self.claimed(payer, seq).map_or(0, |it| it.round)
     }
 
     pub fn standing(&self, member: MemberId, limit: Amount) -> Standing {
@@ -191,7 +175,7 @@ impl Books {
         self.settled.get(&(payer, seq)).map(|(order, _)| order)
     }
 
-    /// The same, with the stamp of its certificate, and for closed numbers too.
+    /// The same, with the stamp of its certificate, and for archived numbers too.
     pub fn stamped(&self, payer: MemberId, seq: Seq) -> Option<(Order, Stamp)> {
         self.settled
             .get(&(payer, seq))
@@ -199,9 +183,9 @@ impl Books {
             .or_else(|| self.archived(payer, seq))
     }
 
-    /// Those that the books have not been closed on, by payer and number.
-    pub fn settled_orders(&self) -> impl Iterator<Item = &Order> {
-        self.settled.values().map(|(order, _)| order)
+    /// Whether the log shows how this number ended.
+    fn holds(&self, payer: MemberId, seq: Seq) -> bool {
+        self.settled.contains_key(&(payer, seq)) || self.bypassed.contains_key(&(payer, seq))
     }
 
     pub fn certificate(&self, payer: MemberId, seq: Seq) -> Option<&Record> {
@@ -213,9 +197,9 @@ impl Books {
     }
 
     /// The records that settle this payer's numbers from `seq` on, after any that bypasses that one, and then the claim
-    /// at the open number. None if the books are closed on `seq`.
+    /// at the open number. None if that of `seq` has been dropped.
     pub fn settling(&self, payer: MemberId, seq: Seq) -> impl Iterator<Item = RecordKey> {
-        let is_open = seq >= self.open_from(payer);
+        let is_open = seq >= self.open_from(payer) || self.holds(payer, seq);
         let settled = self.settled.range((payer, seq)..=(payer, Seq::MAX)).map(|(_, (_, key))| *key);
         let bypass = self.bypassed.get(&(payer, seq)).map(|it| it.key);
         let next = self.account(payer).next;

@@ -53,9 +53,12 @@ impl WitnessCore {
     }
 
     fn lacked_by_asker(&self, question: &Question, charter: &Charter) -> Option<Lacks> {
-        let Holding { salt, from, until, ref sketch, .. } = question.holding;
-        let mut records: Vec<_> =
-            self.books.stretch(from, until).map(|key| (name(key, salt), position(key))).collect();
+        let Holding { salt, is_of_tail, from, until, ref sketch, .. } = question.holding;
+        let mut records: Vec<_> = self
+            .books
+            .compared(from, until, is_of_tail)
+            .map(|key| (name(key, salt), position(key)))
+            .collect();
         let names: Vec<_> = records.iter().map(|(name, _)| *name).collect();
         match sketch::lacking(sketch, &names) {
             Some(lacking) => records.retain(|(name, _)| lacking.contains(name)),
@@ -129,8 +132,8 @@ impl WitnessCore {
         let key = self.secret.shared_with(&charter.relay(self.seats[peer]).key, "harrow 2027 log comparison");
         let mut asked = Writer::new();
         asked.number(QUESTION_HEADING, 2);
-        // The log says nothing of what has been dropped from it, so the two must have dropped the same.
-        (self.ward, self.books.closed_until()).emit(&mut asked, charter);
+        // The log says nothing of what has been dropped from it, so the two must have the same checkpoint.
+        (self.ward, self.books.checkpoint().map(|it| it.totals)).emit(&mut asked, charter);
         question.emit(&mut asked, charter);
         // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.
         let speaker = [&[answerer as u8][..], &charter.edition().to_be_bytes()].concat();

@@ -16,6 +16,7 @@ pub const SKETCH_LENGTH_MAX: usize = 160;
 pub struct Comparison {
     /// What the records are named by.
     pub salt: Nonce,
+    is_of_tail: bool,
     /// What is still to be compared, the earliest last.
     stretches: Vec<(Position, Option<Position>)>,
     /// How many sketches of the earliest have been too short.
@@ -34,9 +35,10 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    pub(super) fn new(salt: Nonce, is_waking: bool) -> Self {
+    pub(super) fn new(salt: Nonce, is_waking: bool, is_of_tail: bool) -> Self {
         Self {
             salt,
+            is_of_tail,
             stretches: [(0, None)].into(),
             failures: is_waking.into(),
             listed: Vec::new(),
@@ -75,11 +77,13 @@ impl Comparison {
 
     pub(super) fn next_question(&self, books: &Books) -> Option<Holding> {
         let &(from, until) = self.stretches.last()?;
-        let names: Vec<_> = books.stretch(from, until).map(|key| name(key, self.salt)).collect();
+        let names: Vec<_> =
+            books.compared(from, until, self.is_of_tail).map(|key| name(key, self.salt)).collect();
         let length =
             SKETCH_LENGTHS.get(self.failures).copied().unwrap_or(SKETCH_LENGTH_MAX).min(names.len() + 1);
         Some(Holding {
             salt: self.salt,
+            is_of_tail: self.is_of_tail,
             from,
             until,
             sketch: sketch(names, length),
@@ -115,7 +119,7 @@ impl Comparison {
         let tried = SKETCH_LENGTHS.iter().filter(|&&length| length <= holding.sketch.len()).count();
         self.failures = self.failures.max(tried);
         let Holding { from, until, .. } = *holding;
-        let positions: Vec<_> = books.stretch(from, until).map(position).collect();
+        let positions: Vec<_> = books.compared(from, until, self.is_of_tail).map(position).collect();
         // What a long absence has missed lies at the end, and a stretch with few records is never too long.
         let place = if until.is_none() {
             positions.len().saturating_sub(SKETCH_LENGTHS[1] / 2)

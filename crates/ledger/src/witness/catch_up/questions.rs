@@ -7,6 +7,7 @@ use harrow_charter::{Charter, MemberId};
 
 use crate::papers::{Nonce, Order, Pledge, Reference, Seats, Wire};
 use crate::rules::Seq;
+use crate::wire_fields;
 
 /// A place in a log: a record's stamp, then the first 16 bits of its hash.
 pub type Position = u64;
@@ -44,6 +45,8 @@ pub struct Question {
 pub struct Holding {
     /// What the records are named by.
     pub salt: Nonce,
+    /// Only the ward's own records that the checkpoint does not count are compared.
+    pub is_of_tail: bool,
     pub from: Position,
     /// `None` for no end.
     pub until: Option<Position>,
@@ -80,7 +83,7 @@ pub struct Lacks {
     pub rest: Option<Position>,
     /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
-    /// With those: the orders that it has voted for and that the steward or a closing has since overtaken,
+    /// With those: the orders that it has voted for and that the steward has since overtaken, or that rest on other wards' payments,
     /// and its promises of the last round.
     pub overtaken: Vec<Fingerprint>,
     /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have.
@@ -93,12 +96,12 @@ pub struct Lacks {
 
 impl Wire for Question {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let Holding { salt, from, until, sketch, locks_from } = &self.holding;
+        let Holding { salt, is_of_tail, from, until, sketch, locks_from } = &self.holding;
         to.flag(self.is_waking);
         to.flag(self.has_forgotten);
         to.flag(self.wants_pledges);
         self.of.emit(to, charter);
-        salt.emit(to, charter);
+        (*salt, *is_of_tail).emit(to, charter);
         emit_position(to, Some(*from).filter(|&from| from > 0));
         emit_position(to, *until);
         sketch.emit(to, charter);
@@ -108,10 +111,10 @@ impl Wire for Question {
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (is_waking, has_forgotten, wants_pledges) = (from.flag()?, from.flag()?, from.flag()?);
-        let (of, salt) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
+        let (of, (salt, is_of_tail)) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
         let (sketch, locks_from) = Wire::parse(from, charter)?;
-        let holding = Holding { salt, from: start, until, sketch, locks_from };
+        let holding = Holding { salt, is_of_tail, from: start, until, sketch, locks_from };
         let locks = Wire::parse(from, charter)?;
         until
             .is_none_or(|until| start <= until)
@@ -140,19 +143,7 @@ impl Wire for Lacks {
     }
 }
 
-impl Wire for Fingerprint {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        self.0.iter().for_each(|part| part.emit(to, charter));
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let mut parts = [Reference([0; 3]); 5];
-        for part in &mut parts {
-            *part = Wire::parse(from, charter)?;
-        }
-        Ok(Self(parts))
-    }
-}
+wire_fields!(Fingerprint { 0 });
 
 fn emit_position(to: &mut Writer, position: Option<Position>) {
     to.flag(position.is_some());

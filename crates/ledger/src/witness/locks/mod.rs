@@ -16,7 +16,7 @@ use super::books::Books;
 use super::doubts::Doubts;
 use super::paper::Paper;
 use super::terms::Footing;
-use crate::papers::{Objections, Order, Pledge, Reference, Seat, Stamp, Submission};
+use crate::papers::{Objections, Order, Pledge, Reference, Seat, Submission};
 use crate::rules::{Lock, Objection, Proof, Round, Seq};
 
 pub const LOCKS: Table<(WardId, MemberId), Open> = Table::new(0x11);
@@ -39,8 +39,6 @@ pub struct Open {
     pub ahead: Vec<(Order, Reference)>,
     /// The opening or the claim behind the latest promise.
     opening: Option<Reference>,
-    /// The latest stamp of any batch in which the witness voted on this number.
-    until: Stamp,
 }
 
 impl Open {
@@ -57,11 +55,9 @@ impl Open {
     /// What is left once this number is settled or bypassed: the next vote of a chain becomes an ordinary lock, if its
     /// condition may have been met. If not, no certificate can ever hold that vote.
     fn after(&self, books: &Books) -> Option<Self> {
-        // What settled a closed number is no longer known, and it is safer to keep a vote than to forget it.
-        let may_be_certified =
-            |order: &Order| order.seq < books.open_from(order.payer) || books.may_have_certificate(order);
         let (_, head) = self.lock.votes.first()?;
-        let (&(order, batch), ahead) = self.ahead.split_first().filter(|_| may_be_certified(head))?;
+        let (&(order, batch), ahead) =
+            self.ahead.split_first().filter(|_| books.may_have_certificate(head))?;
         let lock = Lock { votes: [(0, order)].into(), ..Lock::default() };
         Some(Self {
             seq: order.seq,
@@ -70,7 +66,6 @@ impl Open {
             prevoted_on: None,
             ahead: ahead.into(),
             opening: None,
-            until: self.until,
         })
     }
 
@@ -235,7 +230,6 @@ impl Locks {
             if is_new || open.ahead.len() > ahead {
                 self.keep(reference, || paper.clone(), writes);
             }
-            open.until = open.until.max(batch.stamp);
             self.save(order.payer, open, writes);
         }
         if batch.has_two_phases() {
@@ -284,7 +278,6 @@ impl Locks {
                     break;
                 } else if is_new {
                     open.batches.resize(open.lock.votes.len(), key);
-                    open.until = open.until.max(submission.batch.stamp);
                     self.keep(key, || paper.clone(), writes);
                     self.save(payer, open, writes);
                 }

@@ -54,6 +54,19 @@ impl Clerk {
         misdated.into_iter().map(replace).collect()
     }
 
+    /// This handset may have had its date from a relay with a wrong clock. The batch goes again under the ward's date. The
+    /// first copy is kept until its orders are settled, in case that word was false.
+    pub(super) fn restamp(&mut self, turn: &mut Turn, batch: Reference, stamp: Stamp) {
+        let Some(sent) = self.sent.iter_mut().find(|it| it.reference == batch && !it.is_restamped) else {
+            return;
+        };
+        sent.is_restamped = true;
+        let (mut submission, orders) = (sent.submission.clone(), sent.orders.clone());
+        submission.batch.stamp = stamp;
+        self.dispatch(turn, submission, orders);
+        self.sent.last_mut().expect("it was just dispatched").is_restamped = true;
+    }
+
     pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
         let now = turn.now;
         self.sent.retain(|sent| sent.is_remembered(now));
@@ -112,11 +125,8 @@ impl Clerk {
         };
         for sent in self.sent.extract_if(.., is_spent).collect::<Vec<_>>() {
             if sent.is_in_hand() && !sent.orders.is_empty() {
-                self.dispatch_orders(turn, sent.orders);
-                // The rest keep their place in the line.
-                if let Some(rest) = self.sent.last_mut() {
-                    rest.ahead = sent.ahead;
-                }
+                self.dispatch_orders(turn, sent.orders.clone());
+                self.sent.last_mut().into_iter().for_each(|rest| rest.carry_on_from(&sent));
             }
         }
         true

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::message::{Message, Ticket};
 use crate::papers::{Reference, SignedOrder, Submission, Wire};
-use crate::parameters::pacing::HEAD_OF_QUEUE_GAP_MAX;
+use crate::parameters::pacing::INTERVAL_MAX;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
@@ -22,6 +22,10 @@ const ANSWER_GAP: Duration = Duration::from_secs(5);
 /// and then left to its payers.
 const MARKET_LIFE: Duration = Duration::from_secs(1800);
 const VILLAGE_SENDINGS: u32 = 2;
+/// A batch that its aggregator has taken home is outside the pacing queue, so it is sent only so often from there.
+const HOME_SENDINGS: u32 = 4;
+/// A handset that has just started has earned the airtime for all that it had queued within this.
+const DRY_WAIT: Duration = Duration::from_secs(150);
 /// How often a second try goes to a seat picked by chance.
 const ANY_SEAT_CHANCE: f64 = 0.33;
 /// The wait for an answer doubles so many times.
@@ -36,6 +40,8 @@ pub struct Sent {
     pub orders: Vec<SignedOrder>,
     /// Whether they have all been checked. Anyone can say that a batch is spoiled, and the check takes a minute.
     pub is_weeded: bool,
+    /// Anyone can say that a batch is misdated too, so that is heeded once.
+    pub is_restamped: bool,
     pub sendings: u32,
     /// When it was stamped, if that was before a relay had given the date.
     pub undated_at: Option<Time>,
@@ -43,7 +49,8 @@ pub struct Sent {
     /// When it was last sent, and from when it is taken to be lost whatever else is heard.
     away: Option<(Time, Time)>,
     /// The line ahead of it, once it has joined for its next sending.
-    pub ahead: Option<Line>,
+    ahead: Option<Line>,
+    sendings_from_home: u32,
     /// When to send it, or once it is given up, to forget it.
     send_at: Time,
     /// `None` once it is given up.
@@ -62,14 +69,27 @@ impl Sent {
             is_first_try: is_first_try || orders.is_empty(),
             orders,
             is_weeded: false,
+            is_restamped: false,
             sendings: 0,
             undated_at: (!turn.carrier.has_time()).then_some(now),
             away: None,
             ahead: None,
+            sendings_from_home: 0,
             send_at: now,
             assure_at: Some(now),
             assured_at: now,
             is_word_owed: false,
+        }
+    }
+
+    /// For what is left of an earlier batch, which keeps that one's place in the line.
+    pub fn carry_on_from(&mut self, earlier: &Self) {
+        (self.ahead, self.sendings_from_home) = (earlier.ahead, earlier.sendings_from_home);
+    }
+
+    pub fn hurry(&mut self, now: Time) {
+        if self.is_in_hand() {
+            self.send_at = now;
         }
     }
 
@@ -102,6 +122,11 @@ impl Sent {
     /// Says whether its payers have been assured, by its leaving or by word that it still waits.
     pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> bool {
         let now = turn.now;
+        // With no airtime in hand, the last sending is most likely still in this handset's own queue.
+        let is_unsent = turn.is_dry() && self.away.is_some_and(|(at, _)| now.since(at) < DRY_WAIT);
+        if self.send_at <= now && is_unsent && !bustle.is_thronged(turn) {
+            self.send_at = now + LOOK;
+        }
         if self.send_at <= now && !self.is_worth_sending(turn, bustle) {
             (self.send_at, self.assure_at) = (now + SEAL_WAIT, None);
             return false;
@@ -111,6 +136,10 @@ impl Sent {
         }
         if self.send_at <= now {
             let to = self.address(turn, bustle);
+            // A seat that is picked by chance may be dead, and the payers' next try be ten minutes off.
+            // Behind queues it is more likely to be slow.
+            self.is_first_try |=
+                matches!(to, Address::Relay(_)) && !turn.is_queueing() && !turn.carrier.is_jammed();
             self.send(turn, to, bustle);
         } else if self.assure_at.is_some_and(|at| at > now) {
             return false;
@@ -146,12 +175,19 @@ impl Sent {
         }
     }
 
+    /// Some of its payers may have left too, and it is then the only copy of their orders.
+    fn is_taken_home(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        let batch = &self.submission.batch;
+        let gathered_from = turn.reading_at(batch.stamp.time()) - INTERVAL_MAX;
+        self.sendings_from_home > 0
+            || batch.is_from_market() && bustle.visit.has_left_over(turn, gathered_from)
+    }
+
     fn is_worth_sending(&self, turn: &Turn, bustle: &Bustle) -> bool {
         let stamped_on = self.submission.batch.stamp.time();
-        // Some of its payers may have left too, and it is then the only copy of their orders.
-        let is_taken_home = self.submission.batch.is_from_market()
-            && bustle.visit.has_left_over(turn, turn.reading_at(stamped_on));
-        if self.is_shared() && bustle.is_thronged(turn) || is_taken_home {
+        if self.is_taken_home(turn, bustle) {
+            self.sendings_from_home < HOME_SENDINGS
+        } else if self.is_shared() && bustle.is_thronged(turn) {
             turn.date().abs_diff(stamped_on) < MARKET_LIFE
         } else {
             self.sendings < if self.is_first_try { VILLAGE_SENDINGS } else { 1 }
@@ -173,16 +209,15 @@ impl Sent {
             let Some(ahead) = lane.line.join(now, gap) else {
                 return Some(turn.after_about(LOOK + gap));
             };
-            // A batch that was lost once has had its wait, but those who come after must allow for it.
-            if self.sendings == 1 && gap <= HEAD_OF_QUEUE_GAP_MAX && !lane.is_silent(now) {
-                return None;
-            }
-            // Those who come next must hear of it.
-            (self.ahead, self.assure_at, self.is_word_owed) = (Some(ahead), Some(now), true);
+            // A batch that was lost has had its wait, but those who come after must allow for it, and so hear of it.
+            self.ahead = Some(if self.sendings > 0 { Line::default() } else { ahead });
+            (self.assure_at, self.is_word_owed) = (Some(now), true);
         }
         let ahead = self.ahead.as_mut()?;
         ahead.run_down(now, gap);
-        (ahead.end(gap) > now).then(|| ahead.end(gap).min(now + LOOK))
+        let age = turn.date().abs_diff(self.submission.batch.stamp.time());
+        let turn_at = ahead.end(gap).max(bustle.next_slot(turn, ward, age));
+        (turn_at > now).then(|| turn_at.min(now + LOOK))
     }
 
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
@@ -204,6 +239,7 @@ impl Sent {
         let backoff = timeout * (1 << self.sendings.saturating_sub(is_queued.into()).min(DOUBLINGS_MAX));
         self.away = Some((turn.now, turn.now + backoff));
         self.send_at = turn.now + if is_queued { timeout } else { backoff };
+        self.sendings_from_home += u32::from(self.is_taken_home(turn, bustle));
         (self.sendings, self.ahead) = (self.sendings + 1, None);
     }
 }

@@ -74,7 +74,22 @@ pub(in crate::wallet) fn beginning_after(
     earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(period.as_secs())).since(date)
 }
 
+/// Neighbours whose claims went unanswered try again together, at their spot's next appointment.
+pub(in crate::wallet) fn next_joint_retry(turn: &mut Turn, member: MemberId, spread: Duration) -> Time {
+    beginning_after(turn, member, PERIOD, turn.now) + spread.mul_f32(turn.dice.random())
+}
+
 impl Purse {
+    /// Whether the order in hand is a claim ahead of need. Hundreds of those, each tried every few minutes,
+    /// would keep a slow ward dry for hours.
+    pub(in crate::wallet) fn is_claim_unhurried(&self, turn: &Turn, bustle: &Bustle) -> bool {
+        self.payer.in_hand().is_some_and(|order| order.is_claim())
+            && self.payer.payments().first_in_line().is_none()
+            && self.fence_at.is_none()
+            && has_large_market(turn, self.member)
+            && !bustle.is_at_market(turn)
+    }
+
     /// Those who only live beside the square have not come. They would all claim in the minute that it opens.
     pub(super) fn has_come_unclaimed(&self, turn: &Turn, bustle: &Bustle) -> bool {
         self.appointment.is_some()

@@ -89,7 +89,8 @@ impl Purse {
 
 impl Pending {
     fn send(&mut self, turn: &mut Turn) {
-        if let Some((payee, _)) = self.order.payment() {
+        // A repeat must not take the airtime that the order itself is waiting for.
+        if let Some((payee, _)) = self.order.payment().filter(|_| self.sendings == 0 || !turn.is_dry()) {
             let message = Message::Link { order: self.order, link: self.link.clone(), wants_receipt: false };
             turn.send(Address::InEarshot(turn.charter.member(payee).handset), Urgency::Payment, &message);
         }

@@ -10,7 +10,7 @@ use harrow_ledger::witness::{Holding, Paper, Position, Question};
 
 use super::{BRISK_RECORDS, FETCH_MAX};
 use crate::message::{Message, Nonce};
-use crate::papers::{RecordKey, Reference, Seat, Stamp};
+use crate::papers::{RecordKey, Reference, Seat};
 use crate::turn::Turn;
 use crate::witness::Witness;
 
@@ -24,7 +24,7 @@ impl Witness {
         &mut self,
         turn: &mut Turn,
         peer: Seat,
-        closed: Option<Stamp>,
+        closed: Option<Reference>,
         question: &Question,
     ) {
         self.hear_of_waking(turn, peer, question.is_waking);
@@ -33,16 +33,17 @@ impl Witness {
             return;
         }
         // It may be heard on its way and again at its end, or be asked again while the answer is in a queue.
-        let Holding { salt, from, until, ref sketch, locks_from } = question.holding;
+        let Holding { salt, from, until, ref sketch, locks_from, .. } = question.holding;
         let gist = (question.is_waking, salt, from, until, sketch.len(), locks_from);
         let answered = &mut self.catch_up.answered[peer];
         if answered.is_some_and(|(it, at)| it == gist && turn.now.since(at) < turn.allow_for_queues(ECHO)) {
             return;
         }
         *answered = Some((gist, turn.now));
-        if closed != self.core.books().closed_until() {
-            return self.tell_closing(turn, peer);
+        if closed != self.checkpoint_name() {
+            return self.tell_checkpoint(turn, peer);
         }
+        self.core.heed_date(&mut turn.context());
         let (lacks, tag) = self.core.answer(peer, question, turn.charter);
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
         turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });

@@ -58,8 +58,8 @@ impl Witness {
         let mut peers: Vec<_> = self.peers().collect();
         if self.is_awake() {
             peers.retain(|&peer| turn.carrier.price_of(self.seats[peer]).is_some());
-            // Any one peer may be the third that lacks a doubted pledge.
-            if !self.core.locks().has_doubts() {
+            // Any one peer may be the third that lacks a doubted pledge, or may lack recent records itself.
+            if !self.core.locks().has_doubts() && self.core.has_recent_records() {
                 peers =
                     peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
             }
@@ -84,7 +84,11 @@ impl Witness {
                     .for_each(|payer| self.watch(turn, payer));
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Awake { ward: self.ward });
             }
-            return self.catch_up.end(turn, was_waking);
+            self.catch_up.end(turn, was_waking);
+            if was_waking && !self.core.has_recent_records() {
+                self.catch_up.next_at = turn.now;
+            }
+            return;
         }
         let (comparisons, waits) = (self.core.comparisons(), &self.catch_up.waits);
         let mut free = peers.into_iter().filter(|peer| waits[peer].until.is_none());
@@ -144,7 +148,7 @@ impl Witness {
         turn.send(
             self.address_of(furthest),
             urgency,
-            &Message::Compare { ward: self.ward, closed: self.core.books().closed_until(), question },
+            &Message::Compare { ward: self.ward, closed: self.checkpoint_name(), question },
         );
     }
 

@@ -120,6 +120,10 @@ impl Witness {
         is_overdue.then(|| self.core.sources())
     }
 
+    fn checkpoint_name(&self) -> Option<Reference> {
+        self.core.books().checkpoint().map(|it| it.totals.name())
+    }
+
     /// Begins afresh if the core has dropped the comparisons that were under way.
     pub(super) fn follow_comparisons(&mut self, now: Time) {
         let state = &mut self.catch_up;

@@ -1,0 +1,83 @@
+//! When a ward makes a checkpoint. The seats take turns to draft one, and each of the others does the same sums and signs
+//! if they come out alike. If they do not, the logs differ, and are compared before the next seat tries.
+
+use harrow_base::Time;
+use harrow_charter::{Address, Urgency};
+
+use super::Witness;
+use crate::message::{Asker, Draft, Message, Route, Try};
+use crate::papers::{Checkpoint, ClosedBooks, Record};
+use crate::parameters::checkpoints::*;
+use crate::turn::Turn;
+
+#[derive(Default)]
+pub struct Checkpointer {
+    pub due: Time,
+    /// The number of its next try. The first few are counted for the whole ward, and the rest for this seat.
+    tries: u16,
+    /// The hash of the last checkpoint that proved not to follow the witness's own.
+    pub outdated: Option<[u8; 32]>,
+    /// Nor does the witness's own follow that one, which takes three faulty seats. The next will follow both.
+    pub is_forked: bool,
+}
+
+impl Checkpointer {
+    pub fn note_try(&mut self, attempt: Try) {
+        self.tries = self.tries.max(attempt.number.min(UNANIMOUS_TRIES) + 1);
+    }
+
+    pub fn note_checkpoint(&mut self) {
+        (self.tries, self.is_forked) = (0, false);
+    }
+}
+
+impl Witness {
+    pub(super) fn schedule_checkpoint(&mut self, turn: &Turn) {
+        self.checkpointer.due = self.next_turn(turn, SEAT_GAP);
+    }
+
+    pub(super) fn tend_checkpoint(&mut self, turn: &mut Turn) {
+        if turn.now < self.checkpointer.due {
+            return;
+        }
+        self.schedule_checkpoint(turn);
+        if self.is_awake()
+            && !self.totals.is_market_on(turn.now)
+            && let Some(checkpoint) = self.draft_checkpoint(turn)
+        {
+            let attempt = Try { number: self.checkpointer.tries, is_urgent: false };
+            self.checkpointer.tries = attempt.number.wrapping_add(1);
+            let route = Route::new(Asker(self.address_of(self.seat)), attempt);
+            self.begin_draft(turn, Draft::Checkpoint(checkpoint), route);
+        }
+    }
+
+    /// `None` unless one is worth its airtime now.
+    fn draft_checkpoint(&self, turn: &Turn) -> Option<Checkpoint> {
+        let (books, mut tail) = (self.core.books(), self.core.books().tail());
+        let is_young = |record: &&Record| matches!(record, Record::Certificate(it) if turn.date().abs_diff(it.batch.stamp.time()) < SETTLING);
+        tail.truncate(tail.iter().position(is_young).unwrap_or(tail.len()));
+        let is_busy = turn.carrier.scarcity() >= SCARCITY_MAX || turn.is_any_jam_on();
+        let is_pressing = self.checkpointer.is_forked || books.checkpoint().is_some_and(Checkpoint::is_dated);
+        let is_worth = |records: &[&Record]| {
+            let is_old =
+                |it: &&Record| matches!(it, Record::Certificate(it) if it.batch.stamp < books.horizon());
+            records.len() >= RECORDS_MIN << u8::from(is_busy)
+                || !is_busy && records.iter().any(|it| is_pressing || is_old(it))
+        };
+        let totals = is_worth(&tail).then(|| books.totals().after(&tail))?;
+        tail.retain(|it| totals.cover(it));
+        is_worth(&tail).then(|| ClosedBooks::unsigned(self.ward, totals).checkpoint)
+    }
+
+    /// A draft has five signatures, and has been to every seat that it was for.
+    pub(super) fn finish_checkpoint(&mut self, turn: &mut Turn, checkpoint: Checkpoint, route: Route) {
+        let doubtful = self.doubtful_seats(turn);
+        let differs = |seat| !checkpoint.endorsement.signers.contains(seat) && !doubtful.contains(seat);
+        if route.attempt.number >= UNANIMOUS_TRIES || !route.visited.iter().any(differs) {
+            let closed = Message::Closed { ward: self.ward, checkpoint: Some(checkpoint.clone()) };
+            turn.send(Address::Seats(self.ward), Urgency::Payment, &closed);
+            self.hear_checkpoint(turn, self.seat, Some(checkpoint));
+        }
+    }
+}
