@@ -118,8 +118,8 @@ async fn a_bypass_that_format_12_left_standing_opens_whole() {
 }
 
 #[tokio::test]
-async fn a_market_and_closed_books_of_format_13_open_whole() {
-    for archive in ["13-market", "13-closings"] {
+async fn a_market_and_closed_books_of_formats_13_and_14_open_whole() {
+    for archive in ["13-market", "13-closings", "14-market"] {
         assert_it_opens_whole(archive).await;
     }
 }
@@ -128,7 +128,7 @@ async fn a_market_and_closed_books_of_format_13_open_whole() {
 #[tokio::test]
 async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
     let mut losses = Vec::new();
-    for exchange in ["2-market", "12-market", "13-market"].map(Exchange::unpack) {
+    for exchange in ["2-market", "12-market", "13-market", "14-market"].map(Exchange::unpack) {
         for (name, member) in [("bob", "bob"), ("farm", "eve")] {
             let folder = exchange.folder(name);
             let file = fs::read(folder.path().join("backup.harrow")).unwrap();
