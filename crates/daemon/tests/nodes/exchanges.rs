@@ -119,7 +119,7 @@ async fn a_bypass_that_format_12_left_standing_opens_whole() {
 
 #[tokio::test]
 async fn a_market_and_closed_books_of_formats_13_and_14_open_whole() {
-    for archive in ["13-market", "13-closings", "14-market"] {
+    for archive in ["13-market", "13-closings", "14-market", "14-closings"] {
         assert_it_opens_whole(archive).await;
     }
 }
