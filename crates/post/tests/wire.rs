@@ -3,19 +3,27 @@
 
 mod valley;
 
+use harrow_charter::HAS_REAL_CURVES;
 use valley::{ANN, BOB, Sent, Valley};
 
-fn hex(carried: &[Sent]) -> Vec<String> {
-    carried.iter().map(|sent| sent.parcel.bytes.iter().map(|byte| format!("{byte:02x}")).collect()).collect()
+/// Stand-in keys give other seals, of the same lengths.
+#[track_caller]
+fn assert_pinned(carried: &[Sent], pinned: &[&str]) {
+    let hex = |sent: &Sent| sent.parcel.bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+    let carried: Vec<String> = carried.iter().map(hex).collect();
+    if HAS_REAL_CURVES {
+        assert_eq!(carried, pinned);
+    }
+    assert!(carried.iter().map(String::len).eq(pinned.iter().map(|hex| hex.len())), "{carried:?}");
 }
 
 #[test]
 fn a_text_a_reply_with_its_ack_and_a_lone_ack() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Are you coming to the market tomorrow?");
-    assert_eq!(hex(&valley.run(1)), ["c000000015feb434b5bf45dc944e6c79"]);
+    assert_pinned(&valley.run(1), &["c000000015feb434b5bf45dc944e6c79"]);
     valley.write(BOB, ANN, "Yes");
-    assert_eq!(hex(&valley.run(3600)), ["c000000019f77a8bb07da7", "89bccd49b3"]);
+    assert_pinned(&valley.run(3600), &["c000000019f77a8bb07da7", "89bccd49b3"]);
 }
 
 #[test]
@@ -25,15 +33,15 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
     valley.restart(ANN);
     valley.wait(1);
     valley.take_air();
-    assert_eq!(
-        hex(&valley.run(3600)),
-        [
+    assert_pinned(
+        &valley.run(3600),
+        &[
             "e49c99228750",
             "f3c088a1f00cbe6ff0",
             "f635b2136e800000002e548740da23",
             "ec59a34dd2b5",
             "f80896217c7d95",
-            "8f9f9efe8b"
-        ]
+            "8f9f9efe8b",
+        ],
     );
 }

@@ -34,7 +34,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "38005084ed75ab016c96675cbca48a2c4c6c485bfc6d8c8f035ac01099");
+    assert_eq!(hex, "3800500f9d0db9a4a08ac3d9237ae0699fae3f0c76a5f323dd5ac01098");
 }
 
 #[test]
@@ -52,10 +52,15 @@ fn pieces_that_share_a_hop_open_as_they_were_sealed_with_or_without_a_head_behin
 }
 
 #[test]
-fn a_frame_of_version_1_is_known_for_one_and_is_not_opened() {
-    let frame = from_hex("38005089d2fa070b47059bc1cfec8b695b4cad38dcb8fbc488856a2823302c");
-    assert_eq!(wire::version_of(&ATLAS, NOON, &frame), Some(1));
-    assert!(wire::open(&ATLAS, NOON, &frame).is_err());
+fn a_frame_of_an_earlier_version_is_known_for_one_and_is_not_opened() {
+    for (version, hex) in [
+        (1, "38005089d2fa070b47059bc1cfec8b695b4cad38dcb8fbc488856a2823302c"),
+        (2, "38005084ed75ab016c96675cbca48a2c4c6c485bfc6d8c8f035ac01099"),
+    ] {
+        let frame = from_hex(hex);
+        assert_eq!(wire::version_of(&ATLAS, NOON, &frame), Some(version));
+        assert!(wire::open(&ATLAS, NOON, &frame).is_err());
+    }
 }
 
 fn from_hex(hex: &str) -> Vec<u8> {
