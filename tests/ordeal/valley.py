@@ -76,7 +76,7 @@ class Valley:
     def spawn(self, name, *arguments):
         with open(self.root / "logs" / name, "a") as log:
             # In the ordeal's own process group, a paused node would be sent SIGHUP when the shell that began the ordeal ends.
-            return subprocess.Popen([self.harrow, *map(str, arguments)], stdout=log, stderr=log, process_group=0)
+            return subprocess.Popen([self.harrow, *map(str, arguments)], stdout=log, stderr=log, start_new_session=True)
 
     def now(self):
         return (time.time() - self.start_unix_s) * self.speed

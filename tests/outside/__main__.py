@@ -20,6 +20,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import book_stories  # noqa: F401
+import checkpoint_stories  # noqa: F401
 import checks
 import desk_stories  # noqa: F401
 import disk_stories
@@ -27,6 +28,7 @@ import forgeries
 import impostor_stories  # noqa: F401 (it adds to STORIES)
 import later_stories  # noqa: F401
 import market_days
+import market_stories  # noqa: F401
 import ports
 import radio_stories  # noqa: F401
 from history import History, read

@@ -6,9 +6,9 @@ Promises that only one story asks about are in the record as what was got and wh
 import math
 from collections import Counter, defaultdict
 
-from history import purchase, words
+from history import History, purchase, words
 
-IDS = [f"{group}{n + 1}" for group, count in dict(M=14, R=14, T=8, S=9, B=7, A=14, W=16, C=8, D=7).items() for n in range(count)]
+IDS = [f"{group}{n + 1}" for group, count in dict(M=16, R=16, T=9, S=9, B=8, A=14, W=16, C=8, D=7).items() for n in range(count)]
 CHECKS = {}
 # A stamp is in units of 8 s, and the relays' date is good to a minute.
 STAMP_ERROR_S = 70
@@ -129,14 +129,18 @@ def may_repeat_a_refund(history, node, till, slot, at):
     return history.keyed_at(history.paid[slot]) < min((it for it in checked if it > lost_at), default=math.inf) + STAMP_ERROR_S
 
 
+def is_refunded_elsewhere(history: History, node: str, slot: tuple[str, int], at: float) -> bool:
+    """Whether another handset with the till's key has given a refund of that taking."""
+    rivals = [it for it in history.payments.values() if it.node != node and (it.sent["payee"], it.sent.get("refund_of")) == slot]
+    return any(it.began < at and it.when("completed", "certified") < math.inf for it in rivals)
+
+
 def is_doubtful_refund(history, request, at):
     """The till has lost a disk, or another handset with its key has given that very refund."""
     if request.sent.get("refund_of") is None:
         return False
     slot = request.sent["payee"], request.sent["refund_of"]
-    rivals = [it for it in history.payments.values() if it.node != request.node and (it.sent["payee"], it.sent.get("refund_of")) == slot]
-    is_given = any(it.began < at and it.when("completed", "certified") < math.inf for it in rivals)
-    return is_given or may_repeat_a_refund(history, request.node, request.sent["payer"], slot, at)
+    return is_refunded_elsewhere(history, request.node, slot, at) or may_repeat_a_refund(history, request.node, request.sent["payer"], slot, at)
 
 
 @promise("M9")
@@ -570,7 +574,9 @@ def no_sound_request_is_turned_down(history):
         if row.get("status") and row["status"] not in (200, 409, 507):
             is_forgotten = row["path"].endswith("/release") and history.lost_disk(row["node"], 1, row["t"])
             if row["path"] == "/v1/refunds":
-                is_forgotten = may_repeat_a_refund(history, row["node"], row["member"], (row["sent"]["payer"], row["sent"]["seq"]), row["t"])
+                slot = row["sent"]["payer"], row["sent"]["seq"]
+                is_given = row["status"] == 422 and is_refunded_elsewhere(history, row["node"], slot, row["t"])
+                is_forgotten = is_given or may_repeat_a_refund(history, row["node"], row["member"], slot, row["t"])
             is_too_much = row["path"] == "/v1/refunds" and is_more_than_is_left(history, row)
             is_repeat = row["path"] == "/v1/texts" and history.texts[row["sent"]["id"]].began < row["began"]
             yield (is_forgotten or is_repeat or is_too_much or changes_nothing(history, row)) and list(row["answer"]) == ["error"], str(row)[:300]

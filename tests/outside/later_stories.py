@@ -28,8 +28,10 @@ def calls_the_roll(valley: Valley, handset: Handset, within_s: int = CALL_S) -> 
     member = handset.members[0]
     before = state()["called_s"]
     valley.stage(f"{member} has called", is_called)
+    began = valley.now()
     valley.expect("A13", "a call ends in time", valley.wait_for(lambda: not state()["calling"], (within_s + LAG_S) / HOUR))
     ended = state()
+    valley.note(roll_call_s=valley.now() - began)
     valley.expect("A13", "each witness is named once", sorted(ended["answered"] + ended["silent"]), sorted(it.name for it in valley.witnesses(member)))
     return sorted(ended["silent"])
 
@@ -62,6 +64,10 @@ def roll_is_called_as_relays_start(valley: Valley, ann: Handset, bob: Handset, c
         valley.sleep(10)
         valley.expect("A13", f"silent just after {len(names)} relays have started", calls_the_roll(valley, handset, START_UP_S), [])
         valley.sleep(1800)
+    valley.relays["r1"].kill()
+    valley.relays["r4"].restart()
+    valley.expect("A13", "silent beside one that has just started", calls_the_roll(valley, ann, START_UP_S), ["r1"])
+    valley.relays["r1"].start()
 
 
 @partial(story, room=4)
