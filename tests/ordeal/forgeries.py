@@ -42,7 +42,8 @@ def call_it(outcome):
     def forge(history):
         request = next(request for request in history.payments.values() if "completed" in request.outcomes
                        and not request.release_asked and not history.losses[request.node] and history.limits[request.sent["payer"]])
-        request.outcomes = {outcome: request.when("completed")}
+        # At once, since by the time that it completed its payer may have keyed in more than they could afford.
+        request.outcomes = {outcome: request.began}
     return forge
 
 

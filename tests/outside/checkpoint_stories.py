@@ -21,22 +21,22 @@ def makes_a_checkpoint(valley: Valley, payers: list[Handset]) -> None:
     valley.sleep(HOUR)
 
 
-def wipes(valley: Valley, relay: Relay, ward: list[Relay]) -> None:
-    """Returns as soon as an audit counts it among five that have their records, which is when it may vote."""
-    def has_woken() -> bool:
+def wipes(valley: Valley, relays: list[Relay], ward: list[Relay]) -> None:
+    """Returns as soon as an audit counts them among five that have their records, which is when they may vote."""
+    def have_woken() -> bool:
         valley.sleep(30)
         return f"witnesses of ward {number} were read" not in valley.run("audit", *folders, check=False)
 
     number = [it["seats"] for it in valley.directory["wards"]].index([it.name for it in ward])
-    folders = [it.folder for it in ward if it is not relay][:4] + [relay.folder]
-    relay.lose_disk()
-    relay.start()
-    valley.stage(f"{relay.name} has woken", has_woken)
+    folders = [it.folder for it in ward if it not in relays][:5 - len(relays)] + [it.folder for it in relays]
+    together(Relay.lose_disk, relays)
+    together(Relay.start, relays)
+    valley.stage("the wiped relays have woken", have_woken)
 
 
 def wipes_in_turn(valley: Valley, member: str) -> None:
     for relay in valley.witnesses(member):
-        wipes(valley, relay, valley.witnesses(member))
+        wipes(valley, [relay], valley.witnesses(member))
         valley.audit()
 
 
@@ -113,6 +113,17 @@ def payees_are_away_while_relays_are_wiped_in_turn(valley: Valley, ann: Handset,
 
 
 @story
+def payees_are_away_while_relays_are_wiped_in_two_goes(valley: Valley, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
+    def meanwhile() -> None:
+        makes_a_checkpoint(valley, [bob])
+        ward = valley.witnesses("ann")
+        for relays in ward[:4], ward[4:]:
+            wipes(valley, relays, ward)
+
+    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
+
+
+@story
 def payees_are_away_for_a_week(valley: Valley, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
     def meanwhile() -> None:
         makes_a_checkpoint(valley, [bob])
@@ -128,7 +139,7 @@ def payees_are_away_for_a_week_and_three_relays_are_wiped(valley: Valley, sam: H
         makes_a_checkpoint(valley, [bob])
         closes_the_books(valley, [bob, sam])
         for relay in valley.witnesses("ann")[:3]:
-            wipes(valley, relay, valley.witnesses("ann"))
+            wipes(valley, [relay], valley.witnesses("ann"))
             valley.sleep(2 * HOUR)
 
     leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
@@ -198,7 +209,7 @@ class StormOfWipes(Storm):
         ward = self.valley.witnesses(self.stalls[0])
         for relay in dice.sample(ward, len(ward)):
             with self.busy[relay]:
-                wipes(self.valley, relay, ward)
+                wipes(self.valley, [relay], ward)
                 for _ in range(dice.choice([0, 3])):
                     self.valley.sleep(dice.uniform(10, 200))
                     relay.restart()
