@@ -398,6 +398,51 @@ No rule can give a restarted radio much more, since it cannot know what it sent 
 
 The crash was the ordeal's own. It asked for refunds only during the storm, and a forgery needed one. It now asks for the rest once the valley is at rest.
 
+## Release 0.4.0
+
+One round at 1815ee73, with seed 72630, on a shared machine of 32 cores whose load passed 110 during the storms. [PROMISES.md](../tests/outside/PROMISES.md#what-the-breaches-were-at-1815ee73) has each breach.
+
+| run | result |
+|---|---|
+| `tests/outside`, with upgrades from 0.1.0 | New: **R2**. Known: M4, M6, M9, B1, B6, T3, T4. The storms came to rest in 0.7 to 3.0 hours |
+| Upgrades from 0.3.0: all at once, in a storm, with a till left behind, and after a dated closing | Exit 0 |
+| A storm of wipes over two wards, with wrong clocks and seed 72631 | Exit 0. It was not kept, and `storm_of_wipes` has one ward |
+| The ordeal, `--sales 30` | Exit 0. 22 of 22 kept, at rest after 4.8 hours |
+| The ordeal, `--sales 30 --real-start --wrong-clocks` | **Exit 1.** 22 of 22 kept, at rest after 4.4 hours, but one forgery was missed |
+
+To save time, 19 of the 89 plays were begun by other processes, with the same seed and folder. The main process read one before its end, and so exited with 2. That was the play which broke R2. It was stopped two hours after the breach, with the valley not at rest, so its last checks were not made. A shorter form of it was not at rest after five.
+
+The missed forgery called a payment refused at the time when it had completed, four hours after it was keyed in. Its payer had by then keyed in more than their limit, so a refusal broke nothing.
+It is now dated at the keying in, and both records pass with all 22 caught. Neither was played again. That change has had no second reader.
+
+### Checkpoints keep the money, and can lose certificates
+
+With two relays dead, a payment that needed a wiped relay's vote completed 9.5 minutes after the wipe. No story of checkpoints moved money wrongly. Two things lose a payee's certificate. The causes are from reading the code.
+
+| cause | 0.4.0 | 0.3.0 |
+|---|---|---|
+| A relay votes, and `harrow audit` counts it as having its records, before it has fetched the certificates under the checkpoint. So a keeper may wipe the next too soon | Four and then three: 11 of 35 are left. One at a time: all of 35, and 101 of 115 | Four and then three: 35 of 35 |
+| After five days a witness keeps only the first of an account's payments that may lack a receipt. The rest need a reissue from the history, which a wiped relay never fetches | After three wipes, one taking of three comes | All three come |
+
+### The second reading of 0.4.0
+
+Of every changed test from 9a34e691 to the archives of format 14. The tests were read, and not run. Each planted bug's line and test exist.
+
+| test | as strict as before? |
+|---|---|
+| `nearly_dry_relays_slow_only…` | **No**, at c10df48a: it tried 9 s of reserve for 6, and allowed four times the usual wait for three. Since 95499b24 it bounds the wait at 9, 6 and 0 s. The bounds are those of the new pacing, and the wait with no reserve must double that at 9 s, where it had to double that at 6 |
+| `wait_for_lost_batch` | **Slightly less.** It demands the same, with 14 s of reserve for 10. That isolates the backoff, and leaves the usual reserve untried |
+| `roll_is_called_as_relays_start` | **No.** All three cases have 15 minutes for 3. They took 81, 178 and 437 s, so only the last needs it. A13 had been reworded, and has its own words back. The story now also demands that a dead relay is named beside a restarted one |
+| `one_who_goes_home…stop_of_most_of_an_hour…`, `what_was_shared_with_another_village…` | **In part.** They moved to a large market, since the rule changed for a small one. The stop on the way is now untried at a small one |
+| The stories of false midnights, which were deleted | Yes, now. `checkpoints.rs` replaces them, and two expected failures now pass. None showed a ward an older checkpoint that five had signed, and one was added |
+| `largest_exchange.rs` | Yes, now. It had lost the request for a page and the draft of a closing |
+| `an_audit_adds_up_and_shows_the_witness…` | Stricter: its times are fixed again. It pauses the nearest witness, where it paused the first |
+| `takings_from_another_ward…`, `votes_after_takings_were_closed_on`, `recovered_after`, `an_audit_brings_forward…`, `an_upgrade_keeps_closed_books…` | Yes. They follow what is held or dropped under a checkpoint, and demand the same balances |
+| The planner's `shopping` | Yes. Its market opens three hours later, and the old case has its own test |
+| `days_by_hand`, `the_payee_has_the_lost_handsets_payment…`, `and_the_true_one…`, `a_payee_who_is_long_gone…`, seed 1150, the excuse for `--splits`, cheats who insist on a false stamp | Stricter |
+| The ordeal's late refunds | Stricter, within the same six hours. A late refund is asked for once, after the faults, so only the plain run tries repeats. `process_group` needed Python 3.11, and is replaced |
+| The planted bugs, and the rest | Yes. They follow changed interfaces, or add demands |
+
 ## Not checked in the first six rounds
 
 A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.

@@ -124,6 +124,16 @@ def payees_are_away_while_relays_are_wiped_in_two_goes(valley: Valley, ann: Hand
 
 
 @story
+def relays_with_a_long_log_are_wiped_in_turn(valley: Valley, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
+    def meanwhile() -> None:
+        together(lambda payer: [pays(valley, payer, "sam" if payer is bob else "bob", 300 + number) for number in range(55)], [bob, sam])
+        valley.sleep(HOUR)
+        wipes_in_turn(valley, "ann")
+
+    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
+
+
+@story
 def payees_are_away_for_a_week(valley: Valley, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
     def meanwhile() -> None:
         makes_a_checkpoint(valley, [bob])
