@@ -38,7 +38,7 @@ Those differences are within the noise. No batch or vote has changed, and no che
 ## Costs and limits
 
 - A witness that misses both a checkpoint and a certificate in it copies all the totals. So the first two tries need every seat.
-- Of a payer's unreceipted payments, only the first and the last keep their certificates past five days. The rest are reissued from the history, which takes five seats that still have it. Failing that, the payee gets the sum without a certificate.
+- Of a payer's unreceipted payments, only the first and the last keep their certificates past five days. The rest are reissued from the history, which a wiped relay copies: [history.md](history.md#copying-it).
 - The totals grow with the payees that a ward has ever paid: by arithmetic, 25 KB for 1,000 accounts and 4,000 payees. The runs above had one day of history.
 - An account with an undecided bypass stays out of checkpoints from that number on, and a wiped relay fetches its later certificates before it votes.
 - Stamps stay in batches, since stored certificates are frozen with them. They order the log and label takings.

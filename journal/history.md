@@ -24,3 +24,18 @@ It now waits until it can send, and repeats no query while it is dry. With `crat
 The aim of two minutes is missed. Three questions, a check, a claim and an order each wait for the handset to earn a frame.
 
 Four bugs planted in the history's rules passed every story. `payer_core.rs` now catches them.
+
+## Copying it
+
+**Problem.** At 1815ee73 a wiped relay never fetched the history, and counted as caught up once it could vote. The outside check lost certificates in three ways: three wipes a week after a payment to an absent payee,
+four wipes and then three (11 of 35 were left), and seven wipes in turn with a long log (14 of 115 were lost). Reading the code then gave three more: seven wipes made every old request lapse,
+a wiped seat took numbers that 0.3 had closed for lost ones, and with no wipe at all a payee got a bare sum if it was owed over four archived payments, or held an older pinned one.
+
+| option | verdict |
+|---|---|
+| Keep every certificate from the first unreceipted one, as 0.3 did | One absent payee keeps a payer's whole log (bug 29), and requests' fates are still lost |
+| Hash each account's history into the checkpoint | One peer's word would do. But the totals grow from 4 to 20 bytes an account, and a wiped relay copies those before it votes |
+| Three peers send each piece | Three times the airtime |
+| **One sends it, and two send a keyed tag** | Chosen: [checkpoints.md](../docs/checkpoints.md#a-wiped-relay) |
+
+Only the last was built. `tests/stories/wiped_relays.rs` has the cases.

@@ -22,6 +22,7 @@ use crate::witness::Memory;
 use crate::witness::books::{CLOSED, LOG};
 use crate::witness::catch_up::memory_on;
 use crate::witness::locks::LOCKS;
+use crate::witness::refill::is_refilling;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
@@ -140,9 +141,14 @@ pub fn carried(books: Option<&ClosedBooks>, member: MemberId) -> AccountState {
     books.map(|books| books.totals().account(member)).unwrap_or_default()
 }
 
-/// Whether the relay's disk holds its seat's whole past, as far as the relay knows. A wiped one does not.
+/// Whether the relay's disk holds all that its seat has signed for, as far as the relay knows. A wiped one does not.
 pub fn remembers(disk: &Disk, ward: WardId, is_successor: bool) -> bool {
     memory_on(disk, ward, is_successor).is_ok_and(|memory| memory != Memory::Lost)
+}
+
+/// Whether it also holds all the records and history that its ward keeps.
+pub fn has_caught_up(disk: &Disk, ward: WardId, is_successor: bool) -> bool {
+    remembers(disk, ward, is_successor) && is_refilling(disk, ward).is_ok_and(|it| !it)
 }
 
 /// The closed books that a relay holds, unchecked.

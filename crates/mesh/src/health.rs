@@ -58,6 +58,8 @@ pub enum Trouble {
         heard: usize,
         forgetful: usize,
     },
+    /// A witness has yet to get back all the records and history that its ward keeps.
+    CatchingUp,
     /// The handset holds a key from before this member's account was moved.
     KeyRetired {
         name: String,
@@ -104,6 +106,7 @@ impl Trouble {
                 )
             }
             Self::NotVoting { .. } => "voting".into(),
+            Self::CatchingUp => "catching up".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
             Self::Deadlock { name } => ["deadlock ", name].concat(),
         }
@@ -138,6 +141,10 @@ impl fmt::Display for Trouble {
                 out,
                 "This relay does not vote yet: it has caught up with {heard} of the six other witnesses, of which \
                  {forgetful} have lost their records. Bring back any that are off or out of reach, and wipe none."
+            ),
+            Self::CatchingUp => write!(
+                out,
+                "This relay is catching up: it is still fetching its wards' records. Wipe no other relay of those wards."
             ),
             Self::KeyRetired { name } => write!(
                 out,

@@ -19,7 +19,9 @@ use harrow_ledger::papers::{
     SaleNumber, Seats, Stamp, Submission, Tally, Total, Voucher, Wire,
 };
 use harrow_ledger::rules::{Objection, Report};
-use harrow_ledger::witness::{Holding, LOG_END, Lacks, Question};
+use harrow_ledger::witness::{
+    ArchiveQuery, Ending, Excerpt, Holding, LOG_END, Lacks, NUMBERS_PER_QUERY, Question, Span, Stretch,
+};
 use harrow_mesh::airtime::Scarcity;
 use harrow_mesh::wire::{self, Body, End, Hint, Hop, Piece, Place, Pocket, Speaker};
 use harrow_mesh::{Atlas, Port};
@@ -238,6 +240,26 @@ fn messages(charter: &Charter) -> Vec<Message> {
         },
         Message::Compared { ward, lacks: Some(lacks), tag },
         Message::Awake { ward },
+        Message::AskArchive {
+            ward,
+            query: ArchiveQuery { salt: tag, spans: vec![Span { member, from: seq, until: seq }] },
+            in_full: true,
+        },
+        Message::Archive {
+            ward,
+            excerpts: vec![Excerpt {
+                held: Stretch {
+                    first: seq,
+                    spent_before: total,
+                    endings: vec![
+                        Ending::Settled(order.order, until),
+                        Ending::Bypassed { undecided: vec![order.order], held: total },
+                    ],
+                },
+                origin: seq,
+            }],
+            tag,
+        },
         Message::Fetch { ward, is_waking: true, salt: tag, records: vec![batch], papers: vec![batch] },
         Message::Ask { ward, request: Request::Page((batch, 2000)), attempt },
         Message::Sign { ward, draft: Draft::Checkpoint(checkpoint.clone()), route },
@@ -289,6 +311,22 @@ fn whatever_goes_with_a_batch_fits_in_a_parcel() {
     let submission = Submission { batch, signature, grounds, prevotes: None };
     let call = Message::Call { submission, clerk: Address::Guest { near: SPOT, number: u16::MAX } };
     let bytes = call.to_bytes(&CHARTER).len() + padding;
+    assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
+}
+
+#[test]
+fn a_piece_of_history_fits_in_a_parcel() {
+    let seq = 1_000_000;
+    let order = Order {
+        mark: Some(Mark::new(0)),
+        round: u16::MAX,
+        paid_for: PaidFor::Refund(u32::MAX),
+        ..Order::plain(MEMBER, seq, Deed::Pay { payee: MEMBER, amount: ((1 << 53) - 1).try_into().unwrap() })
+    };
+    let held =
+        Stretch { first: seq, spent_before: 1 << 53, endings: vec![Ending::Settled(order, Stamp::at(NOW))] };
+    let excerpts = vec![Excerpt { held, origin: seq }; NUMBERS_PER_QUERY];
+    let bytes = Message::Archive { ward: WARD, excerpts, tag: Nonce(0) }.to_bytes(&CHARTER).len();
     assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
 }
 

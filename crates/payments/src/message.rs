@@ -13,7 +13,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Address, Charter, MemberId, WardId};
-use harrow_ledger::witness::{Lacks, Question};
+use harrow_ledger::witness::{ArchiveQuery, Excerpt, Lacks, Question};
 
 use self::address::AddressWire;
 pub use self::address::is_device;
@@ -159,8 +159,12 @@ messages! {
     20 Compared Upkeep { ward: WardId, lacks: Option<Lacks>, tag: Nonce }
     /// Send me these, which you named.
     23 Fetch Upkeep { ward: WardId, is_waking: bool, salt: Nonce, records: Vec<Reference>, papers: Vec<Reference> }
-    /// A witness to all its peers: I have caught up.
+    /// A witness to all its peers: I vote again.
     31 Awake Upkeep { ward: WardId }
+    /// My history lacks these numbers. Tell me how they ended, or send only the tag of that answer.
+    32 AskArchive Upkeep { ward: WardId, query: ArchiveQuery, in_full: bool }
+    /// The answer to `AskArchive`.
+    33 Archive Upkeep { ward: WardId, excerpts: Vec<Excerpt>, tag: Nonce }
 
     /// A witness to its peers: this is my latest checkpoint. Tell me yours if it is later.
     25 Closed Upkeep { ward: WardId, checkpoint: Option<Checkpoint> }

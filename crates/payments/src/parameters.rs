@@ -30,6 +30,12 @@ pub mod checkpoints {
     pub const UNANIMOUS_TRIES: u16 = 2;
     /// A page takes 1.3 s on the air, which a spent relay earns in about two minutes.
     pub const PAGE_WAIT: Backoff = Backoff::secs(120, 1800);
+    /// Between pieces of the history. One costs the asker about half a second on the air, which it earns in this time.
+    pub const HISTORY_GAP: Duration = Duration::from_secs(60);
+    /// Until it asks again for what only silent peers may hold.
+    pub const HISTORY_PASS_GAP: Backoff = Backoff::secs(3600, 86_400);
+    /// Unanswered questions after which a peer is not waited for.
+    pub const HISTORY_SILENCES_MAX: u32 = 3;
 }
 
 /// `query.rs`

@@ -255,7 +255,7 @@ fn the_map_shows_each_relay_that_answers_and_which_one_does_not() {
     for relay in (0..QUIET.relays).map(RelayId::at) {
         let is_well = desk
             .report(relay)
-            .is_some_and(|(_, it)| it.is_awake && (50..=100).contains(&it.airtime_left_percent));
+            .is_some_and(|(_, it)| it.has_caught_up() && (50..=100).contains(&it.airtime_left_percent));
         assert_eq!((is_well, desk.awaits(relay)), (relay != RelayId(4), relay == RelayId(4)), "{relay:?}");
         // The clocks are right to two seconds, so each pair is within four.
         let is_on_time =

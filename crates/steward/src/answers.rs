@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::curbs::Coverage;
 use crate::message::{
-    Answer, LogHead, Message, Page, Promise, Question, Report, SERIAL_COUNT_BITS, Settled, Summary, short,
+    Answer, LogHead, Message, Page, Promise, Question, Recovery, Report, SERIAL_COUNT_BITS, Settled, Summary,
+    short,
 };
 use crate::pace::if_idle;
 use crate::vitals::{Symptoms, Vitals};
@@ -207,7 +208,11 @@ fn report(
     Report {
         edition,
         log_check,
-        is_awake: witnesses.iter().all(Witness::is_awake),
+        recovery: match () {
+            () if witnesses.iter().all(Witness::has_caught_up) => Recovery::CaughtUp,
+            () if witnesses.iter().all(Witness::is_awake) => Recovery::Refilling,
+            () => Recovery::Waking,
+        },
         airtime_left_percent,
         queued,
     }

@@ -228,15 +228,32 @@ pub struct Report {
     pub edition: u32,
     /// Shows up a relay that holds other amendments under the same numbers.
     pub log_check: [u8; 2],
-    /// Whether it has caught up in every seat that it has.
-    pub is_awake: bool,
+    /// In the seat where it has come least far.
+    pub recovery: Recovery,
     /// Of the last hour's allowance.
     pub airtime_left_percent: u8,
     /// Pieces that wait to be sent.
     pub queued: u16,
 }
 
+/// How far a witness has come since it started. The first two are stored as `false` and `true` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    Waking,
+    CaughtUp,
+    /// It votes, but has yet to fetch some of the records or history that its ward keeps.
+    Refilling,
+}
+
 impl Report {
+    pub fn is_awake(&self) -> bool {
+        self.recovery != Recovery::Waking
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.recovery == Recovery::CaughtUp
+    }
+
     /// Whether its amendments are the first of this charter's.
     pub fn agrees_with(&self, charter: &Charter) -> bool {
         log_check(charter, self.edition) == Some(self.log_check)

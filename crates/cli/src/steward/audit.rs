@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
     audit.findings.append(&mut unread);
     let unheard = charter.wards.iter().enumerate().filter_map(|(number, ward)| {
-        let read = ward.seats.iter().filter(|seat| disks.get(seat).is_some_and(|disk| harrow_node::remembers(disk, WardId::at(number), charter.was_replaced(**seat)))).count();
+        let read = ward.seats.iter().filter(|seat| disks.get(seat).is_some_and(|disk| harrow_node::has_caught_up(disk, WardId::at(number), charter.was_replaced(**seat)))).count();
         (read < QUORUM).then(|| format!("only {read} witnesses of ward {number} were read and have their records: it takes {QUORUM}, so name more of their folders"))
     });
     let unheard = Vec::from_iter(unheard);

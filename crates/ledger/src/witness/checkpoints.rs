@@ -68,9 +68,11 @@ impl WitnessCore {
         if self.signed.take_if(|it| closed.totals().follow(it.totals())).is_some() {
             SIGNED.remove(context.writes, &self.ward);
         }
+        if closed.totals().accounts.iter().any(|(&payer, it)| it.next > self.books.account(payer).next) {
+            self.begin_refill(context.writes);
+        }
         self.books.close(ClosedBooks::clone(&closed), context.charter, context.writes);
         self.locks.release(&self.books, context.writes);
-        self.catch_up.is_sparse |= self.books.is_sparse();
         // Peers compare logs only under the same checkpoint.
         self.catch_up.drop_comparisons();
         true

@@ -26,7 +26,7 @@ impl WitnessCore {
         let mut answer = HistoryAnswer { held_from: stretch.first, ..HistoryAnswer::default() };
         if stretch.first > from {
             // It may be about to fetch them.
-            self.has_recent_records().then_some(())?;
+            self.has_sought_history().then_some(())?;
             answer.has_lost = stretch.first > self.books.history_origin(member);
         } else {
             let (mut page, stamps) = page_of(stretch, query, self.books.account(member).unreceipted_from);

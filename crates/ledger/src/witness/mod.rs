@@ -11,7 +11,7 @@
 //! | [`vouch`](WitnessCore::vouch) and the like | what the ward has paid others | `attesting.rs` |
 //! | [`sign_checkpoint`](WitnessCore::sign_checkpoint) | a checkpoint | `checkpoints.rs` |
 //!
-//! `catch_up/` decides when a witness is awake. `docs/safety.md` lists the invariants.
+//! `catch_up/` decides when a witness is awake, and `refill.rs` when it has caught up. `docs/safety.md` lists the invariants.
 
 mod attesting;
 pub(crate) mod books;
@@ -25,6 +25,7 @@ mod lying;
 mod paper;
 mod position;
 mod promising;
+pub(crate) mod refill;
 mod reissue;
 mod terms;
 mod upgrade;
@@ -37,7 +38,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::keys::Secret;
 use harrow_charter::{MemberId, RelayId, SEATS, WardId};
 
-pub use self::books::{Books, position};
+pub use self::books::{Books, Ending, NUMBERS_PER_QUERY, Span, Stretch, position};
 use self::catch_up::CatchUp;
 pub use self::catch_up::{
     Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
@@ -47,6 +48,8 @@ use self::checks::Freshness;
 pub use self::locks::Locks;
 pub use self::paper::Paper;
 pub use self::position::NetPosition;
+use self::refill::Refill;
+pub use self::refill::{Answered, ArchiveQuery, Excerpt};
 pub use self::upgrade::make_room_for_prevotes;
 pub use self::voting::Cast;
 use crate::Context;
@@ -67,6 +70,7 @@ pub struct WitnessCore {
     signed: Option<ClosedBooks>,
     freshness: Freshness,
     catch_up: CatchUp,
+    refill: Refill,
     #[cfg(feature = "lying")]
     is_lying: bool,
 }
@@ -89,7 +93,7 @@ impl WitnessCore {
             Start::Founding => Memory::Checked,
             Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
         };
-        let catch_up = CatchUp::new(ward, memory, books.is_sparse(), context.writes);
+        let catch_up = CatchUp::new(ward, memory, context.writes);
         Ok(Self {
             ward,
             seat,
@@ -101,6 +105,7 @@ impl WitnessCore {
             signed: checkpoints::load_signed(ward, disk)?,
             freshness: Freshness::new(context, start),
             catch_up,
+            refill: if refill::is_refilling(disk, ward)? { Refill::Records } else { Refill::Nothing },
             #[cfg(feature = "lying")]
             is_lying: false,
         })

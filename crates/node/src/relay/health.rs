@@ -65,6 +65,8 @@ impl Relay {
         let waking = self.witnesses.iter().find_map(|witness| witness.overdue_waking(now));
         let others = [
             waking.map(|it| Trouble::NotVoting { heard: it.heard, forgetful: it.heard - it.sound }),
+            (waking.is_none() && self.witnesses.iter().any(|it| it.core().is_missing_records()))
+                .then_some(Trouble::CatchingUp),
             self.battery_percent()
                 .filter(|_| self.battery.is_low)
                 .map(|percent| Trouble::BatteryLow { percent }),

@@ -29,12 +29,20 @@ impl Witness {
         let (AskListing { member, held, page }, books) = (ask, self.core.books());
         let total = books.paid_by(self.ward, member);
         let orders = books.latest_payments().filter(|(_, payee)| *payee == member).map(|(order, _)| order);
-        let (mut named, lacking) = make_up(total - held, orders.copied());
+        let (mut named, mut lacking) = make_up(total - held, orders.copied());
         // The archive is long to read, and a few closed payments cost as much to reissue as their sum does to fetch.
         if lacking.sum > 0 && named.len() < LISTED_MAX {
             let (closed, rest) =
                 make_up(lacking, books.archived_payments_to(member).into_iter().take(CLOSED_MAX));
-            named.extend(closed.into_iter().filter(|_| rest == Total::ZERO));
+            if rest == Total::ZERO {
+                named.extend(closed);
+                lacking = rest;
+            }
+        }
+        // The till takes what is not named as a sum, with no certificates. So a seat that may lack some names none.
+        let is_able = self.core.has_sought_history() || self.is_awake() && lacking == Total::ZERO;
+        if lacking != Total::ZERO {
+            named.splice(..0, books.archived_and_unreceipted(member).take(LISTED_MAX));
         }
         let mut unexplained = named.into_iter().skip((page as usize).saturating_mul(LISTED_MAX));
         let payments = Vec::from_iter(unexplained.by_ref().take(LISTED_MAX));
@@ -42,7 +50,7 @@ impl Witness {
             true => Listing { member, page, total: held, payments: Vec::new(), has_more: false },
             false => Listing { member, page, total, payments, has_more: unexplained.next().is_some() },
         };
-        if self.is_awake() {
+        if is_able {
             turn.send(route.asker.0, route.attempt.urgency(), &Message::Listed { ward: self.ward, listing });
         }
         if self.is_awake() && total.sum <= held.sum {

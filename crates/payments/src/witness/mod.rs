@@ -139,9 +139,14 @@ impl Witness {
         self.core.is_awake()
     }
 
-    /// Whether it is awake, and waits for nobody to finish anything.
+    /// See [`WitnessCore::has_caught_up`].
+    pub fn has_caught_up(&self) -> bool {
+        self.core.has_caught_up()
+    }
+
+    /// Whether it has fetched all that it can, and waits for nobody to finish anything.
     pub fn is_settled(&self) -> bool {
-        self.core.is_awake() && self.copyist.is_none() && self.nudges.is_empty()
+        self.core.has_sought_history() && self.copyist.is_none() && self.nudges.is_empty()
     }
 
     /// Has it compare its log with a peer's soon.
@@ -234,6 +239,8 @@ impl Witness {
             }
             Message::Page { name, page, bytes, .. } => self.hear_page(turn, peer, name, page, &bytes),
             Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
+            Message::AskArchive { query, in_full, .. } => self.give_excerpts(turn, peer, &query, in_full),
+            Message::Archive { excerpts, tag, .. } => self.hear_excerpts(turn, peer, excerpts, tag),
             Message::Awake { .. } => self.hear_awake(turn, peer),
             Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
             Message::Fetch { is_waking, salt, records, papers, .. } => {
@@ -293,6 +300,7 @@ impl Witness {
         self.ask_for_the_missed(turn);
         self.send_supplies(turn);
         self.tend_catch_up(turn);
+        self.tend_history(turn);
         self.tend_checkpoint(turn);
         self.tend_copying(turn);
         self.send_nudges(turn);
@@ -308,6 +316,7 @@ impl Witness {
             self.hearsay.due(),
             self.supplies.due(),
             Some(self.catch_up.due()),
+            self.history_due(),
             Some(self.checkpointer.due),
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
@@ -331,6 +340,8 @@ impl Witness {
             | Message::Compare { ward, .. }
             | Message::Fetch { ward, .. }
             | Message::Awake { ward }
+            | Message::AskArchive { ward, .. }
+            | Message::Archive { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::AskHistory { query, .. } => turn.charter.member(query.member).ward,
             Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {

@@ -11,7 +11,7 @@ use crate::closing_the_books::{WEEK_S, trade};
 use crate::dead_witnesses::kill;
 use crate::exchange::*;
 
-const PAGES: u8 = 0x0e;
+pub const PAGES: u8 = 0x0e;
 const ORIGINS: u8 = 0x0f;
 
 /// These seats lose their archives. If it `is_legacy`, they are as if an earlier release had closed their books.
@@ -37,7 +37,7 @@ pub fn as_keyed_in_before_claims(disk: &mut Disk) {
 }
 
 /// Ann's backup holds a pending payment of 500 to Cat. It is made, and the books are closed on it.
-fn backup_older_than_the_books() -> (Exchange, RequestId, Disk) {
+pub fn backup_older_than_the_books() -> (Exchange, RequestId, Disk) {
     let mut exchange = Exchange::new();
     let request = exchange.pay(ANN, CAT, 500);
     let backup = exchange.disks[&handset(ANN)].clone();

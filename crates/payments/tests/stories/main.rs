@@ -43,5 +43,6 @@ mod spending_takings;
 mod stewards_word;
 mod supplies;
 mod till_day;
+mod wiped_relays;
 mod wire_format;
 mod witness_core;

@@ -56,7 +56,7 @@ const TERM_STEP_MAX: u32 = 1 << 12;
 struct Heard {
     at: Time,
     report: Report,
-    /// Its edition when it last said that it was awake.
+    /// Its edition when it last said that it had caught up.
     awake_at_edition: Option<u32>,
 }
 
@@ -291,7 +291,7 @@ impl Reports {
         (round.is_awaited, round.queued_until, round.head) = (false, Time::ZERO, Some(head));
         (round.promise, round.in_vain) = (promise.or(round.promise), 0);
         let is_holding_up = self.may_lag && !round.vouches(turn.charter);
-        if report.is_awake && report.edition == turn.charter.edition() && !is_holding_up {
+        if report.has_caught_up() && report.edition == turn.charter.edition() && !is_holding_up {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
         } else if self.may_lag && !is_holding_up {
             // Its airtime may be needed to pass on the promises of the seats beyond it.
@@ -305,7 +305,7 @@ impl Reports {
         let heard = Heard {
             at: turn.now,
             report,
-            awake_at_edition: report.is_awake.then_some(report.edition).or(earlier),
+            awake_at_edition: report.has_caught_up().then_some(report.edition).or(earlier),
         };
         HEARD.put(turn.writes(), &relay, &heard);
         self.heard.insert(relay, heard);

@@ -333,7 +333,7 @@ impl Relay {
             heard_s: at.as_secs_f64(),
             airtime_left_percent: report.airtime_left_percent,
             queued: report.queued,
-            awake: report.is_awake,
+            awake: report.has_caught_up(),
             behind: charter.edition().saturating_sub(report.edition),
             differs: !report.agrees_with(charter),
         });

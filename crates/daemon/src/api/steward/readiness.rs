@@ -189,7 +189,7 @@ impl<'a> Checkup<'a> {
         let charter = self.charter;
         let votes = |&&seat: &&RelayId| {
             !self.findings[seat.index()].iter().any(|it| it.stops_voting())
-                && self.desk.report(seat).is_none_or(|(_, report)| report.is_awake)
+                && self.desk.report(seat).is_none_or(|(_, report)| report.is_awake())
         };
         let village = |member| {
             charter.survey.site(charter.handset(charter.member(member).handset).home).village.clone()
@@ -257,7 +257,7 @@ fn examine(
         let is_short = report.airtime_left_percent < AIRTIME_SHORT_PERCENT;
         let checks = [
             (!report.agrees_with(charter), Finding::Forked),
-            (!report.is_awake || report.edition < charter.edition(), Finding::CatchingUp),
+            (!report.has_caught_up() || report.edition < charter.edition(), Finding::CatchingUp),
             (is_short && now.since(heard_at) < AIRTIME_REPORT_LIFE, Finding::ShortOfAirtime),
             (sample.vitals.version < own_version(), Finding::Outdated),
             (least_s > CLOCK_ERROR_MAX_S || most_s < -CLOCK_ERROR_MAX_S, Finding::ClockWrong),

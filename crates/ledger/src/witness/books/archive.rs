@@ -1,7 +1,6 @@
 //! The orders of the ward's own accounts whose certificates have been dropped. No rule of voting reads them.
 //!
-//! A witness archives the orders as it drops their certificates, and never fetches older ones. So each seat may have
-//! gaps of its own.
+//! A witness archives the orders as it drops their certificates, and copies from its peers those that it has missed: see `gaps`.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -19,12 +18,17 @@ const PAGES: Table<(WardId, MemberId, Seq), Page> = Table::new(0x0e);
 /// Where each account's closed books ended when this seat began its archive.
 const ORIGINS: Table<WardId, BTreeMap<MemberId, Seq>> = Table::new(0x0f);
 
-const NUMBERS_PER_PAGE: Seq = 64;
+pub(super) const NUMBERS_PER_PAGE: Seq = 64;
 /// For each account. That is three years of weekly markets, and at most 18 MB for a ward of 1,000.
 const PAGES_KEPT: Seq = 16;
 
+/// Of an archive that ends before this number.
+pub(super) fn oldest_page_kept(end: Seq) -> Seq {
+    (end / NUMBERS_PER_PAGE).saturating_sub(PAGES_KEPT)
+}
+
 /// How one number ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ending {
     Settled(Order, Stamp),
     Bypassed { undecided: Vec<Order>, held: i128 },
@@ -36,6 +40,11 @@ impl Ending {
             Self::Settled(order, _) => order.amount(),
             Self::Bypassed { held, .. } => *held,
         }
+    }
+
+    /// Whether they are the same but for their stamps.
+    pub(in crate::witness) fn is_like(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Settled(one, _), Self::Settled(two, _)) if one == two) || self == other
     }
 }
 
@@ -75,6 +84,24 @@ impl Archive {
         })
     }
 
+    /// The number after the account's last.
+    pub fn end(&self, member: MemberId) -> Seq {
+        self.pages_from(member, 0).last().map_or(0, |page| page.until)
+    }
+
+    pub fn holds(&self, (member, seq): (MemberId, Seq)) -> bool {
+        self.pages_from(member, seq).next().is_some_and(|page| page.first <= seq)
+    }
+
+    pub fn page(&self, member: MemberId, number: Seq) -> Stretch {
+        let unpack = |it: &Page| Stretch {
+            first: it.first,
+            spent_before: it.spent_before,
+            endings: it.endings().collect(),
+        };
+        self.pages.get(&(member, number)).map(unpack).unwrap_or_default()
+    }
+
     fn pages_from(&self, member: MemberId, seq: Seq) -> impl Iterator<Item = &Page> {
         let pages = self.pages.range((member, seq / NUMBERS_PER_PAGE)..=(member, Seq::MAX));
         pages.map(|(_, page)| page).filter(move |page| seq < page.until)
@@ -82,6 +109,7 @@ impl Archive {
 }
 
 /// An account's numbers from `first` on, as far as the witness knows them without a gap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stretch {
     pub first: Seq,
     pub spent_before: i128,
@@ -96,7 +124,7 @@ impl Books {
     }
 
     /// The account's latest numbers from `from` on, as far back as the log has no gap.
-    fn logged(&self, payer: MemberId, from: Seq) -> Stretch {
+    pub(super) fn logged(&self, payer: MemberId, from: Seq) -> Stretch {
         let account = self.account(payer);
         let mut endings = Vec::from_iter((from..account.next).rev().map_while(|seq| self.ending(payer, seq)));
         endings.reverse();
@@ -113,39 +141,40 @@ impl Books {
         }
     }
 
+    pub(in crate::witness) fn raise_origin(&mut self, member: MemberId, origin: Seq, writes: &mut Writes) {
+        if origin > self.history_origin(member) {
+            let origins = self.archive.origins.get_or_insert_default();
+            origins.insert(member, origin);
+            ORIGINS.put(writes, &self.ward, origins);
+        }
+    }
+
+    /// In place of the page that these numbers are on.
+    pub(super) fn put_page(&mut self, member: MemberId, run: &Stretch, writes: &mut Writes) {
+        let pack = |bytes, it| postcard::to_extend(it, bytes).expect("an order is plain data");
+        let mut endings = run.endings.iter().fold(Vec::new(), pack);
+        endings.shrink_to_fit();
+        let (until, number) = (run.first + run.endings.len() as Seq, run.first / NUMBERS_PER_PAGE);
+        let page = Page { first: run.first, until, spent_before: run.spent_before, endings };
+        PAGES.put(writes, &(self.ward, member, number), &page);
+        self.archive.pages.insert((member, number), page);
+    }
+
     /// Archives each account's numbers up to the last that one of these records ended.
     pub(super) fn archive_orders_of(&mut self, records: &BTreeSet<RecordKey>, writes: &mut Writes) {
         let settled = self.settled.iter().map(|(number, (_, key))| (number, key));
         let ended = settled.chain(self.bypassed.iter().map(|(number, it)| (number, &it.key)));
         let dropped =
             BTreeSet::from_iter(ended.filter_map(|(&number, key)| records.contains(key).then_some(number)));
-        let mut archive = core::mem::take(&mut self.archive);
         for (member, last) in BTreeMap::from_iter(dropped) {
-            let from = archive.pages_from(member, 0).last().map_or(0, |page| page.until);
-            let Stretch { first, spent_before: mut spent, endings } = self.logged(member, from);
-            for (seq, ending) in (first..=last).zip(endings) {
-                let key = (member, seq / NUMBERS_PER_PAGE);
-                let begun = archive.pages.remove(&key).filter(|page| page.until == seq);
-                let page = begun.unwrap_or(Page {
-                    first: seq,
-                    until: seq,
-                    spent_before: spent,
-                    endings: Vec::new(),
-                });
-                let endings = postcard::to_extend(&ending, page.endings).expect("an order is plain data");
-                archive.pages.insert(key, Page { until: seq + 1, endings, ..page });
-                spent += ending.cost();
-            }
-            let oldest = ((last + 1) / NUMBERS_PER_PAGE).saturating_sub(PAGES_KEPT);
-            for ((_, number), _) in archive.pages.extract_if((member, 0)..(member, oldest), |_, _| true) {
+            let logged = self.logged(member, self.archive.end(member));
+            let ended = (logged.first..=last).filter_map(|seq| Some(((member, seq), logged.at(seq)?)));
+            self.file(&mut ended.collect(), None, writes);
+            let too_old = (member, 0)..(member, oldest_page_kept(last + 1));
+            for ((_, number), _) in self.archive.pages.extract_if(too_old, |_, _| true) {
                 PAGES.remove(writes, &(self.ward, member, number));
             }
-            for page in archive.pages_from(member, first) {
-                PAGES.put(writes, &(self.ward, member, page.first / NUMBERS_PER_PAGE), page);
-            }
         }
-        archive.pages.values_mut().for_each(|page| page.endings.shrink_to_fit());
-        self.archive = archive;
     }
 
     /// It begins at `from`, or else at the first later number that the witness holds.
@@ -176,6 +205,17 @@ impl Books {
         paid.retain(|(_, order)| !self.holds(order.payer, order.seq));
         paid.sort();
         paid.into_iter().rev().map(|(_, order)| order).collect()
+    }
+
+    /// Those of them that are not known to have reached the member.
+    pub fn archived_and_unreceipted(&self, member: MemberId) -> impl Iterator<Item = (MemberId, Seq)> {
+        let accounts = self.accounts.iter().filter(|(_, it)| it.unreceipted_from + 1 < it.next);
+        let endings = accounts.flat_map(|(&payer, it)| self.history(payer, it.unreceipted_from).endings);
+        let paid = endings.filter_map(move |ending| match ending {
+            Ending::Settled(order, _) if order.payment()?.0 == member => Some((order.payer, order.seq)),
+            _ => None,
+        });
+        paid.filter(|&(payer, seq)| !self.holds(payer, seq))
     }
 
     /// An archived order, and the stamp of its certificate.

@@ -4,6 +4,7 @@ mod archive;
 mod bypasses;
 mod closed;
 mod credits;
+mod gaps;
 mod retention;
 
 use alloc::collections::BTreeMap;
@@ -17,6 +18,7 @@ use self::archive::Archive;
 pub use self::archive::{Ending, Stretch};
 use self::bypasses::Bypassed;
 pub use self::closed::CLOSED;
+pub use self::gaps::{Found, NUMBERS_PER_QUERY, Span};
 use self::retention::Retention;
 use super::Position;
 use crate::papers::{AccountState, Claimed, ClosedBooks, Order, Record, RecordKey, Stamp, Total};

@@ -16,7 +16,7 @@ pub const SKETCH_LENGTH_MAX: usize = 160;
 pub struct Comparison {
     /// What the records are named by.
     pub salt: Nonce,
-    is_of_tail: bool,
+    pub(super) is_of_tail: bool,
     /// What is still to be compared, the earliest last.
     stretches: Vec<(Position, Option<Position>)>,
     /// How many sketches of the earliest have been too short.

@@ -5,6 +5,7 @@
 
 mod answers;
 mod asking;
+mod history;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -14,6 +15,7 @@ use harrow_charter::SEATS;
 use harrow_ledger::witness::Sources;
 
 use self::answers::Gist;
+use self::history::HistoryCopier;
 use super::Witness;
 use crate::papers::{Reference, Seat};
 use crate::turn::{Backoff, Turn};
@@ -56,6 +58,7 @@ pub struct CatchUp {
     /// The records that each peer has asked for since it was last heard to be awake.
     supplied: [usize; SEATS],
     answered: [Option<(Gist, Time)>; SEATS],
+    history: HistoryCopier,
 }
 
 impl CatchUp {
@@ -71,6 +74,7 @@ impl CatchUp {
             peers_waking_until: [Time::ZERO; SEATS],
             supplied: [0; SEATS],
             answered: [None; SEATS],
+            history: HistoryCopier::default(),
         }
     }
 

@@ -1,0 +1,227 @@
+//! Getting back what a copied checkpoint counts. The witness votes meanwhile, but has not *caught up*.
+//!
+//! It first fetches the records that its peers keep, by comparing logs, and then copies the history. Archived orders bear
+//! no signature, and the witness will sign for them in a reissue, so it believes each on the word of three peers.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_charter::{Charter, QUORUM, WardId};
+
+use super::books::{Ending, Found, Span, Stretch};
+use super::{Salt, WitnessCore};
+use crate::papers::{Nonce, Seat, Seats, Wire};
+use crate::rules::{Seq, VOUCHERS};
+use crate::wire_fields;
+
+/// There is a row from the copying of a checkpoint until the seat has caught up.
+const REFILLING: Table<WardId, ()> = Table::new(0x0d);
+
+/// A ward that has lost five disks at once halts. So of this many peers, one has not been wiped with this witness.
+pub(super) const PEERS_MIN: usize = QUORUM - 1;
+
+pub fn is_refilling(disk: &Disk, ward: WardId) -> Result<bool, Damaged> {
+    Ok(REFILLING.load::<BTreeMap<_, _>>(disk)?.contains_key(&ward))
+}
+
+/// What a witness has yet to get back.
+pub(super) enum Refill {
+    /// And then the history.
+    Records,
+    History(Search),
+    /// Orders that too few peers gave, and that the silent ones may hold.
+    Remainder,
+    Nothing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchiveQuery {
+    pub salt: Nonce,
+    pub spans: Vec<Span>,
+}
+wire_fields!(ArchiveQuery { salt, spans });
+
+/// What one witness holds of a span.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Excerpt {
+    pub held: Stretch,
+    /// The span's numbers before this were closed by a release that kept no history.
+    pub origin: Seq,
+}
+wire_fields!(Excerpt { held, origin });
+
+/// One pass over the gaps in the archive, from the last account's latest number down.
+#[derive(Default)]
+pub(super) struct Search {
+    /// The last that has been dealt with.
+    passed: Option<Span>,
+    query: Option<ArchiveQuery>,
+    answers: BTreeMap<Seat, Vec<Excerpt>>,
+    /// Those that fit no answer yet.
+    tags: BTreeMap<Seat, Nonce>,
+    found: Found,
+    leaves_remainder: bool,
+}
+
+/// How far the peers have answered the present query.
+#[derive(Clone, Copy, Default)]
+pub struct Answered {
+    pub peers: Seats,
+    /// These have sent a tag for something else than any of those gave.
+    pub dissenters: Seats,
+}
+
+impl WitnessCore {
+    /// Whether it is awake, and holds all that its ward keeps: the records and the history.
+    pub fn has_caught_up(&self) -> bool {
+        self.is_awake() && !self.is_missing_records()
+    }
+
+    /// Whether it is awake, and holds the records that its peers keep for members and auditors.
+    pub fn has_recent_records(&self) -> bool {
+        self.is_awake() && !matches!(self.refill, Refill::Records)
+    }
+
+    /// Whether it is awake, and holds all the history that is to be had from the peers in reach.
+    pub fn has_sought_history(&self) -> bool {
+        self.is_awake() && matches!(self.refill, Refill::Remainder | Refill::Nothing)
+    }
+
+    pub(super) fn begin_refill(&mut self, writes: &mut Writes) {
+        REFILLING.put(writes, &self.ward, &());
+        self.refill = Refill::Records;
+    }
+
+    /// What to ask the peers for. `None` while it lacks records, and at the end of a pass.
+    pub fn archive_query(&mut self, Salt(salt): Salt, writes: &mut Writes) -> Option<ArchiveQuery> {
+        if let Refill::Remainder = self.refill {
+            self.refill = Refill::History(Search::default());
+        }
+        let Refill::History(search) = &mut self.refill else { return None };
+        let query = search.query.get_or_insert_with(|| {
+            let spans = self.books.gaps_below(search.passed);
+            self.books.file(&mut search.found, spans.first(), writes);
+            ArchiveQuery { salt, spans }
+        });
+        if !query.spans.is_empty() {
+            return Some(query.clone());
+        } else if search.leaves_remainder {
+            self.refill = Refill::Remainder;
+        } else {
+            REFILLING.remove(writes, &self.ward);
+            self.refill = Refill::Nothing;
+        }
+        None
+    }
+
+    /// The answer to a peer, and its tag. The tag alone bears out another peer's answer, if that is the same.
+    pub fn excerpts(
+        &self,
+        peer: Seat,
+        query: &ArchiveQuery,
+        charter: &Charter,
+    ) -> Option<(Vec<Excerpt>, Nonce)> {
+        (self.is_awake() && Span::fit_a_parcel(&query.spans)).then_some(())?;
+        let excerpt = |&span: &Span| {
+            let mut held = self.books.held_of(span);
+            if let (Some(Ending::Settled(order, _)), true) = (held.endings.first_mut(), self.is_lying()) {
+                order.all_receipted ^= true;
+            }
+            Excerpt { held, origin: self.books.history_origin(span.member).clamp(span.from, span.until) }
+        };
+        let excerpts = query.spans.iter().map(excerpt).collect();
+        let tag = self.excerpts_tag(peer, self.seat, query, &excerpts, charter);
+        Some((excerpts, tag))
+    }
+
+    fn excerpts_tag(
+        &self,
+        peer: Seat,
+        answerer: Seat,
+        query: &ArchiveQuery,
+        excerpts: &Vec<Excerpt>,
+        charter: &Charter,
+    ) -> Nonce {
+        let key = self.secret.shared_with(&charter.relay(self.seats[peer]).key, "harrow 2027 archive");
+        Nonce::tag(
+            &key,
+            &[&[answerer as u8][..], &query.to_bytes(charter), &excerpts.to_bytes(charter)].concat(),
+        )
+    }
+
+    pub fn answered(&self) -> Answered {
+        let Refill::History(Search { answers, tags, .. }) = &self.refill else { return Answered::default() };
+        Answered { peers: answers.keys().copied().collect(), dissenters: tags.keys().copied().collect() }
+    }
+
+    /// Takes a peer's answer, or with no excerpts its tag.
+    pub fn hear_excerpts(&mut self, peer: Seat, excerpts: Vec<Excerpt>, tag: Nonce, charter: &Charter) {
+        let Refill::History(Search { query: Some(query), answers, tags, .. }) = &self.refill else { return };
+        let borne_out = |(&peer, &tag): (&Seat, &Nonce)| {
+            let mut known = answers.values().chain([&excerpts]).filter(|it| it.len() == query.spans.len());
+            Some((peer, known.find(|it| tag == self.excerpts_tag(peer, peer, query, it, charter))?.clone()))
+        };
+        let borne_out = Vec::from_iter(tags.iter().chain([(&peer, &tag)]).filter_map(borne_out));
+        let Refill::History(Search { answers, tags, .. }) = &mut self.refill else { return };
+        answers.extend(borne_out);
+        tags.insert(peer, tag);
+        tags.retain(|peer, _| !answers.contains_key(peer));
+    }
+
+    /// Ends the present query if more answers could add nothing, or only `silent` peers are left. Says whether it did.
+    pub fn conclude_query(&mut self, silent: Seats, writes: &mut Writes) -> bool {
+        let absent = self.answered().peers.with(self.seat).others();
+        let Refill::History(search) = &mut self.refill else { return false };
+        let Some(query) = &search.query else { return false };
+        let weigh =
+            |(place, &span)| Verdict::on(span, search.answers.values().map(|it| &it[place]).collect());
+        let verdicts = Vec::from_iter(query.spans.iter().enumerate().map::<Verdict, _>(weigh));
+        let is_last_word = search.answers.len() >= PEERS_MIN && absent.iter().all(|it| silent.contains(it));
+        if !is_last_word && verdicts.iter().any(|it| it.most_givers_of_a_gap.is_some()) {
+            return false;
+        }
+        for Verdict { span, origin, found, most_givers_of_a_gap } in verdicts {
+            search.leaves_remainder |= most_givers_of_a_gap.is_some_and(|it| it + absent.count() >= VOUCHERS);
+            let is_at_origin = span.from < origin && !found.contains_key(&(span.member, span.from));
+            if span.from < origin {
+                self.books.raise_origin(span.member, origin, writes);
+            }
+            search.passed = Some(if is_at_origin { Span { from: 0, ..span } } else { span });
+            search.found.extend(found);
+        }
+        (search.query, search.answers, search.tags) = Default::default();
+        true
+    }
+}
+
+/// What three peers say of one span.
+struct Verdict {
+    span: Span,
+    origin: Seq,
+    found: Found,
+    /// If they agree on no ending for some number, how many gave the same for it. Nobody need have any before the origin.
+    most_givers_of_a_gap: Option<usize>,
+}
+
+impl Verdict {
+    fn on(span: Span, excerpts: Vec<&Excerpt>) -> Self {
+        let mut origins = Vec::from_iter(excerpts.iter().map(|it| it.origin));
+        origins.sort_unstable();
+        let origin = origins.iter().nth_back(VOUCHERS - 1).copied().unwrap_or(0);
+        let mut verdict = Self { span, origin, found: Found::new(), most_givers_of_a_gap: None };
+        for seq in span.from..span.until {
+            // Sound seats can hold different certificates for one order, so its stamp is the median of theirs.
+            let mut given = Vec::from_iter(excerpts.iter().filter_map(|it| it.held.at(seq)));
+            given.sort();
+            let alike = given.chunk_by(|one, other| one.0 == other.0 && one.1.is_like(&other.1));
+            let most = alike.max_by_key(|it| it.len()).unwrap_or_default();
+            if most.len() >= VOUCHERS {
+                verdict.found.insert((span.member, seq), most[most.len() / 2].clone());
+            } else if seq >= origin || !most.is_empty() {
+                verdict.most_givers_of_a_gap = verdict.most_givers_of_a_gap.max(Some(most.len()));
+            }
+        }
+        verdict
+    }
+}

@@ -1,0 +1,200 @@
+//! Whatever a ward keeps comes back to a wiped witness, which does not count as caught up until it has.
+
+use harrow_base::disk::Disk;
+use harrow_charter::Address;
+use harrow_ledger::audit;
+use harrow_payments::message::Message;
+use harrow_payments::wallet::Outcome::Completed;
+
+use crate::closing_the_books::{DAY_S, WEEK_S, held, trade};
+use crate::exchange::*;
+use crate::history::{PAGES, backup_older_than_the_books, forget};
+
+const ONE_BY_ONE: &[&[usize]] = &[&[0], &[1], &[2], &[3], &[4], &[5], &[6]];
+const IN_TWO_GOES: &[&[usize]] = &[&[0, 1, 2, 3], &[4, 5, 6]];
+
+fn has_caught_up(exchange: &Exchange, witness: Address) -> bool {
+    audit::has_caught_up(&exchange.disks[&witness], exchange.charter.member(ANN).ward, false)
+}
+
+/// Each group is wiped the moment that the last has caught up.
+fn wipe(exchange: &mut Exchange, groups: &[&[usize]]) {
+    for seats in groups {
+        let wiped = Vec::from_iter(seats.iter().map(|&seat| exchange.witnesses(ANN)[seat]));
+        wiped.iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+        let is_back = (0..DAY_S).any(|_| {
+            exchange.wait_s(1);
+            wiped.iter().all(|&it| has_caught_up(exchange, it))
+        });
+        assert!(is_back, "{seats:?}");
+    }
+}
+
+fn archive(exchange: &Exchange, witness: Address) -> Vec<Vec<u8>> {
+    let pages = exchange.disks[&witness].iter().filter(|(key, _)| key[0] == PAGES);
+    pages.map(|(key, page)| [key, page].concat()).collect()
+}
+
+/// Ann has paid Cat eight times while Cat was away, and has lost her handset. Cat holds a payment of Dan's.
+fn with_a_payee_away() -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.pay(DAN, CAT, 50);
+    exchange.wait_s(600);
+    exchange.switch_off(handset(CAT));
+    (101..109).for_each(|sum| _ = exchange.pay(ANN, CAT, sum));
+    exchange.pay(ANN, BEN, 1);
+    exchange.wait_s(3 * 3600);
+    exchange.switch_off(handset(ANN));
+    trade(&mut exchange, BEN, VENDOR);
+    exchange
+}
+
+fn assert_cat_gets_every_certificate(exchange: &mut Exchange) {
+    exchange.switch_on(handset(CAT));
+    exchange.wait_s(6 * 3600);
+    assert_eq!((exchange.takings(CAT).len(), exchange.balance(CAT)), (9, 886));
+}
+
+/// Three accounts have 150, 30 and 30 orders in the archives.
+fn with_a_long_history() -> Exchange {
+    let mut exchange = Exchange::new();
+    [ANN, ANN, BEN, ANN, CAT, ANN, ANN].into_iter().for_each(|payer| trade(&mut exchange, payer, VENDOR));
+    exchange.wait_s(WEEK_S);
+    exchange
+}
+
+#[test]
+fn a_payee_gets_every_certificate_however_long_it_was_away_and_whichever_witnesses_were_wiped() {
+    for away_s in [3600, WEEK_S] {
+        for groups in [&[], &ONE_BY_ONE[..3], ONE_BY_ONE, IN_TWO_GOES] {
+            let mut exchange = with_a_payee_away();
+            exchange.wait_s(away_s);
+            wipe(&mut exchange, groups);
+            assert_cat_gets_every_certificate(&mut exchange);
+        }
+    }
+}
+
+#[test]
+fn and_though_the_witness_that_it_asks_first_has_yet_to_get_its_history_back() {
+    let mut exchange = with_a_payee_away();
+    exchange.wait_s(WEEK_S);
+    exchange.lose(|_, _, it| matches!(it, Message::AskArchive { .. }));
+    exchange.restart_from(exchange.witnesses(ANN)[0], Disk::new());
+    exchange.wait_s(600);
+    assert_cat_gets_every_certificate(&mut exchange);
+}
+
+#[test]
+fn a_witness_that_votes_has_not_caught_up_while_it_lacks_records_or_history_even_after_a_restart() {
+    let losses: [fn(&Message) -> bool; 2] = [
+        |it| matches!(it, Message::Fetch { is_waking: false, .. }),
+        |it| matches!(it, Message::Archive { .. }),
+    ];
+    for is_lost in losses {
+        let mut exchange = with_a_long_history();
+        let [wiped, peer, ..] = exchange.witnesses(ANN);
+        exchange.lose(move |_, _, it| is_lost(it));
+        exchange.disks.insert(wiped, Disk::new());
+        for _ in 0..2 {
+            exchange.switch_on(wiped);
+            exchange.wait_s(DAY_S);
+            assert!(exchange.is_awake(wiped) && !has_caught_up(&exchange, wiped));
+        }
+        exchange.settle();
+        assert!(has_caught_up(&exchange, wiped));
+        assert_eq!(held(&exchange, wiped), held(&exchange, peer));
+        assert_eq!(archive(&exchange, wiped), archive(&exchange, peer));
+    }
+}
+
+#[test]
+fn four_wiped_witnesses_do_not_catch_up_on_each_others_word() {
+    let mut exchange = with_a_payee_away();
+    exchange.wait_s(3600);
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, it| {
+        witnesses[4..].contains(&to) && matches!(it, Message::Compare { question, .. } if !question.is_waking)
+    });
+    witnesses[..4].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    exchange.wait_s(DAY_S);
+    assert!(witnesses[..4].iter().all(|&it| exchange.is_awake(it) && !has_caught_up(&exchange, it)));
+}
+
+#[test]
+fn history_that_only_two_in_reach_hold_is_copied_once_a_third_is_back() {
+    let mut exchange = with_a_long_history();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |from, _, it| from == witnesses[6] && matches!(it, Message::Archive { .. }));
+    witnesses[..4].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    exchange.wait_s(DAY_S);
+    assert!(
+        witnesses[..4].iter().all(|&it| !has_caught_up(&exchange, it) && archive(&exchange, it).is_empty())
+    );
+    exchange.heal();
+    exchange.wait_s(2 * DAY_S);
+    for witness in witnesses {
+        assert!(has_caught_up(&exchange, witness));
+        assert_eq!(archive(&exchange, witness), archive(&exchange, witnesses[6]));
+    }
+}
+
+#[test]
+fn two_peers_that_lie_or_are_dead_neither_spoil_the_copy_nor_stop_it() {
+    for are_dead in [false, true] {
+        for pair in [[1, 2], [2, 4], [5, 6]] {
+            let mut exchange = with_a_long_history();
+            let witnesses = exchange.witnesses(ANN);
+            let before = archive(&exchange, witnesses[0]);
+            assert_eq!(before.len(), 5);
+            for faulty in pair.map(|seat| witnesses[seat]) {
+                if are_dead { exchange.switch_off(faulty) } else { exchange.start_lying(faulty) }
+            }
+            wipe(&mut exchange, &[&[0]]);
+            assert_eq!(archive(&exchange, witnesses[0]), before);
+        }
+    }
+}
+
+#[test]
+fn a_witness_that_was_off_for_weeks_fills_the_gap_in_its_history() {
+    let mut exchange = with_a_long_history();
+    let [absent, peer, ..] = exchange.witnesses(ANN);
+    exchange.switch_off(absent);
+    [ANN, BEN, ANN].into_iter().for_each(|payer| trade(&mut exchange, payer, VENDOR));
+    exchange.wait_s(2 * WEEK_S);
+    exchange.switch_on(absent);
+    exchange.settle();
+    assert_eq!(archive(&exchange, absent), archive(&exchange, peer));
+}
+
+#[test]
+fn a_requests_fate_and_the_list_of_past_payments_outlive_every_disk_of_the_ward() {
+    for groups in [ONE_BY_ONE, IN_TWO_GOES] {
+        let (mut exchange, request, backup) = backup_older_than_the_books();
+        wipe(&mut exchange, groups);
+        exchange.restart_from(handset(ANN), backup);
+        exchange.settle();
+        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.settle();
+        assert_eq!(exchange.wallet(ANN).past_payments(ANN).len(), 31);
+    }
+}
+
+/// Else it would call them lost, and a request that was keyed in since would lapse.
+#[test]
+fn a_wiped_witness_learns_which_numbers_an_earlier_release_closed() {
+    let mut exchange = with_a_long_history();
+    forget(&mut exchange, &[0, 1, 2, 3, 4, 5, 6], true);
+    wipe(&mut exchange, ONE_BY_ONE);
+    exchange.said.clear();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.settle();
+    let gaps = Vec::from_iter(exchange.said.iter().filter_map(|(.., it)| match it {
+        Message::History { answer, .. } if answer.page.is_none() => Some(answer.has_lost),
+        _ => None,
+    }));
+    assert!(!gaps.is_empty() && !gaps.contains(&true));
+}
