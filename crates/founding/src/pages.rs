@@ -5,7 +5,7 @@ mod rehearsing;
 
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Result, ensure};
 use axum::body::Bytes;
@@ -27,6 +27,7 @@ use crate::{Founded, Place, Proposal, Review, found, tables};
 type Reply<T> = Result<Json<T>, Problem>;
 type Form<T> = Result<Json<T>, JsonRejection>;
 type Folder = State<Arc<PathBuf>>;
+type LastReview = Arc<Mutex<Option<(Proposal, Review)>>>;
 
 /// Serves the pages on loopback until the future is dropped. `ready` is given their link, and `speed` is a rehearsal's.
 #[cfg_attr(not(feature = "rehearsal"), expect(unused_variables))]
@@ -42,7 +43,7 @@ pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Res
         .route("/v1/proposal", get(show).post(save))
         .route("/v1/import/places", post(import_places))
         .route("/v1/import/members", post(import_members))
-        .route("/v1/review", get(review))
+        .route("/v1/review", get(review).with_state((folder.clone(), LastReview::default())))
         .route("/v1/words", post(make_words))
         .route("/v1/found", post(found_exchange))
         .layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX))
@@ -123,8 +124,21 @@ async fn import_members(
     Ok(Json(imported))
 }
 
-async fn review(State(folder): Folder) -> Reply<Review> {
-    aside(move || Proposal::read(&folder)?.review()).await
+/// A review can simulate for minutes. So one runs at a time, the last is kept, and its thread does not delay Ctrl-C.
+async fn review(State((folder, last)): State<(Arc<PathBuf>, LastReview)>) -> Reply<Review> {
+    let (done, answer) = tokio::sync::oneshot::channel();
+    let work = move || {
+        let mut last = last.lock().unwrap_or_else(PoisonError::into_inner);
+        let proposal = Proposal::read(&folder)?;
+        let review = match last.take() {
+            Some((reviewed, review)) if reviewed == proposal => review,
+            _ => proposal.review()?,
+        };
+        *last = Some((proposal, review.clone()));
+        anyhow::Ok(review)
+    };
+    std::thread::spawn(move || _ = done.send(work()));
+    answer.await.map_err(anyhow::Error::from)?.map(Json).map_err(Problem::unfit)
 }
 
 /// New words for the steward's own account, if the exchange is ready to be founded. They are not kept.

@@ -26,14 +26,14 @@ struct Link {
 }
 
 /// It is of the exchange with every vacancy filled.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Review {
     pub members: usize,
     pub wards: Vec<Ward>,
     pub plan: Plan,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Ward {
     pub villages: BTreeSet<String>,
     pub members: usize,

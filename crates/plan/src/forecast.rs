@@ -58,6 +58,10 @@ pub fn verdict(
         }
         _ => return Verdict::new(Outlook::Copes, reasons),
     };
-    reasons.extend(best.map(|siting| format!("One more relay would help most at {}.", siting.at)));
+    reasons.extend(best.map(cure));
     Verdict::new(outlook, reasons)
+}
+
+pub fn cure(best: &Siting) -> String {
+    format!("One more relay would help most at {}.", best.at)
 }

@@ -1,10 +1,10 @@
 //! Advice for a steward, from a flow model of the busiest hour. The model routes perfectly and knows
-//! no collisions, so trust its ranking more than its figures, and confirm a plan with a run.
+//! no collisions, so trust its ranking more than its figures. It can fail a plan, but only a run can pass one.
 //!
 //! `reach` refuses a plan that cannot work.
 //! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
 //! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
-//! one more would change. `forecast` gives the verdict.
+//! one more would change. `forecast` gives the model's verdict, and `trial` a run's.
 //! `roofline` holds a run against the least that any routing could spend.
 
 mod demand;
@@ -16,9 +16,10 @@ mod report;
 mod roofline;
 mod siting;
 mod streams;
+mod trial;
 mod valley;
 
-use harrow_scenario::verdict::Verdict;
+use harrow_scenario::verdict::{Outlook, Verdict};
 use harrow_scenario::{Draft, Scenario, ScenarioError};
 use serde::Serialize;
 
@@ -63,7 +64,20 @@ pub struct Bottleneck {
 }
 
 impl Plan {
+    /// A plan that the model passes is simulated, and gets that run's verdict.
     pub fn make(draft: &Draft) -> Result<Self, ScenarioError> {
+        let mut plan = Self::estimate(draft)?;
+        if plan.verdict.outlook == Outlook::Copes {
+            plan.verdict = trial::verdict(&Scenario::found(draft)?);
+            if plan.verdict.outlook != Outlook::Copes {
+                plan.verdict.reasons.extend(plan.sitings.first().map(forecast::cure));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// By the model alone, which passes some plans that jam.
+    pub fn estimate(draft: &Draft) -> Result<Self, ScenarioError> {
         let scenario = Scenario::found(draft)?;
         let reach = Reach::of(&scenario.charter);
         reach.check()?;

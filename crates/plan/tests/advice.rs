@@ -71,7 +71,7 @@ fn the_pass_is_the_bottleneck_in_the_busiest_hour() {
     let mut draft = two_towns();
     chat(&mut draft, 0, 10);
     chat(&mut draft, 7200, 300);
-    let plan = Plan::make(&draft).unwrap();
+    let plan = Plan::estimate(&draft).unwrap();
     assert_eq!((plan.busiest_from_s, plan.texts), (7200, 300));
     assert_eq!(plan.bottlenecks[0].relay, "pass");
     // 300 texts and acks of 65 bytes, at 1.74 ms a byte, out of 36 s.
@@ -87,13 +87,13 @@ fn texts_between_two_who_have_met_at_the_market_cost_the_relays_nothing() {
     };
     draft.events.extend([carry("ann", "market"), carry("eve", "market")]);
     chat(&mut draft, 1, 100);
-    let plan = Plan::make(&draft).unwrap();
+    let plan = Plan::estimate(&draft).unwrap();
     assert!(plan.bottlenecks.is_empty() && plan.sitings.is_empty(), "{plan}");
 }
 
 #[test]
 fn losing_the_pass_cuts_off_a_town_and_its_witnesses_from_the_market() {
-    let plan = Plan::make(&two_towns()).unwrap();
+    let plan = Plan::estimate(&two_towns()).unwrap();
     let [loss] = &plan.losses[..] else { panic!("{plan}") };
     assert_eq!((loss.relay.as_str(), loss.members_without_quorum, loss.villages.len()), ("pass", 1, 1));
 }
@@ -102,11 +102,11 @@ fn losing_the_pass_cuts_off_a_town_and_its_witnesses_from_the_market() {
 fn a_second_relay_on_the_pass_halves_its_load_and_leaves_no_weak_point() {
     let mut draft = two_towns();
     chat(&mut draft, 0, 300);
-    let before = Plan::make(&draft).unwrap();
+    let before = Plan::estimate(&draft).unwrap();
     assert_eq!(before.sitings[0].at, "pass");
 
     before.sitings[0].add_to(&mut draft);
-    let after = Plan::make(&draft).unwrap();
+    let after = Plan::estimate(&draft).unwrap();
     assert!(after.bottlenecks[0].load < 0.52 * before.bottlenecks[0].load, "{after}");
     assert_eq!(
         after.bottlenecks[0].load, before.sitings[0].peak_load,
@@ -121,7 +121,7 @@ fn an_added_relay_does_not_gain_links_that_only_the_survey_has() {
     chat(&mut draft, 0, 300);
     draft.survey = Some(draft.links.clone());
     draft.links.retain(|link| (&*link.from, &*link.to) != ("pass", "east0"));
-    let name = Plan::make(&draft).unwrap().sitings[0].add_to(&mut draft);
+    let name = Plan::estimate(&draft).unwrap().sitings[0].add_to(&mut draft);
     let has = |rows: &[LinkRow], to| rows.iter().any(|link| link.from == name && link.to == to);
     assert!(
         has(&draft.survey.unwrap(), "east0") && has(&draft.links, "east1") && !has(&draft.links, "east0")
@@ -140,7 +140,7 @@ fn a_few_payments_can_make_a_busier_hour_than_more_texts() {
     draft
         .events
         .insert(60, Line { t: 7000.0, verb: Verb::Move { handset: "eve".into(), spot: "market".into() } });
-    let plan = Plan::make(&draft).unwrap();
+    let plan = Plan::estimate(&draft).unwrap();
     assert_eq!((plan.busiest_from_s, plan.payments, plan.texts), (7200, 40, 0));
 }
 
@@ -149,7 +149,7 @@ fn a_plan_is_refused_if_it_has_no_links_or_falls_in_two() {
     let refusal = |keeps: fn(&LinkRow) -> bool| {
         let mut draft = two_towns();
         draft.links.retain(keeps);
-        Plan::make(&draft).unwrap_err().to_string()
+        Plan::estimate(&draft).unwrap_err().to_string()
     };
     assert!(refusal(|_| false).contains("a handset at west-green, east-green, market would be out of reach"));
     assert!(refusal(|link| link.from != "pass").contains("east0, east1"));
@@ -158,9 +158,9 @@ fn a_plan_is_refused_if_it_has_no_links_or_falls_in_two() {
 #[test]
 fn a_place_that_rests_on_weak_links_is_named() {
     let mut draft = two_towns();
-    assert_eq!(Plan::make(&draft).unwrap().faint, [""; 0]);
+    assert_eq!(Plan::estimate(&draft).unwrap().faint, [""; 0]);
     draft.links.iter_mut().filter(|link| link.from == "east-green").for_each(|link| link.snr_db = -13.0);
-    assert_eq!(Plan::make(&draft).unwrap().faint, ["east-green"]);
+    assert_eq!(Plan::estimate(&draft).unwrap().faint, ["east-green"]);
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn a_plan_that_copes_only_if_payments_go_round_a_busy_relay_is_not_passed() {
         let links = links.map(|it| LinkRow { from: rename(&it.from), to: rename(&it.to), loss: 0.02, ..*it });
         draft.links.extend(Vec::from_iter(links));
     }
-    let plan = Plan::make(&draft).unwrap();
+    let plan = Plan::estimate(&draft).unwrap();
     assert!(plan.bottlenecks[0].load < 0.5, "{plan}");
     assert_eq!(plan.verdict.outlook, Outlook::Tight);
     assert!(plan.verdict.reasons[1].ends_with("unless they go round it."), "{plan}");
@@ -209,7 +209,7 @@ fn a_plan_that_copes_only_if_payments_go_round_a_busy_relay_is_not_passed() {
 fn a_market_that_opens_as_the_radios_start_is_not_passed() {
     let mut draft = shopping(100);
     draft.events.iter_mut().skip(1).for_each(|line| line.t -= 10_800.0);
-    let verdict = Plan::make(&draft).unwrap().verdict;
+    let verdict = Plan::estimate(&draft).unwrap().verdict;
     assert!(
         verdict.outlook == Outlook::Tight && verdict.reasons[1].contains("three hours before"),
         "{verdict}"
@@ -218,7 +218,7 @@ fn a_market_that_opens_as_the_radios_start_is_not_passed() {
 
 #[test]
 fn the_verdict_worsens_with_the_trade_and_names_the_bottleneck_and_its_cure() {
-    let verdicts = [100, 1500, 3000].map(|payments| Plan::make(&shopping(payments)).unwrap().verdict);
+    let verdicts = [100, 1500, 3000].map(|payments| Plan::estimate(&shopping(payments)).unwrap().verdict);
     assert_eq!(
         verdicts.each_ref().map(|it| it.outlook),
         [Outlook::Copes, Outlook::Tight, Outlook::Overloaded]
@@ -227,4 +227,17 @@ fn the_verdict_worsens_with_the_trade_and_names_the_bottleneck_and_its_cure() {
     for wanted in ["will not cope", "The relay pass in hills", "would help most at pass"] {
         assert!(words.contains(wanted), "{words}");
     }
+}
+
+/// The survey shows the pass, and the model believes it.
+#[test]
+fn a_plan_that_the_model_passes_and_that_jams_is_not_passed() {
+    let mut draft = two_towns();
+    chat(&mut draft, 10_800, 5);
+    #[cfg(feature = "simulator")]
+    assert_eq!(Plan::make(&draft).unwrap().verdict.outlook, Outlook::Copes);
+    draft.survey = Some(draft.links.clone());
+    draft.links.retain(|link| link.from != "pass");
+    assert_eq!(Plan::estimate(&draft).unwrap().verdict.outlook, Outlook::Copes);
+    assert_ne!(Plan::make(&draft).unwrap().verdict.outlook, Outlook::Copes);
 }

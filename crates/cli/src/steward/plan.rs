@@ -32,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ensure!(!plan.sitings.is_empty(), "no new relay would help, so nothing was written");
         let (mut first, mut names) = (Some(plan), Vec::new());
         for _ in 0..args.relays.get() {
-            let plan = first.take().map_or_else(|| Plan::make(&draft), Ok)?;
+            let plan = first.take().map_or_else(|| Plan::estimate(&draft), Ok)?;
             let Some(best) = plan.sitings.first() else { break };
             names.push(best.add_to(&mut draft));
         }

@@ -44,7 +44,7 @@ export const refusal = () => [h("h2", {}, "This plan cannot work"), obstacles("b
 export function check() {
   const verdict = h("div.stack", { role: "status" });
   const tell = (...parts) => verdict.replaceChildren(h("div.stack", {}, parts));
-  tell(plan.coverage.obstacles.length ? refusal() : h("p.note", {}, "Working out the wards. A large valley takes a minute."));
+  tell(plan.coverage.obstacles.length ? refusal() : h("p.note", {}, "Working out the wards, and simulating a market. A large valley takes a few minutes."));
   if (!plan.coverage.obstacles.length) get("/v1/review").then((found) => tell(review(found)), (error) => tell(h("p.problem", {}, sentence(error))));
   return { title: "Check", body: h("div.columns", {}, drawMap({ places: plan.proposal.places, coverage: plan.coverage }), verdict) };
 }
