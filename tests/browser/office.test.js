@@ -1,5 +1,5 @@
 import { readFileSync } from "node:fs";
-import { MALLORY, expect, follow, heading, inspect, pays, press, problem, saved, scanCode, tab, test } from "./valley.js";
+import { MALLORY, call, expect, follow, heading, inspect, pays, press, problem, restartWithClockBack, saved, scanCode, tab, test } from "./valley.js";
 
 const openDesk = (valley, view) => valley.open("Sam", view, "/site/steward/");
 
@@ -52,4 +52,20 @@ test("a treasurer corrects a name, and exports the members and a kept audit", as
   await valley.cli("Sam", ["steward", "members", "--csv", file]);
   expect(readFileSync(file, "utf8")).toBe(text);
   expect(await valley.cli("Sam", ["steward", "audits"])).toMatch(/^audit 1, as of .*: in order; payments: 1\n$/);
+});
+
+test.describe("at 200 times life", () => {
+  test.use({ demoOptions: [["--quiet", "--speed", "200"], { scope: "test" }] });
+
+  test("after three days the desk audits unasked, and keeps the audit through a restart", async ({ valley }) => {
+    await pays(valley, "Ada", "Bruno", "2");
+    expect((await valley.api("Sam", "/v1/steward/audits")).body).toEqual([]);
+    const { nodes } = (await call(valley.link, "/v1/valley")).body;
+    await Promise.all(nodes.map(({ name }) => restartWithClockBack(valley, name, -3 * 86400)));
+    await expect.poll(() => valley.cli("Sam", ["steward", "audits"]).catch(String)).toContain("in order; payments: 1");
+    await restartWithClockBack(valley, "Sam", 0);
+    const desk = await openDesk(valley, "audit");
+    await expect(desk.getByRole("list", { name: "Kept audits" }).getByRole("listitem")).toHaveText([/1 payment · in order/]);
+    expect((await saved(desk, "Save")).text).toContain("members:Bruno");
+  });
 });

@@ -5,7 +5,7 @@ import { action, field, form, h, theirs } from "./dom.js";
 import { plural } from "./format.js";
 
 /** @typedef {{ added: number, updated: number, unchanged: number, unused: string[], notes: string[], faults: string[] }} Import */
-/** @typedef {{ summary: string[], faults?: string[], accept: () => Promise<string> }} Preview */
+/** @typedef {{ summary: string[], faults?: string[], accept: (note: HTMLElement) => Promise<string> }} Preview */
 
 /**
  * What an import of members would do, in sentences.
@@ -31,7 +31,7 @@ export function importer(title, hint, preview, ...choices) {
     outcome.replaceChildren();
     if (!file.size && !rows.trim()) throw new Error(file.name ? "file: that file is empty: choose another" : "file: choose a file, or paste the rows");
     const { summary, faults = [], accept } = await preview(new Blob([file.size ? await file.arrayBuffer() : rows]), chosen);
-    const accepting = action("Accept", async () => outcome.replaceChildren(h("p.note.good", {}, await accept())));
+    const accepting = action("Accept", async (_, element) => outcome.replaceChildren(h("p.note.good", {}, await accept(element.querySelector(".problem")))));
     const refusing = h("div.problem", {}, `Nothing is imported until ${faults.length > 1 ? "these are" : "this is"} mended:`,
       h("ul", {}, faults.map((fault) => h("li", {}, theirs(fault)))));
     outcome.append(...summary.map((words) => h("p", {}, theirs(words))), faults.length ? refusing : accepting);

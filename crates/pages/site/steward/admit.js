@@ -5,7 +5,7 @@ import { largeCode, valuesIn } from "../shared/code.js";
 import { choice, field, form, h, sentence, show, theirs } from "../shared/dom.js";
 import { folded, money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
-import { SLIP, desk, onceReleased, savingCharter, state } from "./desk.js";
+import { SLIP, STARTING, desk, onceReleased, savingCharter, state } from "./desk.js";
 
 const FRAME = { back: link("members"), tab: "members" };
 
@@ -49,7 +49,7 @@ async function terms({ name = "", application, edition }) {
   fillIn();
   function refresh() {
     element.querySelector("button").disabled = !desk.ready;
-    show(element.querySelector(".note"), desk.ready, (ready) => !ready && "This handset has just started, and is waiting to hear from the relays. That can take some minutes. The button will come on by itself.");
+    show(element.querySelector(".note"), desk.ready, (ready) => !ready && `${STARTING} The button will come on by itself.`);
   }
   return { body: element, refresh };
 }

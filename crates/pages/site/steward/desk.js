@@ -16,6 +16,21 @@ export async function amend(what, form) {
   go("log");
 }
 
+export const STARTING = "This handset has just started, and is waiting to hear from the relays. That can take some minutes.";
+
+/**
+ * Waits until the desk can sign, and says so in `note`. It throws if that leaves the page first.
+ * @param {HTMLElement} note
+ */
+export async function onceReady(note) {
+  while (!(await refreshDesk()).ready) {
+    note.textContent = `${STARTING} Keep this page open, and it will go on by itself.`;
+    await new Promise((wake) => setTimeout(wake, 1000));
+    if (!note.isConnected) throw new Error("the page was left, so nothing was signed");
+  }
+  note.textContent = "";
+}
+
 /** The status of a refusal to give out an amendment that four relays have yet to note. The desk waits before it refuses. */
 const WITHHELD = 409;
 

@@ -5,7 +5,7 @@ import { action, badge, field, form, h, show, showEach, theirs } from "../shared
 import { folded, money, plural, readMoney } from "../shared/format.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
-import { SLIP, amend, desk, radioWarning } from "./desk.js";
+import { SLIP, amend, desk, onceReady, radioWarning } from "./desk.js";
 
 const LISTED_MAX = 50;
 /** A limit of more than so many times the highest is queried once. */
@@ -15,7 +15,7 @@ async function previewSheet(file) {
   const send = (accept) => post(withQuery("/v1/steward/import", { accept }), file);
   const found = await send(false);
   const signed = `${plural(found.added + found.updated, "change")} signed. Each takes some minutes by radio. To be quicker, save today’s charter from the Log, and take it to the relays.`;
-  return { summary: summaryOf(found, "admitted"), faults: found.faults, accept: () => send(true).then(() => signed) };
+  return { summary: summaryOf(found, "admitted"), faults: found.faults, accept: (note) => onceReady(note).then(() => send(true)).then(() => signed) };
 }
 
 export async function members() {
