@@ -31,7 +31,7 @@ Only the last was built.
 - **Close by number.** Stamps only choose, for each account, the number from which it stays open. An order counts by the totals or by
   its certificate according to its number, so the totals are facts and any five can sign them without agreeing on an order of events.
 
-[The protocol](../docs/recovery.md#closing-the-books) has the rules. Nothing of it is sent before an exchange's seventh day, and
+[The protocol](../docs/checkpoints.md) has the rules. Nothing of it is sent before an exchange's seventh day, and
 after that it is begun only between 01:00 and 04:00. It adds a bit to a comparison of logs and a bit to a statement.
 
 ## With closings

@@ -12,7 +12,7 @@ A recipient forgot all but 256 of a sender's lives. It also took any text that i
 ## Fix
 A recipient forgets no life. That is about 6 bytes for each life from which it has stored a text, which is less than the text.
 
-Once the later text has been stored, the earlier one cannot both arrive and arrive in order. The brief promises order, and promises delivery against partitions, not against
+Once the later text has been stored, the earlier one cannot both arrive and arrive in order. The requirements promise order, and promise delivery against partitions, not against
 the loss of a disk. So the recipient turns the text down, and the sender keeps it and shows it as [overtaken](../../docs/texts.md#overtaken-texts), for the member to write again.
 
 The first version named the given-up run by one fixed life. The test of forking disks broke it: a second copy of the backup delivered the text after all. Naming it by the complement of its author's life mended that.

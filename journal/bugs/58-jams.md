@@ -27,7 +27,7 @@ Not built: airtime that is kept through a restart. A restored disk understates w
 `crates/mesh/tests/mesh/backlogs.rs`, `crates/ledger/tests/stories/jams.rs`, the two on jams in `crates/post/tests/stories.rs`, and `an_overload_drains_within_two_days` in `crates/sim/tests/runs.rs`.
 The frame that `the_format_does_not_change_by_accident` pins has changed.
 
-These are single runs in `harrow sim`, on builds from the middle of this round. Luck is large. Hours count from the run's start, and were read every six.
+These are single runs in `harrow sim`, on builds from the middle of this work. Luck is large. Hours count from the run's start, and were read every six.
 
 | scenario | at c985e28 | now |
 |---|---|---|
@@ -37,7 +37,7 @@ These are single runs in `harrow sim`, on builds from the middle of this round. 
 | `market-day` | Every promise kept | The same, in two runs. Payments took 65 s at the median and 385 s at p99 in the first, and 62 and 192 in the later, against 63 and 262 |
 | `market-day --rough` | Every promise kept | The same, with 686 handsets not settled at hour 36 |
 | `market-day-storm` alone | Clear at hour 62 | 4,489 texts and 3,818 payments were left at hour 36, counting some hundreds that went with their disks. It was not played further |
-| `market-day-one-channel --seed 901` | 102 texts left at hour 36 | 45 with these fixes alone, and 4,329 without word of jams. With others of this round's fixes too, 2,089 to 4,126 texts and up to 396 payments: that was not traced |
+| `market-day-one-channel --seed 901` | 102 texts left at hour 36 | 45 with these fixes alone, and 4,329 without word of jams. With the other fixes of that time too, 2,089 to 4,126 texts and up to 396 payments: that was not traced |
 | `market-day-outage` | 2,034 texts left at hour 36 | 16 left, with every queue empty. It was 123, and 1,307 not acknowledged, before errands counted towards a jam and starved probes were dropped |
 | `hamlet-rush` | 2 of 20 seeds not clean | 1 of 40, and none of the first 20. Other builds had 1 to 4 of 40, some among the first 20 |
 

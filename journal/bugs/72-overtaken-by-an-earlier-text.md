@@ -11,7 +11,7 @@ If B came first, A must be delivered, which is this bug. If A came first, it mus
 backup, the recipient's disk and every relay's are the same in both histories, but for the readings of clocks that nobody had set. Whatever is done is wrong in one of them.
 
 ## Fix
-The text is held back, since the brief promises order, and promises delivery against partitions and not against the loss of a disk. The page and the command say that a later text *may* have arrived, which is true in both histories.
+The text is held back, since the requirements promise order, and promise delivery against partitions and not against the loss of a disk. The page and the command say that a later text *may* have arrived, which is true in both histories.
 
 A narrower rule was tried: a restore marked a conversation's texts as old only if the disk had had a text acknowledged since its last restore. That delivered the text here, but
 seed 16 of `…however_the_disks_are_merged_and_salvaged` then stored a text behind a later one, so it was undone.

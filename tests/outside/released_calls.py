@@ -101,7 +101,7 @@ class Client:
         ends(self.valley, bob, run(bob, "refund ann {seq} --json", seq=seq)["id"], "completed")
         run(bob, "cancel-sale {id} --json", id=run(bob, "sell 1 --customer ann --json")["id"])
         run(ann, "release {id} --json", id=order["id"])
-        run(bob, "sell 7 --json")
+        run(bob, "sell 7 --customer ann --json")
 
     def write(self, ann: Handset, bob: Handset) -> None:
         call, run = self.call, self.run
