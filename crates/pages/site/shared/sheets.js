@@ -31,7 +31,7 @@ export function importer(title, hint, preview, ...choices) {
     outcome.replaceChildren();
     if (!file.size && !rows.trim()) throw new Error(file.name ? "file: that file is empty: choose another" : "file: choose a file, or paste the rows");
     const { summary, faults = [], accept } = await preview(new Blob([file.size ? await file.arrayBuffer() : rows]), chosen);
-    const accepting = action("Accept", async (_, element) => outcome.replaceChildren(h("p.note.good", {}, await accept(element.querySelector(".problem")))));
+    const accepting = action("Accept", async () => outcome.replaceChildren(h("p.note.good", {}, await accept(accepting.querySelector(".problem")))));
     const refusing = h("div.problem", {}, `Nothing is imported until ${faults.length > 1 ? "these are" : "this is"} mended:`,
       h("ul", {}, faults.map((fault) => h("li", {}, theirs(fault)))));
     outcome.append(...summary.map((words) => h("p", {}, theirs(words))), faults.length ? refusing : accepting);
