@@ -179,11 +179,16 @@ impl Outgoing {
     }
 
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
-    pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
+    pub fn handle_challenge(
+        &mut self,
+        now: Time,
+        nonce: u32,
+        date_of: impl Fn(Life) -> Option<Time>,
+    ) -> Option<Message> {
         let unacked = self.unacked()?;
         self.probe_soon(now);
-        let lineage =
-            Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked, self.restored);
+        let authors = self.outbox.iter().map(Written::author);
+        let lineage = Lineage::of(self.life, authors, self.acked, self.restored, date_of);
         Some(Message::Proof { nonce, lineage, unacked })
     }
 

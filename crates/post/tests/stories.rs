@@ -557,7 +557,51 @@ fn an_old_disk_that_comes_back_unannounced_holds_it_back_too_if_the_recipient_kn
     assert_it_is_held_back(&mut valley);
 }
 
-/// Both disks are just as they would be if the blank handset had come first, and then the text must be delivered.
+/// Relays give the true date, and the mesh true ages.
+fn among_relays() -> Valley {
+    let mut valley = both_restarted();
+    (valley.date, valley.ages) = (Some, Ages::True);
+    valley
+}
+
+#[test]
+fn an_old_disk_that_comes_back_unannounced_holds_it_back_too_if_relays_gave_the_date() {
+    for first_is_acked in [false, true] {
+        let mut valley = among_relays();
+        valley.write(ANN, BOB, "Hello");
+        valley.run(if first_is_acked { HOUR } else { 1 });
+        assert_eq!(valley.inbox(BOB), ["Hello"]);
+        valley.restart(ANN);
+        valley.write(ANN, BOB, "Meet me at noon");
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        valley.wait(MINUTE);
+        valley.take_air();
+        valley.write(ANN, BOB, "Not at noon after all");
+        valley.run(HOUR);
+        valley.restart(BOB);
+        valley.restore(ANN);
+        assert_it_is_held_back(&mut valley);
+    }
+}
+
+#[test]
+fn a_replacements_first_text_outlives_a_restart_though_the_lost_handsets_arrives_after_it_was_written() {
+    let mut valley = among_relays();
+    valley.write(ANN, BOB, "From the old handset");
+    let slow = valley.take_air().remove(0);
+    valley.lose(ANN);
+    valley.wait(MINUTE);
+    valley.write(ANN, BOB, "From the new one");
+    valley.restart(ANN);
+    valley.wait(HOUR);
+    valley.take_air();
+    valley.deliver(&slow);
+    valley.run(2 * HOUR);
+    assert_eq!(valley.inbox(BOB), ["From the old handset", "From the new one"]);
+}
+
+/// No relay gave the date, so both disks are just as they would be if the blank handset had come first, and then the text must be delivered.
 #[test]
 #[should_panic(expected = "texts arrive in the sender's order")]
 fn an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard() {

@@ -122,6 +122,8 @@ pub struct Valley {
     pub now: Time,
     pub air: Vec<Sent>,
     pub ages: Ages,
+    /// What a relay in earshot gives as the date, at each true time.
+    pub date: fn(Time) -> Option<Time>,
     /// The next handset to write to its disk loses power first.
     pub cuts_next_write: bool,
     handsets: Vec<Handset>,
@@ -144,6 +146,7 @@ impl Valley {
             now,
             air: Vec::new(),
             ages: Ages::Unknown,
+            date: |_| None,
             cuts_next_write: false,
             handsets,
             requests: Vec::new(),
@@ -297,6 +300,7 @@ impl Valley {
 
     fn act(&mut self, index: usize, action: impl FnOnce(&mut Post, Time)) {
         let handset = &mut self.handsets[index];
+        handset.post.handle_date((self.date)(self.now));
         action(&mut handset.post, self.now + handset.clock_ahead);
         let effects = handset.post.take_effects();
         if !effects.writes.is_empty() && std::mem::take(&mut self.cuts_next_write) {
