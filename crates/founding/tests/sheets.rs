@@ -179,3 +179,21 @@ fn saving_the_plan_keeps_the_stewards_own_columns() {
     );
     assert_eq!(Proposal::read(folder.path()).unwrap(), proposal);
 }
+
+#[test]
+fn a_total_may_have_a_remark_and_a_member_may_be_called_sum() {
+    assert_eq!(limits("name,village,limit,notes\nA,Foot,50,\nTotal,,50,checked in May\n"), [5000]);
+    assert_eq!(limits("name,village,limit,notes\nA,Foot,50,\nSum,Foot,20,new\n"), [5000, 2000]);
+}
+
+#[test]
+fn members_are_found_behind_a_worksheet_of_notes() {
+    let mut workbook = Workbook::new();
+    workbook.add_worksheet().write_row(0, 0, ["Kept by", "the treasurer"]).unwrap();
+    workbook
+        .add_worksheet()
+        .write_row_matrix(0, 0, [["Name", "Village", "Limit"], ["A", "Foot", "50"]])
+        .unwrap();
+    let members = read_members(workbook.save_to_buffer().unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(members.iter().map(|it| (it.name.as_str(), it.limit))), [("A", 5000)]);
+}

@@ -12,6 +12,8 @@ use itertools::Itertools;
 use crate::{BYTES_MAX, width};
 
 const COLUMNS_MAX: usize = 200;
+/// A worksheet's headings are sought in so many rows.
+const TOP_ROWS: usize = 20;
 const UNPACKED_BYTES_MAX: u128 = 100 << 20;
 const UNREADABLE: &str =
     "that file is neither text nor a workbook that Harrow reads: save it as .xlsx or as CSV";
@@ -26,7 +28,8 @@ pub struct Table {
 }
 
 impl Table {
-    /// Text is split at the delimiter under which `fit` scores its first rows highest.
+    /// Text is split at the delimiter under which `fit` scores its first rows highest. Of a workbook, the first
+    /// worksheet that scores at all is read.
     pub fn read(
         file: &[u8],
         rows_max: usize,
@@ -40,7 +43,7 @@ impl Table {
                 "the workbook unpacks to over {} MB: save the one sheet as CSV",
                 UNPACKED_BYTES_MAX >> 20
             );
-            return Self::of_workbook(file, rows_max);
+            return Self::of_workbook(file, rows_max, fit);
         }
         let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
         detector.feed(file, true);
@@ -61,31 +64,52 @@ impl Table {
         Ok(Self { rows, delimiter: Some(delimiter), notes: Vec::from_iter((!is_unicode).then_some(note)) })
     }
 
-    fn of_workbook(file: &[u8], rows_max: usize) -> Result<Self> {
+    fn of_workbook(
+        file: &[u8],
+        rows_max: usize,
+        fit: impl Fn(&mut dyn Iterator<Item = StringRecord>) -> usize,
+    ) -> Result<Self> {
         let mut workbook = Xlsx::new(Cursor::new(file)).ok().context(UNREADABLE)?;
         let names = workbook.sheet_names();
-        let first = names.first().context(UNREADABLE)?;
-        // Cell by cell, since a whole range would be as large as its furthest cell makes it.
-        let mut cells = workbook.worksheet_cells_reader(first).context(UNREADABLE)?;
-        let mut rows = BTreeMap::<usize, Vec<String>>::new();
-        while let Some(cell) = cells.next_cell().context(UNREADABLE)? {
-            let text = match cell.get_value() {
-                // A formula leaves binary dust, as in 12.300000000000001.
-                DataRef::Float(number) => ((number * 1e9).round() / 1e9).to_string(),
-                other => Data::from(other.clone()).to_string().trim().into(),
-            };
-            if !text.is_empty() {
-                let (line, place) = (cell.get_position().0 as usize + 1, cell.get_position().1 as usize);
-                check_size(rows.len(), rows_max, place + 1)?;
-                let row = rows.entry(line).or_default();
-                row.resize(row.len().max(place + 1), String::new());
-                row[place] = text;
-            }
-        }
-        let note = (names.len() > 1).then(|| format!("Only the first worksheet, “{first}”, is read."));
-        let rows = rows.into_iter().map(|(line, cells)| (line, cells.into())).collect();
+        let fits = |name: &&String| {
+            worksheet_rows(&mut workbook, name, TOP_ROWS)
+                .is_ok_and(|top| fit(&mut top.into_iter().map(|it| it.1)) > 0)
+        };
+        let name = names.iter().find_or_first(fits).context(UNREADABLE)?;
+        let rows = worksheet_rows(&mut workbook, name, rows_max)?;
+        check_size(rows.len(), rows_max, 0)?;
+        let note = (names.len() > 1).then(|| format!("Only the worksheet “{name}” is read."));
         Ok(Self { rows, delimiter: None, notes: Vec::from_iter(note) })
     }
+}
+
+/// The rows that are not blank, each with its line. It stops once it has more than `rows_max`.
+fn worksheet_rows(
+    workbook: &mut Xlsx<Cursor<&[u8]>>,
+    name: &str,
+    rows_max: usize,
+) -> Result<Vec<(usize, StringRecord)>> {
+    // Cell by cell, since a whole range would be as large as its furthest cell makes it.
+    let mut cells = workbook.worksheet_cells_reader(name).context(UNREADABLE)?;
+    let mut rows = BTreeMap::<usize, Vec<String>>::new();
+    while let Some(cell) = cells.next_cell().context(UNREADABLE)? {
+        let text = match cell.get_value() {
+            // A formula leaves binary dust, as in 12.300000000000001.
+            DataRef::Float(number) => ((number * 1e9).round() / 1e9).to_string(),
+            other => Data::from(other.clone()).to_string().trim().into(),
+        };
+        if !text.is_empty() {
+            let (line, place) = (cell.get_position().0 as usize + 1, cell.get_position().1 as usize);
+            if rows.len() > rows_max {
+                break;
+            }
+            check_size(0, rows_max, place + 1)?;
+            let row = rows.entry(line).or_default();
+            row.resize(row.len().max(place + 1), String::new());
+            row[place] = text;
+        }
+    }
+    Ok(rows.into_iter().map(|(line, cells)| (line, cells.into())).collect())
 }
 
 fn check_size(rows: usize, rows_max: usize, columns: usize) -> Result<()> {

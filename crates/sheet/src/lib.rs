@@ -70,7 +70,7 @@ impl Sheet {
         let place = table.rows.iter().position(|(_, cells)| !is_title(cells, known)).unwrap_or(0);
         let (line, header) =
             table.rows.drain(..table.rows.len().min(place + 1)).next_back().unwrap_or_default();
-        if let Some((line, _)) = table.rows.pop_if(|(_, cells)| is_total(cells)) {
+        if let Some((line, _)) = table.rows.pop_if(|(_, cells)| is_total(cells, &header, known)) {
             table.notes.push(format!("Line {line} is a total, and is left out."));
         }
         let headings = header.iter().take(width(&header)).map(|it| (it.into(), column_of(it, known)));
@@ -200,9 +200,13 @@ fn width(cells: &StringRecord) -> usize {
     cells.len() - cells.iter().rev().take_while(|cell| cell.is_empty()).count()
 }
 
-fn is_total(cells: &StringRecord) -> bool {
-    let words = cells.iter().filter(|cell| cell.contains(char::is_alphabetic)).exactly_one();
-    words.is_ok_and(|cell| column_of(cell, &[&["total", "totals", "grand_total", "sum"]]).is_some())
+/// Its first word says so, and any others are remarks in columns that Harrow has no use for.
+fn is_total(cells: &StringRecord, header: &StringRecord, known: &[Column]) -> bool {
+    let mut words = cells.iter().enumerate().filter(|(_, cell)| cell.contains(char::is_alphabetic));
+    words
+        .next()
+        .is_some_and(|(_, cell)| column_of(cell, &[&["total", "totals", "grand_total", "sum"]]).is_some())
+        && words.all(|(place, _)| header.get(place).and_then(|it| column_of(it, known)).is_none())
 }
 
 fn is_title(cells: &StringRecord, known: &[Column]) -> bool {

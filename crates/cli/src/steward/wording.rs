@@ -22,8 +22,9 @@ pub fn entry(Entry { number, kind, name, limit, count, witnesses, in_force, wait
 
 pub fn import(Import { added, updated, unchanged, unused, notes, faults }: &Import, is_done: bool) -> String {
     let state = if is_done { "signed" } else { "with --accept it would sign" };
-    let mut all =
-        vec![format!("{state}: {added} admissions and {updated} limits; {unchanged} are unchanged")];
+    let [added, updated] = [(added, "admission"), (updated, "limit")]
+        .map(|(count, noun)| format!("{count} {noun}{}", if *count == 1 { "" } else { "s" }));
+    let mut all = vec![format!("{state}: {added} and {updated}; {unchanged} unchanged")];
     all.extend((!unused.is_empty()).then(|| format!("columns that are not used: {}", unused.join(", "))));
     lines(&[&all[..], notes, faults].concat(), String::clone)
 }
