@@ -6,7 +6,8 @@ use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Candidacy, Slip, Successor};
 use harrow_daemon::Folder;
 
-use crate::{Running, eventually, fails, harrow, succeeds};
+use crate::demo::Demo;
+use crate::{eventually, fails, harrow, succeeds};
 
 #[test]
 fn the_help_has_every_command_once_under_a_heading() {
@@ -40,17 +41,14 @@ fn a_command_that_cannot_be_parsed_is_told_the_likely_cure() {
 
 #[test]
 fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure() {
-    let scratch = tempfile::Builder::new().prefix("Ada's files").tempdir().unwrap();
-    let mut demo =
-        Running::start(harrow(&["demo", "--quiet", "--speed", "10"]).env("TMPDIR", scratch.path()));
-    let said = demo.says(" pay ");
-    let suggested = said.split_once("another terminal:").unwrap().1;
+    let mut demo = Demo::start("10");
+    let suggested = demo.said.split_once("another terminal:").unwrap().1;
     assert!(succeeds(Command::new("sh").args(["-ec", suggested])).ends_with("completed\n"));
 
-    let nodes = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path().join("nodes");
+    let nodes = &demo.nodes.clone();
     let on = |node: &str, arguments: &[&str]| {
         let mut command = harrow(arguments);
-        command.current_dir(&nodes).env("HARROW_HANDSET", node);
+        command.current_dir(nodes).env("HARROW_HANDSET", node);
         command
     };
     let (ada, sam, farm) = ("handset-1", "handset-3", "handset-4");
@@ -110,27 +108,21 @@ fn the_demos_suggestion_works_as_printed_and_each_mistake_is_told_its_own_cure()
     // Starting it twice has not cut the running handset off.
     assert!(succeeds(&mut on(ada, &["directory", "--recent"])).starts_with("paid: Bruno\n"));
 
-    succeeds(Command::new("kill").arg(demo.0.id().to_string()));
-    eventually("the demo has ended", || demo.0.try_wait().unwrap().is_some());
+    demo.end();
 }
 
 #[test]
 fn a_backup_that_is_given_before_the_last_housemates_words_is_not_dropped_in_silence() {
-    let scratch = tempfile::tempdir().unwrap();
-    let mut demo = Running::start(harrow(&["demo", "--quiet"]).env("TMPDIR", scratch.path()));
-    let said = demo.says(" pay ");
-    let link = said.split_whitespace().find(|word| word.starts_with("http://")).unwrap();
-    let valley = crate::deadlock::call(link, "GET /v1/valley", serde_json::Value::Null);
-    let valley: serde_json::Value = serde_json::from_str(&valley).unwrap();
+    let mut demo = Demo::start("1");
+    let valley = demo.valley();
     let farm = valley["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "handset-4").unwrap();
     let secrets =
         [("HARROW_WORDS", farm["members"][0]["words"].as_str().unwrap()), ("HARROW_NEW_PIN", "2468")];
-    let nodes = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path().join("nodes");
+    let nodes = &demo.nodes.clone();
 
     let mut recover = harrow(&["recover", "--handset", "spare", "--backup", "../charter.bin"]);
-    let said = fails(recover.current_dir(&nodes).envs(secrets));
+    let said = fails(recover.current_dir(nodes).envs(secrets));
     assert!(said.contains("now the same for Dan") && said.contains("give --backup again"), "{said}");
 
-    succeeds(Command::new("kill").arg(demo.0.id().to_string()));
-    eventually("the demo has ended", || demo.0.try_wait().unwrap().is_some());
+    demo.end();
 }

@@ -1,8 +1,5 @@
 //! No real handset splits its witnesses, so the thief's votes are written to the relays' databases while they are off.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, Start};
 use harrow_charter::signature::Pairings;
@@ -14,7 +11,8 @@ use harrow_payments::{Carrier, Effects, Turn, Witness};
 use rand::SeedableRng;
 use serde_json::{Value, json};
 
-use crate::{Running, eventually, harrow, pays_nothing, succeeds};
+use crate::demo::Demo;
+use crate::{eventually, harrow, pays_nothing, succeeds};
 
 struct Idle;
 
@@ -49,29 +47,13 @@ fn vote(relay: &Folder, seat: usize, order: SignedOrder, charter: &Charter) {
     Store::open(&relay.database()).unwrap().keep(&effects.writes).unwrap();
 }
 
-/// A request to the demo's own page.
-pub fn call(link: &str, request: &str, body: Value) -> String {
-    let (host, token) = link.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
-    let (mut stream, body, mut answer) = (TcpStream::connect(host).unwrap(), body.to_string(), String::new());
-    let head = format!("Host: {host}\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
-    write!(stream, "{request} HTTP/1.0\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
-    stream.read_to_string(&mut answer).unwrap();
-    assert!(answer.starts_with("HTTP/1.0 2"), "{answer}");
-    answer.split_once("\r\n\r\n").unwrap().1.into()
-}
-
 #[test]
 fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree() {
-    let scratch = tempfile::tempdir().unwrap();
-    let mut demo =
-        Running::start(harrow(&["demo", "--quiet", "--speed", "60"]).env("TMPDIR", scratch.path()));
-    let said = demo.says(" pay ");
-    let link = said.split_whitespace().find(|word| word.starts_with("http://")).unwrap();
-    let mischief = |what, node: &str| call(link, "POST /v1/mischief", json!({"do": what, "node": node}));
-    let nodes = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path().join("nodes");
+    let demo = Demo::start("60");
+    let nodes = &demo.nodes;
     let (ada, sam, json) =
         ("handset-1", "handset-3", |said: &str| serde_json::from_str::<Value>(said).unwrap());
-    let valley = json(&call(link, "GET /v1/valley", Value::Null));
+    let valley = demo.valley();
     let adas = valley["nodes"].as_array().unwrap().iter().find(|it| it["name"] == ada).unwrap();
     let command = |node: &str, arguments: &[&str]| {
         let secrets = [
@@ -80,7 +62,7 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
             ("HARROW_PIN", "2468"),
         ];
         let mut command = harrow(arguments);
-        command.current_dir(&nodes).env("HARROW_HANDSET", node).envs(secrets);
+        command.current_dir(nodes).env("HARROW_HANDSET", node).envs(secrets);
         command
     };
     let on = |node: &str, arguments: &[&str]| succeeds(&mut command(node, arguments));
@@ -89,14 +71,14 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
     let (charter, keys) = (handset.charter().unwrap(), handset.keys().unwrap());
     let (payer, key) = (charter.named("Ada").unwrap(), keys.secrets().next().unwrap().1);
     let witnesses = charter.witnesses(payer).map(|relay| charter.relay_name(relay));
-    witnesses.iter().for_each(|name| drop(mischief("kill", name)));
+    witnesses.iter().for_each(|name| demo.mischief("kill", name));
     for (seat, name) in witnesses.iter().enumerate() {
         let (payee, sum) = if seat < 4 { ("Bruno", 300) } else { ("Ines", 200) };
         let deed = Deed::Pay { payee: charter.named(payee).unwrap(), amount: sum.try_into().unwrap() };
         let order = Order::plain(payer, 0, deed);
         vote(&Folder::at(nodes.join(name)), seat, order.sign(&key, &charter), &charter);
     }
-    witnesses.iter().for_each(|name| drop(mischief("start", name)));
+    witnesses.iter().for_each(|name| demo.mischief("start", name));
     on(ada, &["pay", "Hugo", "1"]);
     eventually("she is told of the deadlock", || on(ada, &["payments"]).contains("deadlocked"));
 
@@ -108,7 +90,7 @@ fn a_deadlocked_account_says_so_and_pays_under_a_new_key_and_both_audits_agree()
 
     // All of it is read back from the databases.
     for what in ["kill", "start"] {
-        witnesses.iter().chain([&ada]).for_each(|name| drop(mischief(what, name)));
+        witnesses.iter().chain([&ada]).for_each(|name| demo.mischief(what, name));
     }
     assert!(pays_nothing(&mut command(ada, &["pay", "Hugo", "196.01", "--wait"])).contains("refused"));
     assert!(on(ada, &["pay", "Hugo", "196", "--wait"]).contains("completed"));

@@ -4,6 +4,7 @@
 mod commands;
 mod daily_use;
 mod deadlock;
+mod demo;
 mod founding;
 mod link_test;
 mod old_terms;

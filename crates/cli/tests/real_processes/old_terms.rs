@@ -3,20 +3,14 @@
 use harrow_base::disk::{Table, Writes};
 use harrow_charter::stewardship::{Amendment, Change};
 use harrow_daemon::{Folder, Store};
-use serde_json::json;
 
-use crate::deadlock::call;
-use crate::{Running, harrow, succeeds};
+use crate::demo::Demo;
+use crate::{harrow, succeeds};
 
 /// What her handset says of a payment that needs the raise, with the relays on again or still off.
 fn pay_after_a_missed_raise(is_in_reach: bool) -> String {
-    let scratch = tempfile::tempdir().unwrap();
-    let mut demo =
-        Running::start(harrow(&["demo", "--quiet", "--speed", "60"]).env("TMPDIR", scratch.path()));
-    let said = demo.says(" pay ");
-    let link = said.split_whitespace().find(|word| word.starts_with("http://")).unwrap();
-    let mischief = |what, node: &str| call(link, "POST /v1/mischief", json!({"do": what, "node": node}));
-    let nodes = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path().join("nodes");
+    let demo = Demo::start("60");
+    let nodes = &demo.nodes;
     let ada = |arguments: &[&str]| {
         let mut command = harrow(arguments);
         command.env("HARROW_HANDSET", nodes.join("handset-1"));
@@ -32,11 +26,11 @@ fn pay_after_a_missed_raise(is_in_reach: bool) -> String {
     Table::new(0x70).put(&mut writes, &raise.number, &raise);
     let relays = Vec::from_iter(charter.relays_in_service().map(|relay| charter.relay_name(relay)));
     for name in &relays {
-        mischief("kill", name);
+        demo.mischief("kill", name);
         Store::open(&Folder::at(nodes.join(name)).database()).unwrap().keep(&writes).unwrap();
     }
     if is_in_reach {
-        relays.iter().for_each(|name| drop(mischief("start", name)));
+        relays.iter().for_each(|name| demo.mischief("start", name));
         // Once they vote again they have the airtime to answer.
         succeeds(harrow(&["pay", "Hugo", "1", "--wait"]).env("HARROW_HANDSET", desk.path()));
     }
