@@ -29,7 +29,7 @@ pub use atlas::Atlas;
 use harrow_base::radio::{Answer, Command, Heard};
 use harrow_base::{Dice, Duration, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, HandsetId, Link, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
+use harrow_charter::{Address, HandsetId, Link, MemberId, Parcel, RelayId, SiteId, WardId};
 pub use health::{Contact, Trouble};
 pub use wire::Preopened;
 
@@ -328,9 +328,9 @@ impl Mesh {
         if let Kind::Handset(handset) = &self.0 { handset.spoke_in_room_at(now) } else { Time::ZERO }
     }
 
-    /// The airtime that this node could spend on payments at once.
+    /// The airtime that this node could spend on payments at once. It counts for more while a market ebbs.
     pub fn reserve(&self, now: Time) -> Duration {
-        self.core().shares.allowance(now, false).of(Urgency::Payment)
+        self.core().shares.reserve(now)
     }
 
     /// A handset's address with its place in it, for passing to a relay that will answer it.

@@ -130,6 +130,14 @@ pub mod backpressure {
     /// With so many it is large, until it ends. At a smaller one, mail waits only this long for a traveller.
     pub const LARGE_VISITORS_MIN: usize = 128;
     pub const SMALL_MARKET_WAIT: Duration = Duration::from_secs(1800);
+    /// Visitors are counted over this span, in which nearly every shopper pays.
+    pub const CENSUS_SPAN: Duration = Duration::from_secs(1200);
+    /// A market is full while it has this share of its largest count. When word of that has died, about two thirds are left.
+    pub const FULL_SHARE: f32 = 0.85;
+    /// The steps in which a relay tells how long its mail has waited. Each makes it so many times dearer for what must queue.
+    pub const QUEUE_DELAYS: [Duration; 3] =
+        [Duration::from_secs(120), Duration::from_secs(480), Duration::from_secs(1920)];
+    pub const QUEUE_PRICE_STEP: f32 = 3.0;
     /// A crowd that has sent no batch for this long is no longer a market. Stalls are set up well within it.
     pub const IDLE_CROWD_MAX: Duration = Duration::from_secs(4 * 3600);
     /// dB. A visitor is heard this much louder than from their home, which fading and a wrong survey hardly ever explain.
@@ -138,8 +146,8 @@ pub mod backpressure {
     pub const BUSY_SHARE: f32 = 0.35;
     /// A text that goes further takes over four hops, and goes by way of the market if it can.
     pub const FAR_KM: f64 = 7.0;
-    /// It then waits this long for word that it has: a journey each way, and the waits for two travellers.
-    pub const FAR_WAIT: Duration = Duration::from_secs(2 * 3600);
+    /// It then waits this long for each journey, with the wait for its traveller, for word that it has.
+    pub const JOURNEY_WAIT: Duration = Duration::from_secs(3600);
     /// Any member can claim that a market is on, so nothing waits for longer than a stallholder's day.
     pub const WAIT_MAX: Duration = Duration::from_secs(7 * 3600);
     /// How often mail that waits is considered again.

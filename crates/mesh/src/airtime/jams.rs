@@ -4,6 +4,7 @@
 
 use harrow_base::{Duration, Time};
 
+use super::QueueDelay;
 use crate::Port;
 use crate::wire::JamAges;
 
@@ -13,11 +14,12 @@ const LIFE: Duration = JamAges::STEP.saturating_mul(JamAges::AGES as u32);
 const SHORT_LIFE: Duration = Duration::from_secs(1200);
 
 const MARKET: usize = 2;
+const FULL_MARKET: usize = 3;
 
 #[derive(Default)]
 pub struct Jams {
-    /// When the word of each port's jam dies, and then that of a market.
-    until: [Time; 3],
+    /// When the word of each port's jam dies, and then that of a market and of a full one.
+    until: [Time; 4],
     /// Whether that market has been known to be large since it began.
     is_large: bool,
 }
@@ -36,10 +38,19 @@ impl Jams {
         self.is_large && self.is_market_on(now)
     }
 
+    /// Whether a large market's crowd has long been past its peak. Few are still to come, and no great rush is left in it.
+    /// One relay that hears a full market, or has restarted and cannot tell, outweighs all the others.
+    pub fn is_market_ebbing(&self, now: Time) -> bool {
+        self.is_market_large(now) && now >= self.until[FULL_MARKET]
+    }
+
     /// This relay hears such a crowd itself.
-    pub fn note_market(&mut self, now: Time, is_large: bool) {
+    pub fn note_market(&mut self, now: Time, is_large: bool, is_full: bool) {
         self.is_large = is_large || self.is_market_large(now);
         self.until[MARKET] = now + LIFE;
+        if is_full {
+            self.until[FULL_MARKET] = now + LIFE;
+        }
     }
 
     /// This relay has such a backlog itself.
@@ -53,18 +64,19 @@ impl Jams {
     }
 
     pub fn hear(&mut self, now: Time, ages: JamAges) {
-        self.is_large = ages.1 || self.is_market_large(now);
-        for (until, age) in self.until.iter_mut().zip(ages.0) {
+        self.is_large = ages.is_market_large || self.is_market_large(now);
+        for (until, age) in self.until.iter_mut().zip(ages.ages) {
             let left = age.map(|age| LIFE.saturating_sub(JamAges::STEP * (u32::from(age) + 1)));
             *until = left.map_or(*until, |left| (now + left).max(*until));
         }
     }
 
-    pub fn ages(&self, now: Time) -> JamAges {
+    pub fn ages(&self, now: Time, queue_delay: QueueDelay) -> JamAges {
         let age = |until: Time| LIFE.saturating_sub(until.since(now)).div_duration_f32(JamAges::STEP) as u8;
-        JamAges(
-            self.until.map(|until| Some(age(until)).filter(|&age| age < JamAges::AGES)),
-            self.is_market_large(now),
-        )
+        JamAges {
+            ages: self.until.map(|until| Some(age(until)).filter(|&age| age < JamAges::AGES)),
+            is_market_large: self.is_market_large(now),
+            queue_delay,
+        }
     }
 }

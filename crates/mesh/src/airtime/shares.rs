@@ -34,6 +34,8 @@ const TEXT_FLOOR_SHARE: f32 = 0.15;
 const MARKET_FLOOR_SHARE: f32 = 0.05;
 /// The share of the burst that texts then leave, so that the market opens with all of it.
 const MARKET_RESERVE_SHARE: f32 = 0.8;
+/// A rush can be no larger than the crowd. Once that is ebbing, this share of the reserve will do: `journal/ebb.md`.
+const EBB_RUSH_SIZE: f32 = 0.5;
 /// Once trade has shown which relays it uses, one that it leaves alone keeps only this. The whole is kept from this
 /// pace of payments.
 const BYSTANDER_RESERVE_SHARE: f32 = 0.25;
@@ -69,6 +71,8 @@ pub struct Shares {
     pub backlog: Duration,
     /// Whether there was then word of a jam of texts.
     pub is_jammed: bool,
+    /// And whether a market's crowd was ebbing.
+    pub is_ebbing: bool,
     is_valley_large: bool,
     rush_share: f32,
     brisk_reserve_share: f32,
@@ -117,6 +121,7 @@ impl Shares {
             duty: Duty::new(band, start, now),
             backlog: Duration::ZERO,
             is_jammed: false,
+            is_ebbing: false,
             is_valley_large: atlas.has_travellers(),
             rush_share: if band.channels == 1 { SINGLE_RUSH_SHARE } else { RUSH_SHARE },
             brisk_reserve_share: if band.is_narrow() { NARROW_RESERVE_SHARE } else { RESERVE_SHARES.1 },
@@ -133,10 +138,11 @@ impl Shares {
     pub fn allowance(&self, now: Time, texts_wait: bool) -> Allowance {
         let headroom = self.duty.headroom(now);
         let above = |share| headroom.saturating_sub(self.duty.burst().mul_f32(share));
-        let is_pressed = self.is_market_on(now) && above(PRESSED_SHARE).is_zero();
+        let is_pressed = self.is_market_on(now) && above(PRESSED_SHARE * self.rush_size()).is_zero();
         let credit = if is_pressed { Duration::ZERO } else { self.text_credit(now) };
         let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
         let is_ahead = self.is_market_on(now)
+            && !self.is_ebbing
             && self.duty.pace(now, LATELY_SHARE) > 1.0 - self.rush_share * self.need(now);
         let spare = |share| if is_ahead { Duration::ZERO } else { above(self.reserve_share(now) + share) };
         let text = spare(0.0).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
@@ -233,6 +239,17 @@ impl Shares {
         self.trade.1 * libm::expf(-now.since(self.trade.0).div_duration_f32(TRADE_MEMORY))
     }
 
+    /// The largest rush that may still come, as a share of a full market's.
+    fn rush_size(&self) -> f32 {
+        if self.is_ebbing { EBB_RUSH_SIZE } else { 1.0 }
+    }
+
+    /// What payments could spend at once, scaled to a full market. Batches are paced by it, and must not slow down to win back
+    /// a reserve that has been given to texts.
+    pub fn reserve(&self, now: Time) -> Duration {
+        self.allowance(now, false).of(Urgency::Payment).div_f32(self.rush_size())
+    }
+
     /// How much a market needs this radio, from 0 to 1.
     fn need(&self, now: Time) -> f32 {
         let is_known = now.since(self.trading_since) > TRADE_MEMORY && now < self.trading_until;
@@ -242,7 +259,7 @@ impl Shares {
     fn reserve_share(&self, now: Time) -> f32 {
         if self.is_market_on(now) {
             return BYSTANDER_RESERVE_SHARE
-                + (MARKET_RESERVE_SHARE - BYSTANDER_RESERVE_SHARE) * self.need(now);
+                + (MARKET_RESERVE_SHARE * self.rush_size() - BYSTANDER_RESERVE_SHARE) * self.need(now);
         }
         let (least, most) = (RESERVE_SHARES.0, self.brisk_reserve_share);
         let (most, share) = if self.is_long(self.backlog) {

@@ -10,7 +10,7 @@ use super::carrying::Stop;
 use crate::Port;
 use crate::airtime::Scarcity;
 use crate::hop::{Held, Lodging, patience};
-use crate::parameters::backpressure::{FAR_KM, FAR_WAIT, PASSAGE, REVIEW, WAIT_MAX};
+use crate::parameters::backpressure::{FAR_KM, JOURNEY_WAIT, PASSAGE, REVIEW, WAIT_MAX};
 use crate::parameters::forwarding::HELPED_CHANCE_MIN;
 use crate::route::Route;
 use crate::wire::{Hop, Sharing};
@@ -48,12 +48,25 @@ impl Handset {
     }
 
     /// Whether a text is for travellers to take to the market, and there to hand over to its reader's village.
+    /// One that may be held up at a relay goes both ways.
     pub(super) fn goes_by_market(&self, now: Time, held: &Held) -> bool {
+        let is_stalled = self.core.neighbours.is_mail_stalled(now) && !self.is_neighbour(held.piece.to);
+        self.suits_travellers(now, held, is_stalled)
+    }
+
+    /// Whether it is kept from the relays meanwhile. Few still set out for a market that is ebbing.
+    fn awaits_travellers(&self, now: Time, held: &Held) -> bool {
+        held.piece.is_shared()
+            && !self.core.jams.is_market_ebbing(held.since)
+            && self.suits_travellers(now, held, false)
+    }
+
+    fn suits_travellers(&self, now: Time, held: &Held, is_stalled: bool) -> bool {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         // The town's people need no second traveller, and the relays round them are the busiest.
         let towns = [self.end(), held.piece.to].map(|end| end.is_of_market_town(atlas));
         let is_worth_it = |home: SiteId| {
-            (atlas.charter().survey.km(here, home) > FAR_KM || towns[0] != towns[1])
+            (atlas.charter().survey.km(here, home) > FAR_KM || is_stalled || towns[0] != towns[1])
                 && atlas.nearest_market(home) == atlas.nearest_market(here)
         };
         let may_hear = |&square: &SiteId| {
@@ -62,8 +75,8 @@ impl Handset {
         held.own
             && held.piece.is_text()
             && self.journey.stop == Stop::Home
-            && now.since(held.since) < FAR_WAIT
-            && self.are_relays_needed(now, held)
+            && now.since(held.since) < JOURNEY_WAIT * if towns[0] == towns[1] { 2 } else { 1 }
+            && (is_stalled || self.are_relays_needed(now, held))
             && !self.is_narrow()
             && !self.was_in_crowd(now)
             && (!towns[0] || atlas.markets.iter().any(may_hear))
@@ -112,7 +125,7 @@ impl Handset {
                 } else {
                     may_travel && is_lodged && (self.core.market_holds(now, held) || awaits_ack || !held.own)
                         || self.is_passing_through(now)
-                        || held.piece.is_shared() && self.goes_by_market(now, held)
+                        || self.awaits_travellers(now, held)
                 }
     }
 }

@@ -90,9 +90,7 @@ impl Draft {
                 },
                 age: piece.age.after_hop(now.since(*since)),
                 least_reserve: match piece.is_answer() {
-                    true => {
-                        piece.least_reserve.after_hop(core.shares.allowance(now, false).of(Urgency::Payment))
-                    }
+                    true => piece.least_reserve.after_hop(core.shares.reserve(now)),
                     false => piece.least_reserve,
                 },
                 ..piece.clone()

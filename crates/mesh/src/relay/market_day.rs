@@ -1,8 +1,6 @@
 //! A relay's part in carrying mail without relays. It tells the valley that a market is on, shares its last hops with the
 //! reader's neighbours, and lets go of what they have delivered.
 
-use alloc::collections::VecDeque;
-
 use harrow_base::Time;
 use harrow_base::radio::Heard;
 use harrow_base::radio::SpreadingFactor::Sf7;
@@ -13,56 +11,23 @@ use crate::Port;
 use crate::atlas::USEFUL_DB_MIN;
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::backpressure::{
-    IDLE_CROWD_MAX, LARGE_VISITORS_MIN, VISITOR_MARGIN_DB, VISITORS_MIN, VISITORS_SPAN, WAIT_MAX,
-};
-
+use crate::parameters::backpressure::{VISITOR_MARGIN_DB, WAIT_MAX};
 use crate::parameters::forwarding::{DIRECT_CHANCE_MIN, SURE_CHANCE};
 use crate::route::Route;
 use crate::wire::{Digest, End, Hop, Opened, Piece, Pocket, Sharing, Summary};
 
-#[derive(Default)]
-pub struct Visitors {
-    /// The last few from other villages who were heard in a market's square, oldest first.
-    heard: VecDeque<(Pocket, Time)>,
-    /// When the crowd gathered or last traded, and when it was last heard.
-    crowd: Option<(Time, Time)>,
-}
-
-impl Visitors {
-    /// Whether they make a market. A crowd that stays on and does not trade is none, and its mail must not wait for ever.
-    fn hear(&mut self, now: Time, visitor: Pocket) -> bool {
-        self.heard.retain(|&(other, at)| other != visitor && now.since(at) < VISITORS_SPAN);
-        self.heard.push_back((visitor, now));
-        if self.heard.len() < VISITORS_MIN {
-            return false;
-        }
-        self.heard.drain(..self.heard.len().saturating_sub(LARGE_VISITORS_MIN));
-        let same_crowd = self.crowd.filter(|&(_, heard_at)| now.since(heard_at) < IDLE_CROWD_MAX);
-        let active_at = same_crowd.map_or(now, |(active_at, _)| active_at);
-        self.crowd = Some((active_at, now));
-        now.since(active_at) < IDLE_CROWD_MAX
-    }
-
-    pub fn hear_batch(&mut self, now: Time) {
-        self.crowd.iter_mut().for_each(|(active_at, _)| *active_at = now);
-    }
-}
-
 impl Relay {
     pub(super) fn hear_villager(&mut self, now: Time, heard: Heard, frame: &Opened) {
         let atlas = self.core.atlas.clone();
-        let speaker @ End::Pocket(pocket @ Pocket::Handset(_), place) =
-            frame.body.speakers_end(frame.speaker)
-        else {
+        let speaker @ End::Pocket(Pocket::Handset(id), place) = frame.body.speakers_end(frame.speaker) else {
             return;
         };
         if atlas.markets.contains(&place.spot)
             && !speaker.is_of_market_town(&atlas)
             && self.is_louder_than_from_home(speaker, heard)
-            && self.visitors.hear(now, pocket)
+            && self.visitors.hear(now, id)
         {
-            self.core.jams.note_market(now, self.visitors.heard.len() == LARGE_VISITORS_MIN);
+            self.core.jams.note_market(now, self.visitors.is_large(), self.visitors.is_full());
         }
         let is_batch = |(_, piece): &(Hop, Piece)| matches!(piece.to, End::Ward(_)) && piece.is_signed();
         if atlas.markets.contains(&place.spot) && frame.body.pieces.iter().any(is_batch) {

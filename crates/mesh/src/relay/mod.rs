@@ -25,6 +25,7 @@ mod time;
 mod trail;
 mod tuning;
 mod twins;
+mod visitors;
 
 use core::ops::Range;
 
@@ -42,13 +43,13 @@ use self::exits::Exits;
 use self::express::Express;
 use self::fairness::Fairness;
 use self::link_state::LinkState;
-use self::market_day::Visitors;
 use self::posers::Posers;
 use self::spent::Spent;
 use self::time::TimeAnswers;
 use self::tuning::Crowd;
+use self::visitors::Visitors;
 use crate::Port;
-use crate::airtime::Scarcity;
+use crate::airtime::{QueueDelay, Scarcity};
 use crate::hop::{Core, Flight, Held, Seen, patience};
 use crate::parameters::forwarding;
 use crate::route::{DinMeter, Sender, Whereabouts};
@@ -107,6 +108,7 @@ pub struct Relay {
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
+    queue_delay: QueueDelay,
     /// Whether a market's chatter could then drown a frame on the common channel.
     is_square_loud: bool,
     /// Someone else's answer is due on the air, or a handset is still retuning.
@@ -141,6 +143,7 @@ impl Relay {
             arrivals: Arrivals::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
+            queue_delay: QueueDelay::default(),
             is_square_loud: false,
             quiet_until: now,
             core,
@@ -217,7 +220,8 @@ impl Relay {
 
     /// For a piece that must queue here, this relay's own airtime is dearer by its backlog.
     fn sender_of(&self, now: Time, urgency: Urgency) -> Sender<'_> {
-        let factor = if urgency == Urgency::Payment { 1.0 } else { self.scarcity.backlog_factor() };
+        let queued = self.scarcity.backlog_factor() * self.queue_delay.price_factor();
+        let factor = if urgency == Urgency::Payment { 1.0 } else { queued };
         Sender { price: self.scarcity.price() * factor, ..self.sender(now) }
     }
 

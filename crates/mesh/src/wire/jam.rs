@@ -3,9 +3,16 @@
 use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 
-/// For the ledger, for the post and then for a market, how many whole steps ago that was known. Then whether the market is large.
+use crate::airtime::QueueDelay;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct JamAges(pub [Option<u8>; 3], pub bool);
+pub struct JamAges {
+    /// How many whole steps ago there was known to be a jam of the ledger's, one of the post's, a market, and a full market.
+    pub ages: [Option<u8>; 4],
+    pub is_market_large: bool,
+    /// The speaker's own. It is told only during a large market.
+    pub queue_delay: QueueDelay,
+}
 
 impl JamAges {
     pub const STEP: Duration = Duration::from_secs(90);
@@ -14,11 +21,14 @@ impl JamAges {
     /// One bit while there is no jam.
     pub(super) fn emit(self, out: &mut Writer) {
         out.flag(self != Self::default());
-        for age in self.0.into_iter().filter(|_| self != Self::default()) {
+        for age in self.ages.into_iter().filter(|_| self != Self::default()) {
             out.flag(age.is_some());
             age.into_iter().for_each(|age| out.index(age.into(), Self::AGES.into()));
         }
-        self.0[2].into_iter().for_each(|_| out.flag(self.1));
+        self.ages[2].into_iter().for_each(|_| out.flag(self.is_market_large));
+        if self.ages[2].is_some() && self.is_market_large {
+            self.queue_delay.emit(out);
+        }
     }
 
     pub(super) fn parse(input: &mut Reader) -> Result<Self, Malformed> {
@@ -26,8 +36,9 @@ impl JamAges {
             return Ok(Self::default());
         }
         let mut age = || input.flag()?.then(|| Ok(input.index(Self::AGES.into())? as u8)).transpose();
-        let ages = [age()?, age()?, age()?];
-        let is_large = ages[2].is_some() && input.flag()?;
-        Some(Self(ages, is_large)).filter(|it| *it != Self::default()).ok_or(Malformed)
+        let ages = [age()?, age()?, age()?, age()?];
+        let is_market_large = ages[2].is_some() && input.flag()?;
+        let queue_delay = if is_market_large { QueueDelay::parse(input)? } else { QueueDelay::default() };
+        Some(Self { ages, is_market_large, queue_delay }).filter(|it| *it != Self::default()).ok_or(Malformed)
     }
 }

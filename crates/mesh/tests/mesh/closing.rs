@@ -50,7 +50,10 @@ fn after_a_loud_frame(is_market_on: bool) -> Valley {
 
 fn hear_square_relay(valley: &mut Valley, snr_db: f32, is_market_on: bool) {
     let speaker = Speaker::Relay { id: RelayId::at(SQUARE_RELAY), scarcity: Default::default() };
-    let body = Body { jams: JamAges([None, None, is_market_on.then_some(0)], false), ..Body::default() };
+    let body = Body {
+        jams: JamAges { ages: [None, None, is_market_on.then_some(0), None], ..JamAges::default() },
+        ..Body::default()
+    };
     let (frame, _) = wire::seal(&valley.atlas, valley.now, speaker, &body);
     valley.hear(ANN, &frame, Sf7, snr_db);
 }
