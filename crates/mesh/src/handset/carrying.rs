@@ -106,7 +106,7 @@ impl Handset {
             // It would not hear the answers.
             self.journey.query = Some(Query { due: now + ANSWER_LIFE, rounds: 0 });
         } else if usize::from(query.rounds) == RESPONDERS.len() {
-            self.deliver_listed(now, |_| true);
+            self.deliver_listed(now, None);
         } else if let Some(to) = self.village_end() {
             let carried = self.bag.list(QUERY_DIGESTS.min(Summary::digests_max(&self.core.atlas)));
             self.journey.query =
@@ -117,11 +117,15 @@ impl Handset {
 
     /// Delivers what is wanted of the copies that were listed, and asks about older ones. The market's air is dear, so there it
     /// stops once most of a list was known.
-    fn deliver_listed(&mut self, now: Time, is_wanted: impl Fn(Digest) -> bool) {
+    fn deliver_listed(&mut self, now: Time, wanted: Option<&[Digest]>) {
         let Name::Household(id) = self.name else { return };
         let mut copies = self.bag.take_listed();
         let listed = copies.len();
-        copies.retain(|copy| self.bag.note_bringer(now, copy.digest(), id) && is_wanted(copy.digest()));
+        copies.retain(|copy| {
+            let (digest, is_first) = (copy.digest(), self.bag.note_bringer(now, copy.digest(), id));
+            // Two who come together hear each other's queries. Only the answer says which of them the village heard first.
+            wanted.map_or(is_first, |wanted| wanted.contains(&digest) && self.bag.fate(now, digest).is_none())
+        });
         let goes_on =
             self.bag.has_unlisted() && (self.journey.stop == Stop::Home || 8 * copies.len() >= listed);
         self.journey.query = goes_on.then_some(Query { due: now, rounds: 0 });
@@ -212,7 +216,7 @@ impl Handset {
         );
         let is_awaited = self.journey.query.is_some_and(|it| it.rounds > 0 && it.due <= now + ANSWER_LIFE);
         if is_awaited && matches!(self.name, Name::Household(id) if id.0 as u8 == asker) {
-            self.deliver_listed(now, |digest| wanted.contains(&digest));
+            self.deliver_listed(now, Some(wanted));
         }
     }
 
@@ -305,6 +309,7 @@ impl Handset {
             else {
                 return held.own
                     || held.sendings > 0
+                    || self.presence.keeps_stall(held.piece.to)
                     || !(held.piece.is_shared() && tried.contains(&held.digest()));
             };
             ours.retain(|digest| !tried.contains(digest) && !done.contains(digest));

@@ -2,10 +2,10 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::HandsetId;
 
-use crate::parameters::carrying::PRESENCE_SPAN;
+use crate::parameters::carrying::{PRESENCE_SPAN, STALL_SPAN};
 use crate::wire::{End, Pocket};
 
 #[derive(Default)]
@@ -17,13 +17,13 @@ pub struct Presence {
 
 impl Presence {
     pub fn hear(&mut self, now: Time, id: HandsetId) {
-        self.all.hear(now, id);
-        self.stalls.age(now);
+        self.all.hear(now, id, PRESENCE_SPAN);
+        self.stalls.age(now, STALL_SPAN);
     }
 
     pub fn hear_sale(&mut self, now: Time, payer: HandsetId, payee: HandsetId) {
-        [payer, payee].into_iter().for_each(|id| self.all.hear(now, id));
-        self.stalls.hear(now, payee);
+        [payer, payee].into_iter().for_each(|id| self.all.hear(now, id, PRESENCE_SPAN));
+        self.stalls.hear(now, payee, STALL_SPAN);
     }
 
     pub fn has(&self, end: End) -> bool {
@@ -43,16 +43,16 @@ struct Recent {
 }
 
 impl Recent {
-    fn age(&mut self, now: Time) {
-        if now.since(self.turned_at) >= PRESENCE_SPAN {
+    fn age(&mut self, now: Time, span: Duration) {
+        if now.since(self.turned_at) >= span {
             let newer = core::mem::take(&mut self.heard[0]);
-            self.heard[1] = if now.since(self.turned_at) < 2 * PRESENCE_SPAN { newer } else { Vec::new() };
+            self.heard[1] = if now.since(self.turned_at) < 2 * span { newer } else { Vec::new() };
             self.turned_at = now;
         }
     }
 
-    fn hear(&mut self, now: Time, id: HandsetId) {
-        self.age(now);
+    fn hear(&mut self, now: Time, id: HandsetId, span: Duration) {
+        self.age(now, span);
         let (newer, byte) = (&mut self.heard[0], id.index() / 8);
         newer.resize(newer.len().max(byte + 1), 0);
         newer[byte] |= 1 << (id.index() % 8);

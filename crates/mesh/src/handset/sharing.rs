@@ -13,7 +13,9 @@ use super::bag::Fate;
 use super::{Handset, Name};
 use crate::channels::COMMON;
 use crate::hop::{Held, Lodging};
-use crate::parameters::carrying::{OUTSKIRTS_BRINGERS, TASK_LIFE};
+use crate::parameters::carrying::{
+    BROUGHT_LIFE, OUTSKIRTS_BRINGERS, STALL_BRINGERS, STALL_SPREAD, TASK_LIFE,
+};
 use crate::parameters::forwarding::{
     CANDIDATES, DIRECT_CHANCE_MIN, FAINT_MARGIN_DB, HELPED_CHANCE_MIN, SLOT, SLOTS_AHEAD, SLOTS_FIRST,
     SURE_CHANCE,
@@ -150,7 +152,9 @@ impl Handset {
                 && chance_from(here) > 2.0 * chance_from(speaker.site()) + HELPED_CHANCE_MIN
         };
         let is_nearer = !is_tried && (here == home.spot || is_bridge());
-        if !is_nearer {
+        // A newcomer has yet to learn who keeps a stall, and is therefore in no time slot.
+        let is_for_stall = is_in_slot && self.presence.keeps_stall(copy.piece.to);
+        if !is_nearer && !is_for_stall {
             self.core.custody.waiting.retain(|held| held.own || held.sendings > 0 || held.digest() != digest);
         }
         if speaker.site() == home.spot {
@@ -182,6 +186,10 @@ impl Handset {
             let is_stranger = !self.is_neighbour(End::Pocket(speaker.pocket().unwrap_or(reader), home));
             if fate == Some(Fate::Done) || is_stranger {
                 self.confirm(now, u8::from(fate.is_some() && is_stranger), digest);
+            }
+            if is_for_stall && fate.is_none() && is_for_us && self.is_among(STALL_BRINGERS) {
+                let from = now + self.core.jitter(STALL_SPREAD);
+                self.forward(now, from..now + BROUGHT_LIFE, Held { lodging: Lodging::Elsewhere, ..copy });
             }
         } else if let Some(wait) = self.turn_to_help(home, receipt.0.into(), is_faint) {
             if fate == Some(Fate::Done) {

@@ -359,6 +359,17 @@ fn a_text_that_was_carried_is_no_older_than_it_says() {
 }
 
 #[test]
+fn two_who_come_together_do_not_each_leave_a_text_to_the_other() {
+    let days = days_by_hand(20, |valley| {
+        write(valley, STAYER, SHOPPER);
+        valley.carry(STAYER + 1, MARKET);
+        walk(valley, WALKER, MARKET);
+        SHOPPER
+    });
+    assert!(days >= 17, "{days}");
+}
+
+#[test]
 fn a_second_traveller_leaves_out_what_the_first_has_brought() {
     let days = days(|valley| {
         write(valley, STAYER, SHOPPER);
@@ -425,6 +436,19 @@ fn a_stallholder_is_not_looked_for_in_a_corner() {
     trade(valley, 90);
     assert!(valley.has(SHOPPER, LETTER));
     assert!(letters(valley, SHOPPERS).iter().all(|frame| frame.tuning.channel == 0));
+}
+
+#[test]
+fn a_text_that_a_newcomer_tries_in_a_stallholders_corner_is_passed_on_by_those_who_know_the_stall() {
+    let days = days(|valley| {
+        let [payer, payee] = [CALLERS.start, SHOPPER].map(|node| HandsetId::at(node - RELAYS));
+        valley.with(SHOPPER, |mesh, now| mesh.note_trade(now, true, false));
+        CALLERS.for_each(|node| _ = valley.with(node, |mesh, now| mesh.note_sale(now, payer, payee)));
+        write(valley, STAYER, SHOPPER);
+        walk(valley, WALKER, MARKET);
+        came_by_hand(valley, SHOPPER)
+    });
+    assert!(days >= 7, "{days}");
 }
 
 /// Its reader is off, so the square has no delivery to report.
