@@ -257,7 +257,7 @@ pub mod admission {
     pub const DRY_WAIT_MAX: Duration = Duration::from_secs(1800);
     pub const DRY_SHORTFALL: f32 = 0.4;
     /// About how often a payment that waits for a market's queue looks at it again.
-    pub const LOOK: Duration = Duration::from_secs(150);
+    pub const LOOK: Duration = Duration::from_secs(40);
     /// A payment accepts a queue that is longer by this share of its own wait, so the oldest go first.
     pub const AGE_SHARE: f32 = 0.05;
     /// Nobody is standing at a stall for a payment that has waited this long.
@@ -344,8 +344,11 @@ pub mod pacing {
     /// or with relays that have spent this share of their budget.
     pub const BUSY_SCARCITY: f32 = 0.85;
 
+    /// A rush's batches fill within this, which is no longer than an offer may wait for the channel.
+    pub const RUSH_FILL_TIME: Duration = Duration::from_secs(30);
+
     /// Batches that one ward may have in flight. A far ward needs this many for a rush.
-    pub const WINDOW: f32 = 4.0;
+    pub const WINDOW: f32 = 6.0;
     /// Between any two of a market's batches. Any closer, they collide in the relays round it and cost those twice as much.
     pub const GAP_MIN: Duration = Duration::from_secs(3);
     /// Added for the square of those relays' strain. At the worst, which is 3, dry relays earn more than they spend.
@@ -384,7 +387,7 @@ pub mod rooms {
     use harrow_base::Duration;
 
     /// The least time between two roll calls, each of which answers all the offers since the last.
-    pub const CALL_GAP: Duration = Duration::from_millis(500);
+    pub const CALL_GAP: Duration = Duration::from_millis(300);
     /// Two aggregators who answered the same offers at the same moment would never hear each other, or be heard.
     pub const CALL_SPREAD: Duration = Duration::from_millis(200);
     pub const NAMINGS: u8 = 3;
@@ -405,10 +408,9 @@ pub mod rooms {
     /// A new aggregator stays at least this long, in case the room has one already.
     pub const STAY_MIN: Duration = Duration::from_millis(1500);
     /// One who spent the headway in a crush still stays for this share of it, or a rush would end in scraps.
+    /// A payer who has waited long already can hurry a batch down to that.
     /// On a narrow band it stays for all of it.
     pub const STAY_SHARE: f32 = 0.35;
-    /// A payer who has waited long already can hurry a batch, down to so many times that.
-    pub const HURRIED_STAYS: f32 = 1.8;
     /// How many signatures an aggregator will check for one batch. Each takes a handset two seconds.
     pub const CHECKS_MAX: u32 = 4;
     /// What a batch must leave spare to travel in one piece as a call or a certificate, and for that and the next order.

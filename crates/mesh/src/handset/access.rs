@@ -131,7 +131,9 @@ impl Access {
     const FRAME_WAIT: Duration = Duration::from_millis(700);
     /// So that a repeated offer is not stale before it first senses.
     const REPEAT_DOUBLINGS_MAX: u8 = 4;
-    const QUESTION_TRIES: u8 = 3;
+    /// A payer who has missed a certificate cannot pay again until a question is answered.
+    const QUESTION_TRIES: u8 = 8;
+    const REMINDER_TRIES: u8 = 3;
     /// A clear channel is no longer known to be clear after this.
     const CLEAR_LIFE: Duration = Duration::from_millis(100);
 
@@ -260,11 +262,16 @@ impl Access {
     }
 
     pub fn turns_texts_away(&self) -> bool {
-        self.text_refusals >= Self::QUESTION_TRIES
+        self.text_refusals >= Self::REMINDER_TRIES
     }
 
-    pub fn is_crowded_out(&self) -> bool {
-        self.busy >= Self::QUESTION_TRIES
+    /// Whether a frame that its sender will repeat has found the channel busy too often to stay in line.
+    pub fn is_crowded_out(&self, rank: Rank) -> bool {
+        match rank {
+            Rank::Question => self.busy >= Self::QUESTION_TRIES,
+            Rank::Reminder => self.busy >= Self::REMINDER_TRIES,
+            _ => false,
+        }
     }
 
     /// An offer that went unanswered has most likely collided, so its repeat backs off from where it left off.

@@ -174,6 +174,8 @@ impl Handset {
         for mut held in self.core.cut(now, port, self.end(), to, &parcel) {
             self.prepare_for_room(now, &mut held);
             if held.piece.is_offer() {
+                // All of a handset's orders are offered together, so earlier offers are out of date.
+                self.core.custody.waiting.retain(|it| !it.piece.is_offer() || it.since == now);
                 self.access.prepare_offer(&mut self.core, now);
             }
             self.exits.note_sending(&held);

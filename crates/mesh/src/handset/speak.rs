@@ -160,7 +160,7 @@ impl Handset {
             _ if *urgency == Urgency::Payment => Rank::First,
             _ => Rank::Rest,
         };
-        if matches!(rank, Rank::Question | Rank::Reminder) && self.access.is_crowded_out() {
+        if self.access.is_crowded_out(rank) {
             self.core.custody.waiting.remove(index);
             self.access.hurry();
             self.core.wake_at(now);

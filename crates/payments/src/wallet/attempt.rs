@@ -20,7 +20,7 @@ use crate::rules::Objection;
 use crate::turn::{Backoff, Turn, rest_after};
 
 /// A clerk that has missed so many turns to say that a batch is in hand has gone.
-const ASSURANCES_MISSED: f32 = 2.3;
+const ASSURANCES_MISSED: f32 = 1.5;
 /// A clerk's word is taken for this long. After that it is taken only while the ward is seen to be slow.
 const TRUST: Duration = Duration::from_secs(300);
 /// And never for longer than this, which is twice what a true clerk keeps a batch for: a cheat can make a ward seem slow.

@@ -7,7 +7,7 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::WardId;
 
-use super::bustle::Bustle;
+use super::bustle::{Bustle, FULL_ORDERS};
 use super::narrow;
 use crate::message::{Queue, Spare};
 use crate::parameters::pacing::*;
@@ -73,6 +73,16 @@ impl Bustle {
     /// Whether the relays can afford a batch that leaves early for a payer who has waited long.
     pub fn may_hurry(&self, turn: &Turn, ward: WardId) -> bool {
         self.is_thronged(turn) && self.least_interval(turn, ward) < self.interval(turn, ward)
+    }
+
+    /// How long an open batch of so many orders will take to fill, at its rate since the ward's last one left.
+    pub fn time_to_fill(&self, now: Time, ward: WardId, orders: u8) -> Duration {
+        let places = FULL_ORDERS.saturating_sub(orders.into()) as u32;
+        match self.lane(ward).left_at().map(|at| now.since(at)) {
+            None => INTERVAL_MAX,
+            Some(open_for) if self.is_rush(now) && open_for < RUSH_FILL_TIME => Duration::ZERO,
+            Some(open_for) => open_for * places / orders.max(1).into(),
+        }
     }
 
     fn wards_in_trade(&self, now: Time) -> u32 {

@@ -17,8 +17,8 @@ use crate::turn::Turn;
 /// From the call to the first receipt, which is what a handset takes to verify the certificate, and between receipts.
 const DELAY: Duration = Duration::from_millis(2200);
 const SLOT: Duration = Duration::from_millis(100);
-/// In a rush the rooms are needed for offers, so there is one reading, and it is put off for this long.
-const RUSH_DELAY: Duration = Duration::from_secs(60);
+/// In a rush the rooms are needed for offers, so there is one reading, and it is put off until the peak is over.
+const RUSH_DELAY: Duration = Duration::from_secs(150);
 /// By when a full batch's receipts have all been read once.
 const FIRST_PASS: Duration = Duration::from_secs(6);
 /// From the first reading to the last, which is for payers who heard only the third call.

@@ -56,6 +56,8 @@ pub struct Entrusted {
     pub clerk: Address,
     /// When the clerk means to close the batch, at the latest.
     pub closes_at: Time,
+    /// When the batch will most likely close, which is sooner if it fills.
+    pub open_until: Time,
     pub has_left: bool,
 }
 
@@ -240,7 +242,7 @@ impl Room {
             None => self.tray.push(offer),
         }
         if self.may_hurry {
-            let soonest = (desk.opened_at + self.stay.mul_f32(HURRIED_STAYS)).max(turn.now + STAY_MIN);
+            let soonest = (desk.opened_at + self.stay).max(turn.now + STAY_MIN);
             self.leaves_at = self.leaves_at.min(soonest.max(turn.now + can_wait));
         }
         desk.taken.insert(payer, NAMINGS);
@@ -248,7 +250,13 @@ impl Room {
     }
 
     /// Returns those of this handset's orders that the caller has taken.
-    pub fn hear_roll_call(&mut self, turn: &mut Turn, clerk: Address, call: &RollCall) -> Vec<Entrusted> {
+    pub fn hear_roll_call(
+        &mut self,
+        turn: &mut Turn,
+        clerk: Address,
+        call: &RollCall,
+        fills_at: Time,
+    ) -> Vec<Entrusted> {
         if call.ward != self.ward || !self.is_inside() {
             return Vec::new();
         }
@@ -264,7 +272,13 @@ impl Room {
         let closes_at = turn.now + Duration::from_secs(call.leaves_in_s.into());
         let taken = self.tray.extract_if(.., |held| call.taken.contains(&held.order.payer));
         let entrusted = taken
-            .map(|held| Entrusted { payer: held.order.payer, clerk, closes_at, has_left: false })
+            .map(|held| Entrusted {
+                payer: held.order.payer,
+                clerk,
+                closes_at,
+                open_until: closes_at.min(fills_at),
+                has_left: false,
+            })
             .collect();
         let is_successor = self.tray.iter().any(|held| Some(held.order.payer) == call.successor);
         match &mut self.duty {

@@ -301,6 +301,24 @@ fn a_clerk_gives_up_its_batch_when_the_date_has_gone_back() {
     assert!(are_completed(&exchange, &requests));
 }
 
+#[test]
+fn a_second_payment_is_chained_on_only_while_the_first_ones_batch_is_unlikely_to_have_filled() {
+    let longest_offer = |full_batches| {
+        let mut exchange = market(0.0);
+        (0..full_batches).for_each(|more| announce(&mut exchange, ANN, 30 + more));
+        exchange.wait_s(1);
+        let requests = pay_in_turn(&mut exchange, &[BEN, ANN, ANN], 5);
+        exchange.wait_s(600);
+        assert!(are_completed(&exchange, &requests));
+        let offers = exchange.said.iter().filter_map(|(.., it)| match it {
+            Message::Offer { order, .. } => Some(order.chain().len()),
+            _ => None,
+        });
+        offers.max()
+    };
+    assert_eq!([1, 12].map(longest_offer), [Some(2), Some(1)]);
+}
+
 /// Ann's order is offered again with a second chained on, too late for its batch.
 #[test]
 fn an_order_that_was_chained_to_a_settled_one_is_offered_again_at_once() {

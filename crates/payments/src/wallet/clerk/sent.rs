@@ -14,7 +14,7 @@ use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 use crate::wallet::line::Line;
 
-/// How often a clerk that is held up looks whether it still is.
+/// About how often a clerk that is held up looks whether it still is. Clerks who looked together would send together.
 const LOOK: Duration = Duration::from_secs(10);
 /// However many payers ask after a batch, they are answered this seldom.
 const ANSWER_GAP: Duration = Duration::from_secs(5);
@@ -203,7 +203,7 @@ impl Sent {
             now >= backs_off_until || lane.has_answered_since(sent_at)
         });
         if self.away.is_some() {
-            return Some(now + LOOK);
+            return Some(turn.after_about(LOOK));
         }
         if self.ahead.is_none() {
             let Some(ahead) = lane.line.join(now, gap) else {
@@ -217,7 +217,7 @@ impl Sent {
         ahead.run_down(now, gap);
         let age = turn.date().abs_diff(self.submission.batch.stamp.time());
         let turn_at = ahead.end(gap).max(bustle.next_slot(turn, ward, age));
-        (turn_at > now).then(|| turn_at.min(now + LOOK))
+        (turn_at > now).then(|| turn_at.min(turn.after_about(LOOK)))
     }
 
     fn send(&mut self, turn: &mut Turn, to: Address, bustle: &mut Bustle) {
