@@ -1,4 +1,4 @@
-//! How long a wiped relay takes to vote again: `wiped_relay SCENARIO HOUR`.
+//! How long a wiped relay takes to vote again, and to catch up: `wiped_relay SCENARIO HOUR`.
 //!
 //! At that hour the first seat of each ward loses its disk, and starts again a minute later.
 
@@ -32,15 +32,25 @@ fn main() -> Result<(), Box<dyn Error>> {
     draft.sort_events();
     let scenario = Scenario::found(&draft)?;
     let mut simulation = Simulation::new(&scenario, Mischief::default(), ());
-    while !waking.is_empty() && simulation.advance() {
+    let mut refilling = waking.clone();
+    while !refilling.is_empty() && simulation.advance() {
         let minutes = simulation.now().since(Time::from_secs(start_s)).as_secs() / 60;
-        let is_back = |relay: &_, _: &mut _| {
-            minutes > 0 && simulation.relay(From::from(*relay)).is_some_and(Relay::is_awake)
-        };
-        for (relay, members) in waking.extract_if(.., is_back) {
-            println!("{}, in a ward of {members}: {minutes} minutes", charter.relay_name(relay));
+        let stages: [(_, _, fn(&Relay) -> bool); 2] = [
+            (&mut waking, "votes", Relay::is_awake),
+            (&mut refilling, "has caught up", Relay::has_caught_up),
+        ];
+        for (awaited, stage, is_there) in stages {
+            let is_back = |relay: &_, _: &mut _| {
+                minutes > 0 && simulation.relay(From::from(*relay)).is_some_and(is_there)
+            };
+            for (relay, members) in awaited.extract_if(.., is_back) {
+                println!(
+                    "{}, in a ward of {members}, {stage} after {minutes} minutes",
+                    charter.relay_name(relay)
+                );
+            }
         }
     }
-    println!("{} had not caught up by the end", waking.len());
+    println!("{} had not caught up by the end", refilling.len());
     Ok(())
 }
