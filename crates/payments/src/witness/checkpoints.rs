@@ -2,7 +2,7 @@
 //! if they come out alike. If they do not, the logs differ, and are compared before the next seat tries.
 
 use harrow_base::Time;
-use harrow_charter::{Address, SEATS, Urgency};
+use harrow_charter::{Address, Urgency};
 
 use super::Witness;
 use crate::message::{Asker, Draft, Message, Route, Try};
@@ -15,8 +15,6 @@ pub struct Checkpointer {
     pub due: Time,
     /// The number of its next try. The first few are counted for the whole ward, and the rest for this seat.
     tries: u16,
-    /// A wiped peer is fetching the tail. Only that is worth a checkpoint while the market needs the airtime.
-    wanted_until: Time,
     /// The hash of the last checkpoint that proved not to follow the witness's own.
     pub outdated: Option<[u8; 32]>,
     /// Nor does the witness's own follow that one, which takes three faulty seats. The next will follow both.
@@ -29,11 +27,7 @@ impl Checkpointer {
     }
 
     pub fn note_checkpoint(&mut self) {
-        (self.tries, self.is_forked, self.wanted_until) = (0, false, Time::ZERO);
-    }
-
-    pub fn note_wiped_peer(&mut self, now: Time) {
-        self.wanted_until = now + SEAT_GAP * SEATS as u32;
+        (self.tries, self.is_forked) = (0, false);
     }
 }
 
@@ -48,7 +42,7 @@ impl Witness {
         }
         self.schedule_checkpoint(turn);
         if self.is_awake()
-            && (!self.totals.is_market_on(turn.now) || turn.now < self.checkpointer.wanted_until)
+            && !self.totals.is_market_on(turn.now)
             && let Some(checkpoint) = self.draft_checkpoint(turn)
         {
             let attempt = Try { number: self.checkpointer.tries, is_urgent: false };

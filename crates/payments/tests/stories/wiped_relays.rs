@@ -6,11 +6,9 @@ use harrow_ledger::audit;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 
-use crate::closing_the_books::{DAY_S, WEEK_S, closed, held, trade};
+use crate::closing_the_books::{DAY_S, WEEK_S, held, trade};
 use crate::exchange::*;
 use crate::history::{PAGES, backup_older_than_the_books, forget};
-use crate::market::{announce, market};
-use crate::restarting_handsets::first_disk;
 
 const ONE_BY_ONE: &[&[usize]] = &[&[0], &[1], &[2], &[3], &[4], &[5], &[6]];
 const IN_TWO_GOES: &[&[usize]] = &[&[0, 1, 2, 3], &[4, 5, 6]];
@@ -199,24 +197,4 @@ fn a_wiped_witness_learns_which_numbers_an_earlier_release_closed() {
         _ => None,
     }));
     assert!(!gaps.is_empty() && !gaps.contains(&true));
-}
-
-#[test]
-fn a_ward_makes_a_checkpoint_during_its_market_only_for_a_wiped_witness() {
-    let mut exchange = market(0.7);
-    let [wiped, peer, ..] = exchange.witnesses(ANN);
-    let payers = exchange.charter.ward(exchange.charter.member(ANN).ward).members[5..13].to_vec();
-    payers.iter().for_each(|&payer| exchange.restart_from(handset(payer), first_disk(payer)));
-    let trade_and_close = |exchange: &mut Exchange, batches| {
-        for _ in 0..batches {
-            announce(exchange, VENDOR, 8);
-            exchange.wait_s(1);
-            payers.iter().for_each(|&payer| _ = exchange.pay(payer, VENDOR, 0));
-            exchange.wait_s(120);
-        }
-        closed(exchange, peer).is_some()
-    };
-    assert!(!trade_and_close(&mut exchange, 40));
-    exchange.restart_from(wiped, Disk::new());
-    assert!(trade_and_close(&mut exchange, 10));
 }

@@ -29,9 +29,6 @@ impl Witness {
     ) {
         self.hear_of_waking(turn, peer, question.is_waking);
         self.core.hear_question(peer, question);
-        if question.has_forgotten {
-            self.checkpointer.note_wiped_peer(turn.now);
-        }
         if !question.of.contains(self.seat) || question.is_too_long() {
             return;
         }
