@@ -98,6 +98,9 @@ pub mod checks {
     /// The token bucket for the checks that a seat begins while no payment waits. Each costs the ward half a second.
     pub const INTERVAL: Duration = Duration::from_secs(60);
     pub const BURST: u32 = 16;
+    /// Among busy relays they also draw on this one, which holds enough for a household.
+    pub const BUSY_INTERVAL: Duration = Duration::from_secs(960);
+    pub const BUSY_BURST: u32 = 6;
     /// A routine check makes so many tries before it waits for idle relays.
     pub const PROMPT_TRIES: u16 = 3;
     /// After that, or if it was deferred, it is tried again within this for each member of the ward.
@@ -181,6 +184,8 @@ pub mod history {
     pub const REQUERY_DELAY: Duration = Duration::from_secs(2);
     /// Between two pages of a recovered handset's past payments. Each costs three witnesses a frame.
     pub const LISTING_GAP: Duration = Duration::from_secs(300);
+    /// Between readings of the sum spent, for an account that may have a sum held back.
+    pub const RECOUNT_GAP: Duration = Duration::from_secs(86_400);
 }
 
 /// `wallet/visit.rs`

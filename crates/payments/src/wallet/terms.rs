@@ -11,11 +11,6 @@ impl Wallet {
         self.bustle.is_thronged(turn) && turn.carrier.is_in_crowd() && !turn.are_relays_idle()
     }
 
-    /// Whether a refusal waits for a relay's word, asked for or not.
-    pub fn wants_terms(&self) -> bool {
-        self.purses.iter().any(|purse| purse.payer.inquiry.answered < purse.payer.inquiry.wanted)
-    }
-
     /// Whether a relay is to be asked for amendments afresh, since a request would be refused.
     pub fn take_question_of_terms(&mut self) -> bool {
         let mut is_wanted = false;

@@ -122,13 +122,23 @@ fn a_payment_that_two_liars_hid_outlives_the_bypass_and_weeks_of_closings() {
 
 /// Her handset has gone past the number, and nothing tells it of the certificate.
 #[test]
-#[should_panic(expected = "it still counts the larger sum")]
 fn a_handset_frees_the_difference_when_the_smaller_payment_turns_up() {
     let (mut exchange, hidden) = bypassed();
     show(&mut exchange, &hidden, DAN);
     exchange.wait_s(48 * HOUR_S);
     assert_eq!(balances(&exchange)[0], -201);
     assert_eq!(exchange.balance(ANN), -201, "it still counts the larger sum");
+}
+
+#[test]
+fn and_so_does_one_that_passed_the_bypass_by_the_history() {
+    let (mut exchange, hidden) = bypassed();
+    exchange.restart_from(handset(ANN), Default::default());
+    exchange.wait_s(HOUR_S);
+    show(&mut exchange, &hidden, DAN);
+    exchange.wait_s(48 * HOUR_S);
+    assert_eq!(exchange.balance(ANN), -201);
+    assert_ann_can_spend(&mut exchange, LIMIT - 201);
 }
 
 #[test]

@@ -5,12 +5,13 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_charter::{Address, SEATS};
 use harrow_ledger::wallet::{CaughtUp, HistoryReader};
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Purse;
 use crate::message::{Message, Nonce, Request, Try};
-use crate::papers::{HistoryAnswer, SignedOrder};
-use crate::parameters::history::{LISTING_GAP, REQUERY_DELAY};
+use crate::papers::{Bypass, HistoryAnswer, SignedOrder};
+use crate::parameters::history::{LISTING_GAP, RECOUNT_GAP, REQUERY_DELAY};
 use crate::query::{self, Query};
 use crate::rules::VOUCHERS;
 use crate::turn::{Turn, earliest};
@@ -25,11 +26,13 @@ pub(super) struct HistoryQueries {
     listing: Option<Query>,
     /// For the certificates of the payments that it has found there and must see receipted.
     certificates: Option<Query>,
+    recount_at: Option<Time>,
 }
 
 impl HistoryQueries {
     pub fn due(&self) -> Option<Time> {
-        earliest([self.catching_up, self.listing, self.certificates].map(|it| Some(it?.due)))
+        let queries = earliest([self.catching_up, self.listing, self.certificates].map(|it| Some(it?.due)));
+        earliest([queries, self.recount_at])
     }
 
     /// A claim or an order of this run is certified, so the device is at the head of the account.
@@ -61,7 +64,24 @@ impl Purse {
         self.history.catching_up.get_or_insert(Query::at(now)).hurry(now);
     }
 
+    /// The sum that a bypass holds back is freed if a certificate for less turns up, at a number that the device has passed or
+    /// never saw. So where there may be a bypass, it reads the sum spent from the history now and then.
+    fn recount(&mut self, turn: &mut Turn) {
+        let HistoryQueries { catching_up, recount_at, .. } = &mut self.history;
+        if self.is_guest || self.payer.is_retired() || Bypass::allowance(self.member, turn.charter) == 0 {
+            *recount_at = None;
+        } else if recount_at.is_none() {
+            *recount_at = Some(turn.now + RECOUNT_GAP.mul_f32(turn.dice.random()));
+        } else if *recount_at <= Some(turn.now) {
+            *recount_at = Some(turn.now + RECOUNT_GAP);
+            if self.payer.is_open_number_free() && !turn.carrier.is_in_crowd() {
+                catching_up.get_or_insert(Query::at(turn.now));
+            }
+        }
+    }
+
     pub(super) fn tend_history(&mut self, turn: &mut Turn) {
+        self.recount(turn);
         let HistoryQueries { catching_up, listing, .. } = &mut self.history;
         // Answers are tagged for the account's present key.
         if self.payer.is_retired() {
