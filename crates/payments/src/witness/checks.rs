@@ -30,6 +30,7 @@ pub struct HeldChecks {
     /// When to look whether the totals that have come will do.
     review_at: Option<Time>,
     bucket: TokenBucket,
+    busy_bucket: TokenBucket,
 }
 
 impl HeldChecks {
@@ -92,16 +93,19 @@ impl Witness {
 
     fn answer_check(&mut self, turn: &mut Turn, &Question { ask, mut route, .. }: &Question) {
         let mut check = Check::new(ask.member, ask.nonce);
-        let bucket = &mut self.held_checks.bucket;
-        // Among busy relays a check takes the whole bucket.
-        let tokens = if turn.are_relays_idle() { 1 } else { BURST };
-        if !route.attempt.is_urgent && turn.now < bucket.next_token_at(INTERVAL, 1 + BURST - tokens) {
+        let HeldChecks { bucket, busy_bucket, .. } = &mut self.held_checks;
+        let is_busy = !turn.are_relays_idle();
+        let is_rationed = turn.now < bucket.next_token_at(INTERVAL, BURST)
+            || is_busy && turn.now < busy_bucket.next_token_at(BUSY_INTERVAL, BUSY_BURST);
+        if is_rationed && !route.attempt.is_urgent {
             return;
+        } else if is_busy {
+            busy_bucket.draw(turn.now, BUSY_INTERVAL, BUSY_BURST);
         }
         // Errands are for when many ask. One that is alone need not wait for spare airtime.
         route.attempt.is_urgent |=
             bucket.next_token_at(INTERVAL, 1) <= turn.now && !turn.is_too_busy_for_check(true);
-        (0..tokens).for_each(|_| bucket.draw(turn.now, INTERVAL, BURST));
+        bucket.draw(turn.now, INTERVAL, BURST);
         if !ask.is_for_one_seat {
             self.begin_draft(turn, Draft::Check(check), route);
         } else if self.core.add_view(&turn.context(), &mut check) {
