@@ -13,7 +13,6 @@ use super::Heard;
 use super::bustle::Bustle;
 use super::clerk::{Assurance, Handover};
 use super::purse::Purse;
-use super::purse::shared_fence::next_joint_retry;
 use crate::message::Message;
 use crate::papers::{Order, Reports, Submission};
 use crate::rules::Objection;
@@ -184,9 +183,14 @@ impl Purse {
         if turn.now < attempt.due() {
             return;
         }
-        if attempt.rests_until.take().is_none() && may_rest && attempt.began.is_some() {
-            return attempt.rests_until = Some(next_joint_retry(turn, self.member, RETRY_SPREAD));
+        if may_rest && attempt.began.is_some() {
+            let has_rested = attempt.rests_until.is_some();
+            let until = self.rest_claim(turn, bustle, has_rested);
+            self.attempt.iter_mut().for_each(|it| it.rests_until = until);
+        } else {
+            attempt.rests_until = None;
         }
+        let Some(attempt) = self.attempt.as_mut().filter(|it| it.rests_until.is_none()) else { return };
         if first_round.is_some_and(|order| attempt.inquire(turn, &order, is_walking, bustle)) {
             return;
         }

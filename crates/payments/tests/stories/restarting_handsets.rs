@@ -760,3 +760,26 @@ fn a_handset_with_no_airtime_does_not_send_again_what_may_be_in_its_own_queue() 
     exchange.wait_s(60);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
+
+#[test]
+fn a_few_who_start_together_among_busy_relays_are_all_checked_within_two_minutes() {
+    let mut exchange = Exchange::new();
+    exchange.scarcity_at_home = 0.6;
+    [ANN, BEN, CAT].into_iter().for_each(|member| exchange.restart_from(handset(member), first_disk(member)));
+    exchange.wait_s(120);
+    assert!([ANN, BEN, CAT].into_iter().all(|member| exchange.is_balance_checked(handset(member), member)));
+}
+
+#[test]
+fn a_large_village_that_starts_at_once_claims_a_few_batches_at_a_time() {
+    let mut exchange = Exchange::with_market(NEIGHBOURS);
+    let members = exchange.charter.ward(exchange.charter.member(ANN).ward).members.to_vec();
+    exchange.lose(|_, _, message| asks_check(message));
+    members.iter().for_each(|&member| exchange.restart_from(handset(member), first_disk(member)));
+    let claims = Vec::from_iter((0..14).map(|_| {
+        exchange.said.clear();
+        exchange.wait_s(300);
+        batches(&exchange).concat().len()
+    }));
+    assert!(claims.iter().sum::<usize>() >= members.len() && claims.iter().all(|&it| it <= 40), "{claims:?}");
+}

@@ -12,7 +12,9 @@ use super::Purse;
 use crate::turn::Turn;
 use crate::wallet::bustle::Bustle;
 
-/// Each spot has one appointment in this long. The spots' appointments are spread over it.
+/// A spot's residents claim in shifts of two batches. A whole village at once can run a ward dry before anyone sees that.
+const SHIFT_MEMBERS_MAX: usize = 36;
+/// Each shift has one appointment in this long. The appointments are spread over it.
 const PERIOD: Duration = Duration::from_secs(3600);
 /// A claim saves a market more than it costs, so it is signed among busier relays than a routine check is asked of.
 const SCARCITY_MAX: f32 = 0.65;
@@ -38,7 +40,7 @@ impl Appointment {
     }
 
     fn after(turn: &mut Turn, member: MemberId, earliest: Time) -> Self {
-        let begins = beginning_after(turn, member, PERIOD, earliest);
+        let begins = shift_after(turn, member, earliest);
         Self { offer_at: begins + OFFERING.mul_f32(turn.dice.random()), leaves_at: begins + GATHERING }
     }
 }
@@ -74,9 +76,15 @@ pub(in crate::wallet) fn beginning_after(
     earliest + Time::from_secs((date.as_secs() + 1).next_multiple_of(period.as_secs())).since(date)
 }
 
-/// Neighbours whose claims went unanswered try again together, at their spot's next appointment.
-pub(in crate::wallet) fn next_joint_retry(turn: &mut Turn, member: MemberId, spread: Duration) -> Time {
-    beginning_after(turn, member, PERIOD, turn.now) + spread.mul_f32(turn.dice.random())
+/// When the member's shift next has its appointment. A spot's residents fill its shifts in the order of their numbers.
+fn shift_after(turn: &Turn, member: MemberId, earliest: Time) -> Time {
+    let home_of = |it| turn.charter.handset(turn.charter.member(it).handset).home;
+    let members = turn.charter.ward(turn.charter.member(member).ward).members.iter();
+    let residents = members.filter(|&&it| home_of(it) == home_of(member));
+    let shifts = residents.clone().count().div_ceil(SHIFT_MEMBERS_MAX).max(1) as u32;
+    let lead =
+        PERIOD / shifts * (residents.take_while(|&&it| it != member).count() / SHIFT_MEMBERS_MAX) as u32;
+    beginning_after(turn, member, PERIOD, earliest + lead) - lead
 }
 
 impl Purse {
@@ -88,6 +96,20 @@ impl Purse {
             && self.fence_at.is_none()
             && has_large_market(turn, self.member)
             && !bustle.is_at_market(turn)
+    }
+
+    /// Neighbours whose claims went unanswered try again together, on the same terms as at first. Returns until when this one waits.
+    pub(in crate::wallet) fn rest_claim(
+        &mut self,
+        turn: &mut Turn,
+        bustle: &Bustle,
+        has_rested: bool,
+    ) -> Option<Time> {
+        if !has_rested {
+            self.appointment = Some(Appointment::after(turn, self.member, turn.now));
+        }
+        let is_kept = self.keeps_appointment(turn, bustle);
+        self.appointment.filter(|_| !is_kept).map(|it| it.offer_at)
     }
 
     /// Those who only live beside the square have not come. They would all claim in the minute that it opens.
@@ -107,7 +129,7 @@ impl Purse {
             return false;
         }
         // The handset may have learnt the time since it made the appointment.
-        let begins = beginning_after(turn, self.member, PERIOD, turn.now - GATHERING);
+        let begins = shift_after(turn, self.member, turn.now - GATHERING);
         let is_kept = begins <= turn.now
             && !bustle.is_at_market(turn)
             && turn.carrier.scarcity() < SCARCITY_MAX
