@@ -42,3 +42,13 @@ Those differences are within the noise. No batch or vote has changed, and no che
 - The totals grow with the payees that a ward has ever paid: by arithmetic, 25 KB for 1,000 accounts and 4,000 payees. The runs above had one day of history.
 - An account with an undecided bypass stays out of checkpoints from that number on, and a wiped relay fetches its later certificates before it votes.
 - Stamps stay in batches, since stored certificates are frozen with them. They order the log and label takings.
+
+## During a market
+
+A relay that is wiped while its market trades takes two to five hours to vote. Two ways to shorten that were built, and neither was kept, since a ward pays with six seats and both slowed payments.
+The minutes are those of six wards of `real-day` in valley 5, each with its first seat wiped at 10:00. Payments are counted to 11:00.
+
+| checkpoints during a market | minutes until it votes | payments, without and with the change |
+|---|---|---|
+| Always | 11 to 17 | With no wipe, p99 was 442 and 475 s in valley 5, and 406 and 1,886 s in valley 7. One run each |
+| Only for a wiped peer (TRIAL) | 13, 18, 38, 73, 77, 86 | With the wipes at 09:00, p90 was 554 and 1,190 s on one seed, and 239 and 982 s on another |

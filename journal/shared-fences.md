@@ -37,3 +37,25 @@ The fences of 4,000 members cost the relays about 500 s, in the first two and a 
 
 **What is left.** The run that took 612 s had one ward's middle relay run dry after the rush. Marks were only one of the things that tip a ward over.
 A fence also uses up a sequence number, and adds some hundreds of certificates to the witnesses' logs each time that the whole valley restarts.
+
+## Shifts
+
+**Problem.** A drawn valley of 830 members jammed with a light market. A trace showed one spot's 200 residents sending eleven batches of claims in a minute, on the word of idle relays nearby. The ward's far seats ran dry and stayed so for hours.
+The retries then left one claim to a batch.
+
+Each row is four seeds of that valley, to 45 minutes after its last payment. A run has jammed if over a tenth of its payments were unpaid.
+
+| change | runs that jammed | payments' p99 in the rest, s |
+|---|--:|--:|
+| None | 3 | 202 |
+| Retries keep the next appointment, on its terms | 4 | |
+| Shifts of 57 residents | 1 | 140 to 154 |
+| Shifts of 36 | 0 | 138 to 157 |
+| Shifts of 57, and the retries | 0 | 140 to 186 |
+| Shifts of 36, the retries, and no claim if the last certificate told of under 9 s in hand | 0 | 143 to 175 |
+| **Shifts of 36, and the retries** (six seeds) | 0 | 145 to 164 |
+
+Full days are no slower. To 11:00, one run each, p99 went from 442 to 429 s on `real-day` in valley 5, from 406 to 403 in valley 7, and from 279 to 230 with every handset restarted that morning. Relays sent up to 2% more.
+
+**What is left.** In `the_start_of_a_long_ward…` the joining relay still sends 28 to 31 s of its 36 in the third hour, now mostly balance checks.
+Holding back the questions to single seats until an answer had been heard gave 30 s. Spreading the retries of members with low credit as well gave 32 s. Neither was kept.

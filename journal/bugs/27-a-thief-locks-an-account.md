@@ -62,7 +62,7 @@ A witness's log has a new kind of record, and a handset and the desk each have a
 
 After a bypass with an undecided payment, and unless its certificate turns up:
 
-- The sum is held back for good, at up to four numbers if two chains were split. The member's handset counts it as spent and an audit does not. If a smaller payment turns up, the handset goes on counting the larger until it is restored.
+- The sum is held back for good, at up to four numbers if two chains were split. The member's handset counts it as spent and an audit does not. If a smaller payment turns up, the handset frees the difference within a day or so.
 - The payer and those payees cannot leave. A payee that restarts has no checked balance, and asks for a statement about every hour.
 - The account's later certificates are never closed.
 - Each witness sends each of those payees one short question a night.
@@ -167,9 +167,9 @@ So only a rule that keeps the account out of that state can help. There are two,
 | Prevotes for every order, so that no round can be split | It more than doubles the cost of every tour. A market jammed when two batches in three had them ([two-phases.md](../two-phases.md)). It cannot be kept for moved accounts, since the split can come before the move |
 
 ### Smaller remains
-Neither moves money wrongly, each follows a split by altered firmware, and no fix was tried for either. Both tests are expected to fail.
+Neither moves money wrongly, each follows a split by altered firmware, and the first is mended.
 
-- A handset that has gone past a bypass goes on counting the larger sum when the smaller payment turns up, so it shows too low a balance until it is restored. It keeps only a sum of what it has spent, and nothing tells it of the certificate (`a_handset_frees_the_difference…`).
+- A handset that had gone past a bypass went on counting the larger sum when the smaller payment turned up. It now reads the sum spent from the history once a day (`a_handset_frees_the_difference…`). To push the certificate to it was not built: a recovered handset never saw the bypass, and could not tell what to free.
 - An undecided request shows as lapsed if a backup has paid it and the books have been closed on that. It is not paid again (`and_if_the_books_have_been_closed_on_that_payment`).
 
 An old disk that wakes without a promise or a vote, because too few peers are in reach, is not among these. It is one of the two faults that the protocol tolerates.

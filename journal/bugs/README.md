@@ -31,7 +31,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [24](24-recovery-with-a-retired-key.md) | A moved account that was recovered under an older charter was silent, with no word of why | fixed |
 | [25](25-locked-out-desk.md) | The desk could never sign again, and so could not replace a dead relay | fixed |
 | [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed |
-| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed. No rule can free the sum held back, or credit a payee who loses the only certificate. A fix for a stall with one relay dead was built and undone. No fix was tried for two smaller remains |
+| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed. No rule can free the sum held back, or credit a payee who loses the only certificate. A fix for a stall with one relay dead was built and undone. No fix was tried for one smaller case |
 | [28](28-wrong-clocks-at-witnesses.md) | A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other | fixed, but for two kinds of false closing, for which no fix was tried |
 | [29](29-payee-who-leaves.md) | A payment or a text to a member who then left stayed pending for ever | partly fixed. For a payee who is gone and has not left, no rule can end the payment, and an attempt to close the payer's books failed |
 | [30](30-till-with-a-wrong-clock.md) | A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale | partly fixed; the rest is argued to be impossible |

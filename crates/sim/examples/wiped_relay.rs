@@ -35,8 +35,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut refilling = waking.clone();
     while !refilling.is_empty() && simulation.advance() {
         let minutes = simulation.now().since(Time::from_secs(start_s)).as_secs() / 60;
-        let stages: [(_, _, fn(&Relay) -> bool); 2] = [
-            (&mut waking, "votes", Relay::is_awake),
+        let stages = [
+            (&mut waking, "votes", Relay::is_awake as fn(&Relay) -> bool),
             (&mut refilling, "has caught up", Relay::has_caught_up),
         ];
         for (awaited, stage, is_there) in stages {
