@@ -51,4 +51,4 @@ The minutes are those of six wards of `real-day` in valley 5, each with its firs
 | checkpoints during a market | minutes until it votes | payments, without and with the change |
 |---|---|---|
 | Always | 11 to 17 | With no wipe, p99 was 442 and 475 s in valley 5, and 406 and 1,886 s in valley 7. One run each |
-| Only for a wiped peer (TRIAL) | 13, 18, 38, 73, 77, 86 | With the wipes at 09:00, p90 was 554 and 1,190 s on one seed, and 239 and 982 s on another |
+| Only for a wiped peer (01903c62) | 13, 18, 38, 73, 77, 86 | With the wipes at 09:00, p90 was 554 and 1,190 s on one seed, and 239 and 982 s on another |
