@@ -339,6 +339,8 @@ pub mod pacing {
     pub const INTERVAL_PER_WARD: Duration = Duration::from_secs(11);
     /// Intervals are longer by up to this share as witnesses spend their saved airtime, which a rush will need.
     pub const STRETCH_MAX: f32 = 2.5;
+    /// What a rush has spent comes back by itself, when it leaves the duty cycle's window.
+    pub const STRETCH_AFTER_RUSH: f32 = 1.2;
     /// The longest that a batch is gathered for, and that a silent ward goes untried.
     pub const INTERVAL_MAX: Duration = Duration::from_secs(240);
 

@@ -19,6 +19,9 @@ const MEMORY: Duration = Duration::from_secs(120);
 const BRISK_PAYMENTS: f32 = 3.0;
 /// With this many, frames collide often enough that things must be said more often and asked less.
 const RUSH_PAYMENTS: f32 = 300.0;
+/// A rush is at its peak with so many payments in this shorter memory, which is over four a second.
+const PEAK_PAYMENTS: f32 = 130.0;
+const PEAK_MEMORY: Duration = Duration::from_secs(30);
 /// With so many orders a batch was gathered at a market.
 const MARKET_ORDERS: usize = 6;
 /// And with so many it most likely left because it was full, which may be the start of a rush.
@@ -37,6 +40,8 @@ pub struct Bustle {
     /// One for each ward.
     lanes: Vec<Lane>,
     payments: f32,
+    latest_payments: f32,
+    peak_at: Option<Time>,
     counted_at: Time,
     market_batch_at: Option<Time>,
     pub(super) visit: Visit,
@@ -45,7 +50,15 @@ pub struct Bustle {
 impl Bustle {
     pub fn new(charter: &Charter) -> Self {
         let lanes = charter.wards.iter().map(|_| Lane::default()).collect();
-        Self { lanes, payments: 0.0, counted_at: Time::ZERO, market_batch_at: None, visit: Visit::default() }
+        Self {
+            lanes,
+            payments: 0.0,
+            latest_payments: 0.0,
+            peak_at: None,
+            counted_at: Time::ZERO,
+            market_batch_at: None,
+            visit: Visit::default(),
+        }
     }
 
     pub fn lane(&self, ward: WardId) -> &Lane {
@@ -88,14 +101,26 @@ impl Bustle {
     }
 
     fn count(&mut self, now: Time, ticket: Ticket) {
+        self.latest_payments = self.latest_payments(now) + f32::from(ticket.orders);
         (self.payments, self.counted_at) = (self.payments(now) + f32::from(ticket.orders), now);
+        if self.is_peak(now) && self.is_rush(now) {
+            self.peak_at = Some(now);
+        }
         if usize::from(ticket.orders) >= MARKET_ORDERS {
             self.market_batch_at = Some(now);
         }
     }
 
     pub fn payments(&self, now: Time) -> f32 {
-        self.payments * libm::expf(-now.since(self.counted_at).div_duration_f32(MEMORY))
+        self.payments * self.kept(now, MEMORY)
+    }
+
+    fn latest_payments(&self, now: Time) -> f32 {
+        self.latest_payments * self.kept(now, PEAK_MEMORY)
+    }
+
+    fn kept(&self, now: Time, memory: Duration) -> f32 {
+        libm::expf(-now.since(self.counted_at).div_duration_f32(memory))
     }
 
     pub fn is_brisk(&self, now: Time) -> bool {
@@ -104,6 +129,16 @@ impl Bustle {
 
     pub fn is_rush(&self, now: Time) -> bool {
         self.payments(now) >= RUSH_PAYMENTS
+    }
+
+    /// Whether offers now need all of the wards' channels.
+    pub fn is_peak(&self, now: Time) -> bool {
+        self.latest_payments(now) >= PEAK_PAYMENTS
+    }
+
+    /// Whether the airtime of a rush still counts against the relays' duty cycle.
+    pub fn is_after_rush(&self, turn: &Turn) -> bool {
+        self.peak_at.is_some_and(|at| turn.now.since(at).as_secs() < turn.charter.band.duty_window_s.into())
     }
 
     /// Whether this is a market in full swing. One full batch says more to a handset that has just

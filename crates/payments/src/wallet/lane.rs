@@ -14,6 +14,7 @@ const ROUND_TRIP: Duration = Duration::from_secs(12);
 const LOST_MARGIN: Duration = Duration::from_secs(10);
 /// A slow round trip that was timed longer ago than this says nothing about the next.
 const MEMORY: Duration = Duration::from_secs(600);
+const LOAD_MEMORY_IN_USE: Duration = Duration::from_secs(1800);
 /// One batch that stays away is lost. With this many the ward is out of reach, or the way is jammed.
 const SILENT_SENDINGS: u32 = 3;
 /// Every departure is said twice, within this.
@@ -49,12 +50,24 @@ impl Lane {
         let is_news = known.is_none();
         match known {
             Some(away) if now.since(away.sent_at) < SAID_AGAIN => return false,
-            Some(away) => away.sent_at = now,
+            Some(away) => {
+                away.sent_at = now;
+                self.hear_loss();
+            }
             None => self.remember(Away { ticket, since: Some(now), sent_at: now }),
         }
         self.left_at = Some(now);
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         is_news
+    }
+
+    /// A dry relay drops batches, and no seal tells of that. So where airtime is short, a loss is taken to mean that it is shorter.
+    fn hear_loss(&mut self) {
+        if let Some((_, load)) = &mut self.load
+            && load.spare.less().at_least() < SPARE_AMPLE
+        {
+            load.spare = load.spare.less();
+        }
     }
 
     /// Says whether the batch is news.
@@ -119,8 +132,12 @@ impl Lane {
     }
 
     /// A certificate's later calls repeat what its first said, which is stale by then.
-    pub fn hear_load(&mut self, now: Time, ticket: Ticket, load: Load) {
+    pub fn hear_load(&mut self, now: Time, ticket: Ticket, mut load: Load) {
         if !self.batches.iter().any(|away| away.ticket == ticket && away.since.is_none()) {
+            // One seal may have come by the only relays that have airtime. The rest cannot have earned that much.
+            if self.spare(now).at_least() < SPARE_AMPLE {
+                load.spare = load.spare.min(self.spare(now).more());
+            }
             self.load = Some((now, load));
         }
     }
@@ -130,9 +147,11 @@ impl Lane {
         self.load.filter(|&(at, _)| now.since(at) < MEMORY)
     }
 
-    /// What the hardest pressed relay of the latest batch's round trip had in hand.
+    /// What the hardest pressed relay of the latest batch's round trip had in hand. The drier the way, the rarer the news of it,
+    /// so old news stands while batches still leave.
     pub fn spare(&self, now: Time) -> Spare {
-        self.load(now).map_or(Spare::PLENTY, |(_, load)| load.spare)
+        let memory = if self.is_in_use(now) { LOAD_MEMORY_IN_USE } else { MEMORY };
+        self.load.filter(|&(at, _)| now.since(at) < memory).map_or(Spare::PLENTY, |(_, load)| load.spare)
     }
 
     /// From 0 while that is ample, to 1 when it is next to nothing.

@@ -308,7 +308,7 @@ impl Till {
             // its receipt must not set all the payees of its batch sending theirs again.
             _ if order.is_from_guest() || !is_new => {}
             from if from == Address::Nearby || bustle.is_called_out(turn, heard.certificate) => {
-                self.receipts.read_out(turn, order, &heard.certificate.batch, place, bustle.is_rush(turn.now))
+                self.receipts.read_out(turn, order, &heard.certificate.batch, place, bustle.is_peak(turn.now))
             }
             _ => self.receipts.send(turn.now, order, home),
         }

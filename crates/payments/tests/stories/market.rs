@@ -243,6 +243,39 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
     assert!(waits[0] < 120 && waits[1] < 145 && (2 * waits[0]..240).contains(&waits[2]), "{waits:?}");
 }
 
+/// A certificate of Ann's ward is called out, with word that a relay on its way had so much airtime in hand.
+fn cry_spare(exchange: &mut Exchange, in_hand_s: u64) {
+    let certificate = signed_by(exchange, order(BEN, 0, CAT, 100), 5);
+    let load = Some(Load::new(Spare::of(Duration::from_secs(in_hand_s)), 0.0));
+    exchange.say(STRANGER, Address::Nearby, Message::Cry { certificate, load });
+}
+
+#[test]
+fn a_dry_way_is_not_forgotten_while_its_batches_go_unanswered() {
+    let after = |in_hand_s| {
+        departure_after(|exchange| {
+            cry_spare(exchange, in_hand_s);
+            exchange.wait_s(700);
+            announce(exchange, ANN, 8);
+        })
+    };
+    let [dry, idle] = [0, 14].map(after);
+    assert!(dry > 2 * idle, "{dry:?}, {idle:?}");
+}
+
+#[test]
+fn airtime_that_a_rush_has_spent_lengthens_the_interval_less() {
+    let after = |full_batches| {
+        departure_after(|exchange| {
+            (0..full_batches).for_each(|more| announce(exchange, VENDOR, 30 + more));
+            exchange.wait_s(900);
+            announce(exchange, VENDOR, 8);
+            cry_spare(exchange, 5);
+        })
+    };
+    assert!(after(12) + Duration::from_secs(30) < after(1));
+}
+
 /// The vendor's ward has not seen Ann's payment, without which the vendor cannot afford this one.
 #[test]
 fn a_payment_that_needs_evidence_waits_for_the_end_of_a_rush_but_not_for_ever() {
