@@ -80,3 +80,16 @@ A dry handset now waits up to 150 s, and repeats no link. One run each of `examp
 
 So a handset with airtime pays within two minutes. **Its check does not meet that.** With no payment in the way, half are checked within 160 s of power-on, of which the first 35 s are spent listening.
 A routine check whose three prompt tries fail waits hours. That befell 0, 1, 1, 2 and 4 of 24 restarts in five runs, the last two with this change. Whether the change added to it was not shown.
+
+## A household among busy relays
+
+A trace of the checks that took hours showed seats at a scarcity of 0.5, which an ordinary day often has. One check there emptied the seat's bucket for 16 minutes, so a household's other members used up their three prompt tries.
+Busy seats now have a bucket of six, at the same rate. One run each, of 24 restarts:
+
+| version | median, s | over an hour |
+|---|--:|--:|
+| Before | 212 | 4 |
+| **A bucket of six** | 146, and 156 with shifts | 2, and 1 |
+| Also, later tries wait only for relays that are not queueing | 129 | 1 |
+
+The last is within the noise, and adds to the load of a mass start, so it was not kept.

@@ -226,3 +226,20 @@ fn wipes_revive_no_order_below_a_claim_undo_no_five_votes_after_it_and_leave_any
         assert!(audit.balances[&BEN] == 0 && (voters < 5 || audit.balances[&CAT] == 1), "{case:?}");
     });
 }
+
+#[test]
+fn the_ward_comes_to_rest_though_a_guest_claims_over_the_members_own_claim_and_goes() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 5);
+    exchange.wait_s(3600);
+    exchange.lose(|from, _, it| {
+        from == GUEST && matches!(it, Message::Submit { .. } | Message::Offer { .. }) && !is_claim(it)
+    });
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 6);
+    exchange.wait_s(10);
+    exchange.switch_off(GUEST);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 5);
+}

@@ -126,3 +126,18 @@ fn a_certificate_that_its_payer_hid_for_forty_days_is_counted_if_it_is_receipted
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
+
+#[test]
+fn a_certificate_that_turns_up_after_its_sum_was_brought_forward_is_not_counted_again() {
+    let mut exchange = Exchange::new();
+    sell(&mut exchange, 30);
+    exchange.wait_s(7 * DAY_S);
+    let first =
+        Certificate::from_stored(&exchange.takings(VENDOR)[0].certificate, &exchange.charter).unwrap();
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.settle();
+    let held = certificates_held(&exchange);
+    exchange.say(handset(ANN), handset(VENDOR), Message::Show { record: Record::Certificate(first) });
+    exchange.wait_s(1);
+    assert_eq!((certificates_held(&exchange), exchange.balance(VENDOR)), (held + 1, 30));
+}

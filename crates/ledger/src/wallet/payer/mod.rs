@@ -72,7 +72,7 @@ pub struct Account {
 
 impl Account {
     /// The order that the number before `next` was settled by.
-    pub(super) fn last_order(&self, member: MemberId) -> Option<&Order> {
+    pub fn last_order(&self, member: MemberId) -> Option<&Order> {
         Some(self.last.as_ref()?.order_of(member, self.next.checked_sub(1)?)?.1)
     }
 }

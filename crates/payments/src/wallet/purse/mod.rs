@@ -325,8 +325,15 @@ impl Purse {
         } else if seq >= self.payer.account().next {
             self.fence_at = Some(turn.now);
         } else if matches!(witness, Address::Relay(_)) && !self.is_last_in_queue(turn) {
-            self.shown_for_nudge = Some((turn.now, self.payer.account().next));
-            self.show_last(turn, witness, Urgency::Errand);
+            let account = self.payer.account();
+            let follows_guest = account.last_order(self.member).is_some_and(|it| it.is_from_guest());
+            if self.shown_for_nudge.take_if(|(_, next)| follows_guest && *next == account.next).is_some() {
+                // Showing did not help, so a guest has claimed the open number since, and gone.
+                self.fence_at = Some(turn.now);
+            } else {
+                self.shown_for_nudge = Some((turn.now, account.next));
+                self.show_last(turn, witness, Urgency::Errand);
+            }
         }
     }
 
