@@ -245,6 +245,8 @@ fn nearly_dry_relays_slow_only_the_ward_whose_batch_met_them() {
 
 /// A certificate of Ann's ward is called out, with word that a relay on its way had so much airtime in hand.
 fn cry_spare(exchange: &mut Exchange, in_hand_s: u64) {
+    // Ben's handset did not make this order, and its catching up would bring fresh word.
+    exchange.lose(|from, _, _| from == handset(BEN));
     let certificate = signed_by(exchange, order(BEN, 0, CAT, 100), 5);
     let load = Some(Load::new(Spare::of(Duration::from_secs(in_hand_s)), 0.0));
     exchange.say(STRANGER, Address::Nearby, Message::Cry { certificate, load });
