@@ -6,9 +6,9 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use harrow_base::Time;
 use harrow_base::disk::Disk;
 use harrow_base::radio::Tuning;
+use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_daemon::{Lag, sync_parent};
 use harrow_node::Notice;
@@ -55,6 +55,11 @@ pub enum Line {
     Closed {
         own_lag: Lag,
         node_lag: Lag,
+    },
+    /// A handset found a channel clear, and its frame reached the air this much later. In the simulator that takes no time.
+    Reacted {
+        at: Time,
+        after: Duration,
     },
 }
 

@@ -1,10 +1,12 @@
 //! What every machine of a rehearsal must agree on.
 
+use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
 use harrow_base::{Duration, Time};
-use harrow_daemon::Clock;
+use harrow_daemon::{Clock, Slowdown};
 use harrow_radio::{Plan, Region};
 use harrow_scenario::{NodeClock, NodeId, Scenario};
 
@@ -18,15 +20,37 @@ const START_WAIT_PER_NODE: Duration = Duration::from_millis(10);
 pub struct Layout {
     pub start_unix_s: u64,
     pub speed: f64,
+    /// What is played in real time, whatever the speed.
+    pub real_time: Option<Stretch>,
     /// The first runs the air, and the others share the nodes. With none, all is on this machine.
     pub machines: Vec<String>,
     /// Node `n`'s radio is at this port plus `n`: by UDP at a relay's machine, by TCP at the air's.
     pub first_port: u16,
 }
 
+/// From one second of the scenario until another, written `FROM..UNTIL`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Stretch(u32, u32);
+
+impl FromStr for Stretch {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(from, until): (&str, &str)| Some(Self(from.parse().ok()?, until.parse().ok()?));
+        let stretch = text.split_once("..").and_then(parse).filter(|it| it.0 < it.1);
+        stretch.ok_or("give an earlier and a later second of the scenario, such as 9000..12600")
+    }
+}
+
+impl fmt::Display for Stretch {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}..{}", self.0, self.1)
+    }
+}
+
 impl Layout {
     pub fn check(&self, scenario: &Scenario) -> Result<()> {
-        ensure!((0.01..=10_000.0).contains(&self.speed), "--speed: give a number from 0.01 to 10000");
+        ensure!(Clock::SPEEDS.contains(&self.speed), "--speed: give a number from 0.01 to 10000");
         ensure!(self.machines.len() != 1, "--machines: name two or more, or leave it out");
         let count = scenario.nodes.len();
         ensure!(
@@ -66,7 +90,12 @@ impl Layout {
 
     /// Reads the scenario's time.
     pub fn clock(&self) -> Clock {
-        Clock { start_unix_s: self.start_unix_s, start_reading_s: 0.0, speed: self.speed }
+        let slowdown = self.real_time.map(|Stretch(from, until)| Slowdown {
+            after_s: f64::from(from) / self.speed,
+            length_s: f64::from(until - from),
+            factor: self.speed,
+        });
+        Clock { start_unix_s: self.start_unix_s, start_reading_s: 0.0, speed: self.speed, slowdown }
     }
 
     /// The settings with which a daemon's clock reads as the scenario says.

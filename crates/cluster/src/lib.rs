@@ -20,7 +20,7 @@ mod testbed;
 mod translate;
 
 pub use cluster::Cluster;
-pub use layout::Layout;
+pub use layout::{Layout, Stretch};
 pub use live::{Live, Sighting};
 pub use merge::{Health, merge};
 pub use skew::Skew;

@@ -5,8 +5,8 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use harrow_base::Time;
 use harrow_base::disk::Disk;
+use harrow_base::{Duration, Time};
 use harrow_charter::RelayId;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::Lag;
@@ -26,6 +26,8 @@ pub struct Health {
     pub events: Lag,
     pub air: Lag,
     pub nodes: Lag,
+    /// The median time from a handset's finding a channel clear to its sending, which adds to the modem's turnaround.
+    pub reaction: Option<Duration>,
     pub relay: Usage,
     pub handset: Usage,
     pub refused_frames: usize,
@@ -43,6 +45,7 @@ impl Health {
 pub fn merge(scenario: &Scenario, folders: &[PathBuf]) -> Result<(Record, Health)> {
     let (mut record, mut health) = (Record::default(), Health::default());
     let mut audits: BTreeMap<usize, (Time, BTreeMap<RelayId, Disk>)> = BTreeMap::new();
+    let mut reactions = Vec::new();
     for node in scenario.node_ids().map(Some).chain([None]) {
         let is_relay = node.is_some_and(|node| scenario.is_relay(node));
         for line in read(node.map_or(AIR, |node| &scenario.node(node).name), folders)? {
@@ -76,6 +79,7 @@ pub fn merge(scenario: &Scenario, folders: &[PathBuf]) -> Result<(Record, Health
                         post_bytes: 0,
                     });
                 }
+                (Line::Reacted { at, after }, _) if at <= scenario.end => reactions.push(after),
                 (Line::Refused, _) => health.refused_frames += 1,
                 (Line::Closed { own_lag, .. }, None) => health.air += own_lag,
                 (Line::Closed { own_lag, node_lag }, Some(_)) => {
@@ -86,6 +90,8 @@ pub fn merge(scenario: &Scenario, folders: &[PathBuf]) -> Result<(Record, Health
             }
         }
     }
+    reactions.sort_unstable();
+    health.reaction = reactions.get(reactions.len() / 2).copied();
     for (at, disks) in audits.into_values() {
         let audit = harrow_node::audit(
             &scenario.charter,
@@ -124,9 +130,15 @@ impl fmt::Display for Health {
             Lag::LATE + EVENT_GRACE
         )?;
         write!(out, "{air:.1}% of deliveries and {nodes:.1}% of the nodes' turns by over {:?}", Lag::LATE)?;
+        if let Some(reaction) = self.reaction {
+            write!(out, "\nthe machine added a median of {reaction:.1?} to a handset's turnaround")?;
+        }
         if !self.kept_up() {
             write!(out, "\nTHE MACHINE DID NOT KEEP UP. The waits above include its lag, and not only the ")?;
-            write!(out, "radio's delay: lower --speed, or use more machines.")?;
+            write!(
+                out,
+                "radio's delay: lower --speed, play the busy hours in --real-time, or use more machines."
+            )?;
         }
         if self.redated_rows > 0 {
             write!(

@@ -1,3 +1,4 @@
+use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use harrow_base::Time;
@@ -15,6 +16,34 @@ pub struct Clock {
     /// Above 1 only in rehearsals, where the radio is `harrow air`.
     #[serde(default = "real_time")]
     pub speed: f64,
+    /// Only in rehearsals, which may hurry through the quiet hours and play the busy ones in real time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowdown: Option<Slowdown>,
+}
+
+/// A stretch in which a clock runs `factor` times slower. Its times are the machine's, from the clock's start.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Slowdown {
+    pub after_s: f64,
+    pub length_s: f64,
+    pub factor: f64,
+}
+
+impl Slowdown {
+    /// How long a clock that never slowed would have taken to get as far.
+    fn apply(self, elapsed_s: f64) -> f64 {
+        let slowed_s = (elapsed_s - self.after_s).clamp(0.0, self.length_s);
+        elapsed_s - slowed_s + slowed_s / self.factor
+    }
+
+    fn inverse(self) -> Self {
+        Self { length_s: self.length_s / self.factor, factor: self.factor.recip(), ..self }
+    }
+
+    pub(crate) fn is_sane(self) -> bool {
+        Clock::SPEEDS.contains(&self.factor) && self.after_s >= 0.0 && self.length_s >= 0.0
+    }
 }
 
 fn real_time() -> f64 {
@@ -22,6 +51,8 @@ fn real_time() -> f64 {
 }
 
 impl Clock {
+    pub const SPEEDS: RangeInclusive<f64> = 0.01..=10_000.0;
+
     pub fn unix_now() -> Duration {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
@@ -32,8 +63,9 @@ impl Clock {
 
     /// What it reads at this Unix time.
     pub fn at(&self, unix: Duration) -> Time {
-        let elapsed = unix.saturating_sub(self.start());
-        Time::from_secs_f64(self.start_reading_s + elapsed.as_secs_f64() * self.speed)
+        let elapsed_s = unix.saturating_sub(self.start()).as_secs_f64();
+        let unslowed_s = self.slowdown.map_or(elapsed_s, |it| it.apply(elapsed_s));
+        Time::from_secs_f64(self.start_reading_s + unslowed_s * self.speed)
     }
 
     /// How long the machine must sleep for this clock to reach `time`.
@@ -48,8 +80,9 @@ impl Clock {
 
     /// The machine's time at one of this clock's readings.
     pub fn date(&self, reading_s: f64) -> SystemTime {
-        let since = Duration::try_from_secs_f64((reading_s - self.start_reading_s) / self.speed);
-        UNIX_EPOCH + self.start() + since.unwrap_or_default()
+        let unslowed_s = (reading_s - self.start_reading_s) / self.speed;
+        let elapsed_s = self.slowdown.map_or(unslowed_s, |it| it.inverse().apply(unslowed_s));
+        UNIX_EPOCH + self.start() + Duration::try_from_secs_f64(elapsed_s).unwrap_or_default()
     }
 
     fn start(&self) -> Duration {

@@ -40,7 +40,7 @@ pub mod words;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use client::{Client, ClientError, Visit};
-pub use clock::{Clock, Lag};
+pub use clock::{Clock, Lag, Slowdown};
 pub use cure::FileError;
 pub use folder::{Folder, Keys, entropy, read_charter, sync_parent, write_charter, write_durably};
 pub use run::{relay_of, run_handset, run_relay};

@@ -52,6 +52,7 @@ impl Settings {
             "clock.speed: a real radio's airtime must be counted in real time: \
              leave it out, or behind `harrow air` set plan.region = \"simulated\""
         );
+        ensure!(self.clock.slowdown.is_none(), "clock.slowdown: it is only for rehearsals, so leave it out");
         let budgeted = band.preamble_symbols;
         let sent = self.handset.as_ref().map_or(budgeted, |own| own.modem_preamble_symbols);
         ensure!(

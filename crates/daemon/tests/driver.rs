@@ -17,7 +17,7 @@ use harrow_daemon::{Clock, Folder, Keys, Snapshot, Store};
 use harrow_node::{Node, Notice, Output};
 use harrow_radio::{Event, Plan, Radio};
 
-const CLOCK: Clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0 };
+const CLOCK: Clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0, slowdown: None };
 const PROMISES: Table<u32, ()> = Table::new(0x50);
 /// A file that makes the next start on a sound database fail.
 const STUMBLE: &str = "stumble";

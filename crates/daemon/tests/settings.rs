@@ -26,10 +26,13 @@ fn settings_that_would_pass_the_duty_cycle_are_refused() {
     );
 
     let fast = rebuilt.replace("[clock]", "[clock]\nspeed = 2.0");
+    let uneven =
+        rebuilt.replace("[clock]", "[clock]\nslowdown = { after_s = 0, length_s = 9, factor = 0.5 }");
     for (text, field) in [
         (shipped, "handset.modem_preamble_symbols"),
         (&shipped.replace("modem_preamble_symbols =", "# "), "handset.modem_preamble_symbols"),
         (&fast, "clock.speed"),
+        (&uneven, "clock.slowdown"),
         (&rebuilt.replace("power_dbm = 14", "power_dbm = 22"), "plan.power_dbm"),
     ] {
         assert!(check(text, &Band::EU868).unwrap_err().starts_with(field), "{field}");

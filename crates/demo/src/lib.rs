@@ -44,7 +44,8 @@ impl Demo {
         scenario.appoint_steward(desk, valley::VACANCIES_PER_SPOT);
         let (start_unix_s, first_port) =
             (Clock::unix_now().as_secs(), Layout::free_ports(scenario.nodes.len())?);
-        let layout = Layout { start_unix_s, speed: options.speed, machines: Vec::new(), first_port };
+        let layout =
+            Layout { start_unix_s, speed: options.speed, real_time: None, machines: Vec::new(), first_port };
         let live = Arc::new(Live::set(scenario, layout, folder)?);
         for node in live.scenario().node_ids() {
             let is_spare = live.scenario().node(node).name == valley::SPARE;

@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use harrow_cluster::{Layout, diary};
+use harrow_cluster::{Layout, Stretch, diary};
 use harrow_scenario::Scenario;
 
 use crate::saving::check_kind;
@@ -19,6 +19,9 @@ pub struct Args {
     /// How many times faster than life
     #[arg(long, value_name = "N", default_value_t = 1.0)]
     speed: f64,
+    /// As for `harrow cluster`
+    #[arg(long, value_name = "FROM..UNTIL")]
+    real_time: Option<Stretch>,
     /// Node n's radio is at this port plus n, counting the relays first
     #[arg(long)]
     port: u16,
@@ -33,6 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let layout = Layout {
         start_unix_s: args.start_at,
         speed: args.speed,
+        real_time: args.real_time,
         machines: args.machines,
         first_port: args.port,
     };

@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use harrow_base::Time;
-use harrow_cluster::{Cluster, Layout, Skew, process};
+use harrow_cluster::{Cluster, Layout, Skew, Stretch, process};
 use harrow_daemon::Clock;
 use harrow_founding::read_draft;
 use harrow_scenario::Scenario;
@@ -25,6 +25,9 @@ pub struct Args {
     /// How many times faster than life
     #[arg(long, value_name = "N", default_value_t = 1.0)]
     speed: f64,
+    /// Play these seconds of the scenario in real time, and only the rest at --speed. A crowd needs that
+    #[arg(long, value_name = "FROM..UNTIL")]
+    real_time: Option<Stretch>,
     /// Stop at this second of the scenario, if that is before its end
     #[arg(long, value_name = "SECONDS")]
     until: Option<u64>,
@@ -74,6 +77,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let layout = Layout {
         start_unix_s: start_at.unwrap_or_else(|| Layout::soonest_start(&scenario, began.elapsed())),
         speed: args.speed,
+        real_time: args.real_time,
         first_port: match args.port {
             Some(port) => port,
             None if machines.is_empty() => Layout::free_ports(scenario.nodes.len())?,

@@ -60,6 +60,17 @@ fn every_promise_is_kept_through_every_kind_of_event() {
 }
 
 #[test]
+fn the_nodes_and_the_air_keep_one_time_through_a_stretch_in_real_time() {
+    let rehearsal = Rehearsal::of(&[(101.0, pay("during", "m1", "m0")), (200.0, pay("after", "m2", "m0"))]);
+    let summary = succeeds(&mut rehearsal.cluster("run", &["--speed", "60", "--real-time", "100..104"]));
+    assert!(summary.contains("every promise was kept") && summary.contains("turnaround"), "{summary}");
+    let clock = Folder::at(rehearsal.0.path().join("run/nodes/h0")).settings().unwrap().clock;
+    let date = |second: f64| clock.date(clock.start_reading_s + second);
+    let lasts_s = |from, until| date(until).duration_since(date(from)).unwrap().as_secs_f64().round();
+    assert_eq!([lasts_s(40.0, 100.0), lasts_s(100.0, 104.0), lasts_s(104.0, 224.0)], [1.0, 4.0, 2.0]);
+}
+
+#[test]
 fn nodes_get_the_survey_and_their_own_clocks_and_the_record_keeps_true_time() {
     let rehearsal = Rehearsal::of(&[
         (0.0, json!({"do": "clock", "node": "h0", "error_s": -25})),

@@ -37,7 +37,12 @@ impl Exchange {
         let shown: Value =
             serde_json::from_slice(&fs::read(files.path().join("shown.json")).unwrap()).unwrap();
         let start_reading_s = shown["stopped_s"].as_f64().unwrap();
-        let clock = Clock { start_unix_s: Clock::unix_now().as_secs(), start_reading_s, speed: SPEED };
+        let clock = Clock {
+            start_unix_s: Clock::unix_now().as_secs(),
+            start_reading_s,
+            speed: SPEED,
+            slowdown: None,
+        };
         let (nodes, first_port) = (files.path().join("nodes"), Layout::free_ports(RADIOS).unwrap());
         let old_first_port = Folder::at(nodes.join("r0")).settings().unwrap().relay.unwrap().listen.port();
 

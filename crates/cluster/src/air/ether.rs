@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
 use anyhow::Result;
 use harrow_air::{Event, Kind, Medium, RadioId, Refusal};
-use harrow_base::radio::{Command, Tuning};
+use harrow_base::radio::{Answer, Command, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_daemon::Clock;
 use harrow_scenario::{Action, NodeId, Part, Scenario};
@@ -22,6 +22,8 @@ pub struct Ether<'a> {
     radios: Vec<Sender<(Time, Delivery)>>,
     /// What each modem was last told, which may have been while the medium had it down.
     tunings: Vec<Option<Tuning>>,
+    /// When each modem found a channel clear, if it has been told nothing since.
+    found_clear: Vec<Option<Time>>,
     diary: &'a mut Diary,
     onlooker: Option<Onlooker>,
 }
@@ -43,8 +45,18 @@ impl<'a> Ether<'a> {
                 medium.switch_on(Time::ZERO, radio);
             }
         }
-        let tunings = vec![None; radios.len()];
-        Self { medium, clock, now: Time::ZERO, events: &scenario.events, radios, tunings, diary, onlooker }
+        let (tunings, found_clear) = (vec![None; radios.len()], vec![None; radios.len()]);
+        Self {
+            medium,
+            clock,
+            now: Time::ZERO,
+            events: &scenario.events,
+            radios,
+            tunings,
+            found_clear,
+            diary,
+            onlooker,
+        }
     }
 
     pub fn run(mut self, inputs: &Receiver<Input>) -> Result<()> {
@@ -96,7 +108,10 @@ impl<'a> Ether<'a> {
                         self.deliver(at, reception.radio, Delivery::Heard(frame.clone(), reception.snr_db));
                     }
                 }
-                Event::Answered { radio, answer } => self.deliver(at, radio, Delivery::Answered(answer)),
+                Event::Answered { radio, answer } => {
+                    self.found_clear[radio.index()] = (answer == Answer::Clear).then_some(at);
+                    self.deliver(at, radio, Delivery::Answered(answer));
+                }
             }
         }
         Ok(())
@@ -124,6 +139,9 @@ impl<'a> Ether<'a> {
 
     fn handle_command(&mut self, radio: RadioId, command: Command) -> Result<()> {
         let is_send = matches!(command, Command::Send(_));
+        if let Some(at) = self.found_clear[radio.index()].take().filter(|_| is_send) {
+            self.diary.write(&Line::Reacted { at, after: self.now.since(at) })?;
+        }
         if let Command::Listen(tuning) = command {
             self.tunings[radio.index()] = Some(tuning);
         }

@@ -35,7 +35,8 @@ impl Exchange {
         fs::write(folder.path().join("moved-here"), "").unwrap();
         let mut settings = folder.settings().unwrap();
         let start_reading_s = self.shown["stopped_s"].as_f64().unwrap();
-        settings.clock = Clock { start_unix_s: Clock::unix_now().as_secs(), start_reading_s, speed: 1.0 };
+        settings.clock =
+            Clock { start_unix_s: Clock::unix_now().as_secs(), start_reading_s, speed: 1.0, slowdown: None };
         settings.handset.iter_mut().for_each(|own| own.modem = Port::Serial("no-modem".into()));
         settings.relay.iter_mut().for_each(|own| own.listen.set_port(0));
         folder.set_settings(&settings).unwrap();
