@@ -55,6 +55,8 @@ const REMINDER_CLEARS: u8 = 2;
 const SLOTS_PER_LOAD: f32 = 90.0;
 /// An offer that follows another within this is a repeat: the room is too crowded for the first to have been heard.
 const OFFER_MEMORY: Duration = Duration::from_secs(15);
+/// Those who have kept quiet for the relays come back over this long: with a payment's word, and with any other.
+const RESUME_SPREADS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(1500));
 /// Backoffs are given for the usual turnaround. A longer one stretches them by this at most.
 const STRETCH_MAX: f32 = 8.0;
 
@@ -66,6 +68,12 @@ impl Rank {
             Self::Corner => 2,
             _ => 1,
         }
+    }
+
+    /// Hundreds may have one of these, and if they waited for the end of the slots that are kept for payments they would collide
+    /// there. An offer does wait: the turnstile would take a channel that is a third full for a jammed one.
+    fn takes_kept_slots_for_busy(self) -> bool {
+        matches!(self, Self::Question | Self::Reminder | Self::Text | Self::Corner)
     }
 
     /// The longest wait after so many busy answers in a row, at SF7.
@@ -97,6 +105,8 @@ impl Rank {
 pub struct Access {
     last_end: Time,
     heard_on: Option<Tuning>,
+    /// When the last frame of another's ended, and its length.
+    last_heard: (Time, usize),
     /// The share of the last seconds that the channel was busy, as of `last_end`.
     load: f32,
     /// The same for long frames, which in a market are batches and certificates.
@@ -105,6 +115,8 @@ pub struct Access {
     pub texts_from: Time,
     /// And out of its corners, whose channels a rush needs.
     pub rush_until: Time,
+    /// The channel is left to the relays until then.
+    pub reserved_until: Time,
     pub turnstile: Turnstile,
     /// Clear answers in a row for a text, and how often in a row one has been turned away.
     clears: u8,
@@ -117,6 +129,8 @@ pub struct Access {
     offered: Option<(Time, u8)>,
     not_before: Time,
     awaits_gap: bool,
+    /// `not_before` is the start of a slot. A timer that fires a little after it must not wait for the next.
+    awaits_slot: bool,
     sensing: Option<(Tuning, Rank)>,
     clear: Option<(Tuning, Time)>,
 }
@@ -148,6 +162,7 @@ impl Access {
         if self.load > RUSH_LOAD && heard.tuning.channel == COMMON {
             self.hear_rush(now);
         }
+        (self.last_heard, self.awaits_slot) = ((now, heard.bytes.len()), false);
         if self.awaits_gap {
             self.not_before = now;
         }
@@ -179,6 +194,15 @@ impl Access {
         Self::PAYMENT_SLOTS_MIN + (self.long_load * self.kept(now) * SLOTS_PER_LOAD) as u32
     }
 
+    /// Slotted CSMA: a handset senses only a whole number of slots after the last frame's sender did. Two then collide only if
+    /// they pick the same slot, which is half as likely as their coming within a slot of each other. That sender kept to the
+    /// same slots, so a crowd stays in step whichever frames each has missed.
+    fn next_slot(&self, core: &Core, now: Time, sf: SpreadingFactor) -> Time {
+        let (slot, (ended, bytes)) = (core.atlas.slot(sf), self.last_heard);
+        let sensed = ended - core.atlas.charter().band.time_on_air(sf, bytes) - core.atlas.turnaround();
+        sensed + slot * now.since(sensed).as_micros().div_ceil(slot.as_micros()) as u32
+    }
+
     /// The tuning that has just been found clear, if any.
     pub fn take_clear(&mut self, now: Time) -> Option<Tuning> {
         self.clear.take().filter(|&(_, at)| now.since(at) <= Self::CLEAR_LIFE).map(|(tuning, _)| tuning)
@@ -196,12 +220,10 @@ impl Access {
         };
         let (gap, end) = (core.atlas.slot(Sf7) * first, core.atlas.slot(Sf7) * (first + count));
         // On a crowded channel, the only safe time to start is in a slot after a frame.
-        let is_careful = matches!(rank, Rank::Call | Rank::First)
-            && self.heard_on == Some(tuning)
-            && self.load(now) > Self::CAREFUL_LOAD;
+        let is_crowded = self.heard_on == Some(tuning) && self.load(now) > Self::CAREFUL_LOAD;
+        let is_careful = is_crowded && matches!(rank, Rank::Call | Rank::First);
         let is_in_gap = now < self.last_end + gap;
-        if is_in_gap && first > 1 && rank != Rank::Rest && now >= self.not_before {
-            // Hundreds may have one of these. If they waited for the gap's end, they would collide there.
+        if is_in_gap && rank.takes_kept_slots_for_busy() && now >= self.not_before {
             self.sensing = Some((tuning, rank));
             self.handle_answer(core, now, Answer::Busy);
         } else if is_in_gap {
@@ -211,6 +233,14 @@ impl Access {
         } else if is_careful && (end..Self::FRAME_WAIT).contains(&now.since(self.last_end)) {
             (self.not_before, self.awaits_gap) =
                 (self.last_end + Self::FRAME_WAIT + core.jitter(Self::FRAME_WAIT / 2), true);
+        }
+        if now.max(self.not_before) < self.reserved_until && rank != Rank::Call {
+            let spread = if rank == Rank::First { RESUME_SPREADS.0 } else { RESUME_SPREADS.1 };
+            (self.not_before, self.awaits_slot) = (self.reserved_until + core.jitter(spread), false);
+        }
+        if now >= self.not_before && !core::mem::take(&mut self.awaits_slot) && is_crowded {
+            let start = self.next_slot(core, now, tuning.sf);
+            (self.not_before, self.awaits_slot) = (start, start > now);
         }
         if now < self.not_before {
             core.wake_at(self.not_before);

@@ -68,6 +68,7 @@ impl Handset {
             return matches!(header.speaker, Speaker::Relay { .. });
         };
         self.lookout.overhear(&frame);
+        self.yield_to_relays(now, &frame);
         frame.body.exit.into_iter().for_each(|exit| self.exits.hear(now, exit));
         if frame.is_for_lookouts(&self.core.atlas) {
             // Its speaker may be far off, and says nothing of where this handset is.

@@ -2,13 +2,13 @@
 
 use harrow_base::radio::Answer;
 use harrow_base::{Duration, Time};
-use harrow_charter::RelayId;
+use harrow_charter::{RelayId, Urgency};
 
 use super::Handset;
 use crate::Port;
 use crate::hop::{Core, Held};
 use crate::route::Route;
-use crate::wire::End;
+use crate::wire::{End, Hop, Opened, Piece, Speaker};
 
 /// The square is never silent for this long, and a clerk must know soon that it has left.
 pub const CROWD_MEMORY: Duration = Duration::from_secs(20);
@@ -17,6 +17,8 @@ const TRADE_MEMORY: Duration = Duration::from_secs(180);
 const TRADE_LOAD: f32 = 0.1;
 /// A relay at which a market is this loud is one that its payments come and go by.
 const BY_MARKET_DB: f32 = -22.0;
+/// Time for the next relay's ack and forward, or for a few votes.
+const RELAYS_TURN: Duration = Duration::from_millis(700);
 /// How long an offer, and a roll call, may wait for the channel.
 const OFFER_LIFE: Duration = Duration::from_secs(3000);
 const ROLL_LIFE: Duration = Duration::from_secs(12);
@@ -65,6 +67,19 @@ impl Handset {
     pub(super) fn hear_room(&mut self, now: Time) {
         if self.access.load(now) > TRADE_LOAD {
             self.access.texts_from = self.access.texts_from.max(now + TRADE_MEMORY);
+        }
+    }
+
+    /// Virtual carrier sense. A relay that passes a payment on is answered by another, which the square may not sense but would drown.
+    pub(super) fn yield_to_relays(&mut self, now: Time, frame: &Opened) {
+        let draws_answer =
+            |(hop, piece): &(Hop, Piece)| piece.urgency == Urgency::Payment && *hop != Hop::Pocket;
+        if self.core.atlas.channels.is_single()
+            && matches!(frame.speaker, Speaker::Relay { .. })
+            && self.was_in_crowd(now)
+            && frame.body.pieces.iter().any(draws_answer)
+        {
+            self.access.reserved_until = now + RELAYS_TURN;
         }
     }
 

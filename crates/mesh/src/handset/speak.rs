@@ -225,13 +225,15 @@ impl Handset {
     }
 
     /// In a room the handset would hear no answer, and waiting for another channel would make it miss its turn here.
-    /// One that waits for its ward's answer would miss that.
+    /// One that waits for its ward's answer would miss that. Neither holds where that is on the common channel.
     fn may_leave(&self, now: Time, held: &Held) -> bool {
         let is_pressing =
             held.urgency == Urgency::Payment && !matches!(held.purpose, Purpose::Acks | Purpose::Retries);
-        let is_free =
-            now >= self.answer_due || held.urgency == Urgency::Payment && held.piece.to.pocket().is_none();
-        self.room.is_none() && is_free || is_pressing && held.piece.to.pocket().is_none()
+        let is_free = now >= self.answer_due
+            || self.core.atlas.channels.is_single()
+            || held.urgency == Urgency::Payment && held.piece.to.pocket().is_none();
+        let is_tuned_away = self.room.is_some_and(|ward| self.core.atlas.channels.room(ward) != COMMON);
+        !is_tuned_away && is_free || is_pressing && held.piece.to.pocket().is_none()
     }
 
     fn first_due(&mut self, now: Time) -> Option<(usize, Route, Duration)> {

@@ -1,0 +1,53 @@
+//! A crowd that takes turns on one channel.
+
+use harrow_base::radio::{Band, Purpose};
+use harrow_charter::Urgency::Payment;
+use harrow_charter::{Address, Parcel, WardId};
+use harrow_mesh::Port;
+
+use crate::valley::*;
+
+const PAYERS: std::ops::Range<usize> = RELAYS..RELAYS + 20;
+const ROOM: WardId = WardId(0);
+
+fn square(channels: u8) -> Valley {
+    let mut valley = Valley::of(atlas_of(Band { channels, ..BAND }, survey(), &[MARKET; 100]), 1);
+    for payer in PAYERS {
+        valley.with(payer, |mesh, now| mesh.enter_room(now, Some(ROOM), false));
+    }
+    valley
+}
+
+#[test]
+fn a_stallholder_who_is_paying_still_gives_receipts_if_the_room_is_on_the_common_channel() {
+    for (channels, is_given) in [(1, true), (2, true), (8, false)] {
+        let mut valley = square(channels);
+        let parcel =
+            Parcel { to: Address::Nearby, urgency: Payment, purpose: Purpose::Acks, bytes: b"paid".into() };
+        valley.with(PAYERS.start, |mesh, now| mesh.send(now, Port::Ledger, parcel));
+        valley.run(10);
+        assert_eq!((PAYERS.end..PAYERS.end + 5).any(|it| valley.has(it, b"paid")), is_given, "{channels}");
+    }
+}
+
+/// Long frames keep many slots after them for payments, and those are not part of the load.
+#[test]
+fn offers_pass_the_turnstile_while_certificates_fill_a_third_of_the_channel() {
+    let mut valley = square(1);
+    for second in 0..120 {
+        valley.send(PAYERS.end + second % 80, Address::Nearby, Payment, &[second as u8; 170]);
+        if let Some(payer) =
+            second.checked_sub(30).filter(|it| it % 4 == 0).and_then(|it| PAYERS.clone().nth(it / 4))
+        {
+            valley.send(payer, Address::Room(ROOM), Payment, &[payer as u8; 55]);
+        }
+        valley.run(1);
+    }
+    let began = valley.now.as_secs() - 120;
+    let is_prompt = |&(place, payer): &(usize, usize)| {
+        let offers = valley.frames.iter().filter(|(_, node, frame)| *node == payer && frame.bytes.len() > 55);
+        offers.map(|(at, ..)| at.as_secs()).any(|at| at < began + 30 + 4 * place as u64 + 4)
+    };
+    let prompt = PAYERS.enumerate().filter(is_prompt).count();
+    assert!(prompt >= 18, "{prompt} of 20");
+}
