@@ -205,6 +205,8 @@ pub mod visit {
     pub const STRAIN_MAX: f32 = 3.0;
     /// For so long after a visit, the stallholders are more likely at the market than at home.
     pub const STALLS_STAY: Duration = Duration::from_secs(3600);
+    /// The longest that a late payment waits for the market to close, since any member can say that one is on.
+    pub const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5 * 3600);
     /// For so long after a visit, the relays may still be working off what the market left over.
     pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
 }

@@ -82,7 +82,8 @@ impl Purse {
             Some(Reason::Neighbours)
         } else {
             let level = self.congestion(turn, keyed, bustle);
-            (level > 0 && self.slot_began(turn, level).is_none()).then_some(Reason::Slot)
+            let awaits_slot = level > 0 && self.slot_began(turn, level).is_none();
+            (awaits_slot || bustle.visit.awaits_close(turn)).then_some(Reason::Slot)
         };
         reason.filter(|_| self.may_hold())
     }

@@ -3,7 +3,9 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId};
 
-use crate::parameters::visit::{MEMORY, NEIGHBOURS_STAY, SILENCE, STALLS_STAY, STRAIN_MAX, STRAIN_STEP};
+use crate::parameters::visit::{
+    CLOSE_WAIT_MAX, MEMORY, NEIGHBOURS_STAY, SILENCE, STALLS_STAY, STRAIN_MAX, STRAIN_STEP,
+};
 use crate::turn::Turn;
 
 #[derive(Clone, Copy, Default)]
@@ -45,6 +47,16 @@ impl Visit {
     pub fn awaits_neighbours(self, turn: &Turn) -> bool {
         let is_cheap = turn.carrier.is_at_home() && turn.are_relays_idle() && !turn.is_any_jam_on();
         self.is_over(turn) && self.is_within(turn, NEIGHBOURS_STAY) && !is_cheap
+    }
+
+    /// Whether a late payment is to let the market finish. On a narrow band its certificate would take a full batch's place at
+    /// the relays round the square, and so send more shoppers home unpaid.
+    pub fn awaits_close(self, turn: &Turn) -> bool {
+        turn.is_narrow()
+            && self.strain > 0.0
+            && self.is_within(turn, CLOSE_WAIT_MAX)
+            && turn.carrier.is_market_day()
+            && !turn.carrier.is_in_square()
     }
 
     /// That of the relays in earshot, or what is likely to be left of the market's if that is more.

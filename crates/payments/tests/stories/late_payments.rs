@@ -142,7 +142,15 @@ fn an_aggregator_who_finds_that_it_has_left_sends_the_batch_at_once() {
 
 /// Nobody takes their orders. They go home, where the ward is out of reach until the payments are late.
 fn left_over(payers: &[MemberId], strain: f32, is_jammed: bool) -> (Exchange, Vec<RequestId>) {
-    let mut exchange = large_market();
+    left_over_from(large_market(), payers, strain, is_jammed)
+}
+
+fn left_over_from(
+    mut exchange: Exchange,
+    payers: &[MemberId],
+    strain: f32,
+    is_jammed: bool,
+) -> (Exchange, Vec<RequestId>) {
     exchange
         .lose(|_, _, it| matches!(it, Message::Submit { .. } | Message::Offer { .. } | Message::Roll { .. }));
     let requests = pay_in_turn(&mut exchange, payers, 1);
@@ -192,6 +200,34 @@ fn a_late_payment_goes_within_ten_minutes_of_the_congestions_end() {
     (exchange.strain_at_home, exchange.is_jammed) = (0.0, false);
     trade_for(&mut exchange, 700);
     assert!(are_completed(&exchange, &requests));
+}
+
+/// Ann takes a payment home from a strained market on so many channels. It goes on, and the relays at home are at ease.
+fn left_over_on(channels: u8) -> Exchange {
+    let mut exchange = large_market();
+    (exchange.charter.band.channels, exchange.market, exchange.is_market_day) = (channels, Some(1.21), true);
+    trade_for(&mut exchange, 20);
+    let (mut exchange, _) = left_over_from(exchange, &[ANN], 3.0, true);
+    (exchange.strain_at_home, exchange.is_jammed) = (0.0, false);
+    trade_for(&mut exchange, 4 * HOUR);
+    exchange
+}
+
+#[test]
+fn on_a_narrow_band_a_late_payment_lets_the_market_finish() {
+    assert_eq!(left_over_on(8).balance(VENDOR), 100);
+    let mut exchange = left_over_on(1);
+    assert_eq!(exchange.balance(VENDOR), 0);
+    exchange.is_market_day = false;
+    trade_for(&mut exchange, 900);
+    assert_eq!(exchange.balance(VENDOR), 100);
+}
+
+#[test]
+fn but_false_word_of_a_market_holds_it_for_only_five_hours() {
+    let mut exchange = left_over_on(1);
+    trade_for(&mut exchange, HOUR);
+    assert_eq!(exchange.balance(VENDOR), 100);
 }
 
 #[test]
