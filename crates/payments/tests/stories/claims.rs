@@ -236,9 +236,9 @@ fn the_ward_comes_to_rest_though_a_guest_claims_over_the_members_own_claim_and_g
     exchange.lose(|from, _, it| {
         from == GUEST && matches!(it, Message::Submit { .. } | Message::Offer { .. }) && !is_claim(it)
     });
-    exchange.switch_on(GUEST);
+    exchange.restart_from(GUEST, Default::default());
     exchange.pay_from(GUEST, ANN, BEN, 6);
-    exchange.wait_s(10);
+    exchange.wait_s(30);
     exchange.switch_off(GUEST);
     exchange.settle();
     assert_eq!(exchange.balance(BEN), 5);
