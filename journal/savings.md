@@ -70,4 +70,3 @@ Only some fourteen relays hear the market. Either seven of them vote for half of
 
 A batch still costs 3 to 4 s. In the first hour a sixth of that is evidence of takings. In a rush a batch takes half as many frames again on its way, since relays are deaf while they send and copies collide.
 In `forked`, four wards share nine relays, and full batches alone take 70% of those. Only more relays, or witnesses by the market, carry its rush.
-An order takes 31 bits, and about 26 would do with an entropy code. That was not built.
