@@ -1,6 +1,6 @@
 # 38. A text came twice after a very old backup, or out of order after a blank handset and then a backup
 
-**State:** fixed wherever relays gave the date. The rest cannot be decided by any protocol.
+**State:** partly fixed. What is left, for a disk that is put back by hand, is impossible without trusting a clock.
 
 ## How it showed
 A backup from over 256 starts ago delivered its unacknowledged text a second time. And when a member wrote from a blank handset and then restored a backup,
@@ -29,7 +29,7 @@ A proof is one bit longer, and handsets from before this version cannot read it.
 
 ## What is left
 Take two histories. In one, life A writes a text that never leaves, a blank handset's life B delivers another, and A's disk is put back. In the other, B comes first and is lost, and then
-A writes its text and restarts. If the recipient never heard from A, A's disk is not told that it is old, and no relay gave [the dates](#the-dates), both disks are the same in both histories but for the clocks' readings.
+A writes its text and restarts. If the recipient never heard from A, and A's disk is not told that it is old, both disks are the same in both histories but for the clocks' readings.
 The text must be held back in the first and delivered in the second. It is delivered. The same can happen to a recipient that has forgotten A through damage to its own disk. So restore with `harrow recover` or the page, which mark a backup, and do not copy a database or switch a lost handset on again.
 The test that is expected to fail is `an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard`.
 
@@ -39,16 +39,20 @@ That takes a sender who lost one handset, had delivered nothing to that member f
 to a backup from over 16 of the sender's lives ago. The member is shown that the text was not sent. With no restore, salvage or second device on the sender's side, no text is held back: the latest stored is then always of its lineage.
 The new bytes in `wire.rs` pin the proof as strictly as the old, and the other five messages are unchanged.
 
-## The dates
-The relays' date parts the two histories wherever A and the recipient both had one. Lives of one key do not overlap, so if B was running after A was, A's disk must have been put back.
-A sender saves the date of each life's first text, in the table that [bug 88](88-two-backups-out-of-order.md) added, so the format is unchanged. A proof gives it for each ended life with unacknowledged texts: 33 bits for those, and one bit for the rest.
-The recipient subtracts the mesh's bound on a text's age from its own date. Without that, a slow text from a lost handset would turn down its replacement's first.
+## The relays' date: built, and taken out
+Lives of one key do not overlap, so if B was running after A, A's disk must have been put back. In `f7f8d4af` a proof dated each ended life, the recipient dated each life by its first text's arrival less
+its age, and a text was turned down if its life was dated before the latest text's. That kept the order behind an old image. The guess was that a date which can only turn a text down does no harm.
+
+It lost texts after **one** lost disk, with nothing put back: 1 of 14,620 swarm trials, and then a second. In plain seed 3609 a handset wrote and was destroyed. Its replacement wrote 188 s later,
+but had been given a date that was 1,565 s *earlier*. It restarted before its three texts arrived, and all three were turned down. Crowd seed 465 loses a text to the same rule, and passes with only that switched off.
+A text that is older than its age says, as after lying in a suspended handset's modem, does the same with true dates.
 
 | option | against it |
 |---|---|
+| Turn down only by a margin, such as an hour | Nothing bounds how far a date can be wrong, or how long a handset is suspended |
+| Let the sender protest that its disk is sound | An image believes that too |
 | Hold the text back in both histories | Every member who has replaced a handset would have texts turned down after a plain restart |
-| **Hold it back if the dates say that it is older** | A date that has gone back turns down a replacement's first text to a member, if that also waits through a restart. The member is told |
-| Also deliver a backup's text if the dates say that it is newer | It would mend [bug 72](72-overtaken-by-an-earlier-text.md), but order after `harrow recover` would then rest on a date that a relay can falsify |
+| **Deliver it in both** | An old image can deliver a text out of order |
 
-`an_old_disk_that_comes_back_unannounced_holds_it_back_too_if_relays_gave_the_date` holds the rule, and `a_replacements_first_text_outlives_a_restart…` is its control.
-On real processes, `texts_from_a_blank_handset_and_then_an_old_image` now keeps T3, and is no longer among the known breaches. The pinned bytes of a proof changed again.
+A lost handset is within the fault model, and an image that is put back is not. So `f7f8d4af` is reverted, and no date decides whether a text is delivered.
+The tests are `a_replacements_first_text_arrives_though…`, which both fail at that commit.

@@ -16,9 +16,6 @@ The text is held back, since the requirements promise order, and promise deliver
 A narrower rule was tried: a restore marked a conversation's texts as old only if the disk had had a text acknowledged since its last restore. That delivered the text here, but
 seed 16 of `…however_the_disks_are_merged_and_salvaged` then stored a text behind a later one, so it was undone.
 
-A proof now has [the relays' dates](38-texts-from-old-backups.md#the-dates), and the text could be delivered where they say that it is the later. But a false date gives the same disks in the other history, and would then disorder an inbox for good.
-A text that is wrongly held back is kept, and shown truly as not sent. So dates only ever hold a text back.
-
 ## Tests
 `the_latest_text_in_a_backup_is_not_overtaken_by_one_that_its_sender_had_forgotten` in `crates/post/tests/stories.rs` is expected to fail.
 

@@ -42,7 +42,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [35](35-hidden-certificate.md) | A till gave a receipt for a payment that it never counted | fixed |
 | [36](36-partial-audits.md) | An audit that had not heard everything accused an honest member, or said that all was in order | fixed |
 | [37](37-texts-in-the-clocks-order.md) | After a clock went back, the page showed texts out of order, or hid a new one | fixed |
-| [38](38-texts-from-old-backups.md) | A text came twice after a very old backup, or out of order after a blank handset and then a backup | fixed where relays gave the date; the rest is argued to be impossible |
+| [38](38-texts-from-old-backups.md) | A text came twice after a very old backup, or out of order after a blank handset and then a backup | partly fixed; the rest is argued to be impossible |
 | [39](39-wrong-words.md) | Some answers used the wrong word, or did what they had refused | fixed |
 | [40](40-dates-apart.md) | Relays whose dates parted by 64 s never talked again | fixed |
 | [41](41-never-reached.md) | A handset that could send was never reached | fixed |

@@ -122,7 +122,7 @@ def texts_from_a_blank_handset_and_then_an_old_disk(valley, ann, bob):
 
 @story
 def texts_from_a_blank_handset_and_then_an_old_image(valley, ann, bob):
-    """Nothing tells the image that it is old. Only the dates in its proof do."""
+    """This is what is left of bug 38."""
     writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image=True)
 
 

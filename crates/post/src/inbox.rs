@@ -1,11 +1,11 @@
 //! The texts that have arrived. Only the disk limits how many. Delivery never looks here: it goes by
 //! `Reached`, so a text that is deleted does not come again.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
-use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 
 use crate::lineage::{Life, Origin};
@@ -18,7 +18,7 @@ pub struct Inbox {
     pub arrived: u64,
     /// Today's, by radio.
     pub date: Option<Time>,
-    dates: BTreeMap<(Pair, Life), Option<Time>>,
+    dated: BTreeSet<(Pair, Life)>,
 }
 
 impl Inbox {
@@ -26,7 +26,8 @@ impl Inbox {
         let texts: BTreeMap<_, _> = INBOX.load(disk)?;
         let noted = ARRIVED.load::<BTreeMap<_, _>>(disk)?.remove(&()).unwrap_or(0);
         let arrived = texts.last_key_value().map_or(0, |(number, _)| number.saturating_add(1)).max(noted);
-        Ok(Self { texts, arrived, date: None, dates: DATES.load(disk)? })
+        let dated = DATES.load::<BTreeMap<_, _>>(disk)?.into_keys().collect();
+        Ok(Self { texts, arrived, date: None, dated })
     }
 
     pub fn store(&mut self, now: Time, pair: Pair, origin: Origin, body: String, effects: &mut Effects) {
@@ -35,19 +36,9 @@ impl Inbox {
         effects.notices.push(Notice::Stored(stored.text()));
         self.texts.insert(self.arrived, stored);
         self.arrived += 1;
-    }
-
-    /// Notes that a life which wrote in this conversation, or a successor of it, was running no more than `ago`.
-    pub fn note_life(&mut self, pair: Pair, life: Life, ago: Duration, writes: &mut Writes) {
-        self.dates.entry((pair, life)).or_insert_with_key(|key| {
-            let date = self.date.map(|date| date - ago);
-            DATES.put(writes, key, &date);
-            date
-        });
-    }
-
-    pub fn date_of(&self, pair: Pair, life: Life) -> Option<Time> {
-        *self.dates.get(&(pair, life))?
+        if self.dated.insert((pair, origin.author)) {
+            DATES.put(&mut effects.writes, &(pair, origin.author), &self.date);
+        }
     }
 
     pub fn move_to(&mut self, folder: Folder, number: u64, writes: &mut Writes) {

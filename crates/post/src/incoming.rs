@@ -27,8 +27,6 @@ pub struct Incoming {
     /// Bodies whose turn has come. The post moves them to the inbox in the same write as `reached`.
     pub arrived: Vec<(Origin, String)>,
     pub reached: Reached,
-    /// The [date](crate::store::DATES) of the life that wrote the latest text.
-    pub latest_date: Option<Time>,
     listening: Option<Listening>,
     /// When the handset started, or last turned to a life.
     turned_at: Time,
@@ -96,7 +94,6 @@ impl Incoming {
             pair,
             arrived: Vec::new(),
             reached: Reached::default(),
-            latest_date: None,
             listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
             turned_at: started,
             nonce: None,
@@ -144,7 +141,8 @@ impl Incoming {
         let is_fresh = age.is_some_and(|age| age < now.since(self.turned_at));
         if is_next && is_fresh {
             let earlier = Vec::from_iter(latest.filter(|run| run.life != at.life));
-            self.turn(now, Lineage { life: at.life, earlier, ..Lineage::FOUNDING }).next = at.position;
+            self.turn(now, Lineage { life: at.life, earlier, complete: true, restored: 0 }).next =
+                at.position;
         }
         is_next && is_fresh
     }
@@ -221,7 +219,7 @@ impl Incoming {
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
             let Some(run) = listening.lineage.run_at(listening.next) else { break };
-            if self.reached.has_overtaken(&listening.lineage, listening.next, self.latest_date) {
+            if self.reached.has_overtaken(&listening.lineage, listening.next) {
                 listening.report_by(now.max(self.next_report));
                 break;
             }
@@ -253,7 +251,7 @@ impl Incoming {
             self.next_report = now + REPEAT_GAP;
             let wanted = listening.wanted();
             let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
-            match self.reached.has_overtaken(&listening.lineage, listening.next, self.latest_date) {
+            match self.reached.has_overtaken(&listening.lineage, listening.next) {
                 true => (Message::Overtaken(listening.mark()), true),
                 false => (Message::Report { ack: listening.mark(), wanted }, is_prompt),
             }

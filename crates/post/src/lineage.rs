@@ -3,7 +3,6 @@
 //! A disk that is put back forks the history of a conversation, so a position alone does not name a text.
 //! A life never forks, so the life that wrote a text and its position together do.
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Dice, Time};
@@ -57,27 +56,14 @@ pub struct Lineage {
     pub complete: bool,
     /// The texts before this position came back with a backup. It is 0 once they are all acknowledged.
     pub restored: u64,
-    /// For the earlier lives that have unacknowledged texts: a date at which each was running, in seconds, if a relay gave one.
-    pub dates: BTreeMap<Life, u32>,
 }
 
 impl Lineage {
-    pub const FOUNDING: Self = Self {
-        life: Life::FOUNDING,
-        earlier: Vec::new(),
-        complete: true,
-        restored: 0,
-        dates: BTreeMap::new(),
-    };
+    pub const FOUNDING: Self =
+        Self { life: Life::FOUNDING, earlier: Vec::new(), complete: true, restored: 0 };
 
     /// The lineage of an outbox whose texts had these `authors`, and whose first `acked` are acknowledged.
-    pub fn of(
-        life: Life,
-        authors: impl Iterator<Item = Life>,
-        acked: u64,
-        restored: u64,
-        date_of: impl Fn(Life) -> Option<Time>,
-    ) -> Self {
+    pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64, restored: u64) -> Self {
         let mut earlier: Vec<Run> = Vec::new();
         for (author, end) in authors.take_while(|&author| author != life).zip(1..) {
             match earlier.last_mut() {
@@ -89,18 +75,7 @@ impl Lineage {
         let complete = earlier.len() - behind <= RUNS_EACH_WAY_MAX;
         earlier.truncate(behind + RUNS_EACH_WAY_MAX);
         earlier.drain(..behind.saturating_sub(RUNS_EACH_WAY_MAX));
-        let dated = |run: &Run| Some((run.life, date_of(run.life)?.as_secs().try_into().ok()?));
-        let dates = earlier.iter().filter(|run| acked < run.end).filter_map(dated).collect();
-        Self { life, earlier, complete, restored: if acked < restored { restored } else { 0 }, dates }
-    }
-
-    /// The position before which the texts are from a disk that was put back, if another history of that disk was running at
-    /// `rival`. An old image does not know that it is old, but no life from before then can have led straight to this one.
-    fn put_back(&self, rival: Option<Time>) -> u64 {
-        let is_older = |run: &&Run| {
-            self.dates.get(&run.life).is_some_and(|&date| Some(u64::from(date)) < rival.map(Time::as_secs))
-        };
-        self.earlier.iter().rfind(is_older).map_or(0, |run| run.end).max(self.restored)
+        Self { life, earlier, complete, restored: if acked < restored { restored } else { 0 } }
     }
 
     /// The run that holds this position, unless the list was cut short before it.
@@ -145,14 +120,12 @@ impl Reached {
 
     /// Whether the new text at `position` is known to be older than one that has been stored. That one may follow it in
     /// this lineage, or in one that gave this text up. Or it is the latest stored, and from another history of the
-    /// sender's disk, while this text's life is over and was heard from before, or its disk was put back.
-    /// The date of the latest text's life can only turn a text down, so a wrong one disorders no inbox.
-    pub fn has_overtaken(&self, lineage: &Lineage, position: u64, latest_date: Option<Time>) -> bool {
+    /// sender's disk, while this text's life is over and was heard from before, or came back with a backup.
+    pub fn has_overtaken(&self, lineage: &Lineage, position: u64) -> bool {
         let mut runs = lineage.runs().skip_while(|run| run.end <= position);
         let (Some(latest), Some(author)) = (self.0.last(), runs.next()) else { return false };
         let is_known = |life: Life| self.0.iter().any(|known| known.life == life);
-        let is_old = author.life != lineage.life
-            && (is_known(author.life) || position < lineage.put_back(latest_date));
+        let is_old = author.life != lineage.life && (is_known(author.life) || position < lineage.restored);
         is_known(author.life.overtaken())
             || runs.any(|later| is_known(later.life))
             || is_old && lineage.runs().all(|run| run.life != latest.life)

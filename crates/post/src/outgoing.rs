@@ -179,16 +179,11 @@ impl Outgoing {
     }
 
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
-    pub fn handle_challenge(
-        &mut self,
-        now: Time,
-        nonce: u32,
-        date_of: impl Fn(Life) -> Option<Time>,
-    ) -> Option<Message> {
+    pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
         self.probe_soon(now);
-        let authors = self.outbox.iter().map(Written::author);
-        let lineage = Lineage::of(self.life, authors, self.acked, self.restored, date_of);
+        let lineage =
+            Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked, self.restored);
         Some(Message::Proof { nonce, lineage, unacked })
     }
 

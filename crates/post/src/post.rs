@@ -150,7 +150,6 @@ impl Post {
             WRITTEN_AFTER.put(&mut self.effects.writes, &request, &self.inbox.arrived);
             let (life, folder, body) = (outgoing.life, Folder::Current, text.body);
             let written = Written { request, life, at: now, folder, body, is_overtaken: false };
-            self.inbox.note_life(pair, life, Duration::ZERO, &mut self.effects.writes);
             outgoing.write(now, written, &mut self.effects);
             self.handle_timeout(now);
         }
@@ -181,12 +180,9 @@ impl Post {
         self.conversation(pair);
         let Some(conversation) = self.conversations.get_mut(&pair) else { return };
         let names = 8 * bytes.len() - input.bits_left();
-        let date_of = |life| self.inbox.date_of(pair, life);
-        let incoming = &mut conversation.incoming;
-        incoming.latest_date = incoming.reached.latest().and_then(|run| date_of(run.life));
         match conversation.handle(now, input, age, &mut self.effects) {
             Ok(Heard::Challenge(nonce)) => {
-                if let Some(proof) = conversation.outgoing.handle_challenge(now, nonce, date_of)
+                if let Some(proof) = conversation.outgoing.handle_challenge(now, nonce)
                     && self.strangers.may_answer(now)
                 {
                     conversation.say(&proof, &mut self.effects);
@@ -215,7 +211,6 @@ impl Post {
             Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
         }
         for (origin, body) in conversation.incoming.arrived.drain(..) {
-            self.inbox.note_life(pair, origin.author, age.unwrap_or_default(), &mut self.effects.writes);
             self.inbox.store(now, pair, origin, body, &mut self.effects);
         }
         self.handle_timeout(now);
@@ -237,7 +232,7 @@ impl Post {
         self.conversations.values_mut().for_each(|conversation| conversation.handle_load(load));
     }
 
-    /// The date by radio, if a relay has borne it out. It only orders lives that nothing else links.
+    /// The date by radio, if a relay has borne it out. It only orders two backups that have nothing in common.
     pub fn handle_date(&mut self, date: Option<Time>) {
         self.inbox.date = date;
     }

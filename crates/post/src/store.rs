@@ -62,8 +62,8 @@ pub const ARRIVED: Table<(), u64> = Table::new(0x34);
 pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
 /// How many texts of a conversation came back with the latest backup that was restored.
 pub const RESTORED: Table<Pair, u64> = Table::new(0x36);
-/// The date by radio of the first text on this disk from a life of either member: when it was written here, or left its
-/// sender. It is `None` if no relay had given the date. Older versions wrote no row, or none for their own lives.
+/// The date by radio when a text from this life of a sender was first stored, or `None` if no relay had given the date.
+/// Older versions wrote no row.
 pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
 
 /// Enough of a hash to tell a repeat of a deleted text from another text under its id.

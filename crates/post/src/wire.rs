@@ -1,7 +1,6 @@
 //! What two members' handsets say to each other. A [`Message`] is the whole meaning, which the tag covers.
 //! Only the bits that the reader cannot work out from its own [`Context`] go on the air.
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
@@ -247,11 +246,6 @@ fn emit_lineage(lineage: &Lineage, out: &mut Writer) {
     for run in &lineage.earlier {
         out.fixed(run.life.0.into(), 32);
         out.number(run.end - start, NUMBER_ORDER);
-        let date = lineage.dates.get(&run.life);
-        out.flag(date.is_some());
-        if let Some(&date) = date {
-            out.fixed(date.into(), 32);
-        }
         start = run.end;
     }
     out.number(lineage.restored, 0);
@@ -262,14 +256,11 @@ fn parse_lineage(input: &mut Reader) -> Result<Lineage, Malformed> {
     if count > 2 * RUNS_EACH_WAY_MAX {
         return Err(Malformed);
     }
-    let (mut earlier, mut dates, mut end) = (Vec::new(), BTreeMap::new(), 0);
+    let (mut earlier, mut end) = (Vec::new(), 0);
     for _ in 0..count {
         let life = Life(input.fixed(32)? as u32);
         end += parse_position(input)?;
         earlier.push(Run { life, end });
-        if input.flag()? {
-            dates.insert(life, input.fixed(32)? as u32);
-        }
     }
-    Ok(Lineage { life, earlier, complete, restored: input.number(0)?, dates })
+    Ok(Lineage { life, earlier, complete, restored: input.number(0)? })
 }

@@ -1,7 +1,7 @@
 mod valley;
 
 use harrow_base::radio::Purpose;
-use harrow_base::{RequestId, Time};
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Urgency};
 use harrow_post::{Folder, Load, Text, TextError};
 use valley::{ANN, Ages, BOB, CAT, DAN, Sent, Valley};
@@ -557,42 +557,18 @@ fn an_old_disk_that_comes_back_unannounced_holds_it_back_too_if_the_recipient_kn
     assert_it_is_held_back(&mut valley);
 }
 
-/// Relays give the true date, and the mesh true ages.
-fn among_relays() -> Valley {
+/// The lost handset's text is still on its way when its replacement writes one, and restarts.
+fn assert_a_replacements_text_arrives(ages: Ages, new_date: fn(Time) -> Option<Time>) {
     let mut valley = both_restarted();
-    (valley.date, valley.ages) = (Some, Ages::True);
-    valley
-}
-
-#[test]
-fn an_old_disk_that_comes_back_unannounced_holds_it_back_too_if_relays_gave_the_date() {
-    for first_is_acked in [false, true] {
-        let mut valley = among_relays();
-        valley.write(ANN, BOB, "Hello");
-        valley.run(if first_is_acked { HOUR } else { 1 });
-        assert_eq!(valley.inbox(BOB), ["Hello"]);
-        valley.restart(ANN);
-        valley.write(ANN, BOB, "Meet me at noon");
-        valley.back_up(ANN);
-        valley.go_blank(ANN);
-        valley.wait(MINUTE);
-        valley.take_air();
-        valley.write(ANN, BOB, "Not at noon after all");
-        valley.run(HOUR);
-        valley.restart(BOB);
-        valley.restore(ANN);
-        assert_it_is_held_back(&mut valley);
-    }
-}
-
-#[test]
-fn a_replacements_first_text_outlives_a_restart_though_the_lost_handsets_arrives_after_it_was_written() {
-    let mut valley = among_relays();
+    (valley.date, valley.ages) = (Some, ages);
+    valley.wait(HOUR);
     valley.write(ANN, BOB, "From the old handset");
     let slow = valley.take_air().remove(0);
     valley.lose(ANN);
+    valley.date = new_date;
     valley.wait(MINUTE);
     valley.write(ANN, BOB, "From the new one");
+    valley.date = Some;
     valley.restart(ANN);
     valley.wait(HOUR);
     valley.take_air();
@@ -601,7 +577,23 @@ fn a_replacements_first_text_outlives_a_restart_though_the_lost_handsets_arrives
     assert_eq!(valley.inbox(BOB), ["From the old handset", "From the new one"]);
 }
 
-/// No relay gave the date, so both disks are just as they would be if the blank handset had come first, and then the text must be delivered.
+#[test]
+fn a_replacements_first_text_outlives_a_restart_though_the_lost_handsets_arrives_after_it_was_written() {
+    assert_a_replacements_text_arrives(Ages::True, Some);
+}
+
+#[test]
+fn a_replacements_first_text_arrives_though_it_was_given_too_early_a_date() {
+    assert_a_replacements_text_arrives(Ages::True, |now| Some(now - Duration::from_secs(30 * MINUTE)));
+}
+
+/// As when it has lain in the modem of a handset that was suspended.
+#[test]
+fn a_replacements_first_text_arrives_though_the_lost_handsets_is_older_than_it_says() {
+    assert_a_replacements_text_arrives(Ages::Forged, Some);
+}
+
+/// Both disks are just as they would be if the blank handset had come first, and then the text must be delivered.
 #[test]
 #[should_panic(expected = "texts arrive in the sender's order")]
 fn an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard() {

@@ -38,7 +38,7 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
         &[
             "e49c99228750",
             "f3c088a1f00cbe6ff0",
-            "f635b2136e800000002b368c088867",
+            "f635b2136e800000002e548740da23",
             "ec59a34dd2b5",
             "f80896217c7d95",
             "8f9f9efe8b",

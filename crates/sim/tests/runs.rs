@@ -179,7 +179,7 @@ fn a_handset_that_trips_before_a_write_does_nothing_more_until_it_reboots() {
     assert!(paid_at(&scenario, &run) > back);
 }
 
-/// Two backups that have nothing else in common are merged by it, and an old image is known by it. Both ends save it.
+/// Two backups that have nothing else in common are merged by it.
 #[test]
 fn a_handset_saves_the_relays_date_with_a_senders_first_text() {
     const DATES: Table<(MemberId, MemberId, u32), Option<Time>> = Table::new(0x37);
@@ -196,11 +196,7 @@ fn a_handset_saves_the_relays_date_with_a_senders_first_text() {
     let mut saved = Saved(Disk::new());
     Simulation::new(&scenario, Mischief::default(), &mut saved).finish();
     let dates = DATES.load::<Vec<_>>(&saved.0).unwrap();
-    let [((writer, reader, life), Some(written)), (key, Some(stored))] = dates[..] else {
-        panic!("{dates:?}")
-    };
-    assert_eq!(key, (reader, writer, life));
-    assert!(written.min(stored) > scenario.clock_at_start, "{dates:?}");
+    assert!(matches!(dates[..], [(_, Some(date))] if date > scenario.clock_at_start), "{dates:?}");
 }
 
 #[test]
