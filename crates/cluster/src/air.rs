@@ -68,7 +68,7 @@ impl Antenna {
 
     async fn delivery(&mut self) -> Option<Delivery> {
         let (due, delivery) = self.deliveries.recv().await?;
-        self.lag.lock().ok()?.note(due, self.clock.now());
+        self.lag.lock().ok()?.note(&self.clock, due, self.clock.now());
         Some(delivery)
     }
 }

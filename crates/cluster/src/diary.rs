@@ -57,6 +57,7 @@ pub enum Line {
         node_lag: Lag,
     },
     /// A handset found a channel clear, and its frame reached the air this much later. In the simulator that takes no time.
+    /// A rehearsal with a real-time stretch notes it only there.
     Reacted {
         at: Time,
         after: Duration,

@@ -106,7 +106,7 @@ impl Keeper {
             })?;
             // What fell due while the whole machine was off says nothing of its pace.
             if at >= begun_at || !stage.layout.is_spread() {
-                self.lag.note(at + EVENT_GRACE, clock.now());
+                self.lag.note(&clock, at + EVENT_GRACE, clock.now());
             }
         }
         Ok(self.is_on())

@@ -37,8 +37,13 @@ pub struct Health {
 }
 
 impl Health {
+    /// A rehearsal with a real-time stretch is judged by that stretch.
     pub fn kept_up(&self) -> bool {
-        [self.events, self.air, self.nodes].iter().all(|lag| lag.late_share() <= LATE_SHARE_MAX)
+        self.lags().iter().all(|lag| lag.unhurried().late_share() <= LATE_SHARE_MAX)
+    }
+
+    fn lags(&self) -> [Lag; 3] {
+        [self.events, self.air, self.nodes]
     }
 }
 
@@ -115,6 +120,15 @@ fn read(name: &str, folders: &[PathBuf]) -> Result<Vec<Line>> {
     Ok(lines)
 }
 
+fn late_shares(lags: [Lag; 3]) -> String {
+    let [events, air, nodes] = lags.map(|lag| 100.0 * lag.late_share());
+    format!(
+        "{events:.1}% of events by over {:?}; {air:.1}% of deliveries and {nodes:.1}% of the nodes' turns by over {:?}",
+        Lag::LATE + EVENT_GRACE,
+        Lag::LATE
+    )
+}
+
 impl fmt::Display for Health {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         for (kind, usage) in [("relays", self.relay), ("handsets", self.handset)] {
@@ -123,13 +137,11 @@ impl fmt::Display for Health {
                 writeln!(out, "{kind}: {mib:.1} MiB at most, {:.1} s of processor time in all", usage.cpu_s)?;
             }
         }
-        let [events, air, nodes] = [self.events, self.air, self.nodes].map(|lag| 100.0 * lag.late_share());
-        write!(
-            out,
-            "late, in scenario time: {events:.1}% of events by over {:?}; ",
-            Lag::LATE + EVENT_GRACE
-        )?;
-        write!(out, "{air:.1}% of deliveries and {nodes:.1}% of the nodes' turns by over {:?}", Lag::LATE)?;
+        write!(out, "late, in scenario time: {}", late_shares(self.lags().map(Lag::unhurried)))?;
+        let hurried = self.lags().map(Lag::hurried);
+        if hurried.iter().any(|lag| lag.steps > 0) {
+            write!(out, "\n  that is within --real-time. Outside it: {}", late_shares(hurried))?;
+        }
         if let Some(reaction) = self.reaction {
             write!(out, "\nthe machine added a median of {reaction:.1?} to a handset's turnaround")?;
         }

@@ -109,6 +109,13 @@ impl Stage {
         let modem_preamble_symbols = scenario.charter.band.preamble_symbols;
         let modem = Port::Tcp(layout.modem_at(node));
         let key = |&member| (scenario.charter.member(member).name.to_owned(), scenario.member_seed(member));
+        let as_handset = |guest: bool| HandsetSettings {
+            modem,
+            modem_preamble_symbols,
+            forwards: !guest,
+            guest,
+            wifi: None,
+        };
         let keys: Keys = match scenario.node(node).part {
             Part::Relay(relay) => {
                 let listen = layout.listen_at(layout.machine_of(node), node);
@@ -118,23 +125,11 @@ impl Stage {
                 [(self.name(node).into(), scenario.relay_seed(relay))].into_iter().collect()
             }
             Part::Handset(handset) => {
-                settings.handset = Some(HandsetSettings {
-                    modem,
-                    modem_preamble_symbols,
-                    forwards: true,
-                    guest: false,
-                    wifi: None,
-                });
+                settings.handset = Some(as_handset(false));
                 scenario.charter.handset(handset).members.iter().map(key).collect()
             }
             Part::Clone(member) => {
-                settings.handset = Some(HandsetSettings {
-                    modem,
-                    modem_preamble_symbols,
-                    forwards: false,
-                    guest: true,
-                    wifi: None,
-                });
+                settings.handset = Some(as_handset(true));
                 [member].iter().map(key).collect()
             }
         };

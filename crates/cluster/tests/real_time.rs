@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use harrow_base::Time;
-use harrow_cluster::{Layout, Stretch};
+use harrow_cluster::{Health, Layout, Stretch};
 use harrow_scenario::NodeClock;
 
 fn layout() -> Layout {
@@ -31,4 +31,18 @@ fn a_stretch_runs_forwards_between_two_whole_seconds() {
     for text in ["", "5", "5..", "..5", "5..5", "6..5", "-1..5", "1..inf", "1..2..3"] {
         assert!(text.parse::<Stretch>().is_err(), "{text}");
     }
+}
+
+#[test]
+fn keeping_up_is_judged_by_the_stretch_and_lateness_outside_it_is_told_too() {
+    let with_a_late_delivery_at = |second| {
+        let (mut health, clock) = (Health::default(), layout().clock());
+        for (due, done) in [(100, 100), (230, 230), (second, second + 1)] {
+            health.air.note(&clock, Time::from_secs(due), Time::from_secs(done));
+        }
+        let told = health.to_string();
+        (health.kept_up(), told.lines().position(|line| line.contains("50.0% of deliveries")))
+    };
+    let (outside, within) = ((true, Some(1)), (false, Some(0)));
+    assert_eq!([199, 201, 259, 261].map(with_a_late_delivery_at), [outside, within, within, outside]);
 }

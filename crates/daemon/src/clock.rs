@@ -85,6 +85,14 @@ impl Clock {
         UNIX_EPOCH + self.start() + Duration::try_from_secs_f64(elapsed_s).unwrap_or_default()
     }
 
+    /// Whether it has a slowdown, and reads `time` before or after that.
+    pub fn hurries_at(&self, time: Time) -> bool {
+        self.slowdown.is_some_and(|it| {
+            let elapsed_s = self.unix_at(time).saturating_sub(self.start()).as_secs_f64();
+            !(it.after_s..it.after_s + it.length_s).contains(&elapsed_s)
+        })
+    }
+
     fn start(&self) -> Duration {
         Duration::from_secs(self.start_unix_s)
     }
@@ -95,15 +103,26 @@ impl Clock {
 pub struct Lag {
     pub steps: u64,
     pub late: u64,
+    /// Of `steps` and of `late`, how many fell outside a rehearsal's real-time stretch.
+    #[serde(default)]
+    pub hurried: (u64, u64),
 }
 
 impl Lag {
     /// In the exchange's time. It is about the time on air of one short frame.
     pub const LATE: Duration = Duration::from_millis(100);
 
-    pub fn note(&mut self, due: Time, done: Time) {
-        self.steps += 1;
-        self.late += u64::from(done.since(due) > Self::LATE);
+    pub fn note(&mut self, clock: &Clock, due: Time, done: Time) {
+        let late = u64::from(done.since(due) > Self::LATE);
+        *self += Self { steps: 1, late, hurried: if clock.hurries_at(due) { (1, late) } else { (0, 0) } };
+    }
+
+    pub fn hurried(self) -> Self {
+        Self { steps: self.hurried.0, late: self.hurried.1, ..self }
+    }
+
+    pub fn unhurried(self) -> Self {
+        Self { steps: self.steps - self.hurried.0, late: self.late - self.hurried.1, hurried: (0, 0) }
     }
 
     pub fn late_share(self) -> f64 {
@@ -115,5 +134,6 @@ impl std::ops::AddAssign for Lag {
     fn add_assign(&mut self, other: Self) {
         self.steps += other.steps;
         self.late += other.late;
+        self.hurried = (self.hurried.0 + other.hurried.0, self.hurried.1 + other.hurried.1);
     }
 }

@@ -106,6 +106,18 @@ fn a_full_sized_market_has_its_trade_its_rush_and_its_texts() {
 }
 
 #[test]
+fn a_warm_market_hour_opens_after_three_hours_and_loses_three_relays_as_its_rush_begins() {
+    let draft = Day::named("market-hour-warm-outage").unwrap().draw(1, &[]).unwrap();
+    let scenario = Scenario::found(&draft).unwrap();
+    let rush = Figures::of(&scenario, &Record::default()).rush_begins.as_secs_f64();
+    let times =
+        |is: fn(&Verb) -> bool| draft.events.iter().filter(move |line| is(&line.verb)).map(|line| line.t);
+    assert_eq!(scenario.nodes.len(), 999);
+    assert!(times(|verb| matches!(verb, Verb::Pay { .. })).all(|t| (10_800.0..14_400.0).contains(&t)));
+    assert_eq!(Vec::from_iter(times(|verb| matches!(verb, Verb::Off { .. }))), [rush; 3]);
+}
+
+#[test]
 fn a_storm_is_added_in_the_rush_and_only_to_a_calm_scenario() {
     let calm = Day::named("market-hour").unwrap().draw(2, &[]).unwrap();
     let rush = Figures::of(&Scenario::found(&calm).unwrap(), &Record::default()).rush_begins.as_secs_f64();

@@ -139,7 +139,9 @@ impl<'a> Ether<'a> {
 
     fn handle_command(&mut self, radio: RadioId, command: Command) -> Result<()> {
         let is_send = matches!(command, Command::Send(_));
-        if let Some(at) = self.found_clear[radio.index()].take().filter(|_| is_send) {
+        if let Some(at) =
+            self.found_clear[radio.index()].take().filter(|&at| is_send && !self.clock.hurries_at(at))
+        {
             self.diary.write(&Line::Reacted { at, after: self.now.since(at) })?;
         }
         if let Command::Listen(tuning) = command {

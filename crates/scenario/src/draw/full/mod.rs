@@ -102,9 +102,23 @@ const MARKET_DAY: Day = Day {
     hardware: Hardware::PLAIN,
 };
 const REAL_DAY: Day = Day { name: "real-day", is_real: true, ..MARKET_DAY };
+/// Its 999 nodes and the air are 1,000 processes in a rehearsal.
+const MARKET_HOUR: Day = Day {
+    name: "market-hour",
+    size: Size { handsets: 929, members: 1240, ..VALLEY },
+    start_hour: OPENING_HOUR,
+    hours: 1,
+    catch_up_hours: 3,
+    texts: 4000,
+    market: Some(Market { hours: 1, payments: 5500, at_one_stall: 333, peak_per_s: 15.0, rushes: 1 }),
+    ..MARKET_DAY
+};
+/// The radios are on three hours before the market, as the manual asks. Half of the texts fall in its hour.
+const WARM_HOUR: Day =
+    Day { name: "market-hour-warm", start_hour: OPENING_HOUR - 3, hours: 4, texts: 8000, ..MARKET_HOUR };
 
 impl Day {
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 30] = [
         MARKET_DAY,
         Self { name: "market-day-basin", shape: Shape::Basin, ..MARKET_DAY },
         Self { name: "market-day-mouth", shape: Shape::Mouth, ..MARKET_DAY },
@@ -148,16 +162,9 @@ impl Day {
         Self { name: "real-day-slow-modems", hardware: Hardware::SLOW, ..REAL_DAY },
         Self { name: "real-day-stock-modems", hardware: Hardware::STOCK, ..REAL_DAY },
         Self { name: "ordinary-day", market: None, payments_from_home: 600, ..MARKET_DAY },
-        Self {
-            name: "market-hour",
-            size: Size { handsets: 929, members: 1240, ..VALLEY },
-            start_hour: OPENING_HOUR,
-            hours: 1,
-            catch_up_hours: 3,
-            texts: 4000,
-            market: Some(Market { hours: 1, payments: 5500, at_one_stall: 333, peak_per_s: 15.0, rushes: 1 }),
-            ..MARKET_DAY
-        },
+        MARKET_HOUR,
+        WARM_HOUR,
+        Self { name: "market-hour-warm-outage", hardship: Some(Hardship::Outage), ..WARM_HOUR },
         Self {
             name: "hamlet-rush",
             size: Size { length_km: 9.0, villages: 5, relays: 14, handsets: 60, members: 80 },
