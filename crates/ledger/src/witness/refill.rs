@@ -125,8 +125,11 @@ impl WitnessCore {
         (self.is_awake() && Span::fit_a_parcel(&query.spans)).then_some(())?;
         let excerpt = |&span: &Span| {
             let mut held = self.books.held_of(span);
-            if let (Some(Ending::Settled(order, _)), true) = (held.endings.first_mut(), self.is_lying()) {
-                order.all_receipted ^= true;
+            if let (Some(Ending::Settled(order, stamp)), true) = (held.endings.first_mut(), self.is_lying()) {
+                match query.salt.0 % 2 {
+                    0 => order.all_receipted ^= true,
+                    _ => stamp.0 ^= 1 << 20,
+                }
             }
             Excerpt { held, origin: self.books.history_origin(span.member).clamp(span.from, span.until) }
         };
@@ -178,10 +181,12 @@ impl WitnessCore {
             |(place, &span)| Verdict::on(span, search.answers.values().map(|it| &it[place]).collect());
         let verdicts = Vec::from_iter(query.spans.iter().enumerate().map::<Verdict, _>(weigh));
         let is_last_word = search.answers.len() >= PEERS_MIN && absent.iter().all(|it| silent.contains(it));
-        if !is_last_word && verdicts.iter().any(|it| it.most_givers_of_a_gap.is_some()) {
+        if !is_last_word
+            && verdicts.iter().any(|it| it.most_givers_of_a_gap.is_some() || it.is_stamp_disputed)
+        {
             return false;
         }
-        for Verdict { span, origin, found, most_givers_of_a_gap } in verdicts {
+        for Verdict { span, origin, found, most_givers_of_a_gap, .. } in verdicts {
             search.leaves_remainder |= most_givers_of_a_gap.is_some_and(|it| it + absent.count() >= VOUCHERS);
             let is_at_origin = span.from < origin && !found.contains_key(&(span.member, span.from));
             if span.from < origin {
@@ -202,6 +207,8 @@ struct Verdict {
     found: Found,
     /// If they agree on no ending for some number, how many gave the same for it. Nobody need have any before the origin.
     most_givers_of_a_gap: Option<usize>,
+    /// Fewer than three gave some order the stamp that was found, so it may be two liars'.
+    is_stamp_disputed: bool,
 }
 
 impl Verdict {
@@ -209,7 +216,8 @@ impl Verdict {
         let mut origins = Vec::from_iter(excerpts.iter().map(|it| it.origin));
         origins.sort_unstable();
         let origin = origins.iter().nth_back(VOUCHERS - 1).copied().unwrap_or(0);
-        let mut verdict = Self { span, origin, found: Found::new(), most_givers_of_a_gap: None };
+        let mut verdict =
+            Self { span, origin, found: Found::new(), most_givers_of_a_gap: None, is_stamp_disputed: false };
         for seq in span.from..span.until {
             // Sound seats can hold different certificates for one order, so its stamp is the median of theirs.
             let mut given = Vec::from_iter(excerpts.iter().filter_map(|it| it.held.at(seq)));
@@ -217,7 +225,9 @@ impl Verdict {
             let alike = given.chunk_by(|one, other| one.0 == other.0 && one.1.is_like(&other.1));
             let most = alike.max_by_key(|it| it.len()).unwrap_or_default();
             if most.len() >= VOUCHERS {
-                verdict.found.insert((span.member, seq), most[most.len() / 2].clone());
+                let median = &most[most.len() / 2];
+                verdict.is_stamp_disputed |= most.iter().filter(|it| *it == median).count() < VOUCHERS;
+                verdict.found.insert((span.member, seq), median.clone());
             } else if seq >= origin || !most.is_empty() {
                 verdict.most_givers_of_a_gap = verdict.most_givers_of_a_gap.max(Some(most.len()));
             }
