@@ -39,3 +39,19 @@ a wiped seat took numbers that 0.3 had closed for lost ones, and with no wipe at
 | **One sends it, and two send a keyed tag** | Chosen: [checkpoints.md](../docs/checkpoints.md#a-wiped-relay) |
 
 Only the last was built. `tests/stories/wiped_relays.rs` has the cases.
+
+## Lists of many pages
+
+**Problem.** A reading of the code found that a seat named only the first 64 archived payments that lacked a receipt. The payee took the rest as a sum, with no certificates.
+
+| certificates received, with each change added | of 68 | of 70 | of 133 | of 300 |
+|---|--:|--:|--:|--:|
+| The seat names them all | 67 | 64 | 128 | 128 |
+| The till reads every page before it takes a sum, and only a first page is ever cut short | 67 | 70 | 133 | 300 |
+| Old payments are listed by day and number | 68 | 70 | 133 | 300 |
+
+The last was needed because a reissue can put an archived order back in the log, which moved names across the edge of a page.
+A day's payments still change places once, at the midnight when they turn five days old. A till that turns a page inside that day just then can take some as a sum.
+
+The same reading found that a copied stamp was the median of as few as three answers, so two liars could choose it, and the seat then refused the true reissue.
+A stamp that fewer than three give now waits for every peer in reach.

@@ -152,8 +152,6 @@ pub mod backfill {
     pub const CLOSED_MAX: usize = 4;
     /// Payments in one reissued certificate, which is a frame.
     pub const REISSUED_MAX: usize = 28;
-    /// Pages of names that a till goes through before it takes the older payments as a sum.
-    pub const PAGES_BEFORE_BASE: u32 = 2;
     /// Unanswered tries of one step, after which the till starts again. A seat may have named payments that there are not.
     pub const TRIES_MAX: u32 = 4;
     /// A batch that has had votes for this long is taken to have lost its aggregator.

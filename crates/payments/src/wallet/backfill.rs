@@ -21,8 +21,6 @@ pub struct Backfill {
     /// These are fetched before the next step is taken.
     wanted: BTreeSet<(MemberId, Seq)>,
     step: Step,
-    /// The page of names to go on with, if there is one.
-    next_page: Option<u32>,
     /// What the ward's payments come to, by the last listing.
     goal: Option<Total>,
     /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
@@ -33,7 +31,8 @@ pub struct Backfill {
 #[expect(clippy::large_enum_variant, reason = "a till has one for each ward")]
 enum Step {
     Done,
-    List,
+    /// This page of names is next.
+    List(u32),
     Base,
     Cut(Verified<Endorsed<BroughtForward>>, Download),
 }
@@ -41,7 +40,7 @@ enum Step {
 impl Backfill {
     pub fn new(now: Time) -> Self {
         let (wanted, query) = (BTreeSet::new(), Query::at(now));
-        Self { wanted, step: Step::Done, next_page: None, goal: None, query, silences: 0 }
+        Self { wanted, step: Step::Done, goal: None, query, silences: 0 }
     }
 
     pub fn is_running(&self) -> bool {
@@ -54,7 +53,7 @@ impl Backfill {
 
     pub fn begin(&mut self) {
         if matches!(self.step, Step::Done) {
-            (self.step, self.next_page, self.goal, self.silences) = (Step::List, Some(0), None, 0);
+            (self.step, self.goal, self.silences) = (Step::List(0), None, 0);
         }
     }
 
@@ -72,10 +71,6 @@ impl Backfill {
         if self.is_running() {
             self.query.follow_up(now);
         }
-    }
-
-    fn leave_base(&mut self) {
-        self.step = if self.next_page.is_some() { Step::List } else { Step::Done };
     }
 }
 
@@ -105,18 +100,16 @@ impl Drawer {
             (self.backfill.step, self.backfill.goal) = (Step::Done, None);
             return self.backfill.wanted.clear();
         }
-        let Backfill { wanted, step, next_page, query, silences, .. } = &mut self.backfill;
+        let Backfill { wanted, step, query, silences, .. } = &mut self.backfill;
         let Some(attempt) = query.poll(turn) else { return };
         let member = self.held.payee();
         let request = match step {
             _ if !wanted.is_empty() => {
                 Request::Reissue((wanted.iter().copied().take(REISSUED_MAX).collect(), Some(since_start)))
             }
-            Step::Base => Request::BroughtForward(member),
+            &mut Step::List(page) => Request::Listing(AskListing { member, held: self.held.total(), page }),
+            Step::Base | Step::Done => Request::BroughtForward(member),
             Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
-            Step::List | Step::Done => {
-                Request::Listing(AskListing { member, held: self.held.total(), page: next_page.unwrap_or(0) })
-            }
         };
         *silences += 1;
         ask(turn, self.held.ward(), request, attempt);
@@ -125,21 +118,19 @@ impl Drawer {
     pub fn hear_listing(&mut self, turn: &Turn, listing: &Listing) {
         let is_held = self.holds(listing.total);
         let (held, backfill) = (&self.held, &mut self.backfill);
-        if !matches!(backfill.step, Step::List) || backfill.next_page != Some(listing.page) {
+        if !matches!(backfill.step, Step::List(page) if page == listing.page) {
             return;
         }
         let is_lacking = |&&(payer, seq): &&(MemberId, Seq)| {
             !is_held && !held.contains_key(&(payer, seq)) && !held.is_in_base(payer, seq)
         };
         backfill.wanted = listing.payments.iter().take(LISTED_MAX).filter(is_lacking).copied().collect();
-        let pages = listing.page.saturating_add(1);
-        (backfill.goal, backfill.next_page) = (Some(listing.total), listing.has_more.then_some(pages));
-        match () {
-            () if is_held => backfill.step = Step::Done,
-            () if pages > PAGES_BEFORE_BASE => backfill.leave_base(),
-            () if pages == PAGES_BEFORE_BASE || !listing.has_more => backfill.step = Step::Base,
-            () => {}
-        }
+        backfill.goal = Some(listing.total);
+        backfill.step = match () {
+            () if is_held => Step::Done,
+            () if listing.has_more => Step::List(listing.page.saturating_add(1)),
+            () => Step::Base,
+        };
         backfill.go_on(turn.now);
     }
 
@@ -147,10 +138,10 @@ impl Drawer {
         if matches!(self.backfill.step, Step::Base)
             && let Some(paper) = paper.verify(turn.charter, turn.verifier)
         {
-            match self.holds(paper.body.total) {
-                true => self.backfill.leave_base(),
-                false => self.backfill.step = Step::Cut(paper.cloned(), Download::new(paper.body.cut)),
-            }
+            self.backfill.step = match self.holds(paper.body.total) {
+                true => Step::Done,
+                false => Step::Cut(paper.cloned(), Download::new(paper.body.cut)),
+            };
             self.backfill.go_on(turn.now);
         }
     }
@@ -165,7 +156,7 @@ impl Drawer {
             // After a false page, the wait runs out and another seat is asked.
             let Some(cut) = download.finish() else { return true };
             self.held.bring_forward(&mut turn.context(), paper.as_ref(), &cut);
-            self.backfill.leave_base();
+            self.backfill.step = Step::Done;
         }
         self.backfill.go_on(turn.now);
         true

@@ -2,9 +2,11 @@
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use harrow_base::Time;
 use harrow_charter::{Address, MemberId};
+use harrow_ledger::witness::Books;
 
 use super::Witness;
 use crate::message::{AskListing, Listing, Message, Route};
@@ -22,28 +24,47 @@ fn make_up(mut lacking: Total, orders: impl Iterator<Item = Order>) -> (Vec<(Mem
     (named.collect(), lacking)
 }
 
+fn latest_payments_to(books: &Books, member: MemberId) -> impl Iterator<Item = Order> {
+    books.latest_payments().filter(move |(_, payee)| *payee == member).map(|(order, _)| *order)
+}
+
+/// The member's latest payments, if so many of them come to the shortfall exactly.
+fn short_list(books: &Books, member: MemberId, shortfall: Total) -> Option<Vec<(MemberId, Seq)>> {
+    let (mut named, mut lacking) = make_up(shortfall, latest_payments_to(books, member));
+    // The archive is long to read, and a few closed payments cost as much to reissue as their sum does to fetch.
+    if lacking.sum > 0 && named.len() < LISTED_MAX {
+        let (closed, rest) =
+            make_up(lacking, books.archived_payments_to(member).into_iter().take(CLOSED_MAX));
+        named.extend(closed);
+        lacking = rest;
+    }
+    (lacking == Total::ZERO).then_some(named)
+}
+
+/// All the member's payments in the log, and those in the archive that may lack a receipt.
+///
+/// A reissue can bring an old one back into the log under another stamp of its day. So the old ones go by day and number:
+/// if they changed places between two pages, the till would miss one and take it as a sum.
+fn full_list(books: &Books, member: MemberId) -> Vec<(MemberId, Seq)> {
+    let logged = latest_payments_to(books, member).map(|order| (order.payer, order.seq));
+    let mut named = Vec::from_iter(logged.chain(books.archived_and_unreceipted(member)));
+    named.sort_by_cached_key(|&(payer, seq)| {
+        let (_, stamp) = books.stamped(payer, seq)?;
+        (stamp < books.horizon()).then_some((Reverse(stamp.day()), payer, seq))
+    });
+    named
+}
+
 impl Witness {
-    /// Newest first, and no further back than makes up the payee's shortfall exactly. A payee who lacks none is short of
-    /// one that has votes and no certificate here, so the seat sees to those.
+    /// Newest first. A payee who lacks none is short of one that has votes and no certificate here, so the seat sees to those.
     pub(super) fn list_payments(&mut self, turn: &mut Turn, ask: AskListing, route: Route) {
         let (AskListing { member, held, page }, books) = (ask, self.core.books());
         let total = books.paid_by(self.ward, member);
-        let orders = books.latest_payments().filter(|(_, payee)| *payee == member).map(|(order, _)| order);
-        let (mut named, mut lacking) = make_up(total - held, orders.copied());
-        // The archive is long to read, and a few closed payments cost as much to reissue as their sum does to fetch.
-        if lacking.sum > 0 && named.len() < LISTED_MAX {
-            let (closed, rest) =
-                make_up(lacking, books.archived_payments_to(member).into_iter().take(CLOSED_MAX));
-            if rest == Total::ZERO {
-                named.extend(closed);
-                lacking = rest;
-            }
-        }
+        let short = (page == 0).then(|| short_list(books, member, total - held)).flatten();
+        let short = short.filter(|it| it.len() <= LISTED_MAX);
         // The till takes what is not named as a sum, with no certificates. So a seat that may lack some names none.
-        let is_able = self.core.has_sought_history() || self.is_awake() && lacking == Total::ZERO;
-        if lacking != Total::ZERO {
-            named.splice(..0, books.archived_and_unreceipted(member).take(LISTED_MAX));
-        }
+        let is_able = self.core.has_sought_history() || self.is_awake() && short.is_some();
+        let named = short.unwrap_or_else(|| full_list(books, member));
         let mut unexplained = named.into_iter().skip((page as usize).saturating_mul(LISTED_MAX));
         let payments = Vec::from_iter(unexplained.by_ref().take(LISTED_MAX));
         let listing = match self.core.is_lying() {
