@@ -102,6 +102,11 @@ impl CurbPage {
         })
     }
 
+    /// The relay's curbs of the most urgent class that it has any of, whatever it holds, if they fit one page.
+    pub(crate) fn whole(charter: &Charter, relay: RelayId, edition: u32) -> Option<Self> {
+        Self::next(charter, relay, edition, Coverage::default()).filter(Self::is_last)
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         postcard::to_allocvec(self).expect("a page is plain data").len()
     }

@@ -337,7 +337,9 @@ impl Reports {
         let mut due = Vec::new();
         for (relay, round) in (0..).map(RelayId).zip(&self.rounds).filter(|(_, it)| it.due <= now) {
             let (edition, coverage) = self.holding(relay, charter);
-            let curbs = CurbPage::next(charter, relay, edition, coverage).filter(|_| is_level);
+            // A relay that has not answered may have lost its disk, and then has no airtime for a mere report.
+            let again = || CurbPage::whole(charter, relay, edition).filter(|_| round.is_awaited);
+            let curbs = CurbPage::next(charter, relay, edition, coverage).or_else(again).filter(|_| is_level);
             let need = match &curbs {
                 Some(page) if page.is_urgent(self.urgent_limits_until) => Need::Curb,
                 Some(_) => Need::Reservation,
