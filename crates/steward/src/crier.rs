@@ -252,6 +252,7 @@ impl Crier {
         if let Address::Relay(asker) = from {
             return self.repair.answer_relay(turn, &self.board, asker, pull);
         }
+        self.repair.answer_repeat(turn, &self.board, from, pull);
         let answers = self.repair.answer_handset(turn, &self.board, pull);
         self.cries
             .extend(answers.into_iter().map(|it| (turn.now + ANSWER_DELAY, it, Audience::Around(from))));

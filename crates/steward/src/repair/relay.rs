@@ -17,8 +17,8 @@ use crate::{Head, Notice};
 const ANSWERED_MAX: usize = 3;
 /// So that a list fits a parcel.
 const LISTED_MAX: usize = 128;
-/// Any member can pull under a relay's number, so the notices that go to relays have a token bucket.
-const TO_RELAYS: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 3 };
+/// Any member can pull under another's number, so the notices that go to one asker have a token bucket.
+const TO_ONE: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 3 };
 /// One broadcast ends the checks of a whole market.
 const LEVELS: Bucket = Bucket { gap: Duration::from_secs(10), saved_max: 2 };
 
@@ -26,6 +26,7 @@ pub struct RelayRepair {
     id: RelayId,
     editions: Editions,
     schedule: Schedule,
+    last_pull: Option<(Address, Pull)>,
     /// When each bucket will be full again.
     rested: Time,
     levels_rested: Time,
@@ -37,7 +38,8 @@ impl RelayRepair {
         if start == Start::Founding {
             turn.charter.relays_in_service().for_each(|relay| editions.hear(relay, 0, turn.now));
         }
-        Self { id, editions, schedule: Schedule::default(), rested: Time::ZERO, levels_rested: Time::ZERO }
+        let (schedule, last_pull, rested, levels_rested) = Default::default();
+        Self { id, editions, schedule, last_pull, rested, levels_rested }
     }
 
     pub fn head(&mut self, turn: &Turn, board: &Board) -> Head {
@@ -73,10 +75,25 @@ impl RelayRepair {
 
     /// Amendments have their own, signed request.
     pub fn answer_relay(&mut self, turn: &mut Turn, board: &Board, asker: RelayId, pull: &Pull) {
-        let is_listed = turn.charter.relays_in_service().any(|it| it == asker);
+        if turn.charter.relays_in_service().any(|it| it == asker) {
+            self.send_notices(turn, board, Address::Relay(asker), pull);
+        }
+    }
+
+    /// A handset that repeats the last pull has missed the broadcast, which nobody acks. It is sent its own copy.
+    pub fn answer_repeat(&mut self, turn: &mut Turn, board: &Board, asker: Address, pull: &Pull) {
+        if pull.relay == self.id
+            && !pull.is_urgent
+            && self.last_pull.replace((asker, pull.clone())) == self.last_pull
+        {
+            self.send_notices(turn, board, asker, pull);
+        }
+    }
+
+    fn send_notices(&mut self, turn: &mut Turn, board: &Board, asker: Address, pull: &Pull) {
         for notice in missing_notices(turn, board, pull) {
-            if is_listed && TO_RELAYS.draw(&mut self.rested, turn.now) {
-                Message::Cried(notice).send(turn, Address::Relay(asker), Urgency::Text);
+            if TO_ONE.draw(&mut self.rested, turn.now) {
+                Message::Cried(notice).send(turn, asker, Urgency::Text);
             }
         }
     }
