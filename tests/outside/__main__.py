@@ -25,12 +25,14 @@ import checks
 import desk_stories  # noqa: F401
 import disk_stories
 import forgeries
+import history_stories  # noqa: F401
 import impostor_stories  # noqa: F401 (it adds to STORIES)
 import later_stories  # noqa: F401
 import market_days
 import market_stories  # noqa: F401
 import ports
 import radio_stories  # noqa: F401
+import text_stories  # noqa: F401
 from history import History, read
 from known import is_known
 from stories import STORIES

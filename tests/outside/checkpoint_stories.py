@@ -1,7 +1,8 @@
 """Stories of checkpoints: relays that vote before they have the old certificates, and wards that have dropped them."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from book_stories import TWO_WARDS
@@ -22,8 +23,8 @@ def makes_a_checkpoint(valley: Valley, payers: list[Handset]) -> None:
 
 
 def wipes(valley: Valley, relays: list[Relay], ward: list[Relay]) -> None:
-    """Returns as soon as an audit counts them among five that have their records, which is when they may vote."""
-    def have_woken() -> bool:
+    """Returns as soon as an audit counts them among five that have caught up, which is when a keeper may wipe the next."""
+    def have_caught_up() -> bool:
         valley.sleep(30)
         return f"witnesses of ward {number} were read" not in valley.run("audit", *folders, check=False)
 
@@ -31,7 +32,7 @@ def wipes(valley: Valley, relays: list[Relay], ward: list[Relay]) -> None:
     folders = [it.folder for it in ward if it not in relays][:5 - len(relays)] + [it.folder for it in relays]
     together(Relay.lose_disk, relays)
     together(Relay.start, relays)
-    valley.stage("the wiped relays have woken", have_woken)
+    valley.stage("the wiped relays have caught up", have_caught_up)
 
 
 def wipes_in_turn(valley: Valley, member: str) -> None:
@@ -45,10 +46,11 @@ def expect_whole_disks(valley: Valley) -> None:
     def balances(relay: Relay) -> str:
         return str(valley.run("audit", relay.folder, check=False).partition("payments verified")[0])
 
-    relays = valley.witnesses("sam")
+    steward = valley.desk.members[0]
+    relays = valley.witnesses(steward)
     valley.expect("R5", "each disk alone gives the same balances", valley.wait_for(lambda: len(set(map(balances, relays))) == 1 or valley.sleep(300), 6))
     for relay in relays:
-        valley.expect("R5", f"{relay.name}'s disk is read", "sam" in balances(relay))
+        valley.expect("R5", f"{relay.name}'s disk is read", steward in balances(relay))
         relay.disks_lost = 0
 
 
@@ -63,28 +65,36 @@ def is_refused(valley: Valley, payer: Handset, amount: int, member: str) -> None
     valley.expect("M15", f"{member} pays {amount}, which is more than is left", payer.find("payments", member, id=id)["state"], "refused")
 
 
-@story
-def wiped_relay_is_the_fifth_witness(valley: Valley, ann: Handset, bob: Handset, cat: Handset) -> None:
+@contextmanager
+def forgotten_spending(valley: Valley, ann: Handset, traders: list[Handset]) -> Iterator[None]:
     """Ann has spent nearly all before the checkpoint, and comes back with an image from before that."""
     pays(valley, ann, "sam", 100)
     copy = ann.copy_disk()
     pays(valley, ann, "bob", 49_800)
-    makes_a_checkpoint(valley, [bob, cat])
-    wiped, dead = valley.relays["r3"], [valley.relays["r1"], valley.relays["r6"]]
-    together(Relay.kill, dead)
-    wiped.lose_disk()
-    wiped.start()
-    id = bob.pay("cat", 1000)
-    valley.expect("R15", "a payment that needs its vote", valley.wait_for(lambda: bob.find("payments", id=id, state="completed"), VOTES_AGAIN_S / HOUR))
+    makes_a_checkpoint(valley, traders)
+    yield
     puts_back(ann, copy)
     is_refused(valley, ann, 101, "ann")
     completes(valley, "M15", "ann spends what is left", ann, "cat", 100)
+
+
+@story
+def wiped_relay_is_the_fifth_witness(valley: Valley, ann: Handset, bob: Handset, cat: Handset) -> None:
+    with forgotten_spending(valley, ann, [bob, cat]):
+        wiped, dead = valley.relays["r3"], [valley.relays["r1"], valley.relays["r6"]]
+        together(Relay.kill, dead)
+        wiped.lose_disk()
+        wiped.start()
+        id = bob.pay("cat", 1000)
+        valley.expect("R15", "a payment that needs its vote", valley.wait_for(lambda: bob.find("payments", id=id, state="completed"), VOTES_AGAIN_S / HOUR))
     together(Relay.start, dead)
     audits(valley)
 
 
-def leaves_payees_waiting(valley: Valley, ann: Handset, cat: Handset, farm: Handset, meanwhile: Callable[[], object]) -> None:
+@contextmanager
+def waiting_payees(valley: Valley) -> Iterator[None]:
     """Ann pays two members who are switched off, and others after them. Her handset is then lost."""
+    ann, cat, farm = (valley.handsets[name] for name in ("ann", "cat", "farm"))
     pays(valley, ann, "sam", 100)
     together(Handset.kill, [cat, farm])
     owed = [(cat, "cat", 1101), (farm, "eve", 1102), (cat, "cat", 1103)]
@@ -92,7 +102,7 @@ def leaves_payees_waiting(valley: Valley, ann: Handset, cat: Handset, farm: Hand
         pays_the_absent(valley, ann, payee, amount)
     pays(valley, ann, "bob", 1104)
     ann.kill()
-    meanwhile()
+    yield
     together(Handset.start, [cat, farm])
     valley.wait_for(lambda: all(till.find("takings", payee, amount=amount) for till, payee, amount in owed), 6)
     for till, payee, amount in owed:
@@ -103,56 +113,49 @@ def leaves_payees_waiting(valley: Valley, ann: Handset, cat: Handset, farm: Hand
     audits(valley)
 
 
+def a_week_passes(valley: Valley, bob: Handset) -> None:
+    makes_a_checkpoint(valley, [bob])
+    closes_the_books(valley, [bob, valley.desk])
+
+
 @story
-def payees_are_away_while_relays_are_wiped_in_turn(valley: Valley, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
-    def meanwhile() -> None:
+def payees_are_away_while_relays_are_wiped_in_turn(valley: Valley, bob: Handset) -> None:
+    with waiting_payees(valley):
         makes_a_checkpoint(valley, [bob])
         wipes_in_turn(valley, "ann")
 
-    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
-
 
 @story
-def payees_are_away_while_relays_are_wiped_in_two_goes(valley: Valley, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
-    def meanwhile() -> None:
+def payees_are_away_while_relays_are_wiped_in_two_goes(valley: Valley, bob: Handset) -> None:
+    with waiting_payees(valley):
         makes_a_checkpoint(valley, [bob])
         ward = valley.witnesses("ann")
         for relays in ward[:4], ward[4:]:
             wipes(valley, relays, ward)
 
-    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
-
 
 @story
-def relays_with_a_long_log_are_wiped_in_turn(valley: Valley, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
-    def meanwhile() -> None:
+def relays_with_a_long_log_are_wiped_in_turn(valley: Valley, sam: Handset, bob: Handset) -> None:
+    with waiting_payees(valley):
         together(lambda payer: [pays(valley, payer, "sam" if payer is bob else "bob", 300 + number) for number in range(55)], [bob, sam])
         valley.sleep(HOUR)
         wipes_in_turn(valley, "ann")
 
-    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
+
+@story
+def payees_are_away_for_a_week(valley: Valley, bob: Handset) -> None:
+    with waiting_payees(valley):
+        a_week_passes(valley, bob)
 
 
 @story
-def payees_are_away_for_a_week(valley: Valley, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
-    def meanwhile() -> None:
-        makes_a_checkpoint(valley, [bob])
-        closes_the_books(valley, [bob, sam])
-
-    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
-
-
-@story
-def payees_are_away_for_a_week_and_three_relays_are_wiped(valley: Valley, sam: Handset, ann: Handset, bob: Handset, cat: Handset, farm: Handset) -> None:
+def payees_are_away_for_a_week_and_three_relays_are_wiped(valley: Valley, bob: Handset) -> None:
     """One at a time, with two hours for each to fetch all that it can."""
-    def meanwhile() -> None:
-        makes_a_checkpoint(valley, [bob])
-        closes_the_books(valley, [bob, sam])
+    with waiting_payees(valley):
+        a_week_passes(valley, bob)
         for relay in valley.witnesses("ann")[:3]:
             wipes(valley, [relay], valley.witnesses("ann"))
             valley.sleep(2 * HOUR)
-
-    leaves_payees_waiting(valley, ann, cat, farm, meanwhile)
     expect_whole_disks(valley)
 
 
@@ -213,7 +216,7 @@ def certificates_are_kept_for_five_days(valley: Valley, ann: Handset, bob: Hands
 
 
 class StormOfWipes(Storm):
-    """Every witness is wiped in turn as trade goes on, each as soon as the last has woken. Some are killed as they fetch the rest."""
+    """Every witness is wiped in turn as trade goes on, each as soon as the last has caught up. Some are killed as they fetch the rest."""
 
     def bury(self, dice: random.Random) -> None:
         ward = self.valley.witnesses(self.stalls[0])

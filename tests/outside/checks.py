@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 
 from history import History, purchase, words
 
-IDS = [f"{group}{n + 1}" for group, count in dict(M=16, R=16, T=9, S=9, B=8, A=14, W=16, C=8, D=7).items() for n in range(count)]
+IDS = [f"{group}{n + 1}" for group, count in dict(M=16, R=17, T=9, S=9, B=8, A=14, W=16, C=8, D=7).items() for n in range(count)]
 CHECKS = {}
 # A stamp is in units of 8 s, and the relays' date is good to a minute.
 STAMP_ERROR_S = 70

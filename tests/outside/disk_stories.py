@@ -5,7 +5,7 @@ import random
 import shutil
 from functools import partial
 
-from stories import UNFINISHED, closes_the_books, enacts, ends, pays, puts_back, refunds, story, writes
+from stories import UNFINISHED, closes_the_books, enacts, ends, overtakes, pays, puts_back, refunds, story, writes
 from valley import HOUR, PIN, together
 
 FEED_NOTICES = 20_000
@@ -106,12 +106,7 @@ def writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image):
     bob.kill()
     ann.text("bob", "first: meet me at noon")
     copy = ann.copy_disk()
-    ann.recover()
-    valley.sleep(HOUR)
-    together(lambda relay: relay.restart(), valley.relays.values())
-    bob.start()
-    writes(valley, ann, "bob", "second: not at noon after all")
-    valley.stage("bob has missed the first", lambda: len(bob.insist("GET", "/v1/inbox")) == 1, 0)
+    overtakes(valley, ann, bob, "second: not at noon after all", arrived=1)
     puts_back(ann, copy, as_image)
 
 

@@ -246,3 +246,22 @@ def till_is_upgraded_last(valley: Valley, sam: Handset, ann: Handset, bob: Hands
     bob.recover(backup)
     valley.expect("A11", "the earlier version's backup shows the same", shown(), before)
     expect_pairing(valley, bob, plans, "from the earlier version's backup")
+
+
+@story
+def guests_claim_and_go(valley: Valley, ann: Handset, spare: Handset) -> None:
+    """Ann's own handset is on. Each second guest is lost at another point between its claim and its order."""
+    spare.become_guest("ann")
+    for number, stays_s in enumerate([8, 16, 32, 64]):
+        pays(valley, spare, "bob", 1000 + number)
+        valley.sleep(HOUR)
+        spare.lose_disk()
+        spare.start()
+        valley.sleep(900)
+        spare.pay("bob", 2000 + number)
+        valley.sleep(stays_s)
+        spare.lose_disk()
+        valley.sleep(600)
+        valley.expect("R1", f"the ward comes to rest after a guest who stayed {stays_s} s", valley.wait_for(valley.is_settled, 6))
+        spare.start()
+    pays(valley, ann, "bob", 3000)

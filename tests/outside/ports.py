@@ -1,8 +1,8 @@
-"""Shares 900 ports among the plays that run at once. A play that finds too few waits for another to end."""
+"""Shares 2000 ports among the plays that run at once. A play that finds too few waits for another to end."""
 
 import multiprocessing
 
-COUNT = 900
+COUNT = 2000
 IS_TAKEN, CHANGE = multiprocessing.RawArray("B", COUNT), multiprocessing.Condition()
 
 

@@ -7,7 +7,7 @@ import shutil
 import string
 from http.client import HTTPConnection
 
-from valley import DAY, HOUR, PIN, Member, together
+from valley import DAY, HOUR, PIN, Handset, Member, Valley, together
 
 PLACES = [("West", "village", 0, 0), ("East", "village", 2.2, 0.1), ("market", "market", 0.9, -0.6),
           *((f"r{n}", "relay", x, y) for n, (x, y) in enumerate([(0, .6), (-.4, -.5), (.7, 0), (1.3, .5), (1.6, -.4), (2.3, .7), (2.7, -.2)]))]
@@ -356,18 +356,23 @@ def till_whose_clock_is_set_back_while_it_runs(valley, ann, bob):
     pays(valley, ann, "bob", 1100, sale=sale["number"])
 
 
+def overtakes(valley: Valley, ann: Handset, bob: Handset, body: str, arrived: int) -> None:
+    """Bob is off, and the relays forget the text that waits for him. Ann then writes from a blank handset."""
+    ann.recover()
+    valley.sleep(HOUR)
+    together(lambda relay: relay.restart(), valley.relays.values())
+    bob.start()
+    writes(valley, ann, "bob", body)
+    valley.stage("bob has missed one", lambda: len(bob.insist("GET", "/v1/inbox")) == arrived, 0)
+
+
 @story
 def texts_from_a_blank_handset_and_then_a_backup(valley, ann, bob):
     writes(valley, ann, "bob", "first")
     bob.kill()
     ann.text("bob", "second: meet me at noon")
     backup = ann.save_backup()
-    ann.recover()
-    valley.sleep(HOUR)
-    together(lambda relay: relay.restart(), valley.relays.values())
-    bob.start()
-    writes(valley, ann, "bob", "third: not at noon after all")
-    valley.stage("bob has missed the second", lambda: len(bob.insist("GET", "/v1/inbox")) == 2, 0)
+    overtakes(valley, ann, bob, "third: not at noon after all", arrived=2)
     ann.recover(backup)
 
 

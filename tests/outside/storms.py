@@ -58,6 +58,7 @@ class Storm:
     def play(self):
         valley, dice = self.valley, self.dice
         valley.begin()
+        self.prepare()
         for member, guest in self.guests.items():
             guest.become_guest(member)
         self.busy, self.copies = {node: threading.Lock() for node in valley.nodes()}, {}
@@ -71,7 +72,14 @@ class Storm:
         acts += [(self.audit, at, None) for at in range(900, self.span, 900)] + [(self.bury, self.after(0.6), random.Random(dice.random()))]
         acts += [(self.upgrade, self.after(0.5) + dice.uniform(0, 900), node) for node in valley.nodes() if self.has_upgrade]
         together(lambda act: (valley.sleep(act[1] - valley.now()), act[0](act[2])), acts)
+        self.conclude()
         valley.settle()
+
+    def prepare(self) -> None:
+        """What a kind of storm does in the calm before it."""
+
+    def conclude(self) -> None:
+        """What it asks after its last fault."""
 
     def audit(self, _):
         self.valley.audit()
