@@ -115,5 +115,6 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
 | [review.md](review.md) | The code as an attacker reads it, and what was left unmended |
 | [independent-check.md](independent-check.md) | The promises, checked by someone who wrote none of the system |
+| [outside-runs.md](outside-runs.md) | What each run of the outside check found |
 | [power-cuts.md](power-cuts.md) | Real power cuts on several machines |
 | [first-working.md](first-working.md) | The first version that worked. Its figures are history |

@@ -348,7 +348,7 @@ Two more were put right after the reading: the audit's test, which had come to t
 
 ## Release 0.3.0
 
-One round at e4c34fce, with seed 69614, on a shared machine of 32 cores whose load was 15 to 40. [PROMISES.md](../tests/outside/PROMISES.md#what-the-breaches-were-at-e4c34fce) has each breach.
+One round at e4c34fce, with seed 69614, on a shared machine of 32 cores whose load was 15 to 40. [outside-runs.md](outside-runs.md#what-the-breaches-were-at-e4c34fce) has each breach.
 Two product changes came later, 67c043f0 and 2e4b2fb5. On them only four stories were played, `lost_handset_comes_back_with_a_pending_payment` among them, and they broke nothing.
 
 | run | result |
@@ -400,7 +400,7 @@ The crash was the ordeal's own. It asked for refunds only during the storm, and 
 
 ## Release 0.4.0
 
-One round at 1815ee73, with seed 72630, on a shared machine of 32 cores whose load passed 110 during the storms. [PROMISES.md](../tests/outside/PROMISES.md#what-the-breaches-were-at-1815ee73) has each breach.
+One round at 1815ee73, with seed 72630, on a shared machine of 32 cores whose load passed 110 during the storms. [outside-runs.md](outside-runs.md#what-the-breaches-were-at-1815ee73) has each breach.
 
 | run | result |
 |---|---|

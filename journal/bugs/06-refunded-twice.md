@@ -22,7 +22,7 @@ In `crates/ledger/tests/stories/refunds.rs`: `a_blank_till_does_not_repeat_a_ref
 `a_blank_till_does_not_refund_twice_a_taking_that_was_stamped_ahead_and_still_refunds_new_ones`, `two_tills_with_one_key_refund_a_taking_once` and
 `a_forgotten_payment_to_one_member_stops_no_refund_to_another`. The first cases were run again on real processes.
 
-The outside check's M9 did not allow a second till to release its refund. A second reader replaced it with [one as strict](../../tests/outside/PROMISES.md#three-checks-that-were-replaced).
+The outside check's M9 did not allow a second till to release its refund. A second reader replaced it with [one as strict](../outside-runs.md#three-checks-that-were-replaced).
 
 ## Cost
 A handset that finds forgotten payments fetches one more statement from each ward concerned, and its balance is not *checked* until they come. The airtime was not measured.

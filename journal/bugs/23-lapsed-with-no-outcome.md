@@ -35,7 +35,7 @@ In `stories/copied_disks.rs`, `a_request_that_was_released_in_closed_books…` i
 
 `a_request_in_a_backup_older_than_the_records…` demanded that the request stay lapsed. It now demands that it is completed, and not paid again.
 
-The outside check's R8 demanded that such a request be shown as lapsed. A second reader replaced it with [one as strict](../../tests/outside/PROMISES.md#three-checks-that-were-replaced).
+The outside check's R8 demanded that such a request be shown as lapsed. A second reader replaced it with [one as strict](../outside-runs.md#three-checks-that-were-replaced).
 
 ## Cost
 Two new messages, and a table. In the API `waiting` has a new value, `payee`, and such a request is pending for as long as its payee is away. The airtime was not measured.

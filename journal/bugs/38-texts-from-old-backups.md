@@ -22,7 +22,7 @@ In `crates/post/tests/stories.rs`: `a_backup_from_a_year_of_starts_ago…`, `a_t
 `a_very_old_backup_does_not_put_its_text_behind…` and the control `a_backup_that_nothing_has_overtaken…`. `hostile/forks.rs` restores any backup at any time, with two devices for one key, and passed 4,000 seeds.
 The pinned bytes of a proof in `wire.rs` were changed, since it has a new field.
 
-The outside check's T4 demanded that an overtaken text be delivered, which T3 forbids. A second reader replaced it with [one as strict](../../tests/outside/PROMISES.md#three-checks-that-were-replaced).
+The outside check's T4 demanded that an overtaken text be delivered, which T3 forbids. A second reader replaced it with [one as strict](../outside-runs.md#three-checks-that-were-replaced).
 
 ## Cost
 A proof is one bit longer, and handsets from before this version cannot read it. An overtaken text is not delivered, and the member must write it again.

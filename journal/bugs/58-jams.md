@@ -203,7 +203,7 @@ A day that ends with all delivered may not be settled. When the jam clears, some
 `an_overload_drains_in_the_six_hours_that_a_scenario_allows` in `crates/sim/tests/runs.rs` is expected to fail.
 
 As 1,000 processes, at `e0b73fa`, `market-hour` was settled after 25.6 hours with nothing lost, in one run on a machine that did not keep up. Its median payment took 9.3 hours.
-[The list of promises](../../tests/outside/PROMISES.md#a-thousand-processes) has that run.
+[The list of promises](../outside-runs.md#a-thousand-processes) has that run.
 
 In a small valley whose one ward is kept busy by payments, a text that was lost in a power cut is not asked after until the relays have come to rest, and balances are checked only then. So a heavy `hamlet-rush` can end with
 balances unchecked ([172](172-an-old-disk-among-busy-relays.md)). [107](107-slow-queues-in-small-valleys.md) has the latest runs of it and of `tests/ordeal`. After a power cut of a whole ward it can take most of an hour to vote again,
