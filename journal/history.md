@@ -51,7 +51,9 @@ Only the last was built. `tests/stories/wiped_relays.rs` has the cases.
 | Old payments are listed by day and number | 68 | 70 | 133 | 300 |
 
 The last was needed because a reissue can put an archived order back in the log, which moved names across the edge of a page.
-A day's payments still change places once, at the midnight when they turn five days old. A till that turns a page inside that day just then can take some as a sum.
+A second reader then saw that the list shrinks if a payer gets its receipts between two pages. That left 76 certificates of 100, so the till now reads the list again until it names nothing new. That made the order by day needless, and it was taken out.
+
+A false list still makes the till take the sum. Asking three seats would stop two lying witnesses, but not a forged frame, since lists bear no tag. Neither was built.
 
 The same reading found that a copied stamp was the median of as few as three answers, so two liars could choose it, and the seat then refused the true reissue.
 A stamp that fewer than three give now waits for every peer in reach.

@@ -31,10 +31,17 @@ pub struct Backfill {
 #[expect(clippy::large_enum_variant, reason = "a till has one for each ward")]
 enum Step {
     Done,
-    /// This page of names is next.
-    List(u32),
+    /// The next page of names, and whether the till lacked any on the pages before.
+    List {
+        page: u32,
+        has_lacked: bool,
+    },
     Base,
     Cut(Verified<Endorsed<BroughtForward>>, Download),
+}
+
+impl Step {
+    const FIRST: Self = Self::List { page: 0, has_lacked: false };
 }
 
 impl Backfill {
@@ -53,7 +60,7 @@ impl Backfill {
 
     pub fn begin(&mut self) {
         if matches!(self.step, Step::Done) {
-            (self.step, self.goal, self.silences) = (Step::List(0), None, 0);
+            (self.step, self.goal, self.silences) = (Step::FIRST, None, 0);
         }
     }
 
@@ -107,7 +114,9 @@ impl Drawer {
             _ if !wanted.is_empty() => {
                 Request::Reissue((wanted.iter().copied().take(REISSUED_MAX).collect(), Some(since_start)))
             }
-            &mut Step::List(page) => Request::Listing(AskListing { member, held: self.held.total(), page }),
+            &mut Step::List { page, .. } => {
+                Request::Listing(AskListing { member, held: self.held.total(), page })
+            }
             Step::Base | Step::Done => Request::BroughtForward(member),
             Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
         };
@@ -118,7 +127,8 @@ impl Drawer {
     pub fn hear_listing(&mut self, turn: &Turn, listing: &Listing) {
         let is_held = self.holds(listing.total);
         let (held, backfill) = (&self.held, &mut self.backfill);
-        if !matches!(backfill.step, Step::List(page) if page == listing.page) {
+        let Step::List { page, has_lacked } = backfill.step else { return };
+        if page != listing.page {
             return;
         }
         let is_lacking = |&&(payer, seq): &&(MemberId, Seq)| {
@@ -126,9 +136,12 @@ impl Drawer {
         };
         backfill.wanted = listing.payments.iter().take(LISTED_MAX).filter(is_lacking).copied().collect();
         backfill.goal = Some(listing.total);
+        let has_lacked = has_lacked || !backfill.wanted.is_empty();
         backfill.step = match () {
             () if is_held => Step::Done,
-            () if listing.has_more => Step::List(listing.page.saturating_add(1)),
+            () if listing.has_more => Step::List { page: page.saturating_add(1), has_lacked },
+            // The list may have shrunk while the till fetched, and the base would hide any name that slipped past.
+            () if page > 0 && has_lacked => Step::FIRST,
             () => Step::Base,
         };
         backfill.go_on(turn.now);

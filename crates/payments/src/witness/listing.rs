@@ -2,7 +2,6 @@
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use core::cmp::Reverse;
 
 use harrow_base::Time;
 use harrow_charter::{Address, MemberId};
@@ -42,17 +41,9 @@ fn short_list(books: &Books, member: MemberId, shortfall: Total) -> Option<Vec<(
 }
 
 /// All the member's payments in the log, and those in the archive that may lack a receipt.
-///
-/// A reissue can bring an old one back into the log under another stamp of its day. So the old ones go by day and number:
-/// if they changed places between two pages, the till would miss one and take it as a sum.
 fn full_list(books: &Books, member: MemberId) -> Vec<(MemberId, Seq)> {
     let logged = latest_payments_to(books, member).map(|order| (order.payer, order.seq));
-    let mut named = Vec::from_iter(logged.chain(books.archived_and_unreceipted(member)));
-    named.sort_by_cached_key(|&(payer, seq)| {
-        let (_, stamp) = books.stamped(payer, seq)?;
-        (stamp < books.horizon()).then_some((Reverse(stamp.day()), payer, seq))
-    });
-    named
+    logged.chain(books.archived_and_unreceipted(member)).collect()
 }
 
 impl Witness {

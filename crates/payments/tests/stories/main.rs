@@ -1,5 +1,6 @@
 //! Stories between wallets and witnesses.
 
+mod absent_payees;
 mod audits;
 mod bypasses;
 mod cheats;

@@ -198,27 +198,3 @@ fn a_wiped_witness_learns_which_numbers_an_earlier_release_closed() {
     }));
     assert!(!gaps.is_empty() && !gaps.contains(&true));
 }
-
-fn certificates_received_of(owed: usize) -> usize {
-    let mut exchange = Exchange::new();
-    exchange.pay(DAN, CAT, 1);
-    exchange.wait_s(600);
-    exchange.switch_off(handset(CAT));
-    for payer in [ANN, BEN, DAN].into_iter().cycle().take(owed) {
-        exchange.pay(payer, CAT, 1);
-        exchange.wait_s(120);
-    }
-    exchange.wait_s(DAY_S);
-    [ANN, BEN, DAN].into_iter().for_each(|payer| exchange.switch_off(handset(payer)));
-    exchange.wait_s(2 * WEEK_S);
-    exchange.switch_on(handset(CAT));
-    exchange.wait_s(DAY_S);
-    assert_eq!(exchange.balance(CAT), 1 + owed as i128);
-    exchange.takings(CAT).len() - 1
-}
-
-#[test]
-fn a_payee_gets_every_certificate_though_their_list_takes_many_pages() {
-    let owed = [64, 65, 66, 67, 68, 69, 70, 100, 129, 130, 131, 132, 133, 300];
-    assert_eq!(owed.map(certificates_received_of), owed);
-}
