@@ -20,7 +20,7 @@ use crate::restarting_handsets::first_disk;
 struct Aside(Paused, Disk);
 
 fn backup(exchange: &Exchange) -> Disk {
-    exchange.disks[&handset(ANN)].clone()
+    exchange.copy_disk(ANN)
 }
 
 fn set_aside(exchange: &mut Exchange) -> Aside {
@@ -33,7 +33,7 @@ fn bring_back(exchange: &mut Exchange, Aside(machine, disk): Aside) {
 }
 
 fn cut_off(exchange: &mut Exchange) {
-    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.mute(handset(ANN));
 }
 
 fn play_by_chance(seed: u64) {
@@ -129,8 +129,7 @@ fn a_lost_handset_learns_how_its_chain_of_payments_was_finished() {
         exchange.wait_s(600);
         let lost = set_aside(&mut exchange);
         exchange.heal();
-        exchange.restart_from(handset(ANN), Disk::new());
-        exchange.settle();
+        exchange.settle_from(ANN, Disk::new());
         bring_back(&mut exchange, lost);
         exchange.wait_s(7200);
         assert!(requests.iter().all(|&it| exchange.outcome(it).is_some()), "{sum}: it hangs");
@@ -195,8 +194,7 @@ fn a_request_that_was_released_in_closed_books_is_not_paid_from_a_backup_whose_c
     exchange.restart_from(exchange.witnesses(ANN)[0], Disk::new());
     exchange.wait_s(3600);
     exchange.clock_lags.insert(handset(ANN), exchange.now.since(Time::from_secs(2000)));
-    exchange.restart_from(handset(ANN), early);
-    exchange.settle();
+    exchange.settle_from(ANN, early);
     assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
 }
 
@@ -352,8 +350,7 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     exchange.switch_off(handset(ANN));
     exchange.wait_s(2 * DAY_S);
     for disk in [older, later] {
-        exchange.restart_from(handset(ANN), disk);
-        exchange.settle();
+        exchange.settle_from(ANN, disk);
         assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
     }
 }

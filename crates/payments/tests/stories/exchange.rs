@@ -259,6 +259,14 @@ impl Exchange {
         Self::with_neighbours(0)
     }
 
+    /// Ann has paid Dan 1, so her disk no longer looks blank.
+    pub fn in_use() -> Self {
+        let mut exchange = Self::new();
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(300);
+        exchange
+    }
+
     pub fn with_neighbours(neighbours: u32) -> Self {
         Self::under(charter_with(neighbours, false))
     }
@@ -317,6 +325,11 @@ impl Exchange {
         self.is_lost = Box::new(is_lost);
     }
 
+    /// Only what this node says is lost.
+    pub fn mute(&mut self, node: Address) {
+        self.lose(move |from, _, _| from == node);
+    }
+
     pub fn heal(&mut self) {
         self.lose(|_, _, _| false);
     }
@@ -332,6 +345,26 @@ impl Exchange {
 
     pub fn resume(&mut self, Paused(node, machine): Paused) {
         self.running.insert(node, machine);
+    }
+
+    /// Pauses the member's handset and keeps its disk, so that another can take its place.
+    pub fn set_aside(&mut self, member: MemberId) -> (Paused, Disk) {
+        (self.pause(handset(member)), self.copy_disk(member))
+    }
+
+    pub fn bring_back(&mut self, (paused, disk): (Paused, Disk)) {
+        self.disks.insert(paused.0, disk);
+        self.resume(paused);
+    }
+
+    pub fn copy_disk(&self, member: MemberId) -> Disk {
+        self.disks[&handset(member)].clone()
+    }
+
+    /// Restarts the member's handset from this disk, and [settles](Self::settle).
+    pub fn settle_from(&mut self, member: MemberId, disk: Disk) {
+        self.restart_from(handset(member), disk);
+        self.settle();
     }
 
     /// The guest has Ann's key.

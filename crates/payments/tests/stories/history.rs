@@ -40,7 +40,7 @@ pub fn as_keyed_in_before_claims(disk: &mut Disk) {
 pub fn backup_older_than_the_books() -> (Exchange, RequestId, Disk) {
     let mut exchange = Exchange::new();
     let request = exchange.pay(ANN, CAT, 500);
-    let backup = exchange.disks[&handset(ANN)].clone();
+    let backup = exchange.copy_disk(ANN);
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
     exchange.notices.clear();
@@ -52,8 +52,7 @@ fn three_witnesses_that_hold_the_history_are_enough_whichever_others_have_lost_i
     for lost in [[0, 1, 2, 3], [3, 4, 5, 6], [0, 2, 4, 6]] {
         let (mut exchange, request, backup) = backup_older_than_the_books();
         forget(&mut exchange, &lost, false);
-        exchange.restart_from(handset(ANN), backup);
-        exchange.settle();
+        exchange.settle_from(ANN, backup);
         assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
     }
 }
@@ -82,8 +81,7 @@ fn a_request_of_an_earlier_release_is_known_by_its_turn_unless_that_release_clos
         let (mut exchange, request, mut backup) = backup_older_than_the_books();
         as_keyed_in_before_claims(&mut backup);
         forget(&mut exchange, if is_legacy { &[0, 1, 2, 3, 4, 5, 6] } else { &[] }, true);
-        exchange.restart_from(handset(ANN), backup);
-        exchange.settle();
+        exchange.settle_from(ANN, backup);
         assert_eq!((exchange.outcome(request), exchange.payments(ANN)[0].waiting), ending);
         assert_eq!(exchange.balance(CAT), 500);
     }
@@ -93,10 +91,10 @@ fn a_request_of_an_earlier_release_is_known_by_its_turn_unless_that_release_clos
 #[test]
 fn an_equal_payment_at_a_requests_number_in_another_epoch_does_not_pass_for_it() {
     let mut exchange = Exchange::new();
-    let first = exchange.disks[&handset(ANN)].clone();
-    exchange.lose(|from, _, _| from == handset(ANN));
+    let first = exchange.copy_disk(ANN);
+    exchange.mute(handset(ANN));
     let requests = [DAN, CAT].map(|payee| exchange.pay(ANN, payee, 500));
-    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.disks[&handset(ANN)].clone());
+    let lost = exchange.set_aside(ANN);
     exchange.wait_s(1);
     exchange.heal();
     exchange.restart_from(handset(ANN), first);
@@ -104,8 +102,7 @@ fn an_equal_payment_at_a_requests_number_in_another_epoch_does_not_pass_for_it()
         exchange.pay(ANN, payee, 500);
         exchange.wait_s(60);
     }
-    exchange.disks.insert(handset(ANN), its_disk);
-    exchange.resume(lost);
+    exchange.bring_back(lost);
     exchange.settle();
     assert_eq!(
         (requests.map(|it| exchange.outcome(it)), exchange.balance(CAT)),

@@ -47,8 +47,7 @@ fn an_old_taking_is_dropped_and_is_still_counted_once_and_can_be_spent() {
 fn takings_that_were_forgotten_outlast_the_dropping_of_later_ones() {
     let mut exchange = Exchange::new();
     sell(&mut exchange, 5);
-    exchange.restart_from(handset(VENDOR), Disk::new());
-    exchange.settle();
+    exchange.settle_from(VENDOR, Disk::new());
     sell(&mut exchange, 210);
     exchange.wait_s(41 * DAY_S);
     for sold in 216..=217 {
@@ -134,8 +133,7 @@ fn a_certificate_that_turns_up_after_its_sum_was_brought_forward_is_not_counted_
     exchange.wait_s(7 * DAY_S);
     let first =
         Certificate::from_stored(&exchange.takings(VENDOR)[0].certificate, &exchange.charter).unwrap();
-    exchange.restart_from(handset(VENDOR), Disk::new());
-    exchange.settle();
+    exchange.settle_from(VENDOR, Disk::new());
     let held = certificates_held(&exchange);
     exchange.say(handset(ANN), handset(VENDOR), Message::Show { record: Record::Certificate(first) });
     exchange.wait_s(1);

@@ -18,7 +18,7 @@ fn refund(exchange: &mut Exchange, seq: u32) -> Result<RequestId, PayError> {
 fn pay_and_refund(exchange: &mut Exchange) -> Disk {
     exchange.pay(ANN, BEN, 450);
     exchange.wait_s(60);
-    let backup = exchange.disks[&handset(BEN)].clone();
+    let backup = exchange.copy_disk(BEN);
     refund(exchange, 0).unwrap();
     exchange.wait_s(600);
     backup
@@ -242,7 +242,7 @@ fn a_forgotten_payment_to_one_member_stops_no_refund_to_another() {
     let mut exchange = Exchange::new();
     exchange.pay(ANN, BEN, 450);
     exchange.wait_s(60);
-    let backup = exchange.disks[&handset(BEN)].clone();
+    let backup = exchange.copy_disk(BEN);
     exchange.pay(BEN, CAT, 450);
     exchange.wait_s(600);
     exchange.restart_from(handset(BEN), backup);
@@ -255,7 +255,7 @@ fn a_forgotten_payment_to_one_member_stops_no_refund_to_another() {
 fn pay_ann(exchange: &mut Exchange) -> Disk {
     exchange.pay(BEN, ANN, 450);
     exchange.wait_s(60);
-    exchange.disks[&handset(ANN)].clone()
+    exchange.copy_disk(ANN)
 }
 
 fn refund_ben(exchange: &mut Exchange, device: Address) -> Result<RequestId, PayError> {
@@ -281,12 +281,12 @@ fn a_guest_that_was_given_the_tills_backup_refunds_nothing() {
 fn nor_does_it_make_a_refund_that_was_pending_in_the_backup() {
     let mut exchange = Exchange::new();
     let older = pay_ann(&mut exchange);
-    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.mute(handset(ANN));
     exchange.pay(ANN, CAT, 1);
     refund_ben(&mut exchange, handset(ANN)).unwrap();
     exchange.switch_off(handset(ANN));
     exchange.heal();
-    exchange.restart_from(GUEST, exchange.disks[&handset(ANN)].clone());
+    exchange.restart_from(GUEST, exchange.copy_disk(ANN));
     exchange.wait_s(3600);
     exchange.restart_from(handset(ANN), older);
     refund_ben(&mut exchange, handset(ANN)).unwrap();
@@ -369,7 +369,7 @@ fn part_refunds_do_not_pass_the_sum_though_the_till_has_forgotten_one() {
         exchange.pay(ANN, BEN, 1200);
         exchange.wait_s(60);
         refund_part(&mut exchange, 200).unwrap();
-        let mut backup = exchange.disks[&handset(BEN)].clone();
+        let mut backup = exchange.copy_disk(BEN);
         refund_part(&mut exchange, 600).unwrap();
         exchange.settle();
         if is_marked {

@@ -63,9 +63,8 @@ fn after_trade() -> Exchange {
 #[should_panic(expected = "it was released unasked")]
 fn a_payment_on_a_handset_that_is_falsely_called_the_first_outlives_a_restart() {
     let mut exchange = Exchange::new();
-    exchange.restart_from(handset(ANN), Disk::new());
-    exchange.settle();
-    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.settle_from(ANN, Disk::new());
+    exchange.mute(handset(ANN));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     let request = exchange.pay(ANN, BEN, 800);
     exchange.switch_on(handset(ANN));
@@ -77,17 +76,15 @@ fn a_payment_on_a_handset_that_is_falsely_called_the_first_outlives_a_restart() 
 #[test]
 fn what_was_pending_on_a_true_first_handset_is_not_paid_once_another_has_taken_over() {
     let mut exchange = Exchange::new();
-    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.mute(handset(ANN));
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.pay(ANN, BEN, 800);
     exchange.wait_s(60);
-    let its_disk = exchange.disks[&handset(ANN)].clone();
-    exchange.restart_from(handset(ANN), Disk::new());
-    exchange.settle();
+    let its_disk = exchange.copy_disk(ANN);
+    exchange.settle_from(ANN, Disk::new());
     exchange.pay(ANN, BEN, 800);
     exchange.settle();
-    exchange.restart_from(handset(ANN), its_disk);
-    exchange.settle();
+    exchange.settle_from(ANN, its_disk);
     assert_eq!(exchange.balance(BEN), 800);
 }
 
@@ -172,7 +169,7 @@ fn in_a_market_such_a_payment_hurries_the_check() {
 #[test]
 fn totals_that_were_fetched_for_one_handset_serve_the_next_only_if_it_had_started_by_then() {
     let mut exchange = after_trade();
-    let backup = exchange.disks[&handset(ANN)].clone();
+    let backup = exchange.copy_disk(ANN);
     let refreshes =
         |exchange: &Exchange| exchange.said.iter().filter(|(.., it)| asks_fresh_totals(it)).count();
     [ANN, BEN].into_iter().for_each(|member| exchange.switch_on(handset(member)));
@@ -222,12 +219,12 @@ fn and_the_one_that_was_passed_is_paid_once_if_the_disk_had_forgotten_takings() 
     exchange.wait_s(300);
     let mut exchange = at_a_large_market(exchange);
     let requests = [LIMIT + 1, 10].map(|sum| exchange.pay(ANN, BEN, sum));
-    let backup = exchange.disks[&handset(ANN)].clone();
+    let backup = exchange.copy_disk(ANN);
     exchange.wait_s(900);
     assert_eq!(requests.map(|it| exchange.outcome(it)), [None, Some(Completed)], "it was not passed");
     exchange.market = None;
     exchange.heal();
-    for disk in [exchange.disks[&handset(ANN)].clone(), backup] {
+    for disk in [exchange.copy_disk(ANN), backup] {
         exchange.restart_from(handset(ANN), disk);
         exchange.wait_s(CHECK_S);
         assert!(exchange.payments(ANN).iter().all(|it| it.outcome == Some(Completed)));
@@ -602,52 +599,42 @@ fn a_balance_is_checked_with_two_of_its_witnesses_dead_and_perhaps_one_more_in_t
     }
 }
 
-/// Neither ward has more than two liars.
-#[test]
-
-fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+/// The vendor pays Ann 700 while two of his witnesses are cut off. Two more then lie, and she cannot reach three of her
+/// own. Returns the third of those.
+fn paid_by_a_ward_that_will_deny_it() -> (Exchange, Address) {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     let [own, other] = [ANN, VENDOR].map(|it| exchange.charter.witnesses(it).map(Address::Relay));
     exchange.pay(BEN, VENDOR, 700);
     exchange.wait_s(300);
-    let is_cut = move |from, to| {
-        other[5..].contains(&to) && !own.contains(&from) || from == handset(ANN) && own[..2].contains(&to)
-    };
-    exchange.lose(move |from, to, _| other[5..].contains(&to) && !own.contains(&from));
+    let is_cut = move |from, to| other[5..].contains(&to) && !own.contains(&from);
+    exchange.lose(move |from, to, _| is_cut(from, to));
     let taking = exchange.pay(VENDOR, ANN, 700);
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(taking), Some(Completed));
 
     other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
-    // The third liar denies whatever the other ward tells it. No reminder comes, as none would for an older taking.
-    exchange
-        .lose(move |from, to, it| is_cut(from, to) || from == handset(ANN) && to == own[2] || is_notice(it));
+    // No reminder comes, as none would for an older taking.
+    exchange.lose(move |from, to, it| {
+        is_cut(from, to) || from == handset(ANN) && own[..3].contains(&to) || is_notice(it)
+    });
+    (exchange, own[2])
+}
+
+/// Neither ward has more than two liars. The third denies whatever the other ward tells it.
+#[test]
+fn three_liars_in_two_wards_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let (mut exchange, third_liar) = paid_by_a_ward_that_will_deny_it();
     exchange.restart_from(handset(ANN), first_disk(ANN));
     exchange.wait_s(4 * CHECK_S);
-    deny_all(&mut exchange, &own[2..3]);
+    deny_all(&mut exchange, &[third_liar]);
     exchange.wait_s(60);
     assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
 }
 
 #[test]
 fn nor_do_they_one_whose_rollback_is_noticed() {
-    let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
-    let [own, other] = [ANN, VENDOR].map(|it| exchange.charter.witnesses(it).map(Address::Relay));
-    exchange.pay(BEN, VENDOR, 700);
-    exchange.wait_s(300);
-    let is_cut = move |from, to| {
-        other[5..].contains(&to) && !own.contains(&from) || from == handset(ANN) && own[..2].contains(&to)
-    };
-    exchange.lose(move |from, to, _| other[5..].contains(&to) && !own.contains(&from));
-    let taking = exchange.pay(VENDOR, ANN, 700);
-    exchange.wait_s(600);
-    assert_eq!(exchange.outcome(taking), Some(Completed));
-
-    other[3..5].iter().for_each(|&liar| exchange.start_lying(liar));
-
-    exchange.start_lying(own[2]);
-    exchange
-        .lose(move |from, to, it| is_cut(from, to) || from == handset(ANN) && to == own[2] || is_notice(it));
+    let (mut exchange, third_liar) = paid_by_a_ward_that_will_deny_it();
+    exchange.start_lying(third_liar);
     exchange.restart_from(handset(ANN), noticed(first_disk(ANN)));
     exchange.wait_s(4 * CHECK_S);
     assert!(matches!(checked_balance(&mut exchange), None | Some(700)), "the balance is 700");
@@ -700,8 +687,7 @@ fn a_new_taking_does_not_hide_a_smaller_one_that_a_blank_till_has_yet_to_fetch()
 #[test]
 fn nor_does_the_floor_of_a_later_check_hide_a_new_taking() {
     let mut exchange = Exchange::new();
-    exchange.restart_from(handset(CAT), Disk::new());
-    exchange.settle();
+    exchange.settle_from(CAT, Disk::new());
     exchange
         .lose(|from, to, it| to == handset(CAT) && from != handset(BEN) && !crate::kinds::answers_check(it));
     exchange.pay(ANN, CAT, 500);
@@ -752,7 +738,7 @@ fn nor_does_a_floor_hide_a_smaller_new_taking_that_the_ward_has_listed() {
 fn a_handset_with_no_airtime_does_not_send_again_what_may_be_in_its_own_queue() {
     let mut exchange = Exchange::new();
     exchange.dry = Some(handset(ANN));
-    exchange.lose(|from, _, _| from == handset(ANN));
+    exchange.mute(handset(ANN));
     let request = exchange.pay(ANN, BEN, 5);
     exchange.wait_s(120);
     assert_eq!(exchange.said.iter().filter(|(from, ..)| *from == handset(ANN)).count(), 1);

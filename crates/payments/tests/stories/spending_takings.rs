@@ -155,7 +155,7 @@ fn stall_in(mut exchange: Exchange, voters: usize, is_blank: bool) -> Exchange {
     exchange.wait_s(600);
     exchange.heal();
     assert_eq!(exchange.disks.values().filter(|disk| !open_votes(disk).unwrap().is_empty()).count(), voters);
-    let disk = if is_blank { Disk::new() } else { exchange.disks[&handset(VENDOR)].clone() };
+    let disk = if is_blank { Disk::new() } else { exchange.copy_disk(VENDOR) };
     exchange.restart_from(handset(VENDOR), disk);
     exchange
 }
@@ -213,9 +213,7 @@ fn an_abandoned_payment_is_finished_though_its_stamp_is_ahead_of_the_date() {
 
 #[test]
 fn an_abandoned_payment_that_is_marked_is_finished_too() {
-    let mut exchange = Exchange::new();
-    exchange.pay(ANN, DAN, 1);
-    exchange.wait_s(300);
+    let mut exchange = Exchange::in_use();
     exchange.switch_on(handset(ANN));
     crate::dead_witnesses::stop_payments_at_four_votes(&mut exchange);
     exchange.pay(ANN, VENDOR, 900);
@@ -239,6 +237,13 @@ fn abandon_a_later_round(exchange: &mut Exchange) {
     exchange.wait_s(3600);
     exchange.switch_off(handset(ANN));
     exchange.heal();
+}
+
+fn a_day_after_an_abandoned_round() -> Exchange {
+    let mut exchange = stall(4, false);
+    abandon_a_later_round(&mut exchange);
+    exchange.wait_s(DAY_S);
+    exchange
 }
 
 #[test]
@@ -298,7 +303,7 @@ fn a_payment_that_goes_out_of_turn_is_made_once_though_the_handset_restarts_or_i
     for is_put_back in [false, true] {
         let (mut exchange, stuck) = stuck_payment();
         let behind = exchange.pay(VENDOR, DAN, 100);
-        let backup = exchange.disks[&handset(VENDOR)].clone();
+        let backup = exchange.copy_disk(VENDOR);
         exchange.lose(|_, _, it| matches!(it, Message::Submit { submission } if submission.batch.orders[0].amount() == 100));
         exchange.wait_s(DAY_S / 2);
         exchange.switch_on(handset(VENDOR));
@@ -320,9 +325,7 @@ fn a_payment_that_goes_out_of_turn_is_made_once_though_the_handset_restarts_or_i
 /// The first disk is paid more, and makes the payment in its turn, with no mark. The copy knows of neither.
 #[test]
 fn a_payment_that_has_been_passed_is_still_known_by_its_turn_when_another_copy_has_made_it() {
-    let mut exchange = stall(4, false);
-    abandon_a_later_round(&mut exchange);
-    exchange.wait_s(DAY_S);
+    let mut exchange = a_day_after_an_abandoned_round();
     let stuck = exchange.pay(VENDOR, CAT, 500);
     let first = exchange.pause(handset(VENDOR));
     exchange.switch_on(handset(VENDOR));
@@ -346,19 +349,17 @@ fn a_payment_that_has_been_passed_is_still_known_by_its_turn_when_another_copy_h
 /// oldest backup has never heard of Dan's, so it could not know an unmarked order that came after that.
 #[test]
 fn a_payment_that_another_copy_has_passed_is_known_to_a_backup_from_before_that() {
-    let mut exchange = stall(4, false);
-    abandon_a_later_round(&mut exchange);
-    exchange.wait_s(DAY_S);
+    let mut exchange = a_day_after_an_abandoned_round();
     exchange.pay(VENDOR, BEN, 1);
     let stuck = exchange.pay(VENDOR, CAT, 500);
-    let oldest = exchange.disks[&handset(VENDOR)].clone();
+    let oldest = exchange.copy_disk(VENDOR);
     exchange.pay(VENDOR, DAN, 100);
     let first = exchange.pause(handset(VENDOR));
     exchange.switch_on(handset(VENDOR));
     exchange.wait_s(DAY_S / 2);
     assert_eq!((exchange.balance(CAT), exchange.balance(DAN)), (0, 100));
     exchange.resume(first);
-    exchange.lose(|from, _, _| from == handset(VENDOR));
+    exchange.mute(handset(VENDOR));
     exchange.pay(BEN, VENDOR, 900);
     exchange.wait_s(60);
     exchange.heal();
@@ -378,7 +379,7 @@ fn a_backup_does_not_release_a_payment_that_a_forgotten_one_has_passed() {
     exchange.switch_on(handset(VENDOR));
     exchange.wait_s(DAY_S);
     let stuck = exchange.pay(VENDOR, CAT, 500);
-    let backup = exchange.disks[&handset(VENDOR)].clone();
+    let backup = exchange.copy_disk(VENDOR);
     exchange.pay(VENDOR, DAN, 100);
     exchange.wait_s(DAY_S / 2);
     assert_eq!((exchange.outcome(stuck), exchange.balance(DAN)), (None, 100));
@@ -394,7 +395,7 @@ fn payments_that_pass_each_other_are_made_once_whatever_befalls_the_handset() {
         let (mut exchange, mut dice) = (stall(4, false), Dice::seed_from_u64(seed));
         abandon_a_later_round(&mut exchange);
         exchange.wait_s(DAY_S / 2);
-        let (mut requests, mut backup) = (Vec::new(), exchange.disks[&handset(VENDOR)].clone());
+        let (mut requests, mut backup) = (Vec::new(), exchange.copy_disk(VENDOR));
         for step in 0..30 {
             match dice.random_range(0..12) {
                 0..5 => {
@@ -402,7 +403,7 @@ fn payments_that_pass_each_other_are_made_once_whatever_befalls_the_handset() {
                     requests.push((exchange.pay(VENDOR, CAT, sum), sum));
                 }
                 5 => requests.choose(&mut dice).iter().for_each(|it| exchange.release(VENDOR, it.0)),
-                6 => backup = exchange.disks[&handset(VENDOR)].clone(),
+                6 => backup = exchange.copy_disk(VENDOR),
                 7 => exchange.restart_from(handset(VENDOR), backup.clone()),
                 8 => exchange.switch_on(handset(VENDOR)),
                 9 => exchange.lose(|_, _, it| matches!(it, Message::Submit { .. })),

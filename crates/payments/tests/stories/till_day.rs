@@ -62,7 +62,7 @@ fn a_restored_till_that_lacks_a_taking_says_that_the_day_may_be_short_until_the_
     for lacks_one in [false, true] {
         let mut exchange = stall();
         take(&mut exchange, ANN, 100);
-        let mut backup = exchange.disks[&handset(BEN)].clone();
+        let mut backup = exchange.copy_disk(BEN);
         if lacks_one {
             take(&mut exchange, CAT, 700);
         }
@@ -81,7 +81,7 @@ fn a_restored_till_that_lacks_a_taking_says_that_the_day_may_be_short_until_the_
 fn a_backup_from_last_week_does_not_empty_the_day_of_the_till_that_it_is_added_to() {
     let mut exchange = stall();
     take(&mut exchange, ANN, 100);
-    let mut backup = exchange.disks[&handset(BEN)].clone();
+    let mut backup = exchange.copy_disk(BEN);
     exchange.wait_s(7 * DAY_S);
     take(&mut exchange, CAT, 700);
     add_takings(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
@@ -138,7 +138,7 @@ fn a_day_that_was_ended_by_hand_stays_ended_after_a_restart() {
 #[test]
 fn a_new_payment_that_is_reissued_with_an_old_one_counts_today() {
     let mut exchange = Exchange::new();
-    let mut backup = exchange.disks[&handset(VENDOR)].clone();
+    let mut backup = exchange.copy_disk(VENDOR);
     exchange.pay(ANN, VENDOR, 100);
     exchange.wait_s(3600);
     mark_as_restored(&mut backup).unwrap();

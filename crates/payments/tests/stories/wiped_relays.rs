@@ -173,12 +173,10 @@ fn a_requests_fate_and_the_list_of_past_payments_outlive_every_disk_of_the_ward(
     for groups in [ONE_BY_ONE, IN_TWO_GOES] {
         let (mut exchange, request, backup) = backup_older_than_the_books();
         wipe(&mut exchange, groups);
-        exchange.restart_from(handset(ANN), backup);
-        exchange.settle();
+        exchange.settle_from(ANN, backup);
         assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
 
-        exchange.restart_from(handset(ANN), Disk::new());
-        exchange.settle();
+        exchange.settle_from(ANN, Disk::new());
         assert_eq!(exchange.wallet(ANN).past_payments(ANN).len(), 31);
     }
 }
@@ -190,8 +188,7 @@ fn a_wiped_witness_learns_which_numbers_an_earlier_release_closed() {
     forget(&mut exchange, &[0, 1, 2, 3, 4, 5, 6], true);
     wipe(&mut exchange, ONE_BY_ONE);
     exchange.said.clear();
-    exchange.restart_from(handset(ANN), Disk::new());
-    exchange.settle();
+    exchange.settle_from(ANN, Disk::new());
     let gaps = Vec::from_iter(exchange.said.iter().filter_map(|(.., it)| match it {
         Message::History { answer, .. } if answer.page.is_none() => Some(answer.has_lost),
         _ => None,

@@ -1,0 +1,99 @@
+//! A backup is added after a blank recovery.
+
+use harrow_base::Duration;
+use harrow_base::disk::Disk;
+use harrow_payments::message::Message;
+use harrow_payments::wallet::Outcome::{Completed, Released};
+use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, inherit, mark_as_restored};
+
+use crate::exchange::*;
+
+#[test]
+fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, message| matches!(message, Message::Receipt { .. }));
+    exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    let sale = exchange.open_sale(VENDOR);
+    let mut backup = exchange.copy_disk(VENDOR);
+    exchange.heal();
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 50, PaidFor::Sale(sale.1))).unwrap();
+    exchange.settle();
+    assert_eq!(exchange.wallet(VENDOR).takings().len(), 2);
+
+    let disk = &exchange.disks[&handset(VENDOR)];
+    assert_eq!((has_own_past(disk), has_own_past(&exchange.disks[&handset(BEN)])), (Ok(false), Ok(true)));
+    mark_as_restored(&mut backup).and_then(|()| add_takings(&mut backup, disk)).unwrap();
+    exchange.settle_from(VENDOR, backup);
+    assert_eq!((exchange.wallet(VENDOR).takings().len(), exchange.balance(VENDOR)), (2, 450));
+    assert!(exchange.is_sale_paid(VENDOR, sale));
+}
+
+#[test]
+fn a_late_backup_that_has_a_taking_without_its_link_is_given_the_link() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|from, to, message| {
+        matches!(message, Message::Link { .. })
+            || (from, to.handset()) == (handset(VENDOR), handset(BEN).handset())
+    });
+    exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 450, PaidFor::Sale(sale.1))).unwrap();
+    exchange.wait_s(60);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    let mut backup = exchange.copy_disk(VENDOR);
+    exchange.settle_from(VENDOR, Disk::new());
+    assert!(exchange.wallet(VENDOR).linked_orders(VENDOR)[0].certified.is_some());
+
+    mark_as_restored(&mut backup).unwrap();
+    add_takings(&mut backup, &exchange.disks[&handset(VENDOR)]).unwrap();
+    exchange.settle_from(VENDOR, backup);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
+}
+
+#[test]
+fn a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(7200);
+    exchange.pay(ANN, VENDOR, 400);
+    exchange.wait_s(60);
+    let sale = exchange.open_sale(VENDOR);
+    let mut backup = exchange.copy_disk(VENDOR);
+    exchange.clock_lags.insert(handset(VENDOR), Duration::from_secs(7200));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 50, PaidFor::Sale(sale.1))).unwrap();
+    exchange.settle();
+
+    mark_as_restored(&mut backup).unwrap();
+    add_takings(&mut backup, &exchange.disks[&handset(VENDOR)]).unwrap();
+    exchange.settle_from(VENDOR, backup);
+    assert_eq!(exchange.balance(VENDOR), 450);
+    assert!(exchange.is_sale_paid(VENDOR, sale), "the sale is shown as unpaid");
+}
+
+/// In the last case a third handset takes over from the blank one, and she pays Ben from that.
+#[test]
+fn a_payment_in_a_backup_that_is_added_after_a_blank_recovery_is_made_unless_another_handset_has_taken_over()
+{
+    for (has_epoch, has_rival) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut exchange = Exchange::in_use();
+        if !has_epoch {
+            exchange.switch_on(handset(ANN));
+        }
+        exchange.mute(handset(ANN));
+        let request = exchange.pay(ANN, BEN, 800);
+        exchange.wait_s(5);
+        let mut backup = exchange.copy_disk(ANN);
+        exchange.settle_from(ANN, Disk::new());
+        let blank = exchange.copy_disk(ANN);
+        if has_rival {
+            exchange.settle_from(ANN, Disk::new());
+            exchange.pay(ANN, BEN, 800);
+            exchange.settle();
+        }
+        mark_as_restored(&mut backup).and_then(|()| inherit(&mut backup, &blank)).unwrap();
+        exchange.settle_from(ANN, backup);
+        let outcome = if has_rival { Released } else { Completed };
+        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(outcome), 800));
+    }
+}

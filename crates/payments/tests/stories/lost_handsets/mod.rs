@@ -1,0 +1,19 @@
+//! A member goes on from a blank handset, a backup or a guest, and the lost handset may come back.
+
+mod balances;
+mod guests;
+mod late_backups;
+mod recovery;
+mod takeovers;
+
+use harrow_base::disk::Disk;
+
+use crate::exchange::*;
+
+/// A blank handset has taken the place of Ann's, which is still running.
+fn with_a_replacement() -> (Exchange, Paused) {
+    let mut exchange = Exchange::new();
+    let lost = exchange.pause(handset(ANN));
+    exchange.settle_from(ANN, Disk::new());
+    (exchange, lost)
+}

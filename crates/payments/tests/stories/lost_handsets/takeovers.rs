@@ -1,0 +1,302 @@
+//! Which pending payments are released when another handset has taken over, and which go ahead.
+
+use harrow_base::disk::Disk;
+use harrow_base::{Duration, RequestId};
+use harrow_payments::message::Message;
+use harrow_payments::wallet::Outcome::{Completed, Released};
+use harrow_payments::wallet::mark_as_restored;
+
+use super::with_a_replacement;
+use crate::exchange::*;
+
+/// Ann's handset cannot reach her ward, and has two payments pending when it is lost. She pays Ben from a blank one.
+/// Says what Ben and Cat have been paid once the lost one is back, which is either still on or started again.
+fn paid_after_a_takeover(mut exchange: Exchange, pays_at_once: bool, is_still_on: bool) -> [i128; 2] {
+    exchange.mute(handset(ANN));
+    let requests = [BEN, CAT].map(|payee| exchange.pay(ANN, payee, 800));
+    exchange.wait_s(600);
+    let (lost, its_disk) = (exchange.pause(handset(ANN)), exchange.copy_disk(ANN));
+    exchange.heal();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(if pays_at_once { 0 } else { 3600 });
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+
+    exchange.restart_from(handset(ANN), its_disk);
+    if is_still_on {
+        exchange.resume(lost);
+    }
+    exchange.settle();
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Released); 2], "they were paid after all");
+    [BEN, CAT].map(|payee| exchange.balance(payee))
+}
+
+#[test]
+fn what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over() {
+    for case in 0..8 {
+        let [is_marked, pays_at_once, is_still_on] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut exchange = Exchange::in_use();
+        if is_marked {
+            exchange.switch_on(handset(ANN));
+        }
+        assert_eq!(paid_after_a_takeover(exchange, pays_at_once, is_still_on), [800, 0]);
+    }
+}
+
+#[test]
+fn a_lost_handset_with_marked_payments_knows_of_a_takeover_though_the_date_has_been_set_back() {
+    let mut exchange = Exchange::new();
+    exchange.wait_s(7200);
+    let (_, its_disk) = lost_with_a_marked_payment(&mut exchange);
+    exchange.date_set_back = Duration::from_secs(3600);
+    exchange.settle_from(ANN, Disk::new());
+    exchange.settle_from(ANN, its_disk);
+    assert_eq!(exchange.balance(BEN), 0, "they were paid after all");
+}
+
+#[test]
+fn a_new_payment_on_an_old_backup_outlives_a_restart_though_it_meets_a_forgotten_marked_order() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(300);
+    let backup = exchange.copy_disk(ANN);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    exchange.mute(handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_payment_that_is_keyed_in_after_another_handset_was_used_goes_ahead() {
+    let (mut exchange, first) = with_a_replacement();
+    exchange.resume(first);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+#[test]
+fn a_blank_handsets_payment_goes_ahead_though_a_guest_finishes_the_lost_ones_long_after() {
+    let mut exchange = Exchange::in_use();
+    exchange.switch_on(handset(ANN));
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(30);
+    exchange.switch_off(handset(ANN));
+    exchange.wait_s(3600);
+    exchange.lose(|from, _, it| from == handset(ANN) && matches!(it, Message::Open { .. }));
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 5);
+    exchange.wait_s(1800);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Ann's handset starts, and is lost before it has reached her ward with a payment. Returns that and the disk.
+fn lost_with_a_marked_payment(exchange: &mut Exchange) -> (RequestId, Disk) {
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(300);
+    exchange.switch_on(handset(ANN));
+    exchange.mute(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(5);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    (request, exchange.copy_disk(ANN))
+}
+
+#[test]
+fn a_payment_that_a_takeover_has_ended_is_told_from_one_that_was_cancelled() {
+    let [taken_over, cancelled] = [false, true].map(|cancels| {
+        let mut exchange = Exchange::new();
+        let (request, its_disk) = lost_with_a_marked_payment(&mut exchange);
+        if !cancels {
+            exchange.settle_from(ANN, Disk::new());
+        }
+        exchange.restart_from(handset(ANN), its_disk);
+        if cancels {
+            exchange.release(ANN, request);
+        }
+        exchange.settle();
+        assert_eq!(exchange.balance(BEN), 0);
+        exchange.payments(ANN).pop()
+    });
+    assert_ne!(taken_over, cancelled, "it is shown as if she had cancelled it");
+}
+
+#[test]
+fn a_takeover_is_known_however_soon_it_came_and_whichever_disk_was_restored() {
+    for case in 0..8 {
+        let [is_replaced_by_backup, is_back_as_backup, is_after_guest] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut exchange = Exchange::in_use();
+        let mut backup = exchange.copy_disk(ANN);
+        mark_as_restored(&mut backup).unwrap();
+        let (request, mut its_disk) = lost_with_a_marked_payment(&mut exchange);
+        if is_after_guest {
+            exchange.switch_on(GUEST);
+            exchange.pay_from(GUEST, ANN, CAT, 1);
+            exchange.wait_s(60);
+        }
+        exchange.restart_from(handset(ANN), if is_replaced_by_backup { backup } else { Disk::new() });
+        exchange.pay(ANN, BEN, 800);
+        exchange.settle();
+        if is_back_as_backup {
+            mark_as_restored(&mut its_disk).unwrap();
+        }
+        exchange.settle_from(ANN, its_disk);
+        assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Released), 800), "{case}");
+    }
+}
+
+/// The forgotten order is then from a later round, and is stamped long after the new payment was keyed in.
+#[test]
+fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_long_after() {
+    let mut exchange = Exchange::in_use();
+    let backup = exchange.copy_disk(ANN);
+    exchange.switch_on(handset(ANN));
+    crate::dead_witnesses::stop_payments_at_four_votes(&mut exchange);
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(30);
+    exchange.mute(handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, CAT, 5);
+    exchange.wait_s(1800);
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 800));
+}
+
+#[test]
+fn a_new_payment_goes_ahead_on_a_backup_that_is_older_than_the_disk_which_was_replaced() {
+    let mut exchange = Exchange::in_use();
+    let backup = exchange.copy_disk(ANN);
+    exchange.pay(ANN, DAN, 2);
+    exchange.wait_s(300);
+    exchange.settle_from(ANN, Disk::new());
+    exchange.mute(handset(ANN));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// What Ben has in the end, if a guest pays him the same 800 and the lost handset is found so long afterwards.
+fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool) -> i128 {
+    let mut exchange = Exchange::in_use();
+    exchange.mute(handset(ANN));
+    exchange.pay(ANN, BEN, 800);
+    let lost = exchange.pause(handset(ANN));
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 800);
+    exchange.wait_s(found_after_s);
+    if is_still_on {
+        exchange.resume(lost);
+    } else {
+        exchange.switch_on(handset(ANN));
+    }
+    exchange.settle();
+    exchange.balance(BEN)
+}
+
+/// It looks just like a guest that pays beside the member's own handset, and then both payments must be made.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
+    let paid = [(300, false), (7200, false), (86_400, true)].map(|(s, is_on)| paid_beside_a_guest(s, is_on));
+    assert_eq!(paid, [800; 3], "Ben was paid twice");
+}
+
+/// The same, with the two devices the other way round.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_paid_again() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, DAN, 1);
+    exchange.wait_s(600);
+    exchange.mute(GUEST);
+    let requests = [CAT, BEN, BEN].map(|payee| exchange.pay_from(GUEST, ANN, payee, 800));
+    exchange.switch_off(GUEST);
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    exchange.switch_on(GUEST);
+    exchange.settle();
+    let outcomes = requests.map(|it| exchange.outcome(it));
+    assert_eq!(outcomes, [Completed, Released, Completed].map(Some), "Ben was paid twice");
+}
+
+#[test]
+fn a_payment_outlives_a_restart_though_a_guest_had_paid_the_same_before_it_was_keyed_in() {
+    let mut exchange = Exchange::in_use();
+    exchange.switch_off(handset(ANN));
+    exchange.switch_on(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 800);
+    exchange.wait_s(3600);
+    exchange.lose(|from, to, _| [from, to].iter().any(|it| it.handset() == handset(ANN).handset()));
+    exchange.switch_on(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(3600);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+}
+
+/// Ann pays Ben the same every day. One such payment was made after her backup, and the next is keyed in on that backup.
+#[test]
+fn a_regular_payment_is_made_though_the_clock_is_put_right_while_it_is_pending() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(86_400);
+    let backup = exchange.copy_disk(ANN);
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(86_400);
+    exchange.lose(|from, to, _| [from, to].contains(&handset(ANN)));
+    exchange.clock_lags.insert(handset(ANN), harrow_base::Duration::from_secs(90_000));
+    exchange.restart_from(handset(ANN), backup);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.clock_lags.clear();
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+}
+
+/// To the first replacement it looks like an old backup's forgotten life, after which a new payment must go ahead.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn what_was_pending_on_a_replacement_that_was_lost_before_it_had_caught_up_is_released_too() {
+    let mut exchange = Exchange::new();
+    exchange.mute(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, BEN, 800);
+    let its_disk = exchange.copy_disk(ANN);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    exchange.settle_from(ANN, its_disk);
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+}
+
+/// The disk is then just what it would be had the payment been pending when the handset was lost.
+#[test]
+#[should_panic(expected = "it was released unasked")]
+fn a_new_payment_on_a_handset_that_was_replaced_outlives_a_restart() {
+    let mut exchange = Exchange::in_use();
+    let its_disk = exchange.copy_disk(ANN);
+    exchange.settle_from(ANN, Disk::new());
+    exchange.mute(handset(ANN));
+    exchange.restart_from(handset(ANN), its_disk);
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.switch_on(handset(ANN));
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
+}

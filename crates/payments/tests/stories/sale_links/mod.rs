@@ -1,0 +1,48 @@
+//! A payer ties an order to a sale, and the till learns of it whatever is lost on the way.
+
+mod cheats;
+mod dead_chains;
+mod delivery;
+mod two_tills;
+
+use harrow_base::RequestId;
+use harrow_charter::{Address, MemberId};
+use harrow_ledger::papers::{Deed, Memo, Order, SaleLink, SaleNumber};
+use harrow_payments::message::Message;
+use harrow_payments::wallet::{PaidFor, SaleOpening};
+
+use crate::exchange::*;
+
+fn anns_order(seq: u32) -> Order {
+    let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
+    Order::plain(ANN, seq, deed)
+}
+
+fn memo(sale: u16, note: &str) -> Memo {
+    Memo { paid_for: PaidFor::Sale(SaleNumber(sale)), note: note.into() }
+}
+
+fn buy(exchange: &mut Exchange, device: Address, sale: u16) -> RequestId {
+    exchange.key_in(device, purchase(ANN, VENDOR, 450, PaidFor::Sale(SaleNumber(sale)))).unwrap()
+}
+
+/// Ann's handset says what it likes.
+fn tell(exchange: &mut Exchange, order: Order, sale: u16) {
+    let link = SaleLink::make(&order, &memo(sale, ""), &secret(ANN), &exchange.charter).unwrap();
+    exchange.say(handset(ANN), handset(VENDOR), Message::Link { order, link, wants_receipt: false });
+    exchange.wait_s(1);
+}
+
+/// Of each link at the vendor's till: the order's number, the sale, and whether the order is certified.
+fn links(exchange: &mut Exchange) -> Vec<(u32, u16, bool)> {
+    let linked = exchange.wallet(VENDOR).linked_orders(VENDOR).into_iter();
+    linked.map(|it| (it.order.seq, it.sale().unwrap().0, it.certified.is_some())).collect()
+}
+
+/// A busy till is in a crowd.
+fn open_sale_among(exchange: &mut Exchange, seller: MemberId, is_busy: bool) -> (SaleOpening, SaleNumber) {
+    exchange.market = is_busy.then_some(0.0);
+    let sale = exchange.open_sale(seller);
+    exchange.market = None;
+    sale
+}
