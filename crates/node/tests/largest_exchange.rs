@@ -128,7 +128,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let route = Route { asker: Asker(last_relay), attempt, visited: seats, redrafts: 3 };
     let takings = Total { sum: total, digest: u16::MAX };
     let height = Height::Count { numbers: 1 << 52, rounds: 1 << 36 };
-    let checkpoint = Checkpoint::unsigned(ward, height, &[0; 1 << 20]);
+    let checkpoint = Checkpoint::of(ward, height, &[0; 1 << 20]);
     let holding = Holding {
         salt: tag,
         is_of_tail: true,

@@ -75,7 +75,7 @@ fn main() {
             closed_books(disk)
                 .expect("it can be read")
                 .iter()
-                .map(|it| it.checkpoint.totals.length)
+                .map(|it| it.checkpoint.body.totals.length)
                 .sum::<u32>(),
             bytes(disk),
             bytes(&disks[&scenario.handset_of(MemberId(0))]),

@@ -185,7 +185,7 @@ impl Answerer {
                 let closed = witness_of(ward)?.books().closed()?;
                 Answer::Totals {
                     ward,
-                    name: closed.checkpoint.totals.name(),
+                    name: closed.checkpoint.body.totals.name(),
                     page,
                     bytes: page_of(closed.bytes(), page),
                 }

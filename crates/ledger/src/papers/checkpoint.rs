@@ -3,12 +3,11 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Endorsement, Manifest, Record, Seat, Stamp, Totals, Wire, witness_heading};
+use super::{Attestation, Endorsed, Manifest, Record, Stamp, Totals, Wire, witness_heading};
 use crate::wire_fields;
 
 /// Says which of two checkpoints is worth a look. Only the totals show that one follows the other.
@@ -38,51 +37,44 @@ impl Wire for Height {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub ward: WardId,
+pub struct CheckpointBody {
     pub height: Height,
     pub totals: Manifest,
-    pub endorsement: Endorsement,
 }
 
-wire_fields!(Checkpoint { ward, height, totals, endorsement });
+wire_fields!(CheckpointBody { height, totals });
+
+impl Attestation for CheckpointBody {
+    const KIND: &str = "checkpoint";
+
+    fn message(paper: &Checkpoint, charter: &Charter) -> Vec<u8> {
+        let (kind, height) = match paper.body.height {
+            Height::Midnight(stamp) => ("closing", stamp.0.to_be_bytes().into()),
+            Height::Count { numbers, rounds } => {
+                (Self::KIND, [numbers, rounds].map(u64::to_be_bytes).concat())
+            }
+        };
+        let (heading, Manifest { length, digest }) =
+            (witness_heading(kind, paper.ward, charter), paper.body.totals);
+        [&heading[..], &paper.ward.0.to_be_bytes(), &height, &length.to_be_bytes(), &digest].concat()
+    }
+}
+
+pub type Checkpoint = Endorsed<CheckpointBody>;
 
 impl Checkpoint {
-    pub fn unsigned(ward: WardId, height: Height, totals: &[u8]) -> Self {
-        Self { ward, height, totals: Manifest::of(totals), endorsement: Endorsement::NONE }
+    /// It has no signature yet.
+    pub fn of(ward: WardId, height: Height, totals: &[u8]) -> Self {
+        Self::unsigned(ward, CheckpointBody { height, totals: Manifest::of(totals) })
     }
 
     pub fn is_dated(&self) -> bool {
-        matches!(self.height, Height::Midnight(_))
+        matches!(self.body.height, Height::Midnight(_))
     }
 
     /// Whether its totals may count more than the other's.
     pub fn may_follow(&self, other: &Self) -> bool {
-        self.height > other.height || other.is_dated() && self.totals != other.totals
-    }
-
-    fn message(&self, charter: &Charter) -> Vec<u8> {
-        let (kind, height) = match self.height {
-            Height::Midnight(stamp) => ("closing", stamp.0.to_be_bytes().into()),
-            Height::Count { numbers, rounds } => {
-                ("checkpoint", [numbers, rounds].map(u64::to_be_bytes).concat())
-            }
-        };
-        let (heading, Manifest { length, digest }) = (witness_heading(kind, self.ward, charter), self.totals);
-        [&heading[..], &self.ward.0.to_be_bytes(), &height, &length.to_be_bytes(), &digest].concat()
-    }
-
-    pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
-        self.endorsement.add(seat, &secret.sign(&self.message(charter)));
-    }
-
-    /// Whether the signers so far, of today's relays, did sign.
-    pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
-    }
-
-    pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.endorsement.is_proof(self.ward, |then| self.message(then), charter, verifier)
+        self.body.height > other.body.height || other.is_dated() && self.body.totals != other.body.totals
     }
 }
 
@@ -102,7 +94,8 @@ impl TryFrom<(Checkpoint, Vec<u8>)> for ClosedBooks {
     /// Fails unless the bytes are the totals that the checkpoint names.
     fn try_from((checkpoint, bytes): (Checkpoint, Vec<u8>)) -> Result<Self, Malformed> {
         let read = if checkpoint.is_dated() { Totals::from_dated } else { Totals::from_stored };
-        let totals = if Manifest::of(&bytes) == checkpoint.totals { read(&bytes) } else { Err(Malformed) }?;
+        let totals =
+            if Manifest::of(&bytes) == checkpoint.body.totals { read(&bytes) } else { Err(Malformed) }?;
         Ok(Self { checkpoint, bytes, totals })
     }
 }
@@ -110,14 +103,15 @@ impl TryFrom<(Checkpoint, Vec<u8>)> for ClosedBooks {
 impl ClosedBooks {
     pub fn unsigned(ward: WardId, totals: Totals) -> Self {
         let bytes = totals.to_stored();
-        Self { checkpoint: Checkpoint::unsigned(ward, totals.height(), &bytes), bytes, totals }
+        Self { checkpoint: Checkpoint::of(ward, totals.height(), &bytes), bytes, totals }
     }
 
     /// Works a checkpoint's totals out from earlier ones and the first so many of the ward's records, in the order of
     /// the log. So trade that has gone on since is no obstacle. `None` if that gives other totals.
     pub fn derive(checkpoint: &Checkpoint, earlier: &Totals, records: &[&Record]) -> Option<Self> {
         let counts = Vec::from_iter(0..records.len());
-        let count = counts.partition_point(|&it| earlier.after(&records[..it]).height() < checkpoint.height);
+        let count =
+            counts.partition_point(|&it| earlier.after(&records[..it]).height() < checkpoint.body.height);
         let mut derived = Self::unsigned(checkpoint.ward, earlier.after(&records[..count]));
         derived.checkpoint.endorsement = checkpoint.endorsement;
         (derived.checkpoint == *checkpoint).then_some(derived)
@@ -132,12 +126,14 @@ impl ClosedBooks {
     }
 
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        Manifest::of(&self.bytes) == self.checkpoint.totals && self.checkpoint.is_proof(charter, verifier)
+        Manifest::of(&self.bytes) == self.checkpoint.body.totals
+            && self.checkpoint.is_proof(charter, verifier)
     }
 
     /// Whether these are the later books.
     pub fn supersede(&self, other: &Self) -> bool {
         self.totals.follow(&other.totals)
-            && (self.checkpoint.height > other.checkpoint.height || !other.totals.follow(&self.totals))
+            && (self.checkpoint.body.height > other.checkpoint.body.height
+                || !other.totals.follow(&self.totals))
     }
 }

@@ -58,9 +58,14 @@ impl Endorsement {
 wire_fields!(Endorsement { signers, signature });
 
 /// Something that witnesses can put their names to.
-pub trait Attestation: Serialize {
+pub trait Attestation: Serialize + Sized {
     /// Keeps its signatures apart from those on any other kind of paper.
     const KIND: &str;
+
+    /// What each witness signs.
+    fn message(paper: &Endorsed<Self>, charter: &Charter) -> Vec<u8> {
+        [witness_heading(Self::KIND, paper.ward, charter), paper.contents()].concat()
+    }
 }
 
 /// An attestation in a ward's name, with the signatures that it has so far.
@@ -80,21 +85,17 @@ impl<T: Attestation> Endorsed<T> {
         postcard::to_allocvec(&(self.ward, &self.body)).expect("papers are plain data")
     }
 
-    fn message(&self, charter: &Charter) -> Vec<u8> {
-        [witness_heading(T::KIND, self.ward, charter), self.contents()].concat()
-    }
-
     pub fn sign(&mut self, seat: Seat, secret: &Secret, charter: &Charter) {
-        self.endorsement.add(seat, &secret.sign(&self.message(charter)));
+        self.endorsement.add(seat, &secret.sign(&T::message(self, charter)));
     }
 
     /// Whether the signers so far, of today's relays, did sign.
     pub fn is_genuine(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.endorsement.is_genuine(self.ward, self.message(charter), charter, verifier)
+        self.endorsement.is_genuine(self.ward, T::message(self, charter), charter, verifier)
     }
 
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
-        self.endorsement.is_proof(self.ward, |then| self.message(then), charter, verifier)
+        self.endorsement.is_proof(self.ward, |then| T::message(self, then), charter, verifier)
     }
 }
 

@@ -28,7 +28,7 @@ pub use batch::{Batch, DAY, Reference, Stamp, Submission};
 pub use bypass::Bypass;
 pub use certificate::{Certificate, Objections, Phase, Tally};
 pub use check::{AgeSecs, Check, Credited, View};
-pub use checkpoint::{Checkpoint, ClosedBooks, Height};
+pub use checkpoint::{Checkpoint, CheckpointBody, ClosedBooks, Height};
 pub use credits::{BroughtForward, Ceiling, Challenge, Cut, RunningTotals, Voucher};
 pub use endorsement::{Attestation, Endorsed, Endorsement};
 use harrow_base::bits::{Malformed, Reader, Writer};

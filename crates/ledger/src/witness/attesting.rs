@@ -99,7 +99,12 @@ impl WitnessCore {
     }
 
     /// Signatures that do not verify are discarded.
-    fn endorse<T: Attestation>(&self, context: &Context, paper: &mut Endorsed<T>, is_true: bool) -> bool {
+    pub(super) fn endorse<T: Attestation>(
+        &self,
+        context: &Context,
+        paper: &mut Endorsed<T>,
+        is_true: bool,
+    ) -> bool {
         if paper.endorsement != Endorsement::NONE && !paper.is_genuine(context.charter, context.verifier) {
             paper.endorsement = Endorsement::NONE;
         }

@@ -10,7 +10,7 @@ use harrow_charter::WardId;
 
 use super::WitnessCore;
 use crate::Context;
-use crate::papers::{Checkpoint, ClosedBooks, Endorsement, Verified};
+use crate::papers::{Checkpoint, ClosedBooks, Verified};
 
 /// The last that the seat has signed, until its books follow that. Five may have signed it, and liars may be hiding that.
 const SIGNED: Table<WardId, ClosedBooks> = Table::new(0x17);
@@ -33,21 +33,15 @@ impl WitnessCore {
 
     /// Adds this seat's signature, and says whether it did. Signatures that do not verify are discarded.
     pub fn sign_checkpoint(&mut self, context: &mut Context, checkpoint: &mut Checkpoint) -> bool {
-        if checkpoint.endorsement != Endorsement::NONE
-            && !checkpoint.is_genuine(context.charter, context.verifier)
-        {
-            checkpoint.endorsement = Endorsement::NONE;
-        }
         let follows =
             |own: &ClosedBooks| self.signed.as_ref().is_none_or(|it| own.totals().follow(it.totals()));
         let own = self.derive(checkpoint).filter(follows);
-        if !self.may_sign(checkpoint.ward, own.is_some()) {
+        if !self.endorse(context, checkpoint, own.is_some()) {
             return false;
         }
         if let Some(own) = own {
             SIGNED.put(context.writes, &self.ward, self.signed.insert(own));
         }
-        checkpoint.sign(self.seat, &self.secret, context.charter);
         true
     }
 

@@ -39,7 +39,7 @@ fn log() -> Vec<Record> {
 /// Those of each subset of the log, from the empty one.
 fn every_checkpoint(log: &[Record]) -> Vec<ClosedBooks> {
     let all = log.iter().powerset().map(|it| ClosedBooks::unsigned(WARD, Totals::default().after(&it)));
-    all.unique_by(|it| it.checkpoint.totals.digest).collect()
+    all.unique_by(|it| it.checkpoint.body.totals.digest).collect()
 }
 
 /// Records and checkpoints go by their places.

@@ -34,25 +34,25 @@ impl Witness {
 
     pub(super) fn hear_checkpoint(&mut self, turn: &mut Turn, peer: Seat, checkpoint: Option<Checkpoint>) {
         let own = self.core.books().checkpoint();
-        if checkpoint.as_ref().map(|it| it.height) < own.map(|it| it.height) && peer != self.seat {
+        if checkpoint.as_ref().map(|it| it.body.height) < own.map(|it| it.body.height) && peer != self.seat {
             self.tell_checkpoint(turn, peer);
         }
         let is_news = |it: &Checkpoint| {
             own.is_none_or(|own| it.may_follow(own))
-                && self.checkpointer.outdated != Some(it.totals.digest)
+                && self.checkpointer.outdated != Some(it.body.totals.digest)
                 && it.ward == self.ward
                 && it.is_proof(turn.charter, turn.verifier)
         };
         let Some(checkpoint) = checkpoint.filter(is_news) else { return };
         // Liars can show a checkpoint whose totals nobody gives, and that must not keep the witness from an earlier one.
         let gives_way = |it: &Copyist| {
-            checkpoint.height > it.checkpoint.height
-                || it.silences > 1 && checkpoint.totals != it.checkpoint.totals
+            checkpoint.body.height > it.checkpoint.body.height
+                || it.silences > 1 && checkpoint.body.totals != it.checkpoint.body.totals
         };
         if let Some(closed) = self.core.totals_of(&checkpoint) {
             self.close_books(turn, &closed);
         } else if self.copyist.as_ref().is_none_or(gives_way) {
-            let (download, due) = (Download::new(checkpoint.totals), turn.now);
+            let (download, due) = (Download::new(checkpoint.body.totals), turn.now);
             let (asked, givers, passed_over, has_been_spoilt, silences) = Default::default();
             self.copyist = Some(Copyist {
                 checkpoint,
@@ -90,14 +90,15 @@ impl Witness {
             self.cheapest_peer(turn, passed_over.with(last_asked)).filter(|_| !stays).unwrap_or(last_asked);
         (copyist.asked, copyist.last_asked) = (copyist.asked.with(peer), peer);
         copyist.due = turn.after_about(PAGE_WAIT.after(copyist.silences / 2));
-        let request = Request::Page((copyist.checkpoint.totals.name(), copyist.download.next_page()));
+        let request = Request::Page((copyist.checkpoint.body.totals.name(), copyist.download.next_page()));
         let ask = Message::Ask { ward: self.ward, request, attempt: Try::default() };
         turn.send(self.address_of(peer), Urgency::Payment, &ask);
         self.copyist = Some(copyist);
     }
 
     pub(super) fn give_page(&self, turn: &mut Turn, peer: Seat, name: Reference, page: u32) {
-        let Some(closed) = self.core.books().closed().filter(|it| it.checkpoint.totals.name() == name) else {
+        let Some(closed) = self.core.books().closed().filter(|it| it.checkpoint.body.totals.name() == name)
+        else {
             return self.tell_checkpoint(turn, peer);
         };
         let mut bytes = page_of(closed.bytes(), page);
@@ -145,7 +146,7 @@ impl Witness {
                 self.catch_up.suspect_gap(turn);
             }
         } else {
-            self.checkpointer.outdated = Some(closed.checkpoint.totals.digest);
+            self.checkpointer.outdated = Some(closed.checkpoint.body.totals.digest);
             self.checkpointer.is_forked |= !self.core.books().totals().follow(closed.totals());
         }
     }

@@ -30,7 +30,7 @@ pub fn put_dated_closing(exchange: &mut Exchange, witnesses: &[Address], midnigh
         totals.paid.iter().map(|(&payee, it)| ((payee, it.sum), (payee, it.digest))).unzip();
     let bytes = postcard::to_allocvec(&(accounts, paid, [0u8; 3], digests)).unwrap();
     let ward = exchange.charter.member(ANN).ward;
-    let mut closing = Checkpoint::unsigned(ward, Height::Midnight(midnight), &bytes);
+    let mut closing = Checkpoint::of(ward, Height::Midnight(midnight), &bytes);
     sign(exchange, &mut closing, &exchange.witnesses(ANN)[..QUORUM]);
     let books = ClosedBooks::try_from((closing, bytes)).unwrap();
     witnesses.iter().for_each(|&witness| put_row(exchange, witness, Table::new(0x13), &ward, &books));
@@ -278,7 +278,7 @@ fn a_checkpoint_whose_totals_nobody_gives_holds_no_witness_up() {
     let mut exchange = Exchange::new();
     trade(&mut exchange, ANN, BEN);
     let (witnesses, ward) = (exchange.witnesses(ANN), exchange.charter.member(ANN).ward);
-    let mut hidden = Checkpoint::unsigned(ward, Height::Count { numbers: 1000, rounds: 0 }, b"withheld");
+    let mut hidden = Checkpoint::of(ward, Height::Count { numbers: 1000, rounds: 0 }, b"withheld");
     sign(&exchange, &mut hidden, &witnesses[..QUORUM]);
     exchange.wait_s(3600);
     exchange.restart_from(witnesses[0], Disk::new());
@@ -303,7 +303,7 @@ fn a_ward_does_not_go_back_to_a_checkpoint_that_five_signed_and_that_counts_less
     for totals in [earlier, higher] {
         let (bytes, mut hidden) = (totals.to_stored(), draft(&exchange, totals));
         sign(&exchange, &mut hidden, &witnesses[..QUORUM]);
-        let (ward, name) = (hidden.ward, hidden.totals.name());
+        let (ward, name) = (hidden.ward, hidden.body.totals.name());
         for &witness in &witnesses[..6] {
             exchange.say(witnesses[6], witness, Message::Closed { ward, checkpoint: Some(hidden.clone()) });
             for peer in witnesses {

@@ -314,8 +314,8 @@ fn false_checks_neither_pass_an_old_certificate_off_as_new_nor_a_limit() {
     assert_eq!(exchange.balance(DAN), 40);
 }
 
-#[test]
-fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+/// Ben pays Ann 50. Also returns which messages the cut loses.
+fn paid_while_two_witnesses_are_cut_off() -> (Exchange, impl Fn(Address, Address) -> bool + Copy) {
     let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
     let witnesses = exchange.witnesses(ANN);
     let is_cut = move |from, to| {
@@ -327,6 +327,13 @@ fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
     let taking = exchange.pay(BEN, ANN, 50);
     exchange.wait_s(300);
     assert_eq!(exchange.outcome(taking), Some(Completed));
+    (exchange, is_cut)
+}
+
+#[test]
+fn two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
+    let (mut exchange, is_cut) = paid_while_two_witnesses_are_cut_off();
+    let witnesses = exchange.witnesses(ANN);
 
     exchange
         .lose(move |from, to, _| is_cut(from, to) || from == handset(ANN) && witnesses[..5].contains(&to));
@@ -454,17 +461,8 @@ fn an_old_backup_does_not_take_a_forgotten_payment_in_a_check_for_its_own_new_pa
 #[test]
 fn one_liar_and_two_witnesses_that_were_cut_off_do_not_pass_an_old_backup_as_current() {
     for is_lying in [false, true] {
-        let mut exchange = Exchange::with_neighbours(NEIGHBOURS);
+        let (mut exchange, is_cut) = paid_while_two_witnesses_are_cut_off();
         let witnesses = exchange.witnesses(ANN);
-        let is_cut = move |from, to| {
-            witnesses.contains(&from)
-                && witnesses.contains(&to)
-                && witnesses[5..].contains(&from) != witnesses[5..].contains(&to)
-        };
-        exchange.lose(move |from, to, _| is_cut(from, to));
-        let taking = exchange.pay(BEN, ANN, 50);
-        exchange.wait_s(300);
-        assert_eq!(exchange.outcome(taking), Some(Completed));
 
         if is_lying {
             exchange.start_lying(witnesses[4]);

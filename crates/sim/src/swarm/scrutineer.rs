@@ -168,8 +168,8 @@ impl<'a> Scrutineer<'a> {
     /// Adds the closed numbers up afresh, from the certificates that were ever written.
     fn check_checkpoint(&mut self, closed: &ClosedBooks) {
         let (checkpoint, totals) = (&closed.checkpoint, closed.totals());
-        let digest = checkpoint.totals.digest;
-        if *self.checkpoints.entry((checkpoint.ward, checkpoint.height)).or_insert(digest) != digest {
+        let digest = checkpoint.body.totals.digest;
+        if *self.checkpoints.entry((checkpoint.ward, checkpoint.body.height)).or_insert(digest) != digest {
             self.findings.push("broken: a ward has one checkpoint at one height".into());
         }
         let (mut spent, mut paid) = (BTreeMap::new(), BTreeMap::new());

@@ -265,7 +265,7 @@ impl Auditor {
 
     fn weigh(&self, ward: WardId, summary: Summary, checkpoint: Option<Checkpoint>) -> Said {
         let closed = self.closed.get(&ward);
-        match checkpoint.map(|it| it.totals) == closed.map(|it| it.checkpoint.totals) {
+        match checkpoint.map(|it| it.body.totals) == closed.map(|it| it.checkpoint.body.totals) {
             true => {
                 Said::Settled(summary, closed.map(ClosedBooks::totals).map(Totals::cut).unwrap_or_default())
             }
@@ -357,7 +357,7 @@ impl Auditor {
         if let Some(closed) = ClosedBooks::derive(checkpoint, &totals, &tail) {
             self.close(turn, closed);
         } else if let Some(visit) = self.visits.get_mut(&ward) {
-            visit.copying = Some(Download::new(checkpoint.totals));
+            visit.copying = Some(Download::new(checkpoint.body.totals));
         }
     }
 

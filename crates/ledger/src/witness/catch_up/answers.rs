@@ -133,7 +133,7 @@ impl WitnessCore {
         let mut asked = Writer::new();
         asked.number(QUESTION_HEADING, 2);
         // The log says nothing of what has been dropped from it, so the two must have the same checkpoint.
-        (self.ward, self.books.checkpoint().map(|it| it.totals)).emit(&mut asked, charter);
+        (self.ward, self.books.checkpoint().map(|it| it.body.totals)).emit(&mut asked, charter);
         question.emit(&mut asked, charter);
         // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.
         let speaker = [&[answerer as u8][..], &charter.edition().to_be_bytes()].concat();

@@ -125,7 +125,7 @@ impl Witness {
     }
 
     fn checkpoint_name(&self) -> Option<Reference> {
-        self.core.books().checkpoint().map(|it| it.totals.name())
+        self.core.books().checkpoint().map(|it| it.body.totals.name())
     }
 
     /// Begins afresh if the core has dropped the comparisons that were under way.

@@ -14,7 +14,7 @@ fn a_closing_from_before_takeovers_were_kept_still_verifies() {
     let (accounts, paid) = (vec![(ANN, 29u32, 290i128, None::<()>)], vec![(BEN, 290i128)]);
     let ward = |member| charter().member(member).ward;
     let bytes = postcard::to_allocvec(&(accounts, paid, vec![(CAT, ward(VENDOR), 7i128)])).unwrap();
-    let closing = Checkpoint::unsigned(ward(ANN), Height::Midnight(Stamp(0)), &bytes);
+    let closing = Checkpoint::of(ward(ANN), Height::Midnight(Stamp(0)), &bytes);
     let old = ClosedBooks::try_from((closing, bytes.clone())).unwrap();
     assert_eq!((old.bytes(), old.totals().account(ANN).next), (&bytes[..], 29));
     assert_eq!((old.totals().paid[&BEN].sum, old.totals().proven[&(CAT, ward(VENDOR))]), (290, 7));
