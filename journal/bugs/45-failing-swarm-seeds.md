@@ -94,3 +94,8 @@ It stays in `sim/tests/steward.rs` as `a_payee_who_lacked_amendments_has_the_cer
 After later fixes that seed came in time, with nothing in them aimed at it. With its events a few milliseconds later the last payment came at 22,610 s, so the test now plays six such variants, and demands the same of each.
 
 At `29139077`, and again at `f18d140f`, the swarm passed all 3,040 seeds that were played, in 14 modes: 1,000 plain, 400 each with `--deaths`, `--steward` and `--growth`, 100 in each of eight more, and 20 each with `--crowd` and `--days 12`.
+
+## A new steward could not sign for hours
+At `7f786195`, `--growth` 273 turned the heir's task away at 13,673 s, though the storm had ended at 1,100 s. No money moved wrongly. Sixteen relays share one channel there.
+The middle ward's relays stayed busy until about 16,000 s, and their commonest messages were questions about editions and requests for amendments. The hand-over reached the heir's witnesses between 6,200 and 14,200 s, and they cannot answer the heir before it does.
+With the events some milliseconds later, every relay had six amendments after 7,800 to 10,800 s, in eight runs. It was not mended: `a_long_valley_on_one_channel_has_six_amendments…` is expected to fail.

@@ -322,6 +322,21 @@ fn a_long_valley_on_one_channel_finishes_its_payments_within_two_hours_of_a_stor
     }
 }
 
+/// Sixteen relays share one channel, and the storm is over at 1,100 s. Their requests for amendments keep them dry.
+#[test]
+#[should_panic(expected = "relays still lack amendments")]
+fn a_long_valley_on_one_channel_has_six_amendments_within_an_hour_of_a_storm() {
+    for delay_ms in 0..4 {
+        let Trial { mut scenario, mischief, .. } = Trial::draw_for(273, Business::Growing, None);
+        scenario.events.iter_mut().for_each(|it| it.at += Duration::from_millis(delay_ms));
+        let mut simulation = Simulation::new(&scenario, mischief, ());
+        play_until(&mut simulation, 1100 + 3600);
+        let relays = scenario.node_ids().filter_map(|id| simulation.relay(id));
+        let oldest = relays.map(|it| it.charter().edition()).min();
+        assert!(oldest >= Some(6), "relays still lack amendments: one has {oldest:?}");
+    }
+}
+
 /// The host's handset misses every broadcast, and texts wait an hour at its relay. The lodger's admission is the third amendment.
 #[test]
 fn a_lodger_can_pay_from_the_hosts_handset_after_a_storm() {
