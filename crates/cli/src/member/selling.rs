@@ -50,7 +50,7 @@ pub enum Command {
         #[command(flatten)]
         handset: Handset,
     },
-    /// Show the same, and begin a new day
+    /// Show the day's total and its sales, and begin a new day
     EndDay(Handset),
     /// Pay a taking back. Its refunds can add up to its sum
     Refund {

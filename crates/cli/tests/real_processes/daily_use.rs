@@ -18,6 +18,7 @@ fn the_help_has_every_command_once_under_a_heading() {
         group.filter_map(|line| line.split_whitespace().next()).collect()
     };
     assert!(names_under("Paying:").contains(&"pay") && names_under("Running a node:").contains(&"relay"));
+    assert_eq!(names_under("Other:"), [""; 0]);
     let mut names: Vec<_> = help.lines().filter(|line| line.ends_with(':')).flat_map(names_under).collect();
     names.iter().for_each(|name| drop(succeeds(&mut harrow(&["help", name]))));
     let listed = names.len();
