@@ -115,10 +115,11 @@ impl Proposal {
             let member = updated(old, member, row);
             ensure!(
                 update || member == *old,
-                "“{}” is listed already, in {} with a limit of {}, and this line differs: if it is someone else, add something to tell them apart, and otherwise choose to update those who are listed",
+                "“{}” is listed already, in {} with a limit of {}, and this line differs under “{}”: if it is someone else, add something to tell them apart, and otherwise choose to update those who are listed",
                 old.name,
                 old.village,
-                money::show(old.limit)
+                money::show(old.limit),
+                changed_headings(old, &member).join("” and “")
             );
             member.check_sums().map(|()| (Some(place), member))
         });
@@ -161,6 +162,13 @@ fn updated(old: &Member, new: Member, row: &Row) -> Member {
     }
 }
 
+fn changed_headings<'a>(old: &Member, new: &'a Member) -> Vec<&'a str> {
+    let (before, after) = (member_cells(old), member_cells(new));
+    let own =
+        (0..after.len()).filter(|&place| before[place] != after[place]).map(|place| MEMBER_HEADINGS[place]);
+    own.chain(new.other.iter().filter(|it| !old.other.contains(it)).map(|it| it.0.as_str())).collect()
+}
+
 pub(crate) fn write_places(places: &[Place]) -> Vec<u8> {
     let rows = places.iter().map(|it| {
         let kind = format!("{:?}", it.kind).to_lowercase();
@@ -170,17 +178,13 @@ pub(crate) fn write_places(places: &[Place]) -> Vec<u8> {
     harrow_sheet::write([NAME, KIND, EAST, NORTH, MARKET, CARD].map(|column| column[0]), rows)
 }
 
+const MEMBER_HEADINGS: [&str; 6] = [NAME[0], VILLAGE[0], LIMIT[0], HOUSEHOLD[0], APPLICATION[0], BALANCE[0]];
+
+fn member_cells(it: &Member) -> [String; MEMBER_HEADINGS.len()] {
+    [&it.name, &it.village, &money::show(it.limit), &it.household, &it.application, &money::show(it.balance)]
+        .map(String::clone)
+}
+
 pub(crate) fn write_members(members: &[Member]) -> Vec<u8> {
-    let rows = members.iter().map(|it| {
-        let own = [
-            &it.name,
-            &it.village,
-            &money::show(it.limit),
-            &it.household,
-            &it.application,
-            &money::show(it.balance),
-        ];
-        (own.map(String::clone), &it.other)
-    });
-    harrow_sheet::write([NAME, VILLAGE, LIMIT, HOUSEHOLD, APPLICATION, BALANCE].map(|column| column[0]), rows)
+    harrow_sheet::write(MEMBER_HEADINGS, members.iter().map(|it| (member_cells(it), &it.other)))
 }

@@ -152,6 +152,13 @@ fn a_namesake_in_a_second_sheet_replaces_nobody() {
 }
 
 #[test]
+fn a_namesakes_refusal_names_the_columns_that_differ() {
+    let sheet = b"name,village,limit,balance,Trade\nMember A,Foot,50,-5,baker\n";
+    let faults = plan().import_members(sheet, false).unwrap().faults;
+    assert!(faults[0].contains("differs under “balance” and “Trade”:"), "{faults:?}");
+}
+
+#[test]
 fn a_sheet_can_be_imported_again_and_updates_only_what_it_gives() {
     let (mut proposal, sheet) = (plan(), b"name,village,limit\nmember a,foot,50\nB,top,1\n");
     let nothing = Import::default;
