@@ -18,7 +18,7 @@ pub struct Options {
     pub seed: Option<u64>,
     /// End at this second of the scenario, settled or not, to get an early look at a long one
     #[arg(long, value_name = "SECONDS")]
-    stop: Option<u64>,
+    pub stop: Option<u64>,
     /// End, and fail, as soon as so many payments have each waited for over 15 minutes
     #[arg(long, value_name = "PAYMENTS")]
     give_up: Option<NonZero<usize>>,

@@ -109,6 +109,9 @@ fn play(args: &Args) -> anyhow::Result<()> {
     );
     println!("{}\n\n{summary}", milestones.legs(&Fates::of(&scenario, &run.record)));
     run.remarks(&scenario).iter().for_each(|line| println!("{line}"));
+    if args.options.stop == Some(run.ended.as_secs()) && !summary.breaches.is_empty() {
+        println!("STOPPED early: whatever was still on its way counts above as lost, or as never arriving");
+    }
     anyhow::ensure!(!is_jammed, "the run had jammed, and was given up");
     summary.verdict(&run.troubles)?;
     anyhow::ensure!(run.unsettled.is_empty(), Unsettled);

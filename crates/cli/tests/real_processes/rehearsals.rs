@@ -163,7 +163,8 @@ fn a_simulation_that_prints_broken_fails() {
     let rehearsal = Rehearsal::of(&[(0.0, befall("off", "h1")), (1.0, text("stuck", "m2", "m1"))]);
     let mut sim = harrow(&["sim", "--stop", "600", "--out"]);
     let played = sim.args(["run", "scenario"]).current_dir(rehearsal.0.path()).output().unwrap();
-    assert!(String::from_utf8_lossy(&played.stdout).contains("BROKEN"));
+    let summary = String::from_utf8_lossy(&played.stdout);
+    assert!(summary.contains("BROKEN") && summary.contains("STOPPED early"), "{summary}");
     assert_eq!(played.status.code(), Some(1));
 }
 
