@@ -5,6 +5,9 @@ the commits that it names. [The documents](../docs/architecture.md) say what is 
 
 [bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix, its test and what the fix cost.
 
+The reviews and tests that these entries credit to a *tester*, a *developer* or a *second reader* were done by language models, and not by people.
+The *reference* generator and checker (`check_run.py`) are Python programs that share no code with Harrow, and are not in this repository.
+
 **Figures from before [restarts.md](restarts.md) are too good.** Until then the simulator started every node with a full budget of airtime and
 nothing to check, which no real node has. Such figures still compare one option with another.
 
@@ -114,7 +117,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [simulator.md](simulator.md) | The medium, the simulator's speed, and the swarm |
 | [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
 | [review.md](review.md) | The code as an attacker reads it, and what was left unmended |
-| [independent-check.md](independent-check.md) | The promises, checked by someone who wrote none of the system |
+| [independent-check.md](independent-check.md) | The promises, checked from outside, on real processes |
 | [outside-runs.md](outside-runs.md) | What each run of the outside check found |
 | [power-cuts.md](power-cuts.md) | Real power cuts on several machines |
 | [first-working.md](first-working.md) | The first version that worked. Its figures are history |
