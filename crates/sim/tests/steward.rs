@@ -8,6 +8,8 @@ mod curbs;
 mod fetching;
 #[path = "steward/health.rs"]
 mod health;
+#[path = "steward/idle.rs"]
+mod idle;
 #[path = "steward/office.rs"]
 mod office;
 #[path = "steward/reach.rs"]

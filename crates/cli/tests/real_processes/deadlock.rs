@@ -3,36 +3,17 @@
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, Start};
 use harrow_charter::signature::Pairings;
-use harrow_charter::{Address, Charter, RelayId};
+use harrow_charter::{Address, Charter};
 use harrow_daemon::{Folder, Store, relay_of};
 use harrow_ledger::papers::{Deed, Order, SignedOrder, Stamp, Submission};
 use harrow_payments::message::Message;
-use harrow_payments::{Carrier, Effects, Turn, Witness};
+use harrow_payments::{Effects, Turn, Witness};
 use rand::SeedableRng;
 use serde_json::{Value, json};
 
 use crate::demo::Demo;
+use crate::idle::Idle;
 use crate::{eventually, harrow, pays_nothing, succeeds};
-
-struct Idle;
-
-impl Carrier for Idle {
-    fn price_of(&self, _: RelayId) -> Option<f32> {
-        Some(1.0)
-    }
-    fn scarcity(&self) -> f32 {
-        0.0
-    }
-    fn reserve(&self) -> Duration {
-        Duration::from_secs(100)
-    }
-    fn locate(&self, device: Address) -> Address {
-        device
-    }
-    fn piece_bytes(&self) -> usize {
-        200
-    }
-}
 
 fn vote(relay: &Folder, seat: usize, order: SignedOrder, charter: &Charter) {
     let (payer, now) = (charter.member(order.order.payer), relay.settings().unwrap().clock.now());

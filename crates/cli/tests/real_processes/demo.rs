@@ -19,7 +19,8 @@ pub struct Demo {
 
 impl Demo {
     pub fn start(speed: &str) -> Self {
-        let scratch = tempfile::tempdir().unwrap();
+        // The commands that it prints must survive a path like this.
+        let scratch = tempfile::Builder::new().prefix("Ada's files").tempdir().unwrap();
         let mut running =
             Running::start(harrow(&["demo", "--quiet", "--speed", speed]).env("TMPDIR", scratch.path()));
         let said = running.says(" pay ");

@@ -6,6 +6,8 @@ mod daily_use;
 mod deadlock;
 mod demo;
 mod founding;
+#[path = "../../../sim/tests/steward/idle.rs"]
+mod idle;
 mod link_test;
 mod old_terms;
 mod rehearsals;

@@ -50,14 +50,12 @@ async fn a_sale_for_a_member_whose_key_has_been_taken_out_does_not_stop_the_hand
     let [today, false_one] =
         [handover(&charter), join(&charter, "Ann")].map(|it| charter.amended(&it, &Pairings).unwrap());
     let client = start(folder(&valley, "payer"), run_handset).await;
-    let (keys, mut visit) = (client.0.keys().unwrap(), client.visit());
-    visit.upload::<Value>("/v1/household/charter", false_one.to_file()).await.unwrap();
+    let keys = client.0.keys().unwrap();
+    client.visit().upload::<Value>("/v1/household/charter", false_one.to_file()).await.unwrap();
     client.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
-    let unlocked: Value =
-        client.post("/v1/unlock", &json!({ "member": "Ann", "pin": "2580" })).await.unwrap();
+    let visit = unlock(&client, "Ann").await;
     client.0.recover(&keys).unwrap();
     visit.upload::<Value>("/v1/household/charter", today.to_file()).await.unwrap();
-    visit.session = unlocked["session"].as_str().map(String::from);
     assert!(visit.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 1 })).await.is_err());
     client.status().await.unwrap();
 }

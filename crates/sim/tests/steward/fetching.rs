@@ -9,7 +9,7 @@ use harrow_steward::message::Message;
 use harrow_steward::{Crier, Load};
 use rand::SeedableRng;
 
-use super::two_desks::Idle;
+use super::idle::Idle;
 use super::*;
 
 #[test]

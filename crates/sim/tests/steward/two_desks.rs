@@ -1,36 +1,17 @@
 //! A handset that was given up for lost, and is still at work beside its successor. The simulator has one node for each
 //! handset, so here the desks' questions are handed straight to the relays.
 
-use harrow_base::{Dice, Duration, Start};
+use harrow_base::{Dice, Start};
 use harrow_charter::Address;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::Amendment;
-use harrow_payments::{Carrier, Effects, Turn};
+use harrow_payments::{Effects, Turn};
 use harrow_steward::message::Message;
 use harrow_steward::{Crier, Desk, Load, Reader};
 use rand::SeedableRng;
 
+use super::idle::Idle;
 use super::*;
-
-pub struct Idle;
-
-impl Carrier for Idle {
-    fn price_of(&self, _: RelayId) -> Option<f32> {
-        Some(1.0)
-    }
-    fn scarcity(&self) -> f32 {
-        0.0
-    }
-    fn reserve(&self) -> Duration {
-        Duration::from_secs(100)
-    }
-    fn locate(&self, device: Address) -> Address {
-        device
-    }
-    fn piece_bytes(&self) -> usize {
-        200
-    }
-}
 
 struct Wires<'a> {
     scenario: &'a Scenario,
