@@ -328,7 +328,7 @@ impl Mesh {
         if let Kind::Handset(handset) = &self.0 { handset.spoke_in_room_at(now) } else { Time::ZERO }
     }
 
-    /// The airtime that this node could spend on payments at once. It counts for more while a market ebbs.
+    /// The airtime that this node could spend on payments at once. In a market, it counts for more where less is needed.
     pub fn reserve(&self, now: Time) -> Duration {
         self.core().shares.reserve(now)
     }

@@ -244,10 +244,15 @@ impl Shares {
         if self.is_ebbing { EBB_RUSH_SIZE } else { 1.0 }
     }
 
-    /// What payments could spend at once, scaled to a full market. Batches are paced by it, and must not slow down to win back
-    /// a reserve that has been given to texts.
+    /// What payments could spend at once. In a market it is scaled up as far as this radio keeps less than the whole reserve.
+    /// Batches are paced by it, and must not slow down to win back what has been given to texts.
     pub fn reserve(&self, now: Time) -> Duration {
-        self.allowance(now, false).of(Urgency::Payment).div_f32(self.rush_size())
+        let kept = match self.is_market_on(now) {
+            true if self.is_ebbing => self.reserve_share(now),
+            true => self.reserve_share(now) / MARKET_RESERVE_SHARE,
+            false => 1.0,
+        };
+        self.allowance(now, false).of(Urgency::Payment).div_f32(kept)
     }
 
     /// How much a market needs this radio, from 0 to 1.
