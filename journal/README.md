@@ -46,6 +46,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [shortage.md](shortage.md) | Prices rise steeply as a relay runs out, and each ward is paced by the relays on its way | Yes. A p50 of 30 s does not fit |
 | [savings.md](savings.md) | Intervals lengthen early, so that relays keep airtime for a rush, and seats use measured links | Yes. A valley with one narrow way still jams |
 | [rush.md](rush.md) | A rush's channels are left to the orders that still need them | Yes |
+| [ebb.md](ebb.md) | Once a crowd thins, payments and texts share what was kept for a rush | Yes |
 | [departures.md](departures.md) | An aggregator notices that it has left the market | Yes. Standbys were built and taken out |
 | [slowest.md](slowest.md) | Fuller batches, and fewer lost, for the slowest 1% | Yes. The aim is not met |
 | [one-channel.md](one-channel.md) | A narrow band has a slower line, at a fixed pace | Yes. The aim is not met |

@@ -297,6 +297,11 @@ impl Mesh {
         self.core().neighbours.usual_strain(now)
     }
 
+    /// Whether a large market's crowd is so far past its peak that no great rush is left in it.
+    pub fn is_market_ebbing(&self, now: Time) -> bool {
+        self.core().jams.is_market_ebbing(now)
+    }
+
     /// Whether this is a handset in a market, and hears many others or has been told that they have gathered.
     pub fn is_in_crowd(&self, now: Time) -> bool {
         matches!(&self.0, Kind::Handset(handset) if handset.was_in_crowd(now))

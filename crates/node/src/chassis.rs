@@ -65,6 +65,10 @@ impl Carrier for MeshAt<'_> {
         self.0.is_in_square()
     }
 
+    fn is_market_ebbing(&self) -> bool {
+        self.0.is_market_ebbing(self.1)
+    }
+
     fn is_in_crowd(&self) -> bool {
         self.0.is_in_crowd(self.1)
     }

@@ -56,6 +56,10 @@ pub trait Carrier {
     fn strain(&self) -> f32 {
         0.0
     }
+    /// Whether the market's crowd is so far past its peak that no great rush is left in it.
+    fn is_market_ebbing(&self) -> bool {
+        false
+    }
     /// Whether this is a handset in a market, and hears many others.
     fn is_in_crowd(&self) -> bool {
         false

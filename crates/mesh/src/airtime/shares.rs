@@ -142,8 +142,7 @@ impl Shares {
         let credit = if is_pressed { Duration::ZERO } else { self.text_credit(now) };
         let turn = if texts_wait && credit >= TEXT_TURN { credit } else { Duration::ZERO };
         let is_ahead = self.is_market_on(now)
-            && !self.is_ebbing
-            && self.duty.pace(now, LATELY_SHARE) > 1.0 - self.rush_share * self.need(now);
+            && self.duty.pace(now, LATELY_SHARE) > 1.0 - self.rush_share * self.rush_size() * self.need(now);
         let spare = |share| if is_ahead { Duration::ZERO } else { above(self.reserve_share(now) + share) };
         let text = spare(0.0).max(credit.min(headroom.saturating_sub(ACK_RESERVE)));
         Allowance {

@@ -47,13 +47,23 @@ impl Bustle {
         let by_wards = SHARE_PER_WARD * turn.charter.fellow_wards(ward).count() as f32;
         // On a narrow band it is the channel that is scarce, and no relay reports that.
         let by_band = f32::from(u8::from(narrow::is_throng(turn)));
-        let stretch = if self.is_after_rush(turn) { STRETCH_AFTER_RUSH } else { STRETCH_MAX };
         DEADLINE
             .saturating_sub(slow_round_trip)
             .max(INTERVAL_MIN)
             .mul_f32(drawn_down.max(relays_load(turn)).max(by_wards).max(by_band).clamp(IDLE_SHARE, 1.0))
             .max(INTERVAL_PER_WARD * self.wards_in_trade(turn.now))
-            .mul_f32(1.0 + stretch * self.depletion(turn, ward))
+            .mul_f32(1.0 + self.stretch(turn) * self.depletion(turn, ward))
+    }
+
+    /// How much longer intervals may get, to save the relays' airtime for a rush.
+    fn stretch(&self, turn: &Turn) -> f32 {
+        if turn.carrier.is_market_ebbing() {
+            0.0
+        } else if self.is_after_rush(turn) {
+            STRETCH_AFTER_RUSH
+        } else {
+            STRETCH_MAX
+        }
     }
 
     /// The share of their saved airtime that the relays which vote on this ward's batches, or carry them, have spent.

@@ -129,6 +129,7 @@ struct Network {
     scarcity_at_home: f32,
     strain_at_home: f32,
     is_jammed: bool,
+    is_market_ebbing: bool,
     is_in_square: bool,
     is_market_day: bool,
     unheard_relay: Option<Address>,
@@ -149,6 +150,10 @@ impl Carrier for Network {
 
     fn strain(&self) -> f32 {
         self.market.map_or(self.strain_at_home, |scarcity| (10.0 * scarcity - 12.0).max(0.0))
+    }
+
+    fn is_market_ebbing(&self) -> bool {
+        self.is_market_ebbing
     }
 
     fn is_jammed(&self) -> bool {
@@ -224,6 +229,7 @@ pub struct Exchange {
     pub strain_at_home: f32,
     /// Whether every node has word of a jam somewhere.
     pub is_jammed: bool,
+    pub is_market_ebbing: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
     /// Whether relays say that a crowd has gathered.
@@ -288,6 +294,7 @@ impl Exchange {
             scarcity_at_home: 0.0,
             strain_at_home: 0.0,
             is_jammed: false,
+            is_market_ebbing: false,
             is_in_square: false,
             is_market_day: false,
             unheard_relay: None,
@@ -421,6 +428,7 @@ impl Exchange {
                 scarcity_at_home: self.scarcity_at_home,
                 strain_at_home: self.strain_at_home,
                 is_jammed: self.is_jammed,
+                is_market_ebbing: self.is_market_ebbing,
                 is_in_square: self.is_in_square,
                 is_market_day: self.is_market_day,
                 unheard_relay: self.unheard_relay,

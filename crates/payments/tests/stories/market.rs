@@ -165,6 +165,19 @@ fn a_stall_that_is_short_of_airtime_reads_once_and_answers_later_questions_toget
     assert!(matches!(Vec::from_iter(frames)[..], [Address::Room(_), Address::Nearby, Address::Nearby]));
 }
 
+#[test]
+fn batches_save_airtime_for_a_rush_only_until_the_market_ebbs() {
+    let [full, ebbing] = [false, true].map(|is_ebbing| {
+        let mut exchange = market(0.0);
+        (exchange.reserve, exchange.is_market_ebbing) = (Duration::from_secs(7), is_ebbing);
+        let requests = pay_in_turn(&mut exchange, &[ANN, BEN, CAT, DAN].repeat(6), 30);
+        exchange.wait_s(300);
+        assert!(are_completed(&exchange, &requests));
+        exchange.said.iter().filter(|(.., message)| matches!(message, Message::Submit { .. })).count()
+    });
+    assert!(ebbing > full, "{full} batches against {ebbing}");
+}
+
 /// Ann's batch is lost three times. How long she then waits before sending it again.
 fn wait_for_lost_batch(later_payers: &[MemberId]) -> Duration {
     let mut exchange = market(0.0);
