@@ -99,3 +99,6 @@ At `29139077`, and again at `f18d140f`, the swarm passed all 3,040 seeds that we
 At `7f786195`, `--growth` 273 turned the heir's task away at 13,673 s, though the storm had ended at 1,100 s. No money moved wrongly. Sixteen relays share one channel there.
 The middle ward's relays stayed busy until about 16,000 s, and their commonest messages were questions about editions and requests for amendments. The hand-over reached the heir's witnesses between 6,200 and 14,200 s, and they cannot answer the heir before it does.
 With the events some milliseconds later, every relay had six amendments after 7,800 to 10,800 s, in eight runs. It was not mended: `a_long_valley_on_one_channel_has_six_amendments…` is expected to fail.
+
+`--steward` 532 is another long valley on one channel. Two texts to a member whose key had moved came six and a half hours after they were written, and ten minutes after the swarm's deadline.
+The reader's challenge was answered only at its second try, and the reader then waited two hours before it reported the gap, as it does on a narrow band. Played on, both were stored and acknowledged.

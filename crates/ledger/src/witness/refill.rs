@@ -126,7 +126,7 @@ impl WitnessCore {
         let excerpt = |&span: &Span| {
             let mut held = self.books.held_of(span);
             if let (Some(Ending::Settled(order, stamp)), true) = (held.endings.first_mut(), self.is_lying()) {
-                match query.salt.0 % 2 {
+                match peer % 2 {
                     0 => order.all_receipted ^= true,
                     _ => stamp.0 ^= 1 << 20,
                 }

@@ -139,19 +139,20 @@ fn history_that_only_two_in_reach_hold_is_copied_once_a_third_is_back() {
     }
 }
 
+/// Liars give an even seat a false order, and an odd one a false stamp.
 #[test]
 fn two_peers_that_lie_or_are_dead_neither_spoil_the_copy_nor_stop_it() {
-    for are_dead in [false, true] {
+    for (are_dead, wiped) in [(false, 0), (false, 3), (true, 0)] {
         for pair in [[1, 2], [2, 4], [5, 6]] {
             let mut exchange = with_a_long_history();
             let witnesses = exchange.witnesses(ANN);
-            let before = archive(&exchange, witnesses[0]);
+            let before = archive(&exchange, witnesses[wiped]);
             assert_eq!(before.len(), 5);
             for faulty in pair.map(|seat| witnesses[seat]) {
                 if are_dead { exchange.switch_off(faulty) } else { exchange.start_lying(faulty) }
             }
-            wipe(&mut exchange, &[&[0]]);
-            assert_eq!(archive(&exchange, witnesses[0]), before);
+            wipe(&mut exchange, &[&[wiped]]);
+            assert_eq!(archive(&exchange, witnesses[wiped]), before);
         }
     }
 }
