@@ -44,8 +44,8 @@ const RUSH_MEMORY: Duration = Duration::from_secs(60);
 const TEXT_CLEARS: u8 = 4;
 const TEXT_SENSE_GAP: Duration = Duration::from_millis(150);
 /// If it does not, it waits this long, doubling so many times.
-const TEXT_BACKOFF: Duration = Duration::from_secs(1);
-const TEXT_DOUBLINGS_MAX: u8 = 5;
+const TEXT_BACKOFF: Duration = Duration::from_millis(250);
+const TEXT_DOUBLINGS_MAX: u8 = 7;
 
 /// In a corner a frame is acked on its own channel. Two looks this far apart cannot both fall between the two.
 const ACK_GAP: Duration = Duration::from_millis(35);
@@ -292,7 +292,7 @@ impl Access {
     }
 
     pub fn turns_texts_away(&self) -> bool {
-        self.text_refusals >= Self::REMINDER_TRIES
+        self.text_refusals >= TEXT_DOUBLINGS_MAX
     }
 
     /// Whether a frame that its sender will repeat has found the channel busy too often to stay in line.

@@ -116,15 +116,20 @@ impl Handset {
         self.visits.extend([corner, Corner { opens: corner.opens + PERIOD, ..corner }]);
     }
 
-    /// Where a piece is said, if not on the common channel. One who attends no corner is tried only there. So is any other who was heard
-    /// in the square on every third try, in case they are paying, though the first of those does not wait for a busy channel.
+    /// Whether the next try is for a reader who is paying. One who may be in the square is tried twice in the corner, twice
+    /// on the common channel, and then once in each. Only the last try waits for a common channel that stays busy.
+    pub(super) fn is_try_for_payer(&self, held: &Held) -> bool {
+        let is_skipped = held.pocket_misses < 5 && self.access.turns_texts_away();
+        let may_be_here = self.was_reader_heard(held) || held.own && self.is_neighbour(held.piece.to);
+        matches!(held.pocket_misses, 2 | 3 | 5) && may_be_here && !is_skipped
+    }
+
+    /// Where a piece is said, if not on the common channel. One who attends no corner is tried only there.
     pub(super) fn corner_for(&self, now: Time, held: &Held) -> Option<Corner> {
         let is_forwarded =
             held.lodging == Lodging::Elsewhere && held.piece.to.is_of_market_town(&self.core.atlas);
-        let is_skipped = held.pocket_misses == 2 && self.access.turns_texts_away();
-        let is_for_payer = held.pocket_misses % 3 == 2 && self.was_reader_heard(held) && !is_skipped;
         let has_no_corner = self.presence.keeps_stall(held.piece.to) || self.is_beyond_square(held.piece.to);
-        let is_its_turn = !(is_for_payer || is_forwarded || has_no_corner);
+        let is_its_turn = !(self.is_try_for_payer(held) || is_forwarded || has_no_corner);
         (is_its_turn && self.is_text_in_market(now, held)).then(|| self.corner_of(now, held.piece.to))?
     }
 

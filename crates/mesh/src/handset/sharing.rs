@@ -58,9 +58,9 @@ impl Handset {
             && !(is_helper && held.piece.to.is_of_market_town(atlas))
         {
             let is_here = was_heard && is_near || self.is_reader_here(held);
-            // One who is trading would not hear that a stranger's village keeps the piece.
+            // A neighbour may be paying unheard. One who is trading would not hear that a stranger's village keeps the piece.
             let is_unconfirmed =
-                !self.is_neighbour(held.piece.to) && held.lodging == Lodging::None && !self.is_trading;
+                held.lodging == Lodging::None && (self.is_neighbour(held.piece.to) || !self.is_trading);
             match held.urgency {
                 _ if is_helper => (here, 0, 2),
                 Urgency::Errand => (here, 3, if is_here { 3 } else { 1 }),

@@ -24,8 +24,8 @@ const CROWD_MEMORY: Duration = Duration::from_secs(120);
 
 /// In place of [`HANDSET_PRICE`] on a single channel, where a handset's long frames also spoil those of the relays.
 const SINGLE_PRICE: f32 = 0.3;
-/// In a market a handset that has missed a text twice may be in a room, and the next try waits this much longer. The one after
-/// waits four times as long, by when a payment is over.
+/// In a market a handset that has missed a text twice may be in a room, and each of two tries on the common channel waits
+/// this much longer. Other pauses grow fourfold with each miss, by when a payment is over.
 const CROWD_PAUSE_S: f32 = 12.0;
 const PAYMENT_SENDINGS_MAX: u8 = 12;
 /// A relay that has left so many sendings unacked may be stolen or have a new key, however well it is heard.
@@ -203,8 +203,12 @@ impl Handset {
                     }
                 }
                 let away_s = match !is_payment && self.in_crowd(now) {
+                    true if held.pocket_misses == 3 && self.is_try_for_payer(&held) => CROWD_PAUSE_S,
                     true if held.pocket_misses > 1 => CROWD_PAUSE_S * doubling * doubling / 4.0,
-                    true if held.piece.is_shared() && !self.is_reader_here(&held) => {
+                    true if held.piece.is_shared()
+                        && !self.was_reader_heard(&held)
+                        && !self.is_neighbour(held.piece.to) =>
+                    {
                         2.0 * ANSWER_LIFE.as_secs_f32()
                     }
                     _ if held.piece.is_shared() => forwarding::WAIT.as_secs_f32(),
