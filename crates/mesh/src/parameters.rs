@@ -139,10 +139,6 @@ pub mod backpressure {
     pub const CENSUS_SPAN: Duration = Duration::from_secs(1200);
     /// A market is full while it has this share of its largest count. When word of that has died, about two thirds are left.
     pub const FULL_SHARE: f32 = 0.85;
-    /// The steps in which a relay tells how long its mail has waited. Each makes it so many times dearer for what must queue.
-    pub const QUEUE_DELAYS: [Duration; 3] =
-        [Duration::from_secs(120), Duration::from_secs(480), Duration::from_secs(1920)];
-    pub const QUEUE_PRICE_STEP: f32 = 3.0;
     /// A crowd that has sent no batch for this long is no longer a market. Stalls are set up well within it.
     pub const IDLE_CROWD_MAX: Duration = Duration::from_secs(4 * 3600);
     /// dB. A visitor is heard this much louder than from their home, which fading and a wrong survey hardly ever explain.

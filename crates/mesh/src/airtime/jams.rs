@@ -4,7 +4,6 @@
 
 use harrow_base::{Duration, Time};
 
-use super::QueueDelay;
 use crate::Port;
 use crate::wire::JamAges;
 
@@ -71,12 +70,11 @@ impl Jams {
         }
     }
 
-    pub fn ages(&self, now: Time, queue_delay: QueueDelay) -> JamAges {
+    pub fn ages(&self, now: Time) -> JamAges {
         let age = |until: Time| LIFE.saturating_sub(until.since(now)).div_duration_f32(JamAges::STEP) as u8;
         JamAges {
             ages: self.until.map(|until| Some(age(until)).filter(|&age| age < JamAges::AGES)),
             is_market_large: self.is_market_large(now),
-            queue_delay,
         }
     }
 }

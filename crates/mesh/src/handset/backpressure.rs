@@ -47,26 +47,20 @@ impl Handset {
             || is_trade_on && self.square().is_some() && self.core.jams.is_market_large(now)
     }
 
-    /// Whether a text is for travellers to take to the market, and there to hand over to its reader's village.
-    /// One that may be held up at a relay goes both ways.
-    pub(super) fn goes_by_market(&self, now: Time, held: &Held) -> bool {
-        let is_stalled = self.core.neighbours.is_mail_stalled(now) && !self.is_neighbour(held.piece.to);
-        self.suits_travellers(now, held, is_stalled)
-    }
-
-    /// Whether it is kept from the relays meanwhile. Few still set out for a market that is ebbing.
+    /// Whether a text that goes by the market is kept from the relays meanwhile. Few still set out for one that is ebbing.
     fn awaits_travellers(&self, now: Time, held: &Held) -> bool {
         held.piece.is_shared()
             && !self.core.jams.is_market_ebbing(held.since)
-            && self.suits_travellers(now, held, false)
+            && self.goes_by_market(now, held)
     }
 
-    fn suits_travellers(&self, now: Time, held: &Held, is_stalled: bool) -> bool {
+    /// Whether a text is for travellers to take to the market, and there to hand over to its reader's village.
+    pub(super) fn goes_by_market(&self, now: Time, held: &Held) -> bool {
         let (atlas, here) = (&self.core.atlas, self.locator.place().spot);
         // The town's people need no second traveller, and the relays round them are the busiest.
         let towns = [self.end(), held.piece.to].map(|end| end.is_of_market_town(atlas));
         let is_worth_it = |home: SiteId| {
-            (atlas.charter().survey.km(here, home) > FAR_KM || is_stalled || towns[0] != towns[1])
+            (atlas.charter().survey.km(here, home) > FAR_KM || towns[0] != towns[1])
                 && atlas.nearest_market(home) == atlas.nearest_market(here)
         };
         let may_hear = |&square: &SiteId| {
@@ -76,7 +70,7 @@ impl Handset {
             && held.piece.is_text()
             && self.journey.stop == Stop::Home
             && now.since(held.since) < JOURNEY_WAIT * if towns[0] == towns[1] { 2 } else { 1 }
-            && (is_stalled || self.are_relays_needed(now, held))
+            && self.are_relays_needed(now, held)
             && !self.is_narrow()
             && !self.was_in_crowd(now)
             && (!towns[0] || atlas.markets.iter().any(may_hear))

@@ -115,7 +115,7 @@ impl Handset {
 
     fn note_speaker(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
         let (speaker, before) = (frame.speaker, self.locator.place());
-        self.core.hear_of_jams(now, speaker, frame.body.jams);
+        self.core.jams.hear(now, frame.body.jams);
         let is_news = !frame.body.hail
             && self.locator.heard(&self.core, now, speaker.who(), speaker.site(), heard.snr_db);
         if self.locator.place() != before {

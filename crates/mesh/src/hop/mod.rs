@@ -26,7 +26,7 @@ use crate::clock::Clock;
 use crate::health::{Contacts, OtherVersions};
 use crate::parameters::backpressure::{BUSY_SHARE, SMALL_MARKET_WAIT};
 use crate::route::Neighbours;
-use crate::wire::{self, Age, End, JamAges, Piece, Speaker};
+use crate::wire::{self, Age, End, Piece};
 use crate::{Atlas, Event, Port};
 
 /// A driver polls after every call, so only a broken one ever gets near this.
@@ -166,16 +166,6 @@ impl Core {
         let waited = now.since(held.since) + held.piece.age.at_most().unwrap_or_default();
         let may_wait = held.piece.is_mail() && waited < SMALL_MARKET_WAIT;
         self.jams.is_market_large(now) || self.jams.is_market_on(now) && may_wait && self.are_relays_busy(now)
-    }
-
-    /// During a market, a frame with no word at all only had no room for it.
-    pub fn hear_of_jams(&mut self, now: Time, speaker: Speaker, word: JamAges) {
-        self.jams.hear(now, word);
-        if let Speaker::Relay { id, .. } = speaker
-            && (word != JamAges::default() || !self.jams.is_market_large(now))
-        {
-            self.neighbours.hear_queue_delay(id, word.queue_delay);
-        }
     }
 
     pub fn are_relays_busy(&self, now: Time) -> bool {

@@ -49,7 +49,7 @@ use self::time::TimeAnswers;
 use self::tuning::Crowd;
 use self::visitors::Visitors;
 use crate::Port;
-use crate::airtime::{QueueDelay, Scarcity};
+use crate::airtime::Scarcity;
 use crate::hop::{Core, Flight, Held, Seen, patience};
 use crate::parameters::forwarding;
 use crate::route::{DinMeter, Sender, Whereabouts};
@@ -108,7 +108,6 @@ pub struct Relay {
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
-    queue_delay: QueueDelay,
     /// Whether a market's chatter could then drown a frame on the common channel.
     is_square_loud: bool,
     /// Someone else's answer is due on the air, or a handset is still retuning.
@@ -143,7 +142,6 @@ impl Relay {
             arrivals: Arrivals::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
-            queue_delay: QueueDelay::default(),
             is_square_loud: false,
             quiet_until: now,
             core,
@@ -220,8 +218,7 @@ impl Relay {
 
     /// For a piece that must queue here, this relay's own airtime is dearer by its backlog.
     fn sender_of(&self, now: Time, urgency: Urgency) -> Sender<'_> {
-        let queued = self.scarcity.backlog_factor() * self.queue_delay.price_factor();
-        let factor = if urgency == Urgency::Payment { 1.0 } else { queued };
+        let factor = if urgency == Urgency::Payment { 1.0 } else { self.scarcity.backlog_factor() };
         Sender { price: self.scarcity.price() * factor, ..self.sender(now) }
     }
 

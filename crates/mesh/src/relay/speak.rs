@@ -9,7 +9,7 @@ use super::Relay;
 use super::acks::Owed;
 use super::claims::Claim;
 use crate::Port;
-use crate::airtime::{Allowance, QueueDelay};
+use crate::airtime::Allowance;
 use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
 use crate::parameters::backpressure::REVIEW;
@@ -63,7 +63,6 @@ impl Relay {
         let waiting = || self.core.custody.waiting.iter().filter(|held| held.due <= now);
         let allowance = self.core.shares.allowance(now, waiting().any(|held| held.urgency == Urgency::Text));
         self.scarcity = self.core.shares.scarcity(now, self.core.shares.backlog);
-        self.queue_delay = self.measure_queue_delay(now, allowance);
 
         if let Some(draft) = self.draft_for_claim(now, allowance) {
             return Some(draft);
@@ -98,15 +97,6 @@ impl Relay {
         SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum())
     }
 
-    fn measure_queue_delay(&self, now: Time, allowance: Allowance) -> QueueDelay {
-        if !self.core.jams.is_market_large(now) {
-            return QueueDelay::default();
-        }
-        let texts = self.core.custody.waiting.iter().filter(|held| held.is_text_of(Port::Post));
-        let waited = texts.map(|held| now.since(held.due)).max().unwrap_or_default();
-        QueueDelay::of(waited, !allowance.of(Urgency::Errand).is_zero())
-    }
-
     /// Adds word of this relay's jams and of others' to a frame, before it is filled. Errands
     /// count, since the acks of a backlog of texts are the last of it to go.
     fn tell_of_jams(&mut self, now: Time, draft: &mut Draft, allowed: Duration) {
@@ -127,7 +117,7 @@ impl Relay {
         if is_trade && now.since(*told_at) < JamAges::STEP {
             return;
         }
-        draft.body.jams = self.core.jams.ages(now, self.queue_delay);
+        draft.body.jams = self.core.jams.ages(now);
         if !draft.fits(&self.core.atlas, allowed) {
             draft.body.jams = JamAges::default();
         } else if draft.body.jams != JamAges::default() {

@@ -12,7 +12,7 @@ use super::estimate::Estimate;
 use super::outages::Outages;
 use super::unlisted::Unlisted;
 use crate::Atlas;
-use crate::airtime::{QueueDelay, Scarcity};
+use crate::airtime::Scarcity;
 use crate::parameters::estimate::{MISPLACED_DB, SILENT_DB};
 use crate::wire::{Hop, Outage};
 
@@ -95,7 +95,6 @@ impl Echoes {
 #[derive(Clone, Copy, Default)]
 struct Neighbour {
     scarcity: Option<(Scarcity, Time)>,
-    queue_delay: QueueDelay,
     misses: (f32, Time),
     /// One less the chance of its silence so far, were it working.
     doubt: f32,
@@ -158,18 +157,8 @@ impl Neighbours {
         self.outages.hear_relay(now, relay);
         let was_down = neighbour.downs > 0;
         let misses = if was_down { Default::default() } else { neighbour.misses };
-        let queue_delay = neighbour.queue_delay;
-        *neighbour = Neighbour { scarcity: Some((scarcity, now)), queue_delay, misses, ..Default::default() };
+        *neighbour = Neighbour { scarcity: Some((scarcity, now)), misses, ..Default::default() };
         was_down
-    }
-
-    pub fn hear_queue_delay(&mut self, relay: RelayId, delay: QueueDelay) {
-        self.known.entry(relay).or_default().queue_delay = delay;
-    }
-
-    /// Whether mail waits long at some relay in earshot.
-    pub fn is_mail_stalled(&self, now: Time) -> bool {
-        self.known.values().any(|it| it.scarcity(now).is_some() && it.queue_delay.is_long())
     }
 
     pub fn hear_of_outage(&mut self, now: Time, outage: Outage) {
@@ -386,9 +375,7 @@ impl Neighbours {
     /// Turns the prices for a payment into those for a piece that must queue.
     pub fn add_backlogs(&self, now: Time, prices: &mut [f32]) {
         for (relay, neighbour) in &self.known {
-            prices[relay.index()] *= neighbour
-                .scarcity(now)
-                .map_or(1.0, |it| it.backlog_factor() * neighbour.queue_delay.price_factor());
+            prices[relay.index()] *= neighbour.scarcity(now).map_or(1.0, Scarcity::backlog_factor);
         }
     }
 

@@ -3,15 +3,11 @@
 use harrow_base::Duration;
 use harrow_base::bits::{Malformed, Reader, Writer};
 
-use crate::airtime::QueueDelay;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct JamAges {
     /// How many whole steps ago there was known to be a jam of the ledger's, one of the post's, a market, and a full market.
     pub ages: [Option<u8>; 4],
     pub is_market_large: bool,
-    /// The speaker's own. It is told only during a large market.
-    pub queue_delay: QueueDelay,
 }
 
 impl JamAges {
@@ -26,9 +22,6 @@ impl JamAges {
             age.into_iter().for_each(|age| out.index(age.into(), Self::AGES.into()));
         }
         self.ages[2].into_iter().for_each(|_| out.flag(self.is_market_large));
-        if self.ages[2].is_some() && self.is_market_large {
-            self.queue_delay.emit(out);
-        }
     }
 
     pub(super) fn parse(input: &mut Reader) -> Result<Self, Malformed> {
@@ -38,7 +31,6 @@ impl JamAges {
         let mut age = || input.flag()?.then(|| Ok(input.index(Self::AGES.into())? as u8)).transpose();
         let ages = [age()?, age()?, age()?, age()?];
         let is_market_large = ages[2].is_some() && input.flag()?;
-        let queue_delay = if is_market_large { QueueDelay::parse(input)? } else { QueueDelay::default() };
-        Some(Self { ages, is_market_large, queue_delay }).filter(|it| *it != Self::default()).ok_or(Malformed)
+        Some(Self { ages, is_market_large }).filter(|it| *it != Self::default()).ok_or(Malformed)
     }
 }

@@ -1,11 +1,8 @@
-//! What relays leave to texts during a large market, and how texts find the relays that have some.
+//! What relays leave to texts during a large market.
 
-use harrow_base::radio::SpreadingFactor::Sf7;
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::RelayId;
 use harrow_charter::Urgency::{Payment, Text};
-use harrow_mesh::airtime::{Jams, QueueDelay, Shares};
-use harrow_mesh::wire::{self, Body, Speaker};
+use harrow_mesh::airtime::{Jams, Shares};
 
 use crate::valley::*;
 
@@ -20,7 +17,7 @@ fn a_market_ebbs_only_once_no_relay_has_called_it_full_for_most_of_an_hour() {
             let now = NOON + MINUTE * minute;
             for (relay, full_minutes) in near.iter_mut().zip(full_minutes) {
                 relay.note_market(now, is_large, minute < full_minutes);
-                far.hear(now, relay.ages(now, QueueDelay::default()));
+                far.hear(now, relay.ages(now));
             }
             far.is_market_ebbing(now)
         })
@@ -52,39 +49,4 @@ fn in_the_ebb_texts_have_half_of_the_reserve_and_batches_are_not_slowed_for_it()
     };
     let (full, ebbing) = (play(false), play(true));
     assert!(ebbing > 3 * full, "{full}, {ebbing}");
-}
-
-/// Relays 1 and 2 each join 0 to 3, and 1 has the better links.
-#[test]
-fn a_text_goes_round_a_relay_that_says_its_mail_waits() {
-    let atlas = atlas_of(
-        BAND,
-        survey_of_relays(|low, high| match (low, high) {
-            (0, 1) | (1, 3) => Some(10.0),
-            (0, 2) | (2, 3) => Some(-6.0),
-            (3.., _) => Some(10.0),
-            _ => None,
-        }),
-        &HOMES,
-    );
-    let first_hop = |waited| {
-        let (mut valley, mut jams) = (Valley::of(atlas.clone(), 0), Jams::default());
-        jams.note_market(valley.now, true, true);
-        let body = Body { jams: jams.ages(valley.now, QueueDelay::of(waited, true)), ..Body::default() };
-        let speaker = Speaker::Relay { id: RelayId(1), scarcity: Default::default() };
-        let (frame, _) = wire::seal(&atlas, valley.now, speaker, &body);
-        valley.hear(0, &frame, Sf7, 10.0);
-        assert_eq!(
-            valley.with(0, |mesh, now| mesh.price_of(now, RelayId(1))),
-            Some(Some(1.0)),
-            "for a payment"
-        );
-        valley.send(0, address(3), Text, b"a text");
-        valley.run(600);
-        assert!(valley.has(3, b"a text"));
-        let frames = valley.frames.iter().filter_map(|(at, _, it)| wire::open(&atlas, *at, &it.bytes).ok());
-        let (hop, _) = frames.flat_map(|it| it.body.pieces).find(|(_, it)| it.bytes == b"a text").unwrap();
-        hop.relays().next()
-    };
-    assert_eq!([Duration::ZERO, 10 * MINUTE].map(first_hop), [Some(RelayId(1)), Some(RelayId(2))]);
 }
