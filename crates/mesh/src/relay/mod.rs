@@ -66,8 +66,6 @@ const SENDINGS_MAX: u8 = 40;
 
 /// How long a text waits for company at a relay that has nothing left. An idle relay hardly waits.
 const COMPANY_WAIT_MAX: Duration = Duration::from_secs(30);
-/// The same for mail while no market is on, when a busy relay is busy with other mail: `journal/text-costs.md`.
-const MAIL_COMPANY_WAIT_MAX: Duration = Duration::from_secs(60);
 const ERRAND_WAIT_FACTOR: u32 = 8;
 /// The same for a text's ack, which is a quarter as long as the frame that it would need. Nearly all find a ride far sooner.
 const RIDE_WAIT_MAX: Duration = Duration::from_secs(600);
@@ -249,7 +247,7 @@ impl Relay {
             // Its reader's neighbours may have heard it too.
             held.ready = now + forwarding::WAIT;
         }
-        held.due = held.ready.max(now + self.company_wait(now, &held));
+        held.due = held.ready.max(now + self.company_wait(&held));
 
         self.core.hold(now, held);
     }
@@ -264,11 +262,9 @@ impl Relay {
         TEXT_HANDICAP + HANDICAP_PER_KM.mul_f64(km.min(HANDICAP_KM_MAX))
     }
 
-    fn company_wait(&mut self, now: Time, held: &Held) -> Duration {
+    fn company_wait(&mut self, held: &Held) -> Duration {
         let share = self.scarcity.share().min(1.0);
-        let is_patient = held.piece.is_mail() && !self.core.jams.is_market_on(now);
-        let most = if is_patient { MAIL_COMPANY_WAIT_MAX } else { COMPANY_WAIT_MAX };
-        let wait = most.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
+        let wait = COMPANY_WAIT_MAX.mul_f32(share * share) + self.core.jitter(Duration::from_millis(600));
         match held.urgency {
             Urgency::Payment => Duration::ZERO,
             Urgency::Text => wait,
@@ -317,7 +313,7 @@ impl Relay {
             now + flight.chance.map_or(Duration::ZERO, |_| self.core.jitter(Duration::from_millis(300)));
         for mut held in flight.pieces {
             held.try_again(again);
-            let wait = self.company_wait(now, &held);
+            let wait = self.company_wait(&held);
             held.due += wait / 2;
             let most =
                 if held.piece.urgency == Urgency::Payment { PAYMENT_SENDINGS_MAX } else { SENDINGS_MAX };
