@@ -269,15 +269,18 @@ fn two_backups_give_a_conversation_in_order_though_texts_were_deleted_between_th
     }
 }
 
-#[test]
-fn backups_of_one_handset_and_its_replacement_give_the_inbox_in_order() {
-    let mut world = World::new(0, 2);
+fn assert_linked_backups_are_in_order(mut world: World) {
     let older = world.chat(&[ANN, ANN]);
     world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
     world.reboot(BOB.index(), Saved::default());
     let newer = world.chat(&[ANN, ANN]);
     assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
     assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+}
+
+#[test]
+fn backups_of_one_handset_and_its_replacement_give_the_inbox_in_order() {
+    assert_linked_backups_are_in_order(World::new(0, 2));
 }
 
 /// Bob's backups from before and after he and Ann both begin again from blank handsets.
@@ -333,13 +336,7 @@ fn the_backups_of_an_older_version_give_the_inbox_in_order() {
 #[test]
 fn a_date_that_has_gone_back_misorders_no_backups_that_have_a_link() {
     let date = |now: Time| Some(Time::from_micros(u64::MAX / 2 - now.as_micros()));
-    let mut world = World { date, ..World::new(0, 2) };
-    let older = world.chat(&[ANN, ANN]);
-    world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
-    world.reboot(BOB.index(), Saved::default());
-    let newer = world.chat(&[ANN, ANN]);
-    assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
-    assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
+    assert_linked_backups_are_in_order(World { date, ..World::new(0, 2) });
 }
 
 /// A proof names only her last 16 lives, so his replacement never hears of the first. She loses nothing.
