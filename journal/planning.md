@@ -113,3 +113,6 @@ and coped in valley 51 at 131%. The model has no echoes. The lines were not move
 
 [founding.md](../docs/founding.md#more-relays) has the runs. An added relay had been given the survey's links as its true ones, which flatters the advice where the survey is wrong.
 It now gets the true links of its place, plus a roof's gain. No run has put the same number of relays at places that the plan ranks low.
+
+On the doubled day, two relays took the payments unpaid at 11:00 from 3,145 to 170, and six more only to 132. Five of the eight went to the west, where the model's busiest relay is busy with texts.
+Ranking places by the payments alone was not tried.
