@@ -48,7 +48,7 @@ Only the last was built. `tests/stories/wiped_relays.rs` has the cases.
 |---|--:|--:|--:|--:|
 | The seat names them all | 67 | 64 | 128 | 128 |
 | The till reads every page before it takes a sum, and only a first page is ever cut short | 67 | 70 | 133 | 300 |
-| Old payments are listed by day and number | 68 | 70 | 133 | 300 |
+| Old payments are listed last, by day and number | 68 | 70 | 133 | 300 |
 
 The last was needed because a reissue can put an archived order back in the log, which moved names across the edge of a page.
 A second reader then saw that the list shrinks if a payer gets its receipts between two pages. That left 76 certificates of 100, so the till now reads the list again until it names nothing new. That made the order by day needless, and it was taken out.
