@@ -82,8 +82,6 @@ impl Conversation {
             Apart::SameHandset
         } else if village(pair.own) == village(pair.peer) {
             Apart::SameVillage
-        } else if charter.band.is_narrow() {
-            Apart::FartherOnNarrowBand
         } else {
             Apart::Farther
         };

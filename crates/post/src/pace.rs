@@ -10,9 +10,8 @@ use harrow_base::Duration;
 const TIMEOUT_MIN: Duration = Duration::from_secs(200);
 const TIMEOUT_MAX: Duration = Duration::from_secs(8 * 3600);
 /// The timeout doubles with each such step of the scarcity. That is a mean over the relays in earshot, and the busiest
-/// relay on a text's way is spent well before the mean is high. A narrow band's queues are longer still.
+/// relay on a text's way is spent well before the mean is high.
 const SCARCITY_PER_DOUBLING: f32 = 0.14;
-const NARROW_SCARCITY_PER_DOUBLING: f32 = 0.04;
 /// A probe waits one more timeout for each such distance between the two homes, which is about two hops each way.
 const KM_PER_TIMEOUT: f32 = 5.0;
 /// How many timeouts pass before the first probe, the second, and so on. The last is repeated.
@@ -29,8 +28,8 @@ pub const PROBE_REVIEW: Duration = Duration::from_secs(300);
 const VILLAGE_ACK_HOLD_MAX: Duration = Duration::from_secs(180);
 const ACK_HOLD_MAX: Duration = Duration::from_secs(1200);
 
-/// A second copy of a text often arrives before a first that is stuck, and frees those behind it. A narrow band or a
-/// jam cannot afford to send it this soon.
+/// A second copy of a text often arrives before a first that is stuck, and frees those behind it. A jam
+/// cannot afford to send it this soon.
 const REORDER_WAIT_MAX: Duration = Duration::from_secs(300);
 
 /// The least time between two reports, or two challenges, in one conversation.
@@ -56,7 +55,6 @@ pub enum Apart {
     SameHandset,
     SameVillage,
     Farther,
-    FartherOnNarrowBand,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,11 +68,7 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(apart: Apart, km: f32, Load { scarcity, is_jammed, is_market_day }: Load) -> Self {
-        let step = match apart {
-            Apart::FartherOnNarrowBand => NARROW_SCARCITY_PER_DOUBLING,
-            _ => SCARCITY_PER_DOUBLING,
-        };
-        let doublings = (scarcity / step).clamp(0.0, 8.0);
+        let doublings = (scarcity / SCARCITY_PER_DOUBLING).clamp(0.0, 8.0);
         let timeout = (TIMEOUT_MIN * (1 << doublings as u32)).mul_f32(1.0 + doublings % 1.0);
         let is_jammed = match apart {
             Apart::SameHandset => false,
@@ -89,7 +83,7 @@ impl Pace {
         (self.timeout / 2).min(match self.apart {
             Apart::SameHandset => Duration::ZERO,
             Apart::SameVillage => VILLAGE_ACK_HOLD_MAX,
-            Apart::Farther | Apart::FartherOnNarrowBand => ACK_HOLD_MAX,
+            Apart::Farther => ACK_HOLD_MAX,
         })
     }
 
@@ -97,11 +91,7 @@ impl Pace {
     /// between two sendings of a text that reports ask for.
     pub fn reorder_wait(self) -> Duration {
         let wait = self.timeout * 3 / 10;
-        if self.is_jammed || self.apart == Apart::FartherOnNarrowBand {
-            wait
-        } else {
-            wait.min(REORDER_WAIT_MAX)
-        }
+        if self.is_jammed { wait } else { wait.min(REORDER_WAIT_MAX) }
     }
 
     /// Whether the relays have cleared so much since then that silence at that time says nothing now.
