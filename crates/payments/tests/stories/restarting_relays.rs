@@ -287,3 +287,25 @@ fn a_waking_witness_does_not_even_repeat_the_votes_for_a_chain_that_are_on_its_d
     assert_eq!(chained_votes(&exchange.disks[&first]).unwrap().len(), 1);
     assert!(!is_voted_for(&mut exchange));
 }
+
+/// That is time for three routine comparisons. Each draws its peer by chance, so all three can go to the two liars.
+#[test]
+#[should_panic(expected = "it still lacks the certificate")]
+fn a_witness_gets_a_missed_certificate_within_five_hours_though_two_peers_lie() {
+    let mut exchange = Exchange::new();
+    let [first, second, .., absent] = exchange.witnesses(ANN);
+    [first, second].into_iter().for_each(|liar| exchange.start_lying(liar));
+    for seq in 0..1000 {
+        exchange.lose(move |_, to, _| to == absent);
+        let request = exchange.pay(ANN, BEN, 1);
+        exchange.wait_s(600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        exchange.heal();
+        exchange.wait_s(5 * 3600);
+        let held = certificates(&exchange.disks[&absent]).unwrap();
+        assert!(
+            held.iter().any(|it| it.order_of(ANN, seq).is_some()),
+            "it still lacks the certificate of {seq}"
+        );
+    }
+}
