@@ -47,7 +47,33 @@ With the new [pacing](pacing.md) too, `--seed 50`, to 10:40 and 10:00. Each pair
 | slow | 58, 160 s | 70, 433 s |
 | stock | 62, 172 s | 71, 253 s |
 
+## Slotted sensing
+
+On a crowded channel, handsets sense only a whole number of slots after the last frame's sender did (`faf03812`). In theory that halves the window in which two collide.
+It came with the change that brought the slow modem's test in `sim/tests/modems.rs` back under its limit. On `real-day-slow-modems` it gained nothing beyond luck: p99 was 588 s without it, and 603 to 765 s with three forms of it.
+
+Since then, `--seed 50` to 11:00, with stand-in signatures. The first run of each is `fd2c2408`, and the others are `f8fe67ef` with seeds 2 and 3. Waits are in seconds.
+
+| modems | `market-day` p50 | 250th slowest | `real-day` p50 | 250th slowest |
+|---|---|---|---|---|
+| plain | 56, 54 | 131, 120 | 58, 60, 59 | 165, 194, 146 |
+| mended | 60, 60 | 142, 143 | 64, 63, 64 | 242, 176, 238 |
+| slow | 58, 58 | 143, 139 | 66, 63, 63 | 344, 224, 267 |
+| stock | 62, 60 | 167, 146 | 65, 69, 65 | 234, 421, 237 |
+
 ## What failed
+
+A slow modem's rush was forked just before its start, in two valleys. The measure is the mean of the 400 slowest waits, each capped at 20 minutes. None was kept.
+
+| | runs | mean | range |
+|---|--:|--:|---|
+| As it is | 12 | 276 s | 253 to 324 |
+| Offers' backoff in proportion to the slot | 5 | 281 s | 254 to 303 |
+| That, and kept slots that last no longer than a plain modem's | 5 | 300 s | 247 to 379 |
+| Those slots, and no stretch for offers | 10 | 272 s | 234 to 361 |
+| Those slots, and no stretch at all | 7 | 293 s | 250 to 365 |
+
+The fourth told nine in ten payers about a fifth sooner. Single runs showed no gain from a second or third clear look for low ranks, longer backoffs for them or for announcements, or twice the kept slots.
 
 - **Fewer kept slots before low ranks** (40%): as many calls were hit.
 - **Receipts in a room at a low rank:** more of them collided, 51% for 33%.
@@ -56,5 +82,5 @@ With the new [pacing](pacing.md) too, `--seed 50`, to 10:40 and 10:00. Each pair
 
 ## What is left
 
-The slow modem is still 14 to 30% behind on `market-day`, over twice as slow on `real-day`, and up to 38% behind in the small rush of `sim/tests/modems.rs`, where five payments a second come to one room. A short frame lasts only three of its turnarounds, so carrier sense is little use to it.
+Slow and mended modems are within a quarter of plain ones on `market-day`, and in `real-day`'s median. In its tail they are 65% and 30% behind on average. With the slow modem a third of the calls of certificates in that rush collide, against a fifth. A short frame lasts only three of its turnarounds, so carrier sense is little use to it.
 Energy detection has not met a radio. The medium has no leakage between channels, which in a real crowd would make a clear channel seem busy until the noise floor has risen.

@@ -86,4 +86,36 @@ Whole days:
 
 Before that last change, receipts for late sale links and their hop acks took about 45% of the relays' airtime in hours 29 to 31.
 
-**The day is still not clean, and its median is still above 0.1.0's.** A batch crosses those relays in three or four frames where two would do, and the sale links that were lost in the square take half of the relays' airtime in those hours.
+The day was still not clean, and its median was still above 0.1.0's. A batch crosses those relays in three or four frames where two would do, and the sale links that were lost in the square take half of the relays' airtime in those hours.
+
+### What mended it
+
+- **The turnstile** took the slots that are kept for payments for a busy channel, and held offers for up to half an hour while the channel was a third full.
+- **Late payments** wait for the close again, as in 0.1.0.
+- A stallholder who waits to offer now gives receipts meanwhile, and the square keeps quiet while a relay is answered. Neither was measured alone.
+
+To 12:30, one run each. All have the receipts, and [slotted sensing](contention.md#slotted-sensing).
+
+| | payments made | median |
+|---|--:|--:|
+| The turnstile mended | 17,391 | 1,490 s |
+| **And late payments wait** | 19,080 | 776 s |
+| Both, and two more trial rules, which were not kept | 18,872 | 768 s |
+| That, with the old turnstile | 17,183 | 1,194 s |
+
+**The texts' timeout.** On a narrow band it doubled with each 4% of load, where others have 14%. A day was forked after the close with 4%, 7%, 14%, and no narrow rule at all.
+The four delivered the same texts until hour 33, since word of a jam already holds every probe back. After that the rule only slowed the last repairs: with it two texts were left at hour 36, and without it the last came before hour 35. It was deleted.
+
+Whole days, with stand-in signatures but for 0.1.0:
+
+| | seed | payments' p50 / p90 / p99, s | texts left at hour 36 |
+|---|--:|---|--:|
+| 0.1.0 | 1 | 819 / 4,667 / 38,362 | 106 |
+| `fd2c2408` | 1 | 586 / 2,423 / 34,573 | 0 |
+| | 2 | 672 / 2,566 / 40,528 | 4 |
+| That, without the narrow timeout | 1 | 638 / 2,443 / 36,939 | 0 |
+| | 3 | 591 / 2,349 / 32,964 | 0 |
+| `f8fe67ef`, which has other changes too | 1 | 714 / 2,729 / 39,960 | 0 |
+| | 2 | 637 / 2,559 / 37,326 | 0 |
+
+**What is left.** The median is within 0.1.0's range, but twice its best. The last text comes only 35 minutes to 2.5 hours before the end, because sale links set out after 20 hours, and they and their receipts take most of the relays' airtime in hours 29 to 32.

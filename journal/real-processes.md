@@ -146,3 +146,33 @@ With every event 2.5 hours later, at `9a34e691`, stopped 73 minutes after the cl
 | `cluster --speed 6`, at a load of 35 to 80 on 32 cores | 83 / 1,628 s | 1 | 2.1% |
 
 So that run did not keep up, and does not show that the waits agree. The nodes used half a core between them, and none of their turns was late. It was the air's deliveries that waited for a processor.
+
+## The market in real time
+
+**The problem.** Runs that kept up were still slower than `sim`. The air was made to note the time from a clear answer to the frame that follows it. That is 0.3 to 0.5 ms of the machine's, and the speed multiplies it.
+A contention slot has 2 ms to spare, so a crowd collides more long before any step is 100 ms late. `--real-time` therefore plays only the market at speed 1.
+
+The scenario of the last section, one run each. The machine stopped during all three runs of processes, after every payment had arrived, so their ends were not seen.
+
+| | payments' p50 / p99 |
+|---|---|
+| `sim`, a slightly later build, four seeds | 60 to 63 s / 4 to 7 min |
+| `--speed 4` | 74 / 518 s |
+| `--speed 15`, with the market in real time | 65 / 312 s |
+| That, with three relays off for 15 minutes from the peak | 70 / 356 s |
+
+[rehearsals.md](../docs/rehearsals.md#a-thousand-processes) has the two whole runs of `market-hour-warm`. The machine's load was 40 to 85 during the market, and other work took it to 1,100 from just before its close.
+Frames by relays and by handsets, without the outage:
+
+| half hour | processes | `sim` | added to a turnaround, median |
+|---|---|---|--:|
+| The market's first, in real time | 5,921, 40,158 | 5,568, 38,475 | 0.4 ms |
+| Its second | 3,742, 29,055 | 3,817, 28,616 | 0.4 ms |
+| After the close, mostly at speed 15 | 5,802, 42,992 | 3,538, 24,678 | about 75 ms |
+| The next | 3,351, 23,541 | 1,938, 9,750 | 5 to 40 ms |
+
+**The stretch was too short.** We ended it five minutes after the last payment, but the crowd stays for half an hour more. The same excess showed in the runs that were cut short.
+Twenty of the 21 unchecked balances were in one village. Its relays are busy until half an hour before the end in `sim` too, where one run of six left a balance unchecked.
+So the wasted airtime is the likely cause, but that was not shown. `check_run.py` found nothing broken in either run.
+
+**Keeping up is judged by the stretch.** At speed 15 a step is late after 7 ms. By the earlier rule, which counted every step, both runs would have been said not to keep up. The summary gives both shares.

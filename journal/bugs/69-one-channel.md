@@ -1,5 +1,5 @@
 # 69. A market day on one channel leaves payments and thousands of texts waiting at its scenario's end
-**State:** partly fixed. Every payment is made, but 442 and 878 texts were left at 36 hours in [the latest two runs](../one-channel.md#the-regression-in-030). What follows is the record of an earlier regression.
+**State:** partly fixed. The day was clean in [the latest four runs](../one-channel.md#what-mended-it), with little time to spare. A small valley's overload still takes over six hours to drain. What follows is the record of an earlier regression.
 
 ## How it showed
 `market-day-one-channel --seed 901` left 159 to 396 payments and over 3,000 texts at 36 hours, where c985e28 left none and 102.
