@@ -29,6 +29,19 @@ The rest of that day was not played. With four `market-hour` valleys, to the end
 unpaid three hours after the close. A certificate is its whole batch, about 150 bytes, and crosses some twenty hops: 6.5 s of relays' airtime, where a local payment costs
 about a quarter of a second. So 5% of the payments cost more than all the rest. Batches of their own, sent once from market to market, have not been tried.
 
+## Again, at `39722a5a`
+
+One run each, with stand-in signatures, of `harrow draw --day market-day --seed 1`, with 5% crossing.
+
+| | local p50, p99 | between markets: p50, p90 | end |
+|---|---|---|---|
+| One valley, a tenth of the texts | 53 s, 114 s | | Stopped at the close, with all paid |
+| Two such valleys | 55 s, 138 s | 8.5 h, 11.6 h | Every payment and text came |
+| Four valleys, all their texts | Not measured | Not measured | Abandoned at 16:00, after 65 minutes |
+
+Two valleys keep local p99 within a quarter of one's. The aim of ten minutes between markets is missed seventyfold, and certificates take 37% of the relays' airtime.
+With four, 6,025 payments had waited over 15 minutes at the close, and 6,154 two hours later. Only 4,951 cross, so over a thousand local ones were stuck too, which the runs above did not show. That was not traced.
+
 ## While one market was barely carried
 
 Four `market-hour` valleys, to the end, at `f404aa0`. Each row is one run, but for the first, which is three seeds.
