@@ -70,6 +70,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [carrying.md](carrying.md) | Texts wait at their source, and any neighbour who overhears one carries it through stops | Yes. The aim for texts is not met |
 | [closing.md](closing.md) | A visitor to a market is one who is louder than from home | Yes |
 | [bringers.md](bringers.md) | Only a text's first bringer delivers it, corners follow villages' sizes, and small markets hold little back | Yes. The aim for texts is not met |
+| [stalled-texts.md](stalled-texts.md) | Routing mail by queueing delay, and reaching a reader who is paying | Only the second. The first slowed payments |
 | [text-costs.md](text-costs.md) | Every millisecond of one text, and what trims it | Yes. Half is out of reach |
 | [texts.md](texts.md) | Texts arrive once and in order through restores, and one timeout paces their repair | Yes |
 | [text-compression.md](text-compression.md) | The model for compression ships with the handset | Yes |
