@@ -118,6 +118,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [baseline.md](baseline.md) | Release 0.1.0 on the realistic days, and a regression that single runs had hidden |
 | [simulator.md](simulator.md) | The medium, the simulator's speed, and the swarm |
 | [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
+| [swarm-count.md](swarm-count.md) | The seeds, models and planted bugs that were played for 0.4.0, and each failure |
 | [review.md](review.md) | The code as an attacker reads it, and what was left unmended |
 | [independent-check.md](independent-check.md) | The promises, checked from outside, on real processes |
 | [outside-runs.md](outside-runs.md) | What each run of the outside check found |
