@@ -371,13 +371,15 @@ def balance_cases(history, look, balance, as_of):
     for bought, requests in history.by_purchase.items():
         possible = sum(it.began < look["t"] and it.when("refused", "released") > look["began"] for it in requests)
         for sign in [-1] * (bought[0] == member) + [1] * (bought[1] == member):
+            # If a number is certified twice, which is up to M4, the other payment's arrival does not date this one.
+            arrivals = [min((seen.at for seen in history.takings.get(slot, []) if purchase(seen.item) == bought), default=math.inf) for slot in slots[bought]]
             if sign < 0:
                 shown = sum(it.when("completed", "certified") < (look["began"] if it.node == node else look["started"]) for it in requests)
                 # A request that a backup has brought back is shown as pending, beside the balance.
                 shown -= sum(it.node == node and history.lost_disk(node, it.began, look["t"]) and look["answer"]["pending"] >= bought[2] for it in requests)
             else:
-                shown = sum(any(seen.at < look["began"] for seen in history.takings.get(slot, [])) for slot in slots[bought])
-            final = max(sum(it.when("completed", "certified") < as_of for it in requests), sum(history.received_at(slot) < as_of for slot in slots[bought]))
+                shown = sum(at < look["began"] for at in arrivals)
+            final = max(sum(it.when("completed", "certified") < as_of for it in requests), sum(at < as_of for at in arrivals))
             if history.ending and history.ending["settled"]:
                 # All certificates are known by then. One too many is up to M8.
                 possible = min(possible, len(slots[bought])) + max(len(slots[bought]) - len(requests), 0)
