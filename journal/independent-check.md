@@ -443,6 +443,53 @@ Of every changed test from 9a34e691 to the archives of format 14. The tests were
 | The ordeal's late refunds | Stricter, within the same six hours. A late refund is asked for once, after the faults, so only the plain run tries repeats. `process_group` needed Python 3.11, and is replaced |
 | The planted bugs, and the rest | Yes. They follow changed interfaces, or add demands |
 
+## Release 0.4.0, after its last fixes
+
+### What reading found
+
+Each was then played on real processes, but for the two with liars.
+
+| finding | before | after |
+|---|---|---|
+| A backfill named only 64 archived payments, and had two more faults of paging | A payee who was owed 70 lacked 6 certificates. One who was owed 144 also lacked many | Both have all (7f786195) |
+| f7f8d4af turned down a replacement handset's text by its date | After the valley's date was corrected, the text was lost. 0.3.0 delivers it. A frozen reader, which was also suspected, lost none | The rule is reverted (39722a5a), so T3 is broken by an old image again |
+| Two liars could choose a copied order's stamp | Not played | Mended (09ef16a4) |
+| One liar's empty list denies a payee their certificates | Not played | A known issue |
+
+Nothing was found by crashing relays as they copy history, wiping four as the payees return, needing two replaced relays for a reissue, wiping all under load a week on, replacing 30 writers' handsets, or losing guests between claim and order.
+The daily recount of a held-back sum (9e970ad9) was only read.
+
+### The runs
+
+All are of f8fe67ef, on 12 cores of a shared machine.
+
+| run | result |
+|---|---|
+| `tests/outside`, seed 90560, first try | **Stopped after eight minutes.** Its 44 plays got under five cores, and the load was 800. Fifteen requests passed their 30 s, which breaks R1 and A5. The cut records broke nothing else, but two could not be judged without their last charter |
+| The same 102 plays and seed, with the storms spread out | **Exit 1.** 91 kept, 7 broken, 6 not checked. The storms came to rest in 0.2 to 3.0 hours. One case under B1 and B6 was new, and was the check's own error |
+| The same records, with that mended | Exit 0. Only that story's lines under B1 and B6 differ |
+| Four upgrades from 0.3.0 | Exit 0 |
+| `market-day` and `market-day-outage`, seed 7 | **Exit 1.** D3 and D4 kept. D7 broken: one handset sent for 265 s of the 259 allowed, and 251 on the second day |
+| The ordeal, `--sales 30`, seeds 1 and 2 | Exit 0, with 22 of 22 kept and caught. At rest after 2.9 and **5.5** hours, of the six allowed |
+| With `--real-start --wrong-clocks`, seeds 1 and 3 | The same, after 3.0 and 4.4 hours |
+
+The check's error was in `three_relays_are_put_back_as_images`. It dated Cat's taking by Bob's at the same number, 904 s, and so called her balance of 0 at 3,461 s false. Her payment was certified at about 3,749 s. A second reader found the mend as strict.
+
+D7's check counts a handset's own frames too, and was not changed. By the code, echoes take at most 234 s a day. The owner's frames draw on the same bucket only while it holds something, so the sum can pass 0.3%.
+
+### The second reading
+
+Of the tests that changed from 1815ee73 to f8fe67ef. Those not named are as strict or stricter. That includes the split stories of 3c8d45b2, which were compared function by function, A6's excuse for a second till, and the ordeal's forged refusal.
+
+| test | what is lost |
+|---|---|
+| `an_old_disk…holds_it_back_too_if_relays_gave_the_date`, and T3 in `known.py` | It went with its rule. Both are as at 1815ee73 |
+| The outside stories that wipe relays in turn | They wait until `harrow audit` counts the last relay, which is now later. A new story wipes as soon as it votes, but demands only the money |
+| `harrow cluster --real-time` | Whether it kept up is judged only within the stretch. It prints both shares |
+| `the_demos_suggestion_works_as_printed…` | It lost its path with a space and an apostrophe at 1e0ff1df, and has it back |
+
+The outside check had passed a valley that never came to rest, skipping the checks that need that. It now exits with 2.
+
 ## Not checked in the first six rounds
 
 A full market day. Holds and corners on real processes: the ordeal has only 40 members, and was not shown to meet either.
