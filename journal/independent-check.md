@@ -465,7 +465,7 @@ All are of f8fe67ef, on 12 cores of a shared machine.
 
 | run | result |
 |---|---|
-| `tests/outside`, seed 90560, first try | **Stopped after eight minutes.** Its 44 plays got under five cores, and the load was 800. Fifteen requests passed their 30 s, which breaks R1 and A5. The cut records broke nothing else, but two could not be judged without their last charter |
+| `tests/outside`, seed 90560, first try | **Stopped after eight minutes.** Its 44 plays got under five cores, and the load was 800. Sixteen requests passed their 30 s, which breaks R1 and A5. The cut records broke nothing else, but two could not be judged without their last charter |
 | The same 102 plays and seed, with the storms spread out | **Exit 1.** 91 kept, 7 broken, 6 not checked. The storms came to rest in 0.2 to 3.0 hours. One case under B1 and B6 was new, and was the check's own error |
 | The same records, with that mended | Exit 0. Only that story's lines under B1 and B6 differ |
 | Four upgrades from 0.3.0 | Exit 0 |
