@@ -30,3 +30,5 @@ The same three seeds were played on `1815ee73`, before [rush.md](rush.md) and [e
 | `real-day` 50 | 1,430, 623, 464 | never, 870, 811 |
 
 So gains that are clear in forked runs show in a whole day's p99 only in the easiest of these, and valley 50 may have got worse.
+
+Two days with trouble were slower at `f8fe67ef` than at `1815ee73`, in one run each. The outage's p50 and p99 went from 57 and 229 s to 60 and 2,187 s, and the storm's from 199 and 8,564 s to 413 and 59,789 s. Whether that is luck or a regression has not been traced.
