@@ -6,10 +6,12 @@
 mod to_12;
 mod to_13;
 mod to_14;
+mod to_15;
 
 use harrow_base::disk::{Damaged, Disk};
 
-/// Brings some tables up to date. It needs its own copy of each type that has changed since its step.
+/// Brings some tables up to date. It has its own copy of each row's type, since the live ones go on changing.
+/// Only plain numbers, such as ids, times and amounts, are shared.
 pub type Rewrite = fn(&mut Disk) -> Result<(), Damaged>;
 
 /// The migration from one released format to the next.
@@ -27,6 +29,7 @@ pub const STEPS: &[Step] = &[
     Step { from: 2, to: 12, rewrites: to_12::REWRITES },
     Step { from: 12, to: 13, rewrites: to_13::REWRITES },
     Step { from: 13, to: 14, rewrites: to_14::REWRITES },
+    Step { from: 14, to: 15, rewrites: to_15::REWRITES },
 ];
 
 /// What this version writes.

@@ -2,12 +2,14 @@
 
 mod ticks;
 
-use harrow_base::disk::{Damaged, Disk, Writes};
+use harrow_base::disk::{Damaged, Disk, Table};
 
 use super::Rewrite;
 
 pub const REWRITES: &[Rewrite] =
     &[mark_relay_as_set_up, ticks::rewrite, harrow_node::make_room_for_prevotes, append_fields];
+
+const SET_UP: Table<(), ()> = Table::new(0x16);
 
 /// The table of each field that format 12 adds at the end of a row.
 const APPENDED_FIELDS: [u8; 10] = [
@@ -23,9 +25,7 @@ const APPENDED_FIELDS: [u8; 10] = [
 fn mark_relay_as_set_up(rows: &mut Disk) -> Result<(), Damaged> {
     // A relay has only its witnesses' tables and the amendments, and may have no row at all.
     if rows.keys().all(|key| matches!(key.first(), Some(0x10..=0x1f | 0x70))) {
-        let mut mark = Writes::default();
-        harrow_node::open_seats(&mut mark);
-        mark.apply_to(rows);
+        SET_UP.insert(rows, &(), &());
     }
     Ok(())
 }

@@ -4,12 +4,28 @@
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::signature::Signature;
-use harrow_charter::{MemberId, WardId};
+use harrow_charter::{Amount, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use crate::papers::{Batch, Opening, Order, Reference, Seat, Stamp};
-use crate::rules::{Opener, Round, Seq};
+// These are the types of format 2, and not the live ones of the same names.
+type Seq = u32;
+type Round = u16;
+type Opener = u32;
+type Seat = u32;
+type Stamp = u32;
+type Reference = [u8; 3];
+type Signature = Vec<u8>;
+/// With its mark, and whether all before it are receipted.
+type Order = (MemberId, Seq, Deed, Option<(u32, bool)>, bool);
+type Batch = (WardId, Stamp, Round, Vec<Order>);
+type Opening = (MemberId, Seq, Round, Opener, Signature);
+
+#[derive(Serialize, Deserialize)]
+enum Deed {
+    Pay(MemberId, Amount),
+    Void(u8),
+    Heed(u32, Amount),
+}
 
 /// An optional field that is new, and empty.
 type Added = Option<()>;

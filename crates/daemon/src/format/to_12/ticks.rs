@@ -5,8 +5,31 @@ use std::collections::BTreeMap;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
-use harrow_charter::{Amount, MemberId};
-use harrow_node::{LinkedOrder, SaleNumber, Taking, Tick};
+use harrow_charter::{Amount, MemberId, RelayId};
+use serde::{Deserialize, Serialize};
+
+type Tick = u64;
+type SaleNumber = u16;
+/// Its payer, number, payee, amount, signers, certificate and arrival.
+type Taking = (MemberId, u32, MemberId, Amount, Vec<RelayId>, Vec<u8>, Time);
+/// A payment's payer and number, its deed's variant, payee and amount, its mark, and whether all before it are receipted.
+type Order = (MemberId, u32, (u8, MemberId, Amount), Option<(u32, bool)>, bool);
+
+#[derive(Serialize, Deserialize)]
+struct LinkedOrder {
+    order: Order,
+    paid_for: PaidFor,
+    note: String,
+    heard: Tick,
+    certified: Option<Tick>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum PaidFor {
+    Anything,
+    Sale(SaleNumber),
+    Refund(u32),
+}
 
 /// By payee, payer and number.
 type Key = (MemberId, MemberId, u32);
@@ -33,30 +56,31 @@ pub fn rewrite(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, mut next) = (Writes::default(), BTreeMap::<_, Tick>::new());
     let mut tick = |member, micros: u64| {
         let next = next.entry(member).or_default();
-        *next = Tick(next.0.max(micros.saturating_add(1)));
-        Tick(micros)
+        *next = micros.saturating_add(1).max(*next);
+        micros
     };
 
     let forgotten: BTreeMap<_, _> = FORGOTTEN.load(disk)?;
     forgotten.keys().for_each(|member| SUSPICIONS.put(&mut writes, member, &(true, Vec::new(), Vec::new())));
     let mut arrivals = BTreeMap::new();
     for (key, (taking, stamp, certified_at, is_recovered)) in OLD_TAKINGS.load::<Vec<_>>(disk)? {
-        let may_be_refunded = forgotten.get(&taking.payee).is_some_and(|&before| certified_at < before);
-        let (arrived, date) = (tick(taking.payee, taking.received_at.as_micros()), taking.received_at);
+        let (_, _, payee, .., date) = taking;
+        let may_be_refunded = forgotten.get(&payee).is_some_and(|&before| certified_at < before);
+        let arrived = tick(payee, date.as_micros());
         arrivals.insert(key, arrived);
         TAKINGS.put(&mut writes, &key, &(taking, stamp, arrived, date, is_recovered, may_be_refunded));
     }
     let mut starts = BTreeMap::new();
     for (id, (terms, started_at, opened_at, cancelled_at)) in OLD_SALES.load::<Vec<_>>(disk)? {
         let (_, number, seller, ..) = terms;
-        starts.insert(number, Tick(started_at.as_micros()));
+        starts.insert(PaidFor::Sale(number), started_at.as_micros());
         let opened = tick(seller, opened_at.as_micros());
         SALES.put(&mut writes, &id, &(terms, opened, 0, opened_at, cancelled_at));
     }
     for (key, mut linked) in LINKS.load::<Vec<_>>(disk)? {
-        tick(key.0, linked.heard.0);
+        tick(key.0, linked.heard);
         // One that was dated before its sale's till had started keeps that date, and so still does not pay it.
-        let start = linked.memo.paid_for.sale().and_then(|number| starts.get(&number).copied());
+        let start = starts.get(&linked.paid_for).copied();
         if linked.certified.is_some() && linked.certified >= start {
             linked.certified = arrivals.get(&key).copied();
             LINKS.put(&mut writes, &key, &linked);

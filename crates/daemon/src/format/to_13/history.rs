@@ -2,10 +2,41 @@
 
 use std::collections::BTreeSet;
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::MemberId;
-use harrow_ledger::wallet::{Keyed, Stage};
+use harrow_base::{RequestId, Time};
+use harrow_charter::{Amount, MemberId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct Keyed {
+    place: u64,
+    /// The payer, payee, amount, note and purpose.
+    purchase: (MemberId, MemberId, Amount, String, PaidFor),
+    keyed_at: Time,
+    mark: u32,
+    is_marked: bool,
+    wants_release: bool,
+    stage: Stage,
+    keyed_on: Option<Time>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum PaidFor {
+    Anything,
+    Sale(u16),
+    Refund(u32),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Stage {
+    InLine,
+    Certified,
+    Done(u8),
+    Lapsed,
+    PayeeLeft,
+    LapsedUnpaid,
+    Lapsing,
+}
 
 const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 const TRACES: Table<(MemberId, RequestId), ()> = Table::new(0x29);
