@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use core::fmt;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Charter, RelayId, SiteId};
+use harrow_charter::{Charter, RelayId, SEATS, SiteId};
 
 use crate::Mesh;
 use crate::airtime::Scarcity;
@@ -52,10 +52,9 @@ pub enum Trouble {
         /// The relay's, or that of the spot where the handset is.
         name: String,
     },
-    /// A witness has yet to catch up. It has compared logs with `heard` of its six peers, of which `forgetful` have
-    /// lost their records.
+    /// A witness has yet to catch up with the `awaited` relays. Of its other peers, `forgetful` have lost their records.
     NotVoting {
-        heard: usize,
+        awaited: Vec<String>,
         forgetful: usize,
     },
     /// A witness has yet to get back all the records and history that its ward keeps.
@@ -132,15 +131,18 @@ impl fmt::Display for Trouble {
             Self::NeighbourDown { name } => {
                 write!(out, "Relay {name} is no longer heard. Check its power and its aerial.")
             }
-            Self::NotVoting { heard: 6, forgetful } => write!(
+            Self::NotVoting { awaited, forgetful } if awaited.is_empty() => write!(
                 out,
                 "This relay cannot vote: {forgetful} of the six other witnesses have lost their records, and too few \
                  remember what was paid. See \"A ward that has lost its records\" in the guide to setting up a relay."
             ),
-            Self::NotVoting { heard, forgetful } => write!(
+            Self::NotVoting { awaited, forgetful } => write!(
                 out,
-                "This relay does not vote yet: it has caught up with {heard} of the six other witnesses, of which \
-                 {forgetful} have lost their records. Bring back any that are off or out of reach, and wipe none."
+                "This relay does not vote yet: it has caught up with {} of the six other witnesses, of which \
+                 {forgetful} have lost their records. It waits for {}. Bring back any that are off or out of reach, \
+                 or have the steward replace one, and wipe none. See \"A ward that waits\" in the guide to setting up a relay.",
+                SEATS - 1 - awaited.len(),
+                awaited.join(", ")
             ),
             Self::CatchingUp => write!(
                 out,

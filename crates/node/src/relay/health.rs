@@ -43,6 +43,11 @@ impl Relay {
         self.battery = Battery { gauge, is_low: matches!(gauge, Gauge::Percent(percent) if percent < least) };
     }
 
+    /// Takes its keeper's word that its disk is as it last left it, and is no older image.
+    pub fn vouch_for_disk(&mut self, now: Time) {
+        self.chassis.with_turn(now, |turn| self.witnesses.iter_mut().for_each(|it| it.vouch_for_disk(turn)));
+    }
+
     pub fn battery_percent(&self) -> Option<u8> {
         self.battery.percent()
     }
@@ -62,9 +67,14 @@ impl Relay {
         if self.crier.as_ref().is_some_and(|crier| crier.is_unheard(now)) {
             Trouble::Unheard.explain(&mut troubles);
         }
-        let waking = self.witnesses.iter().find_map(|witness| witness.overdue_waking(now));
+        let waking = self.witnesses.iter().find_map(|witness| {
+            let (sources, charter) = (witness.overdue_waking(now)?, self.chassis.atlas.charter());
+            let name = |seat: usize| charter.relay_name(charter.ward(witness.ward()).seats[seat]).into();
+            let awaited = witness.core().unheard().iter().map(name).collect();
+            Some(Trouble::NotVoting { awaited, forgetful: sources.heard - sources.sound })
+        });
         let others = [
-            waking.map(|it| Trouble::NotVoting { heard: it.heard, forgetful: it.heard - it.sound }),
+            waking.clone(),
             (waking.is_none() && self.witnesses.iter().any(|it| it.core().is_missing_records()))
                 .then_some(Trouble::CatchingUp),
             self.battery_percent()

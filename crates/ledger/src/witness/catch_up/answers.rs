@@ -32,7 +32,7 @@ impl WitnessCore {
     pub fn hear_question(&mut self, peer: Seat, question: &Question) {
         if let Some(comparison) = self.catch_up.comparisons.get_mut(&peer)
             && question.has_forgotten
-            && comparison.memory == Memory::Unchecked
+            && comparison.memory < Memory::Checked
         {
             comparison.memory = Memory::Lost;
         }

@@ -21,6 +21,8 @@ pub enum Memory {
     Lost,
     /// It is waking, so its disk may be an old one.
     Unchecked,
+    /// It is waking, and its keeper has said in this run that its disk is the latest.
+    Vouched,
     /// It is awake.
     #[default]
     Checked,
@@ -138,7 +140,7 @@ impl Wire for Lacks {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
         let (open, (overtaken, pledges)) = Wire::parse(from, charter)?;
         let (locks_rest, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
-        let memory = *[Memory::Lost, Memory::Unchecked, Memory::Checked].get(memory).ok_or(Malformed)?;
+        let memory = [Memory::Lost, Memory::Unchecked, Memory::Vouched, Memory::Checked][memory];
         Ok(Self { records, rest, open, overtaken, pledges, locks_rest, memory })
     }
 }

@@ -18,7 +18,7 @@ const BRISK_WAIT: Backoff = Backoff::secs(30, 240);
 const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
 const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
 /// A peer says when it has caught up, so this matters only if that is not heard.
-const FORGETFUL_WAIT: Duration = Duration::from_secs(900);
+const WAKING_PEER_WAIT: Duration = Duration::from_secs(900);
 /// From the answer of the furthest peer to giving up on those that were to overhear the question.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
 /// A peer that keeps answering and gives nothing is passed over for another.
@@ -39,10 +39,10 @@ impl Witness {
             if wait.until.take_if(|until| *until <= turn.now).is_none() {
                 continue;
             }
-            let was_in_vain = self.core.comparisons()[&peer].was_in_vain();
-            wait.silences = if was_in_vain { 0 } else { wait.silences + 1 };
+            let asks_again = self.core.is_worth_asking_again(peer);
+            wait.silences = if asks_again { 0 } else { wait.silences + 1 };
             // A lock that has ended since it was listed is never supplied.
-            if was_in_vain
+            if asks_again
                 || state.fetching.take_if(|(from, _)| *from == peer).is_some()
                     && wait.silences >= SILENCES_MAX
             {
@@ -70,13 +70,13 @@ impl Witness {
     }
 
     /// Fetches what is known to be lacking, or else asks what is, or else has finished.
-    fn go_on_comparing(&mut self, turn: &mut Turn) {
+    pub(super) fn go_on_comparing(&mut self, turn: &mut Turn) {
         let waits = self.catch_up.waits.iter();
         let silent = waits.filter(|(_, it)| it.silences >= SILENCES_MAX).map(|(&peer, _)| peer).collect();
-        let (need, was_waking) = (self.core.need(turn.now, silent), !self.is_awake());
+        let (need, was_waking) = (self.core.need(silent), !self.is_awake());
         let peers = self.peers_to_go_on_with(turn, need);
         if need.lacks_sources {
-            self.await_the_forgetful(turn);
+            self.await_the_waking(turn);
         } else if peers.is_empty() && self.core.finish_comparing(&mut turn.context(), silent) {
             if was_waking {
                 Vec::from_iter(self.core.locks().payers())
@@ -114,12 +114,12 @@ impl Witness {
         }
     }
 
-    /// With nobody else to hope for, it asks the peers that had lost their memory again, after a while.
-    fn await_the_forgetful(&mut self, turn: &mut Turn) {
+    /// With nobody else to hope for, it asks the peers that were not awake again, after a while.
+    fn await_the_waking(&mut self, turn: &mut Turn) {
         let (comparisons, waits) = (self.core.comparisons(), &mut self.catch_up.waits);
         if waits.iter().all(|(peer, it)| comparisons[peer].is_done() || it.silences >= SILENCES_MAX) {
-            for (_, wait) in waits.iter_mut().filter(|(peer, _)| comparisons[peer].was_in_vain()) {
-                wait.until.get_or_insert_with(|| turn.after_about(FORGETFUL_WAIT));
+            for (_, wait) in waits.iter_mut().filter(|(peer, _)| self.core.is_worth_asking_again(**peer)) {
+                wait.until.get_or_insert_with(|| turn.after_about(WAKING_PEER_WAIT));
             }
         }
     }

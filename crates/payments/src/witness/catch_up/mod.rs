@@ -136,11 +136,20 @@ impl Witness {
         }
     }
 
-    /// A peer that had lost its memory is worth comparing with again.
+    /// See [`WitnessCore::vouch_for_disk`](harrow_ledger::witness::WitnessCore::vouch_for_disk).
+    pub fn vouch_for_disk(&mut self, turn: &mut Turn) {
+        self.core.vouch_for_disk();
+        if !self.is_awake() && !self.catch_up.waits.is_empty() {
+            self.go_on_comparing(turn);
+        }
+    }
+
+    /// A peer that had lost its memory is worth comparing with again, and so is any that was to be asked again later.
     pub(super) fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
         self.catch_up.note_waking(turn, peer, false);
         if let Some(wait) = self.catch_up.waits.get_mut(&peer)
-            && self.core.comparisons()[&peer].was_in_vain()
+            && self.core.is_worth_asking_again(peer)
+            && (wait.until.is_some() || self.core.comparisons()[&peer].was_in_vain())
         {
             wait.until = Some(turn.now);
         }
