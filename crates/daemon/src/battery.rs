@@ -1,21 +1,18 @@
 //! The charge of a relay's battery, as Linux's power supply class gives it.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use harrow_node::{Gauge, Relay};
-
-use crate::driver::Handle;
+use harrow_node::Gauge;
 
 const SUPPLIES: &str = "/sys/class/power_supply";
 /// A charge controller that Linux does not know can keep this file in the relay's folder up to date.
 const OWN_GAUGE: &str = "battery-percent";
-const READ_GAP: Duration = Duration::from_secs(60);
 /// If that file is older, whatever wrote it has stopped.
 const READING_AGE_MAX: Duration = Duration::from_secs(3600);
 
-fn read(folder: &Path) -> Gauge {
+pub(crate) fn read(folder: &Path) -> Gauge {
     let percent =
         |path: &Path| fs::read_to_string(path).ok()?.trim().parse().ok().filter(|&read| read <= 100);
     let own = folder.join(OWN_GAUGE);
@@ -27,18 +24,4 @@ fn read(folder: &Path) -> Gauge {
         fs::read_dir(SUPPLIES).into_iter().flatten().flatten().map(|it| it.path().join("capacity"));
     let found = own.into_iter().chain(supplies).find_map(|gauge| percent(&gauge));
     found.map_or(if age.is_ok() { Gauge::Stale } else { Gauge::Missing }, Gauge::Percent)
-}
-
-/// Tells the relay its charge every minute, for its reports to the steward.
-pub(crate) fn watch(folder: PathBuf, relay: Handle<Relay>) -> std::io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-    std::thread::spawn(move || {
-        loop {
-            let charge = read(&folder);
-            // A relay whose disk has failed refuses, and is told next time.
-            let _ = runtime.block_on(relay.ask(move |turn| turn.node.set_battery(charge)));
-            std::thread::sleep(READ_GAP);
-        }
-    });
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::UdpSocket;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use harrow_radio::kiss::{Modem, Port};
 use harrow_radio::semtech::Concentrator;
 use tokio::sync::Notify;
 
-use crate::driver::{Driver, say};
+use crate::driver::{Driver, Handle, say};
 use crate::folder::entropy;
 use crate::pins::Pins;
 use crate::server::Server;
@@ -65,7 +66,7 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         move |disk, start, now| Relay::new(boot(&shared, disk, start, now), id, secret.clone()),
         |signal| Concentrator::open(socket, settings.plan.clone(), band, tx_delay, patience, signal),
     )?;
-    crate::battery::watch(folder.path().into(), handle.clone())?;
+    watch_folder(folder.path().into(), handle.clone())?;
     let cure = format!("check that the packet forwarder is running, and that it sends to {}", own.listen);
     crate::radio_watch::start(handle.clone(), cure)?;
     Server::listen(folder, &settings)?.spawn(api::relay::routes(handle, own));
@@ -74,6 +75,23 @@ pub fn run_relay(folder: &Folder) -> Result<()> {
         .marking(crate::copied::mark_relay)
         .run()
         .with_context(|| place.to_string())
+}
+
+/// Every minute, tells the relay its battery's charge, for its reports to the steward, and any word from its keeper.
+fn watch_folder(folder: PathBuf, relay: Handle<Relay>) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    std::thread::spawn(move || {
+        loop {
+            let charge = crate::battery::read(&folder);
+            // A relay whose disk has failed refuses, and is told next time.
+            let _ = runtime.block_on(relay.ask(move |mut turn| {
+                turn.node.set_battery(charge);
+                crate::copied::take_keepers_word(&mut turn);
+            }));
+            std::thread::sleep(Duration::from_secs(60));
+        }
+    });
+    Ok(())
 }
 
 pub fn run_handset(folder: &Folder) -> Result<()> {

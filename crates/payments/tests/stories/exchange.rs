@@ -650,6 +650,10 @@ impl Exchange {
         self.with_machine(relay, |machine, _| machine.witness().start_lying());
     }
 
+    pub fn vouch_for_disk(&mut self, relay: Address) {
+        self.with_machine(relay, |machine, turn| machine.witness().vouch_for_disk(turn));
+    }
+
     pub fn is_awake(&mut self, relay: Address) -> bool {
         self.running.get_mut(&relay).unwrap().witness().is_awake()
     }

@@ -9,7 +9,9 @@ use harrow_ledger::papers::Record;
 use harrow_ledger::witness::open_seats;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
+use itertools::Itertools;
 
+use crate::dead_witnesses::replace;
 use crate::exchange::*;
 use crate::stewards_word;
 
@@ -121,9 +123,7 @@ fn three_relays_that_were_wiped_before_the_upgrade_find_that_out_from_their_own_
     assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play(), NONE);
 }
 
-/// The five see what they would in a ward that has had no payment, which must vote after its upgrade.
 #[test]
-#[should_panic(expected = "a number is spent twice")]
 fn and_though_no_peer_holds_an_earlier_vote_of_theirs() {
     let how = Forgetting::WipedBeforeTheUpgradeOfANewWard;
     let findings = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play();
@@ -162,6 +162,9 @@ fn a_halted_ward_returns_once_its_keepers_have_given_four_relays_a_survivors_dis
         assert!(!exchange.is_awake(witnesses[0]));
         let disk = exchange.disks[&copied].clone();
         witnesses[..4 - survivors].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
+        if wiped + survivors < 6 {
+            [copied, witnesses[0], witnesses[1]].into_iter().for_each(|it| exchange.vouch_for_disk(it));
+        }
         let request = exchange.pay(BEN, CAT, 2 * LIMIT);
         exchange.settle();
         assert_eq!(exchange.outcome(request), Some(Completed), "{wiped} wiped");
@@ -350,12 +353,21 @@ fn restored_relays_that_find_their_own_votes_forgotten_wait_for_the_two_that_hol
     }
 }
 
-/// The five see just what they would if they had only restarted and the two had died. See `journal/bugs/01-forgetful-wards.md`.
 #[test]
-#[should_panic(expected = "second certificate")]
 fn three_restored_relays_whose_age_nothing_shows_wait_for_the_two_that_hold_a_payment() {
     let story = Story { missed: &[3, 4], forgetful: &[0, 1, 2], how: Forgetting::Restored, away: &[5, 6] };
     assert_eq!(story.play(), NONE);
+}
+
+#[test]
+fn and_spend_nothing_twice_whichever_of_the_other_four_missed_it_or_are_away() {
+    for (forgetful, others) in [([0, 1, 2], 3..7), ([4, 5, 6], 0..4)] {
+        for (missed, away) in others.clone().combinations(2).cartesian_product(others.powerset()) {
+            let story =
+                Story { missed: &missed, forgetful: &forgetful, how: Forgetting::Restored, away: &away };
+            assert_eq!(story.play(), NONE, "{missed:?} missed it, and {away:?} were away");
+        }
+    }
 }
 
 #[test]
@@ -364,7 +376,7 @@ fn they_do_if_their_daemons_notice_the_rollback() {
     assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play(), NONE);
 }
 
-/// The same five have woken without the payment. Either of its handsets still holds the certificate, and is the next to pay.
+/// Five have woken without the payment, on their keepers' false word. Either of its handsets still holds the certificate, and is the next to pay.
 #[test]
 fn such_a_ward_gets_the_payment_back_from_its_payer_or_payee_if_no_rival_comes_first() {
     for (payer, hundredths) in [(ANN, 1), (BEN, LIMIT + 100)] {
@@ -374,6 +386,7 @@ fn such_a_ward_gets_the_payment_back_from_its_payer_or_payee_if_no_rival_comes_f
         exchange.wait_s(120);
         witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
         witnesses[..5].iter().for_each(|witness| exchange.restart_from(*witness, backups[witness].clone()));
+        witnesses[..3].iter().for_each(|&witness| exchange.vouch_for_disk(witness));
         exchange.wait_s(3600);
         let request = exchange.pay(payer, CAT, hundredths);
         exchange.wait_s(3600);
@@ -398,26 +411,92 @@ fn a_payee_gives_no_receipt_for_a_second_order_at_a_number_that_it_holds() {
     assert!(is_held || exchange.outcome(request) != Some(Completed), "Ben lacks a completed payment");
 }
 
-/// Five relays restart on these disks, and the other two are dead.
-fn returns_with_two_dead(mut exchange: Exchange, disk: impl Fn(&Exchange, usize) -> Disk) {
+/// All seven lose power, and so many restart on these disks. Ann then pays.
+fn pay_after_a_power_cut(
+    exchange: &mut Exchange,
+    alive: usize,
+    disk: impl Fn(&Exchange, usize) -> Disk,
+) -> RequestId {
     let witnesses = exchange.witnesses(ANN);
     witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
-    (0..5).for_each(|seat| exchange.restart_from(witnesses[seat], disk(&exchange, seat)));
-    let request = exchange.pay(ANN, BEN, 100);
-    exchange.wait_s(600);
-    assert!(!exchange.is_awake(witnesses[0]), "the two may yet come");
+    (0..alive).for_each(|seat| exchange.restart_from(witnesses[seat], disk(exchange, seat)));
+    exchange.pay(ANN, BEN, 100)
+}
+
+fn own_disk(exchange: &Exchange, seat: usize) -> Disk {
+    exchange.disks[&exchange.witnesses(ANN)[seat]].clone()
+}
+
+fn returns_with_two_dead_once_three_are_vouched_for(
+    mut exchange: Exchange,
+    disk: impl Fn(&Exchange, usize) -> Disk,
+) {
+    let (witnesses, request) = (exchange.witnesses(ANN), pay_after_a_power_cut(&mut exchange, 5, disk));
+    for &vouched in &witnesses[2..5] {
+        exchange.wait_s(6 * 3600);
+        assert!(witnesses[..5].iter().all(|&it| !exchange.is_awake(it)), "the two may hold a payment");
+        exchange.vouch_for_disk(vouched);
+    }
     exchange.wait_s(1800);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 #[test]
-fn a_ward_returns_after_all_seven_lose_power_with_two_dead_and_perhaps_one_wiped() {
+fn a_ward_returns_by_itself_after_all_seven_lose_power_with_one_dead_and_up_to_two_wiped() {
+    for wiped in 0..=2 {
+        let mut exchange = Exchange::in_use();
+        let disk = |it: &Exchange, seat| if seat < wiped { Disk::new() } else { own_disk(it, seat) };
+        let request = pay_after_a_power_cut(&mut exchange, 6, disk);
+        exchange.wait_s(900);
+        assert_eq!(exchange.outcome(request), Some(Completed), "{wiped} wiped");
+    }
+}
+
+#[test]
+fn with_two_dead_and_perhaps_one_wiped_it_returns_on_its_keepers_word() {
     for wiped in [0, 1] {
-        let mut exchange = Exchange::new();
-        exchange.pay(ANN, BEN, 100);
-        exchange.wait_s(60);
-        let own = |exchange: &Exchange, seat: usize| exchange.disks[&exchange.witnesses(ANN)[seat]].clone();
-        returns_with_two_dead(exchange, |it, seat| if seat < wiped { Disk::new() } else { own(it, seat) });
+        let disk = |it: &Exchange, seat| if seat < wiped { Disk::new() } else { own_disk(it, seat) };
+        returns_with_two_dead_once_three_are_vouched_for(Exchange::in_use(), disk);
+    }
+}
+
+#[test]
+fn or_once_the_steward_has_replaced_one_of_the_dead() {
+    let mut exchange = stewards_word::exchange();
+    let request = pay_after_a_power_cut(&mut exchange, 5, own_disk);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), None);
+    replace(&mut exchange, 5);
+    exchange.wait_s(1800);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Three hear a sixth seat, and their word that they have woken is lost.
+#[test]
+fn a_witness_that_hears_only_four_waking_peers_wakes_once_three_of_them_have() {
+    let mut exchange = Exchange::in_use();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |from, to, it| {
+        from == witnesses[5] && witnesses[..2].contains(&to) || matches!(it, Message::Awake { .. })
+    });
+    pay_after_a_power_cut(&mut exchange, 6, own_disk);
+    exchange.wait_s(1800);
+    assert!(witnesses[..5].iter().all(|&it| exchange.is_awake(it)));
+}
+
+#[test]
+fn a_keepers_word_outlasts_no_restart_and_does_not_count_for_a_wiped_disk() {
+    for is_wiped in [false, true] {
+        let mut exchange = Exchange::in_use();
+        let witnesses = exchange.witnesses(ANN);
+        let disk = |it: &Exchange, seat| if is_wiped && seat == 0 { Disk::new() } else { own_disk(it, seat) };
+        pay_after_a_power_cut(&mut exchange, 5, disk);
+        witnesses[..3].iter().for_each(|&witness| exchange.vouch_for_disk(witness));
+        if !is_wiped {
+            exchange.switch_on(witnesses[0]);
+        }
+        exchange.wait_s(6 * 3600);
+        assert!(witnesses[..5].iter().all(|&it| !exchange.is_awake(it)));
     }
 }
 
@@ -430,8 +509,8 @@ fn set_up() -> Disk {
 }
 
 #[test]
-fn a_new_ward_begins_though_two_of_its_relays_never_come() {
-    returns_with_two_dead(Exchange::new(), |_, _| set_up());
+fn a_new_ward_begins_on_its_keepers_word_though_two_of_its_relays_never_come() {
+    returns_with_two_dead_once_three_are_vouched_for(Exchange::new(), |_, _| set_up());
 }
 
 #[test]

@@ -69,6 +69,7 @@ fn whichever_two_neighbouring_witnesses_are_dead_and_though_the_rest_restart_aft
         witnesses.rotate_left(dead);
         witnesses[..2].iter().for_each(|&it| exchange.switch_off(it));
         witnesses[2..].iter().for_each(|&it| exchange.switch_on(it));
+        witnesses[4..].iter().for_each(|&it| exchange.vouch_for_disk(it));
         exchange.heal();
         exchange.wait_s(4 * HOUR_S);
         assert_is_paid(&mut exchange, BEN);

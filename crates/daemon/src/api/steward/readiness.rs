@@ -35,8 +35,12 @@ impl Finding {
         self < Self::CatchingUp
     }
 
+    fn puts_out_of_reach(self) -> bool {
+        self <= Self::Forked || self == Self::Fault(Fault::Deaf)
+    }
+
     fn stops_voting(self) -> bool {
-        self <= Self::Forked || matches!(self, Self::Fault(Fault::Deaf | Fault::NotVoting))
+        self.puts_out_of_reach() || self == Self::Fault(Fault::NotVoting)
     }
 
     /// A label, and what to do about it.
@@ -109,6 +113,8 @@ pub struct Ward {
     pub villages: BTreeSet<String>,
     /// Those of its seven that are not known to have stopped voting.
     pub witnesses: usize,
+    /// Its relays that are out of reach, if others have started and do not vote without them.
+    pub waits_for: Vec<String>,
 }
 
 /// What the desk makes of each relay at one moment.
@@ -194,9 +200,19 @@ impl<'a> Checkup<'a> {
         let village = |member| {
             charter.survey.site(charter.handset(charter.member(member).handset).home).village.clone()
         };
+        let is_away = |seat: &&RelayId| self.findings[seat.index()].iter().any(|it| it.puts_out_of_reach());
+        let awaited = |seats: &[RelayId]| {
+            let waits = seats.iter().any(|seat| !is_away(&seat) && !votes(&seat));
+            seats
+                .iter()
+                .filter(|seat| waits && is_away(seat))
+                .map(|&it| charter.relay_name(it).into())
+                .collect()
+        };
         let ward = |ward: &harrow_charter::Ward| Ward {
             villages: ward.members.iter().copied().map(village).collect(),
             witnesses: ward.seats.iter().filter(votes).count(),
+            waits_for: awaited(&ward.seats),
         };
         charter.wards.iter().map(ward).collect()
     }
@@ -234,8 +250,17 @@ impl Ward {
             Some(spare) => format!("they can pay, with {spare} to spare"),
         };
         let villages = Vec::from_iter(self.villages.iter().map(String::as_str)).join(", ");
+        let cure = match self.waits_for.join(", ") {
+            names if names.is_empty() || self.witnesses >= QUORUM => String::new(),
+            names => {
+                format!(" Those that have restarted wait for {names}: bring them back, or replace them.")
+            }
+        };
         (self.witnesses < SEATS).then(|| {
-            format!("Members in {villages} have {} of their {SEATS} witnesses: {outlook}.", self.witnesses)
+            format!(
+                "Members in {villages} have {} of their {SEATS} witnesses: {outlook}.{cure}",
+                self.witnesses
+            )
         })
     }
 }
