@@ -60,7 +60,9 @@ fn wiped_relays_wait_for_those_that_remember_a_payment() {
         ];
         let mut draft = one_payment(events.concat());
         draft.settings.end_s = 9.0 * 3600.0;
-        let (scenario, run) = play(&draft);
+        // The ward must be awake before the two go, or the five would wait for them and sign nothing.
+        let scenario = Scenario::found(&draft).unwrap();
+        let run = Simulation::new(&scenario, Mischief { is_warm: true, ..Mischief::default() }, ()).finish();
         assert!(paid_at(&scenario, &run) < Time::from_secs(3000));
         assert_eq!((run.troubles, run.unsettled), (vec![], vec![]), "{wiped} wiped");
     }

@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::Simulation;
 use crate::mischief::Prank;
+use crate::station::Machine;
 use crate::{Happening, Watcher};
 
 impl<W: Watcher> Simulation<'_, W> {
@@ -78,6 +79,13 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::Task(task) => self.play_task(id, task),
             Prank::Refresh => self.press(id, Handset::refresh_charter),
             Prank::CallRoll(member) => self.press(id, |handset, now| handset.call_roll(member, now)),
+            Prank::Vouch => {
+                let clock = station.clock(self.now);
+                if let Some(Machine::Relay(relay)) = station.running() {
+                    relay.vouch_for_disk(clock);
+                    self.drive(id);
+                }
+            }
             Prank::Refit => self.refit(id),
             Prank::Sell(offer) => self.sell(id, offer),
             Prank::Refund { seller, customer } => self.refund(id, seller, customer),

@@ -1,16 +1,21 @@
 //! Relays that never return. A payment is left half done, one or two of its witnesses die for good, and the storm
 //! then blows through what is left. Every ward keeps five honest witnesses, so every promise must still be kept.
+//! Where two are dead, that may take the keepers: three that restart together cannot rule out that their disks are old.
 
-use harrow_base::Dice;
+use harrow_base::{Dice, Duration, Time};
 use harrow_charter::{Charter, MemberId, SEATS};
 use harrow_scenario::draft::{Line, Verb};
+use harrow_scenario::draw::CATCH_UP_S;
 use harrow_scenario::{Action, Draft, NodeId, Scenario};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
+use crate::mischief::{Mischief, Prank};
+
 const PAID_AT_S: f64 = 600.0;
 
-pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) {
+/// Says how many die.
+pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) -> usize {
     let storm = Scenario::found(draft).expect("the drawer draws sound scenarios");
     let with_credit = (0..draft.members.len()).filter(|&member| draft.members[member].credit_limit > 0);
     let payer = with_credit.choose(dice).expect("the stallholder has credit");
@@ -42,6 +47,15 @@ pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) {
     events.extend(half_done_payment(draft, &storm.charter, payer, dies_at_s, dice));
     draft.events.extend(events.into_iter().map(|(t, verb)| Line { t, verb }));
     draft.sort_events();
+    dead.len()
+}
+
+/// A minute after the storm, every relay is vouched for.
+pub fn send_keepers(scenario: &Scenario, coin_at: Time, mischief: &mut Mischief) {
+    let at = coin_at - Duration::from_secs(CATCH_UP_S as u64 - 60);
+    let relays = scenario.node_ids().filter(|&node| scenario.is_relay(node));
+    mischief.pranks.extend(relays.map(|relay| (at, relay, Prank::Vouch)));
+    mischief.pranks.sort_by_key(|&(at, ..)| at);
 }
 
 /// Two, unless another relay lies or forgets. The road stays connected, since they are never neighbours on it.

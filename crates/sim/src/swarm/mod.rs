@@ -204,10 +204,10 @@ impl Trial {
         if days.is_some() {
             restore_oldest_backup(&mut draft, &mut dice);
         }
-        let mut calm_s = 0.0;
+        let (mut calm_s, mut dead) = (0.0, 0);
         match hardship {
-            Some(Hardship::Deaths) => deaths::add(&mut draft, false, &mut dice),
-            Some(Hardship::DeathsAndRivals) => deaths::add(&mut draft, true, &mut dice),
+            Some(Hardship::Deaths) => dead = deaths::add(&mut draft, false, &mut dice),
+            Some(Hardship::DeathsAndRivals) => dead = deaths::add(&mut draft, true, &mut dice),
             Some(Hardship::ColdStart) => calm_s = cold::delay(&mut draft),
             Some(Hardship::Calamity) => calamities::add(&mut draft, &mut dice),
             Some(Hardship::WrongClocks) => clocks::add(&mut draft, &mut dice),
@@ -233,6 +233,9 @@ impl Trial {
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
         mischief.is_warm = business != Business::None && hardship.is_none();
         mischief.cheats_skip_claims = hardship == Some(Hardship::Splits);
+        if dead > 1 {
+            deaths::send_keepers(&scenario, coin_at, &mut mischief);
+        }
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);
