@@ -1,7 +1,7 @@
 //! A sale link: a payer's private word to the payee that this very order is for that very sale, with their note.
 //!
-//! An order names a sale only if its till asks for a tag, since relays carry those bytes on every hop. The link goes from handset to handset
-//! instead. It does not repeat the order, so it is made and checked beside one.
+//! The link goes from handset to handset, since relays carry an order's bytes on every hop. It does not repeat the order, so it
+//! is made and checked beside one.
 //!
 //! It is encrypted and authenticated under the two members' X25519 key, by Rogaway and Shrimpton's SIV composition
 //! with keyed BLAKE3, as texts are. So it needs no nonce, and a restored handset that makes it again gives nothing away.
@@ -25,7 +25,8 @@ pub const NOTE_BYTES_MAX: usize = 200;
 pub struct SaleNumber(pub u16);
 
 impl SaleNumber {
-    /// Set in a number that is a challenge: the till will take only an order that was signed after it was drawn.
+    /// Set in a number that is a challenge: the till will take only an order that bears it. Only the sales of
+    /// earlier releases lack it.
     const CHALLENGE: u16 = 1 << 15;
 
     pub fn new(random: u16, is_challenge: bool) -> Self {

@@ -15,6 +15,7 @@ mod proposer;
 mod purchase;
 mod receipts;
 pub mod restoring;
+mod sales;
 mod subsets;
 mod takings;
 
@@ -31,6 +32,7 @@ pub use self::payments::{Keyed, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
 pub use self::purchase::{Outcome, Purchase};
 pub use self::receipts::Counted;
+pub use self::sales::{Memory, SaleOpening, Tender};
 pub use self::subsets::Subsets;
 pub use self::takings::{Arrival, FLOORS, Held, Labels, NewTaking, Taking, Takings, Tick};
 use crate::Context;

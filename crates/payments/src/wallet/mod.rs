@@ -42,7 +42,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::wallet::Held;
 pub use harrow_ledger::wallet::restoring::has_own_past;
-pub use harrow_ledger::wallet::{Tick, open_account};
+pub use harrow_ledger::wallet::{Memory, SaleOpening, Tick, open_account};
 
 use self::bustle::Bustle;
 use self::clerk::Clerk;
@@ -53,7 +53,7 @@ use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
 pub use self::purse::refunds::Refunds;
 pub use self::purse::restoring::{add_takings, inherit, mark_as_restored, owners};
-pub use self::sales::{Memory, SALES_KEPT, SaleOpening};
+pub use self::sales::SALES_KEPT;
 use self::strangers::Strangers;
 use self::today::Today;
 use crate::message::{Load, Message, Ticket};

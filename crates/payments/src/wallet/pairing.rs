@@ -1,6 +1,6 @@
 //! A stallholder's sales, and which payment pays which.
 //!
-//! A sale is paid only by a certificate that its payer has tied to it with a sale link. The pairing is worked out
+//! A sale is paid only by a certificate that its payer has tied to it: see [`SaleOpening`]. The pairing is worked out
 //! afresh each time from the sales, the links and the certificates, so no crash can leave it disagreeing with them.
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -11,12 +11,12 @@ use alloc::{format, vec};
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{Amount, Charter, MemberId};
-use harrow_ledger::wallet::Held;
+use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
 
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
-use crate::papers::{Certificate, SaleNumber};
+use crate::papers::{Certificate, Memo, Order, SaleNumber};
 use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
@@ -107,6 +107,12 @@ impl Sale {
             && self.opening.tick <= linked.heard
     }
 
+    /// For an order that bears its number. A till that does not know of its replacement is sent that one's takings too, so
+    /// the sum must also fit.
+    fn needs_no_link(&self, order: &Order) -> bool {
+        self.opening.goes_by_tag_alone() && order.amount() == i128::from(self.amount)
+    }
+
     /// Sorts the oldest first. The clock only parts those between which the till heard nothing.
     pub fn age(&self) -> impl Ord + use<> {
         (self.opening.tick, self.opened_at)
@@ -177,6 +183,21 @@ fn recovered_from(held: &Held) -> Option<Time> {
     held.is_recovered.then_some(date.unwrap_or_default())
 }
 
+pub(super) fn order_of(taking: &Taking, charter: &Charter) -> Option<Order> {
+    let certificate = Certificate::from_stored(&taking.certificate, charter).ok()?;
+    certificate.order_of(taking.payer, taking.seq).map(|(_, order)| *order)
+}
+
+/// What a taking's own order says that it is for, while its link has not come.
+fn implied_link(held: &Held, sales: &BTreeMap<SaleNumber, &Sale>, charter: &Charter) -> Option<LinkedOrder> {
+    let order = order_of(&held.taking, charter)?;
+    let sale = order.paid_for.sale().and_then(|number| sales.get(&number));
+    let pays_sale = sale.is_some_and(|sale| sale.needs_no_link(&order));
+    let memo = Memo { paid_for: order.paid_for, note: String::new() };
+    let linked = LinkedOrder { order, memo, heard: held.arrived, certified: Some(held.arrived) };
+    (pays_sale || order.paid_for.refund_of().is_some()).then_some(linked)
+}
+
 /// One member's trade, each list oldest first.
 pub struct Till {
     pub paid: Vec<Paid>,
@@ -207,7 +228,11 @@ impl Till {
         sales.retain(|sale| sale.seller == seller);
         let (own, mut takings) = (wallet.purse_of(seller), wallet.held_takings());
         takings.retain(|held| held.taking.payee == seller);
-        let links = Vec::from_iter(own.into_iter().flat_map(|purse| purse.till.links.iter()));
+        let link_of = |it: &Taking| own.and_then(|purse| purse.till.links.get(it.payer, it.seq));
+        let by_number = sales.iter().map(|sale| (sale.number, sale)).collect();
+        let untold = takings.iter().filter(|held| link_of(&held.taking).is_none());
+        let implied = Vec::from_iter(untold.filter_map(|held| implied_link(held, &by_number, charter)));
+        let links = own.into_iter().flat_map(|purse| purse.till.links.iter()).chain(&implied).collect();
         let mut till = Self::pair(sales, &takings, links, is_wanted);
 
         for paid in till.paid.iter_mut().filter(|paid| paid.is_recovered) {
@@ -216,11 +241,9 @@ impl Till {
             paid.is_recovered = !own.zip(held).is_some_and(|(purse, held)| purse.counts_late_taking(held));
         }
 
-        // The till keeps no sale for an order that seems to bear another's challenge, as half of the marks that
-        // were drawn before an upgrade do.
+        // An earlier release dropped the sale from the link of an order whose random mark looked like a tag.
         let is_clear = |it: &LinkedOrder| it.sale().is_some() || !SaleNumber::is_any_borne_by(&it.order);
-        let is_linked =
-            |it: &Taking| own.and_then(|purse| purse.till.links.get(it.payer, it.seq)).is_some_and(is_clear);
+        let is_linked = |it: &Taking| link_of(it).is_some_and(is_clear);
         // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.
         let (mut unlinked, first) = (BTreeMap::<_, Vec<_>>::new(), till.unpaid.first());
         let may_matter = |held: &&&Held| first.is_some_and(|first| first.sale.opening.tick <= held.arrived);
@@ -228,9 +251,7 @@ impl Till {
             unlinked.entry(held.taking.amount).or_default().push(held);
         }
         let bears = |taking: &Taking, number: SaleNumber| {
-            Certificate::from_stored(&taking.certificate, charter).is_ok_and(|it| {
-                it.order_of(taking.payer, taking.seq).is_some_and(|(_, order)| number.is_borne_by(order))
-            })
+            order_of(taking, charter).is_some_and(|order| number.is_borne_by(&order))
         };
         for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
             let newest_first = unlinked.get(&sale.amount).into_iter().flatten().rev();
@@ -257,8 +278,16 @@ impl Till {
         let numbers: BTreeMap<_, _> = sales.iter().enumerate().map(|(at, sale)| (sale.number, at)).collect();
         let places: BTreeMap<_, _> =
             takings.iter().enumerate().map(|(place, it)| ((it.taking.payer, it.taking.seq), place)).collect();
-        // Of two who pay one sale, it stays with the first whose link and certificate were both here.
-        links.sort_by_cached_key(|it| it.certified.unwrap_or_default().max(it.heard));
+        // Of two who pay one sale, it stays with the first whose payment the till could tie to it.
+        links.sort_by_cached_key(|it| {
+            let sale = it.sale().and_then(|number| numbers.get(&number)).map(|&at| &sales[at]);
+            let certified = it.certified.unwrap_or(it.heard);
+            if sale.is_some_and(|sale| sale.needs_no_link(&it.order)) {
+                certified
+            } else {
+                certified.max(it.heard)
+            }
+        });
         // The taking that paid an older sale than this may have been dropped.
         let latest = LinkedOrder::latest_for_sales(links.iter().copied());
         let whole_from = latest.get(SALES_KEPT - 1).and_then(|it| it.certified);
@@ -267,7 +296,8 @@ impl Till {
         for linked in links {
             let named = linked.sale().and_then(|number| numbers.get(&number).copied());
             let named = named.filter(|&at| sales[at].is_named_by(linked));
-            let Some(&place) = linked.certified.and(places.get(&(linked.order.payer, linked.order.seq)))
+            let Some((certified, &place)) =
+                linked.certified.zip(places.get(&(linked.order.payer, linked.order.seq)))
             else {
                 in_hand.extend(named.map(|at| (at, linked.order)));
                 continue;
@@ -276,12 +306,14 @@ impl Till {
             tie.linked = Some(linked);
             let Some(at) = named else { continue };
             let (sale, account) = (&sales[at], &mut accounts[at]);
-            if sale.opening.is_paid_by(linked, recovered_from(held), held.stamp) {
+            let (order, recovered_from) = (&linked.order, recovered_from(held));
+            let tender = Tender { order, certified, stamp: held.stamp, recovered_from };
+            if sale.opening.accepts(sale.number, &tender) {
                 let was_paid = account.covers(sale);
                 *account.sum.get_or_insert(0) += linked.order.amount();
                 (tie.sale, tie.settles) = (Some(at), !was_paid && account.covers(sale));
             } else {
-                account.may_be_paid |= sale.opening.may_be_paid_by(linked);
+                account.may_be_paid |= sale.opening.may_accept(&tender);
             }
         }
         // An order that would leave some of the price unpaid must not look like one that settles it.

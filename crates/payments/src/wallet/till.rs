@@ -13,7 +13,6 @@ use harrow_charter::{Address, Amount, MemberId, Urgency};
 use harrow_ledger::wallet::{Arrival, Counted, Held, Labels, NewTaking, Takings, TakingsBounds, Tick};
 use rand::Rng;
 
-use super::Heard;
 use super::archive::NeedsCheck;
 use super::bustle::Bustle;
 use super::checker::{Checker, Demand, Standing};
@@ -21,11 +20,12 @@ use super::drawer::Drawer;
 use super::links::{LinkedOrder, Links, is_borne_out};
 use super::pairing::{SALES, Sale};
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
-use super::sales::{Memory, SaleOpening, Ticker};
+use super::sales::Ticker;
 use super::suspicion::Suspicion;
 use super::today::Today;
+use super::{Heard, Memory, SaleOpening};
 use crate::message::Message;
-use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink, SaleNumber};
+use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink};
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
@@ -99,13 +99,12 @@ impl Till {
         self.ticker.first
     }
 
-    /// A sale asks for a tag unless the till can tell every old payment from a new one.
     pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool) -> SaleOpening {
         if !self.is_whole() && !may_have_rival {
-            // Tags cost a market more than the check does.
+            // Until it is checked, each sale must wait for its link.
             self.checker.want(Demand::Fresh, turn.now).hurry(turn.now);
         }
-        let memory = if self.is_whole() && !may_have_rival { Memory::Whole } else { Memory::InDoubt };
+        let memory = if self.is_whole() && !may_have_rival { Memory::Alone } else { Memory::InDoubt };
         let tick = self.ticker.next;
         // So that a later start knows the sale for an earlier one.
         self.ticker.tick(turn);
@@ -183,10 +182,9 @@ impl Till {
     /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &AgreementKey, order: &Order, link: &SaleLink) {
         let Some((mut memo, head)) = link.check(order, secret, turn.charter) else { return };
-        // It may pay the sale that it was signed for at another handset with this key.
-        if memo.paid_for.sale().is_some_and(|sale| !sale.is_challenge()) && SaleNumber::is_any_borne_by(order)
-        {
-            memo.paid_for = PaidFor::Anything;
+        // What the order says stands, whatever its payer tells this till.
+        if order.paid_for != PaidFor::Anything {
+            memo.paid_for = order.paid_for;
         }
         let is_true = |it: Certificate| {
             it.order_of(order.payer, order.seq).is_some_and(|(_, it)| it == order)

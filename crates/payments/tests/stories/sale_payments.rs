@@ -67,12 +67,9 @@ fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
         exchange.wait_s(600);
         let sale = exchange.open_sale(VENDOR);
         buy(&mut exchange, ANN, 450, sale.1);
-        assert_eq!(sale.1.is_challenge(), !is_checked);
+        assert_eq!((sale.1.is_challenge(), sale.0.goes_by_tag_alone()), (true, is_checked));
         assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
         assert!(exchange.is_sale_proven(VENDOR, sale, 450));
-        assert!(
-            !exchange.open_sale(VENDOR).1.is_challenge(),
-            "its orders stay longer than a market can carry"
-        );
+        assert!(exchange.open_sale(VENDOR).0.goes_by_tag_alone(), "its sales go on waiting for their links");
     }
 }

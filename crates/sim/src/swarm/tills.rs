@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
-use harrow_node::pairing::{Sale, Till};
-use harrow_node::{Notice, Outcome, PaidFor, Purchase, Request, Taking};
+use harrow_node::pairing::Till;
+use harrow_node::{Notice, Outcome, PaidFor, Purchase, Request};
 use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Action, Event, NodeId, Record, Scenario, Seen};
 use rand::Rng;
@@ -84,20 +84,6 @@ fn alike<'a>(payment: &Fate<Purchase>, fates: &'a Fates, signings: &Signings) ->
     };
     let is_twin = |it: &Fate<Purchase>| it.told.is_none() && terms(it) == terms(payment) && shares_number(it);
     fates.payments.iter().filter(|it| it.request == payment.request || is_twin(it)).collect()
-}
-
-/// Whether the till went by stamps for this sale, and holds a payment for it that bears a date which it never heard.
-fn has_odd_stamp(simulation: &Simulation<impl Watcher>, till: NodeId, sale: &Sale) -> bool {
-    let handset = simulation.handset(till).filter(|_| sale.opening.goes_by_stamps());
-    let links = handset.map(|it| it.linked_orders(sale.seller)).unwrap_or_default();
-    let names_it = |taking: &Taking| {
-        links.iter().any(|it| {
-            (it.order.payer, it.order.seq, it.sale()) == (taking.payer, taking.seq, Some(sale.number))
-        })
-    };
-    simulation.till(sale.seller).is_some_and(|till| {
-        till.paid.iter().any(|it| (it.is_recovered || it.made_on.is_some()) && names_it(&it.taking))
-    })
 }
 
 /// How a till showed a sale.
@@ -182,10 +168,10 @@ impl Tills {
             };
             let last = self.last_shown(id);
             demand(last != Some(Shown::Unpaid), "a sale that was paid is not left as unpaid", id);
-            // The link is on no other disks than these.
+            // The sale and its link are on no other disks than these.
             let may_be_lost =
                 [till, payment.node].iter().any(|&it| has_forgotten(scenario, it, self.looked_at));
-            let may_not_know = may_be_lost || has_odd_stamp(simulation, till, sale);
+            let may_not_know = may_be_lost && (last.is_none() || !sale.opening.goes_by_tag_alone());
             demand(
                 may_not_know || matches!(last, Some(Shown::PaidBy(..))),
                 "a sale that was paid shows as paid",

@@ -33,6 +33,8 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
 #[test]
 fn a_late_backup_that_has_a_taking_without_its_link_is_given_the_link() {
     let mut exchange = Exchange::new();
+    // Only an unchecked till needs the link.
+    exchange.switch_on(handset(VENDOR));
     let sale = exchange.open_sale(VENDOR);
     exchange.lose(|from, to, message| {
         matches!(message, Message::Link { .. })

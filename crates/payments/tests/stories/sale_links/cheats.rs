@@ -6,7 +6,7 @@ use harrow_ledger::papers::{Deed, Mark, Order, Record, SaleLink, SaleNumber, Sta
 use harrow_payments::message::Message;
 use harrow_payments::wallet::{Memory, PaidFor, SaleOpening, mark_as_restored};
 
-use super::{anns_order, buy, links, memo, open_sale_among, tell};
+use super::{anns_order, buy, links, memo, open_sale_among, open_untagged_sale, tell};
 use crate::exchange::*;
 use crate::kinds::*;
 
@@ -208,9 +208,9 @@ fn a_sale_that_was_paid_after_the_backup_does_not_come_back_as_unpaid() {
     mark_as_restored(&mut backup).unwrap();
     exchange.restart_from(handset(VENDOR), backup);
     assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
-    let new = exchange.open_sale(VENDOR);
+    let new = (exchange.open_sale(VENDOR).0, SaleNumber(sale.1.0 + 1));
     exchange.settle();
-    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
     // Too little is missing for a dearer sale, and a new one was open on no other disk.
     assert_eq!(
         [(sale, 451), (new, 450)].map(|(it, price)| exchange.verdict_on(VENDOR, it, price)),
@@ -222,7 +222,7 @@ fn a_sale_that_was_paid_after_the_backup_does_not_come_back_as_unpaid() {
 fn verdict_on_an_old_mark(random: u32) -> Option<bool> {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
-    let sale = exchange.open_sale(VENDOR);
+    let sale = open_untagged_sale(&mut exchange, 7);
     let order = Order { mark: Some(Mark { is_legacy: true, ..Mark::new(random) }), ..anns_order(0) };
     tell(&mut exchange, order, sale.1.0);
     let show = Message::Show { record: Record::Certificate(crate::cheats::signed_by(&exchange, order, 5)) };
@@ -239,7 +239,6 @@ fn a_sale_that_is_paid_with_a_mark_of_the_first_release_is_never_called_unpaid()
 }
 
 #[test]
-#[should_panic(expected = "the till cannot tell")]
 fn and_is_shown_as_paid_though_that_mark_looks_like_a_challenge() {
     assert_eq!(verdict_on_an_old_mark(0x1234_f654), Some(true), "the till cannot tell");
 }
@@ -276,7 +275,7 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             exchange.restart_from(handset(BEN), disk);
             exchange.wait_s(started_s);
             let sale = open_sale_among(&mut exchange, BEN, true);
-            assert_eq!(sale.1.is_challenge(), is_blank);
+            assert_eq!(sale.0.memory, if is_blank { Memory::InDoubt } else { Memory::Alone });
             if lag_at_paying != lag_at_opening {
                 exchange.clock_lags.insert(handset(BEN), hour * lag_at_paying);
                 exchange.switch_on(handset(BEN));
@@ -292,7 +291,7 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             let till = exchange.wallet(BEN);
             let last = till.takings().pop().unwrap();
             assert_eq!((last.seq, till.is_recovered(&last)), (1, false));
-            assert_eq!(till.linked_orders(BEN)[0].order.paid_for.sale().is_some(), sale.1.is_challenge());
+            assert_eq!(till.linked_orders(BEN)[0].order.paid_for.sale(), Some(sale.1));
         }
     }
 }

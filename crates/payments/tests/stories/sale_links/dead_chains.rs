@@ -2,9 +2,8 @@
 
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
-use harrow_ledger::papers::SaleNumber;
 
-use super::{buy, links};
+use super::{buy, links, open_untagged_sale};
 use crate::exchange::*;
 use crate::restarting_handsets::first_disk;
 
@@ -12,7 +11,7 @@ use crate::restarting_handsets::first_disk;
 /// many of them as `paid` says, and makes so many payments of that price with no sale. Returns which sales are shown as paid.
 fn after_a_dead_chain(upset: impl Fn(&mut Exchange), paid: usize, unlinked: usize) -> [bool; 4] {
     let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
     exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
     sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
     exchange.wait_s(600);
@@ -76,7 +75,7 @@ fn nor_any_after_the_till_has_restarted() {
 #[test]
 fn nor_any_of_a_chain_that_a_guest_has_broken_in_a_jam() {
     let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
     exchange.is_jammed = true;
     exchange.lose(|from, to, _| from == handset(ANN) && matches!(to, Address::Relay(_)));
     let requests = sales.map(|sale| buy(&mut exchange, handset(ANN), sale.1.0));

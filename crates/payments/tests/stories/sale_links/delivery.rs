@@ -8,7 +8,7 @@ use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{PaidFor, Purchase};
 
-use super::{anns_order, buy, links, memo, tell};
+use super::{anns_order, buy, links, memo, open_untagged_sale, tell};
 use crate::exchange::*;
 use crate::market::{announce, market};
 
@@ -112,7 +112,7 @@ fn a_note_reaches_the_payee_and_a_payment_with_nothing_to_say_sends_no_link() {
 #[test]
 fn a_chain_that_is_certified_whole_needs_no_link_again() {
     let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
     exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
     sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
     exchange.wait_s(600);
@@ -125,7 +125,7 @@ fn a_chain_that_is_certified_whole_needs_no_link_again() {
 #[test]
 fn links_that_were_in_hand_when_the_till_restarted_come_again() {
     let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| (exchange.open_sale(VENDOR).0, SaleNumber(number)));
+    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
     exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
     sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
     exchange.wait_s(1800);
@@ -137,12 +137,12 @@ fn links_that_were_in_hand_when_the_till_restarted_come_again() {
 
 #[test]
 fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
-    for is_challenge in [false, true] {
+    for (is_tagged, is_checked) in [(false, true), (true, false), (true, true)] {
         let mut exchange = Exchange::new();
-        if is_challenge {
+        if !is_checked {
             exchange.switch_on(handset(VENDOR));
         }
-        let sale = exchange.open_sale(VENDOR);
+        let sale = if is_tagged { exchange.open_sale(VENDOR) } else { open_untagged_sale(&mut exchange, 7) };
         let other = (sale.0, SaleNumber(sale.1.0 + 1));
         exchange.lose(|_, _, message| is_link(message));
         buy(&mut exchange, handset(ANN), sale.1.0);
@@ -150,14 +150,17 @@ fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
         exchange.settle_from(ANN, Disk::new());
         let later = exchange.open_sale(VENDOR);
         let verdicts = [sale, other, later].map(|it| exchange.verdict_on(VENDOR, it, 450));
-        assert_eq!(verdicts, [None, is_challenge.then_some(false), Some(false)]);
+        assert_eq!(
+            verdicts,
+            [(is_tagged && is_checked).then_some(true), is_tagged.then_some(false), Some(false)]
+        );
     }
 }
 
 #[test]
 fn only_its_own_customers_payment_puts_a_sale_in_doubt_once_their_order_is_in_hand() {
     let mut exchange = Exchange::new();
-    let sale = exchange.open_sale(VENDOR);
+    let sale = open_untagged_sale(&mut exchange, 7);
     tell(&mut exchange, anns_order(7), sale.1.0);
     let verdicts = [BEN, ANN].map(|payer| {
         exchange.pay(payer, VENDOR, 450);

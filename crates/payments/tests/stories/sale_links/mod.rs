@@ -9,7 +9,7 @@ use harrow_base::RequestId;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::papers::{Deed, Memo, Order, SaleLink, SaleNumber};
 use harrow_payments::message::Message;
-use harrow_payments::wallet::{PaidFor, SaleOpening};
+use harrow_payments::wallet::{Memory, PaidFor, SaleOpening};
 
 use crate::exchange::*;
 
@@ -37,6 +37,12 @@ fn tell(exchange: &mut Exchange, order: Order, sale: u16) {
 fn links(exchange: &mut Exchange) -> Vec<(u32, u16, bool)> {
     let linked = exchange.wallet(VENDOR).linked_orders(VENDOR).into_iter();
     linked.map(|it| (it.order.seq, it.sale().unwrap().0, it.certified.is_some())).collect()
+}
+
+/// As an earlier release opened it, with a number that asks for no tag.
+fn open_untagged_sale(exchange: &mut Exchange, number: u16) -> (SaleOpening, SaleNumber) {
+    let opening = SaleOpening { memory: Memory::Whole, ..exchange.open_sale(VENDOR).0 };
+    (opening, opening.number(number))
 }
 
 /// A busy till is in a crowd.

@@ -4,23 +4,34 @@ use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_ledger::papers::{Order, SaleNumber, Stamp};
 use harrow_payments::message::{Message, Request};
-use harrow_payments::wallet::{PaidFor, SaleOpening, mark_as_restored};
+use harrow_payments::wallet::{Memory, PaidFor, SaleOpening, mark_as_restored};
 
-use super::{anns_order, buy, links, open_sale_among, tell};
+use super::{anns_order, buy, links, open_sale_among, open_untagged_sale, tell};
 use crate::exchange::*;
 use crate::kinds::*;
 use crate::restarting_handsets::first_disk;
 
-/// Ann opens a sale at the vendor's first handset and at its replacement, and links one order to both. It bears the number
-/// of the sale at one of them, or none. Returns what each till says.
-fn cheat_two_tills(borne: Option<usize>) -> [Option<bool>; 2] {
-    let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
+/// At a second till, which draws a number of its own.
+fn open_another_sale(exchange: &mut Exchange, is_busy: bool) -> (SaleOpening, SaleNumber) {
+    let opening = open_sale_among(exchange, VENDOR, is_busy).0;
+    (opening, opening.number(8))
+}
+
+/// Ann opens a sale at the vendor's first handset and at a second that starts from `disk`, and links one order to both. It bears
+/// the number of the sale at one of them, or none. Returns what each till says.
+fn cheat_two_tills(
+    mut exchange: Exchange,
+    disk: Disk,
+    is_busy: bool,
+    borne: Option<usize>,
+) -> [Option<bool>; 2] {
+    let till = handset(VENDOR);
     exchange.switch_off(handset(ANN));
-    let first_sale = exchange.open_sale(VENDOR);
+    let first_sale = open_sale_among(&mut exchange, VENDOR, is_busy);
     let first = exchange.pause(till);
-    exchange.restart_from(till, Disk::new());
-    exchange.wait_s(3600);
-    let sales = [first_sale, exchange.open_sale(VENDOR)];
+    exchange.restart_from(till, disk);
+    exchange.wait_s(if is_busy { 7200 } else { 3600 });
+    let sales = [first_sale, open_another_sale(&mut exchange, is_busy)];
     let replacement = exchange.pause(till);
     let paid_for = borne.map_or(PaidFor::Anything, |at| PaidFor::Sale(sales[at].1));
     let order = Order { paid_for, ..anns_order(0) };
@@ -34,13 +45,41 @@ fn cheat_two_tills(borne: Option<usize>) -> [Option<bool>; 2] {
     })
 }
 
+fn assert_only_the_tagged_sale_is_paid(cheat: impl FnMut(Option<usize>) -> [Option<bool>; 2]) {
+    let verdicts = [[false, false], [true, false], [false, true]].map(|it| it.map(Some));
+    assert_eq!([None, Some(0), Some(1)].map(cheat), verdicts);
+}
+
 #[test]
 fn one_payment_does_not_pay_a_sale_at_a_handset_and_another_at_its_replacement() {
-    let at_the_first = [Some(true), Some(false)];
-    assert_eq!(
-        [None, Some(0), Some(1)].map(cheat_two_tills),
-        [at_the_first, at_the_first, [None, Some(true)]]
-    );
+    assert_only_the_tagged_sale_is_paid(|borne| cheat_two_tills(Exchange::new(), Disk::new(), false, borne));
+}
+
+#[test]
+fn a_tagged_order_pays_no_sale_that_was_open_at_the_upgrade() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let (old, new) = (open_untagged_sale(&mut exchange, 7), exchange.open_sale(VENDOR));
+    let order = Order { paid_for: PaidFor::Sale(new.1), ..anns_order(0) };
+    tell(&mut exchange, order, old.1.0);
+    let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
+    exchange.say(handset(ANN), handset(VENDOR), show);
+    exchange.wait_s(60);
+    assert_eq!([old, new].map(|sale| exchange.verdict_on(VENDOR, sale, 450)), [Some(false), Some(true)]);
+}
+
+/// Ann has paid by name since the backup, which the restored till cannot know.
+#[test]
+fn a_forgotten_payment_pays_no_sale_that_has_come_back_unpaid_with_a_backup() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let sale = exchange.open_sale(VENDOR);
+    let backup = exchange.copy_disk(VENDOR);
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
+    exchange.say(handset(ANN), handset(VENDOR), show.clone());
+    exchange.wait_s(60);
+    exchange.restart_from(handset(VENDOR), noticed(backup));
+    assert_ne!(verdict_on_anns(&mut exchange, 0, show, sale), Some(true));
 }
 
 /// The vendor's handset is lost with Ann's payment, whose stamp was set so far ahead. Its replacement has been on for two
@@ -51,7 +90,7 @@ fn replace_a_market_stall(ahead_s: u64, restarts: bool) -> (Exchange, Message, (
     let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(ahead_s)));
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(7200);
-    assert!(exchange.open_sale(VENDOR).1.is_challenge(), "it can afford one at home");
+    assert_eq!(exchange.open_sale(VENDOR).0.memory, Memory::InDoubt);
     if restarts {
         exchange.lose(|_, to, _| to == handset(VENDOR));
         exchange.switch_on(handset(VENDOR));
@@ -137,24 +176,14 @@ fn nor_if_it_was_restarted_while_a_payment_to_it_was_open() {
     exchange.switch_on(handset(VENDOR));
     exchange.wait_s(600);
     assert_eq!(exchange.balance(VENDOR), 0);
-    assert!(open_sale_among(&mut exchange, VENDOR, true).1.is_challenge());
+    assert_eq!(open_sale_among(&mut exchange, VENDOR, true).0.memory, Memory::InDoubt);
 }
 
 #[test]
 fn a_lost_till_and_its_replacement_at_one_market_do_not_both_call_a_sale_paid_by_one_payment() {
-    let (mut exchange, till) = (Exchange::with_market(150), handset(VENDOR));
-    exchange.switch_off(handset(ANN));
-    let lost = exchange.pause(till);
-    exchange.restart_from(till, Disk::new());
-    exchange.wait_s(7200);
-    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
-    let verdicts = [exchange.pause(till), lost].map(|handset_in_use| {
-        exchange.resume(handset_in_use);
-        let sale = open_sale_among(&mut exchange, VENDOR, true);
-        verdict_on_anns(&mut exchange, 0, show.clone(), sale);
-        exchange.is_sale_proven(VENDOR, sale, 450)
+    assert_only_the_tagged_sale_is_paid(|borne| {
+        cheat_two_tills(Exchange::with_market(150), Disk::new(), true, borne)
     });
-    assert_eq!(verdicts, [false, true], "one payment paid a sale at each");
 }
 
 #[test]
@@ -162,7 +191,7 @@ fn an_honest_order_that_is_marked_pays_a_sale_that_is_no_challenge() {
     let mut exchange = Exchange::new();
     for _ in 0..12 {
         exchange.switch_on(handset(ANN));
-        let sale = exchange.open_sale(VENDOR);
+        let sale = open_untagged_sale(&mut exchange, 7);
         buy(&mut exchange, handset(ANN), sale.1.0);
         exchange.wait_s(300);
         assert!(!sale.1.is_challenge());
@@ -170,37 +199,16 @@ fn an_honest_order_that_is_marked_pays_a_sale_that_is_no_challenge() {
     assert_eq!(links(&mut exchange), Vec::from_iter((0..12).map(|seq| (seq, 7, true))));
 }
 
-/// Whether one payment pays a sale at a till that runs on this copy, and then at the first till. They take turns on the air.
-fn cheat_a_till_and_its_copy(copy: Disk) -> [bool; 2] {
-    let (mut exchange, till) = (Exchange::new(), handset(VENDOR));
-    exchange.switch_off(handset(ANN));
-    let first = exchange.pause(till);
-    exchange.restart_from(till, copy);
-    exchange.wait_s(3600);
-    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
-    let cheat = |exchange: &mut Exchange| {
-        let sale = exchange.open_sale(VENDOR);
-        tell(exchange, anns_order(0), sale.1.0);
-        exchange.say(handset(ANN), till, show.clone());
-        exchange.wait_s(60);
-        exchange.is_sale_paid(VENDOR, sale)
-    };
-    let is_paid_at_the_copy = cheat(&mut exchange);
-    exchange.resume(first);
-    [is_paid_at_the_copy, cheat(&mut exchange)]
-}
-
 /// Each runs on a copy of the first disk, so neither knows of the other.
 #[test]
-#[should_panic(expected = "one payment paid a sale at each")]
 fn a_payment_that_one_of_two_tills_with_one_key_has_taken_pays_no_sale_at_the_other() {
-    let [is_paid_at_the_copy, is_paid_again] = cheat_a_till_and_its_copy(first_disk(VENDOR));
-    assert!(is_paid_at_the_copy);
-    assert!(!is_paid_again, "one payment paid a sale at each");
+    assert_only_the_tagged_sale_is_paid(|borne| {
+        cheat_two_tills(Exchange::new(), first_disk(VENDOR), false, borne)
+    });
 }
 
 #[test]
 fn nor_does_it_if_the_copy_is_noticed() {
-    let paid = cheat_a_till_and_its_copy(noticed(first_disk(VENDOR)));
-    assert_ne!(paid, [true; 2], "one payment paid a sale at each");
+    let copy = noticed(first_disk(VENDOR));
+    assert_only_the_tagged_sale_is_paid(|borne| cheat_two_tills(Exchange::new(), copy.clone(), false, borne));
 }
