@@ -24,7 +24,8 @@ type OldVote = (Round, MemberId, u64, &'static [usize]);
 fn upgrade_with_votes(exchange: &mut Exchange, votes: &[OldVote]) {
     let (ward, witnesses) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN));
     for &(round, payee, sum, seats) in votes {
-        let order = Order { mark: Some(Mark::new(payee.0)), ..order(ANN, 0, payee, sum) };
+        let mark = Some(Mark { is_legacy: true, ..Mark::new(payee.0) });
+        let order = Order { mark, ..order(ANN, 0, payee, sum) };
         let batch = Batch { ward, stamp: Stamp::at(exchange.now), round, orders: vec![order] };
         let (paper, signature) =
             (batch.reference(), secret(ANN).sign(&order.claim(round, &exchange.charter).message));
