@@ -58,4 +58,31 @@ fn is_repeat(later: &Audit, earlier: &Audit) -> bool {
         && earlier.findings.is_empty()
         && (earlier.is_in_order() || !earlier.is_complete)
         && earlier.brought_forward == later.brought_forward
+        && earlier.payments.iter().all(|it| later.payments.binary_search(it).is_ok())
+}
+
+#[test]
+fn an_audit_whose_payments_net_to_zero_is_not_replaced_by_one_that_lacks_them() {
+    let amount = 500.try_into().unwrap();
+    let entry = |(payer, payee)| super::Entry {
+        at: Time::ZERO,
+        payer: MemberId(payer),
+        seq: 0,
+        payee: MemberId(payee),
+        amount,
+    };
+    let (brought_forward, balances, findings, witnesses) = Default::default();
+    let (as_of, payments) = (Time::ZERO, [(0, 1), (1, 0)].map(entry).into());
+    let earlier = Audit {
+        as_of,
+        is_finished: true,
+        is_complete: true,
+        brought_forward,
+        payments,
+        balances,
+        findings,
+        witnesses,
+    };
+    assert!(is_repeat(&earlier, &earlier));
+    assert!(!is_repeat(&Audit { payments: [].into(), ..earlier.clone() }, &earlier));
 }
