@@ -19,11 +19,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let charter = Folder::at(&args.folders[0]).charter()?;
+    let mut charter = Folder::at(&args.folders[0]).charter()?;
     let (mut disks, mut unread) = (BTreeMap::new(), Vec::new());
     for folder in args.folders.iter().map(Folder::at) {
         if folder.settings()?.relay.is_some() {
-            let (relay, _) = relay_of(&folder, &folder.charter()?)?;
+            let own = folder.charter()?;
+            let (first, place) = (args.folders[0].display(), folder.path().display());
+            ensure!(own.id == charter.id, "{place} is of another exchange than {first}: leave one out");
+            let (relay, _) = relay_of(&folder, &own)?;
+            if own.edition() > charter.edition() {
+                charter = own;
+            }
             match Snapshot::take(&folder.database()).and_then(|snapshot| snapshot.open()?.disk()) {
                 // The relay has never run, or has been wiped.
                 Ok(disk) if disk.is_empty() && !folder.database().exists() => {}

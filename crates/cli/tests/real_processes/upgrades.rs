@@ -17,6 +17,18 @@ const SPEED: f64 = 100.0;
 /// The relays, the households and a spare.
 const RADIOS: usize = 13;
 
+fn unpack(archive: &str) -> TempDir {
+    let files = tempfile::tempdir().unwrap();
+    succeeds(
+        Command::new("tar")
+            .arg("-xzf")
+            .arg(format!("{FORMATS}/{archive}.tar.gz"))
+            .arg("-C")
+            .arg(files.path()),
+    );
+    files
+}
+
 struct Exchange {
     _processes: Vec<Running>,
     files: TempDir,
@@ -26,14 +38,7 @@ struct Exchange {
 impl Exchange {
     /// Starts the air and every node, with the clocks where the release stopped.
     fn resume(archive: &str) -> Self {
-        let files = tempfile::tempdir().unwrap();
-        succeeds(
-            Command::new("tar")
-                .arg("-xzf")
-                .arg(format!("{FORMATS}/{archive}.tar.gz"))
-                .arg("-C")
-                .arg(files.path()),
-        );
+        let files = unpack(archive);
         let shown: Value =
             serde_json::from_slice(&fs::read(files.path().join("shown.json")).unwrap()).unwrap();
         let start_reading_s = shown["stopped_s"].as_f64().unwrap();
@@ -144,4 +149,12 @@ fn takings_in_books_that_were_closed_under_a_false_date_can_be_spent() {
         succeeds(&mut exchange.as_member("farm", "eve", &["pay", "bob", "7", "--wait"]));
         exchange.assert_audit(&[("eve", 0)]);
     }
+}
+
+#[test]
+fn an_audit_refuses_the_folders_of_two_exchanges() {
+    let exchanges = ["13-market", "14-market"].map(unpack);
+    let refusal =
+        crate::fails(harrow(&["audit"]).args(exchanges.iter().map(|it| it.path().join("nodes/r0"))));
+    assert!(refusal.contains("of another exchange"), "{refusal}");
 }
