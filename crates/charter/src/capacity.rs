@@ -9,7 +9,8 @@
 //! | handsets, members, each ward's members, each household | They grow at the end |
 //!
 //! A number is never reused. One that is within the capacity and beyond the list belongs to a later edition:
-//! the reader drops the message, and has reason to ask for amendments.
+//! the reader drops the message, and has reason to ask for amendments. The same goes for the two other ways in:
+//! a checkpoint that names one is not verified, and rows that name one are not loaded.
 
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -17,7 +18,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::PublicKey;
-use crate::{Charter, Relay, RelayId, Site, SiteId, WardId};
+use crate::{Charter, MemberId, Relay, RelayId, Site, SiteId, WardId};
 
 /// However small an exchange begins, it can grow to this many handsets and members.
 const CAPACITY_MIN: usize = 256;
@@ -56,6 +57,11 @@ impl Charter {
     /// How many numbers of each kind the exchange can ever use. It is the same in every edition.
     pub fn capacity(&self) -> Counts {
         self.numbering.capacity
+    }
+
+    /// Whether this edition has the number, as a member's or a vacancy. Only then may it be looked up.
+    pub fn lists(&self, member: MemberId) -> bool {
+        member.index() < self.members.len()
     }
 
     /// How many it listed at the founding, without spare relays. Whatever all nodes must work out alike, such

@@ -68,6 +68,9 @@ pub struct Claim<'a> {
 pub trait Verifier: Send + Sync {
     /// Whether `signature` is the sum of exactly the signatures that are claimed, and at least one is.
     fn verify(&self, claims: &[Claim], signature: &Signature) -> bool;
+
+    /// A paper was not checked, since it names a member whom the charter lacks.
+    fn note_unlisted(&self) {}
 }
 
 /// The check itself.

@@ -19,7 +19,7 @@ use harrow_charter::{Charter, MemberId, RelayId, WardId};
 use crate::papers::{AccountState, Certificate, ClosedBooks, Order, Record};
 use crate::rules::{Round, Seq};
 use crate::witness::Memory;
-use crate::witness::books::{CLOSED, LOG};
+use crate::witness::books::{Books, CLOSED, LOG};
 use crate::witness::catch_up::memory_on;
 use crate::witness::locks::LOCKS;
 use crate::witness::refill::is_refilling;
@@ -52,8 +52,18 @@ pub fn audit<'a>(
             findings.push(format!("{relay} cannot be read: {damage}"));
             Default::default()
         });
+        let is_listed = rows.iter().all(|(_, record)| record.is_listed(charter))
+            && closings.iter().all(|books| books.totals().are_listed(charter));
+        if !is_listed {
+            findings
+                .push(format!("{relay} names members whom this charter lacks: audit with today's charter"));
+            continue;
+        }
+        let mut orders = Vec::<Order>::new();
         for books in closings {
             let ward = books.checkpoint.ward;
+            // The first of two certificates may have been dropped before the second came. The archive has its order.
+            orders.extend(Books::load(ward, disk, charter).iter().flat_map(|it| it.conflicts().orders()));
             if ward.index() >= charter.wards.len() || !books.is_proof(charter, verifier) {
                 findings.push(format!("{relay} holds totals that do not verify"));
             } else if closed.get(&ward).is_none_or(|known| books.supersede(known)) {
@@ -70,15 +80,12 @@ pub fn audit<'a>(
                 findings.push(format!("{relay} holds a certificate that does not verify"));
                 continue;
             }
-            for (_, order) in certificate.certified() {
-                if settled.entry((order.payer, order.seq)).or_insert(*order) != order {
-                    rivals.insert(*order);
-                    let payer = charter.member(order.payer).name;
-                    findings.push(format!(
-                        "{relay} holds a second certificate for {payer}'s number {}",
-                        order.seq
-                    ));
-                }
+            orders.extend(certificate.certified().map(|(_, order)| *order));
+        }
+        for order @ Order { payer, seq, .. } in orders {
+            if *settled.entry((payer, seq)).or_insert(order) != order && rivals.insert(order) {
+                let payer = charter.member(payer).name;
+                findings.push(format!("{relay} holds a second certificate for {payer}'s number {seq}"));
             }
         }
     }

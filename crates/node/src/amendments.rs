@@ -57,8 +57,8 @@ impl Watchful {
     }
 
     /// A message could not be read, as when it names a member for whom room was made since.
-    pub fn note_unreadable(&mut self) {
-        *self.has_failed.get_mut() = true;
+    pub fn note_unreadable(&self) {
+        self.has_failed.store(true, Ordering::Relaxed);
     }
 
     pub fn take_failure(&mut self) -> bool {
@@ -73,5 +73,9 @@ impl Verifier for Watchful {
             self.has_failed.store(true, Ordering::Relaxed);
         }
         is_genuine
+    }
+
+    fn note_unlisted(&self) {
+        self.note_unreadable();
     }
 }

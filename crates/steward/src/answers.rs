@@ -22,6 +22,7 @@ use crate::vitals::{Symptoms, Vitals};
 
 const RESERVED: Table<(), LogHead> = Table::new(0x76);
 const PROMISED: Table<(), Ballot> = Table::new(0x78);
+const LAST_CURBED: Table<(), u64> = Table::new(0x8f);
 
 /// A question of an older session could be played again, at the cost of one answer that the desk ignores.
 const SESSIONS_MAX: usize = 64;
@@ -56,6 +57,8 @@ pub struct Answerer {
     /// It reserves nothing for an earlier one.
     promised: Ballot,
     coverage: Coverage,
+    /// The serial of the last question that brought curbs. An earlier one of its session could lift some of them.
+    last_curbed: Option<u64>,
 }
 
 impl Answerer {
@@ -69,6 +72,7 @@ impl Answerer {
             reserved_by: None,
             promised,
             coverage: Coverage::load(disk)?,
+            last_curbed: LAST_CURBED.load::<Vec<_>>(disk)?.pop().map(|((), serial)| serial),
         })
     }
 
@@ -82,7 +86,7 @@ impl Answerer {
         tag: u32,
     ) -> Option<Steward> {
         let is_of_session = |other: u64| other >> SERIAL_COUNT_BITS == serial >> SERIAL_COUNT_BITS;
-        if self.serials.iter().any(|&last| is_of_session(last) && last >= serial) {
+        if self.serials.iter().chain(&self.last_curbed).any(|&last| is_of_session(last) && last >= serial) {
             return None;
         }
         let has_asked = |it: &Steward| tag == question.tag(&self.secret, &it.key, serial);
@@ -122,6 +126,7 @@ impl Answerer {
         }
         let curbed = match question {
             Question::Reserve { curbs: Some(page), .. } if promise == Some(Promise::Given) => {
+                LAST_CURBED.put(turn.writes(), &(), self.last_curbed.insert(serial));
                 self.coverage.accept(turn, page)
             }
             _ => None,
@@ -247,5 +252,6 @@ fn page(
             .flatten()
             .map(|(key, _)| position(key) + 1),
         checkpoint: witness.books().checkpoint().filter(|_| from == 0).cloned(),
+        has_conflict: !witness.books().conflicts().is_empty(),
     })
 }

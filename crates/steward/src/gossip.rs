@@ -120,6 +120,9 @@ fn drop_from(disk: &mut Disk, first: u32) -> Result<(), Damaged> {
 /// Saves the amendments that came in a charter's file, so that the disk can be read under any older charter.
 pub fn keep_amendments(turn: &mut Turn, disk: &Disk) -> Result<(), Damaged> {
     let (kept, charter) = (AMENDMENTS.load::<BTreeMap<_, _>>(disk)?, turn.charter);
+    if has_rival(charter, &kept) {
+        kept.range(charter.edition() + 1..).for_each(|(number, _)| AMENDMENTS.remove(turn.writes(), number));
+    }
     for amendment in charter.amendments().iter().filter(|&it| kept.get(&it.number) != Some(it)) {
         AMENDMENTS.put(turn.writes(), &amendment.number, amendment);
     }

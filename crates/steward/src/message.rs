@@ -221,6 +221,8 @@ pub struct Page {
     pub end: Option<Position>,
     /// The witness's latest, for a stretch that starts where the log does.
     pub checkpoint: Option<Checkpoint>,
+    /// It has seen two certificates at one number. It may hold only the order of the first.
+    pub has_conflict: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -125,7 +125,12 @@ impl ClosedBooks {
         &self.bytes
     }
 
+    /// Never under a charter that lacks someone whom the totals name.
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        if !self.totals.are_listed(charter) {
+            verifier.note_unlisted();
+            return false;
+        }
         Manifest::of(&self.bytes) == self.checkpoint.body.totals
             && self.checkpoint.is_proof(charter, verifier)
     }

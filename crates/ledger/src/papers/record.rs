@@ -52,6 +52,18 @@ impl Record {
         RecordKey { stamp, hash }
     }
 
+    /// Whether the charter lists everyone whom it names. One that was read from the air always passes.
+    pub fn is_listed(&self, charter: &Charter) -> bool {
+        match self {
+            Self::Certificate(it) => it.batch.orders.iter().all(|order| order.is_listed(charter)),
+            Self::Bypass(it) => {
+                charter.lists(it.0.payer) && it.voted().iter().all(|order| order.is_listed(charter))
+            }
+            Self::Voucher(it) => it.body.lines.iter().all(|line| charter.lists(line.0)),
+            Self::Totals(it) => it.body.lines.iter().all(|line| charter.lists(line.0)),
+        }
+    }
+
     /// Whether five witnesses did sign something in it.
     pub fn is_proof(&self, charter: &Charter, verifier: &dyn Verifier) -> bool {
         match self {

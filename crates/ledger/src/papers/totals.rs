@@ -6,7 +6,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_charter::{Amount, MemberId, WardId};
+use harrow_charter::{Amount, Charter, MemberId, WardId};
 
 use super::{Cut, Height, Order, Record, Stamp, Total};
 use crate::rules::{Round, Seq};
@@ -66,6 +66,12 @@ pub struct Totals {
 impl Totals {
     pub fn account(&self, member: MemberId) -> AccountState {
         self.accounts.get(&member).copied().unwrap_or_default()
+    }
+
+    /// Whether the charter lists everyone whom they name.
+    pub fn are_listed(&self, charter: &Charter) -> bool {
+        let named = self.accounts.keys().chain(self.claims.keys()).chain(self.paid.keys());
+        named.chain(self.proven.keys().map(|(member, _)| member)).all(|&member| charter.lists(member))
     }
 
     pub fn cut(&self) -> Cut {

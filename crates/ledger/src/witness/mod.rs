@@ -38,7 +38,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::keys::Secret;
 use harrow_charter::{MemberId, RelayId, SEATS, WardId};
 
-pub use self::books::{Books, Ending, NUMBERS_PER_QUERY, Span, Stretch, position};
+pub use self::books::{Books, Conflicts, Ending, NUMBERS_PER_QUERY, Span, Stretch, position};
 use self::catch_up::CatchUp;
 pub use self::catch_up::{
     Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
@@ -84,7 +84,7 @@ impl WitnessCore {
         disk: &Disk,
         start: Start,
     ) -> Result<Self, Damaged> {
-        let books = Books::load(ward, disk)?;
+        let books = Books::load(ward, disk, context.charter)?;
         let locks = Locks::load(ward, disk)?;
         let seats = context.charter.ward(ward).seats;
         let is_successor =
@@ -166,7 +166,9 @@ impl WitnessCore {
         let (from, until) = (from.min(until).min(LOG_END), until.min(LOG_END));
         let records =
             self.books.stretch(from, Some(until)).filter_map(|key| Some((key, self.books.record(key)?)));
-        let is_wanted = |it| self.books.is_own(it) && !self.books.totals().supplant(it, self.books.horizon());
+        let is_old =
+            |it| self.books.totals().supplant(it, self.books.horizon()) && !self.books.is_contested(it);
+        let is_wanted = move |it| self.books.is_own(it) && !is_old(it);
         self.has_recent_records().then_some(records.filter(move |(_, record)| is_wanted(record)))
     }
 }

@@ -15,9 +15,9 @@ pub struct Checkpointer {
     pub due: Time,
     /// The number of its next try. The first few are counted for the whole ward, and the rest for this seat.
     tries: u16,
-    /// The hash of the last checkpoint that proved not to follow the witness's own.
-    pub outdated: Option<[u8; 32]>,
-    /// Nor does the witness's own follow that one, which takes three faulty seats. The next will follow both.
+    /// The hash of the last checkpoint that the witness copied and could not go on from, and its charter's edition then.
+    pub turned_down: Option<([u8; 32], u32)>,
+    /// Neither that nor the witness's own follows the other, which takes three faulty seats. The next will follow both.
     pub is_forked: bool,
 }
 

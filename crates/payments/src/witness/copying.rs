@@ -39,7 +39,7 @@ impl Witness {
         }
         let is_news = |it: &Checkpoint| {
             own.is_none_or(|own| it.may_follow(own))
-                && self.checkpointer.outdated != Some(it.body.totals.digest)
+                && self.checkpointer.turned_down != Some((it.body.totals.digest, turn.charter.edition()))
                 && it.ward == self.ward
                 && it.is_proof(turn.charter, turn.verifier)
         };
@@ -146,8 +146,10 @@ impl Witness {
                 self.catch_up.suspect_gap(turn);
             }
         } else {
-            self.checkpointer.outdated = Some(closed.checkpoint.body.totals.digest);
-            self.checkpointer.is_forked |= !self.core.books().totals().follow(closed.totals());
+            self.checkpointer.turned_down =
+                Some((closed.checkpoint.body.totals.digest, turn.charter.edition()));
+            self.checkpointer.is_forked |=
+                verified.is_some() && !self.core.books().totals().follow(closed.totals());
         }
     }
 }

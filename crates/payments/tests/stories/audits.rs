@@ -12,6 +12,7 @@ use harrow_payments::wallet::Outcome::Completed;
 use harrow_steward::desk::reckon;
 
 use crate::cheats::{order, submission};
+use crate::closing_the_books::{WEEK_S, trade};
 use crate::exchange::*;
 
 /// Each of Ann's orders is certified, and shown to one witness.
@@ -19,18 +20,22 @@ fn forge(orders: &[Order]) -> Exchange {
     let mut exchange = Exchange::new();
     exchange.lose(|from, _, _| from != GUEST);
     for (&order, witness) in orders.iter().zip(exchange.witnesses(ANN)) {
-        let (batch, mut tally) = (submission(&exchange, order, ANN).batch, Tally::default());
-        for (seat, relay) in exchange.charter.witnesses(ANN).iter().enumerate().take(QUORUM) {
-            tally.sign(&batch, seat, Objections::new(), &relay_secret(*relay), &exchange.charter);
-        }
-        exchange.say(
-            GUEST,
-            witness,
-            Message::Show { record: Record::Certificate(Certificate { batch, tally }) },
-        );
+        show_forgery(&mut exchange, order, witness);
     }
     exchange.wait_s(60);
     exchange
+}
+
+fn forgery(exchange: &Exchange, order: Order) -> Message {
+    let (batch, mut tally) = (submission(exchange, order, ANN).batch, Tally::default());
+    for (seat, relay) in exchange.charter.witnesses(ANN).iter().enumerate().take(QUORUM) {
+        tally.sign(&batch, seat, Objections::new(), &relay_secret(*relay), &exchange.charter);
+    }
+    Message::Show { record: Record::Certificate(Certificate { batch, tally }) }
+}
+
+fn show_forgery(exchange: &mut Exchange, order: Order, witness: Address) {
+    exchange.say(GUEST, witness, forgery(exchange, order));
 }
 
 fn held(exchange: &Exchange) -> Vec<Record> {
@@ -70,6 +75,28 @@ fn an_audit_of_a_double_spend_does_not_sum_to_zero() {
     for (sum, found) in verdicts(&[order(ANN, 0, BEN, 300), order(ANN, 0, CAT, 300)]) {
         assert_eq!(sum, 300);
         assert!(found.contains("member 0's number 0") && found.contains("sum to 300"), "{found}");
+    }
+}
+
+/// The second certificate turns up while the ward holds the first, or when only its archive has that.
+#[test]
+fn a_double_spend_fails_every_audit_after_the_ward_has_dropped_its_old_certificates() {
+    for delay_s in [0, WEEK_S] {
+        let mut exchange = Exchange::new();
+        trade(&mut exchange, ANN, BEN);
+        let second = forgery(&exchange, order(ANN, 3, CAT, 300));
+        exchange.wait_s(delay_s);
+        exchange.say(GUEST, exchange.witnesses(ANN)[6], second);
+        for _ in 0..2 {
+            trade(&mut exchange, ANN, BEN);
+            exchange.wait_s(WEEK_S);
+            let found = exchange.audit().findings.join("\n");
+            assert!(
+                found.contains("member 0's number 3") && found.contains("not to zero"),
+                "{delay_s}: {found}"
+            );
+            exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+        }
     }
 }
 

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use harrow_charter::MemberId;
+use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::audit::open_votes;
-use harrow_ledger::papers::{Batch, Grounds, Opening, Order, Stamp, Submission};
+use harrow_ledger::papers::{Batch, Grounds, Nonce, Opening, Order, Stamp, Submission};
 use harrow_payments::message::Message;
+use harrow_steward::message::{LogHead, Question};
+use harrow_steward::{Crier, Load};
 
 use crate::cheats::{order, submission};
 use crate::exchange::*;
@@ -154,4 +158,36 @@ fn stolen_after_the_move(was_shown_while_frozen: bool) -> i128 {
 #[test]
 fn a_batch_that_was_turned_down_under_a_freeze_gets_no_vote_once_its_key_is_moved() {
     assert_eq!([false, true].map(stolen_after_the_move), [0, 0]);
+}
+
+#[test]
+fn an_old_question_that_is_played_again_after_a_restart_lifts_no_freeze() {
+    let mut exchange = exchange();
+    let (charter, steward) = (exchange.charter.clone(), Secret::from_seed(&[200; 32]));
+    let relay = charter.witnesses(ANN)[0];
+    // As the desk asks after each of two freezes, while the relay's log is at the founding.
+    let reserve = |frozen: &[MemberId]| {
+        let (serial, head) = (frozen.len() as u64, LogHead { edition: frozen.len() as u32, check: [1, 1] });
+        let curbs = Vec::from_iter((1u32..).zip(frozen).map(|(number, it)| (number, it, None::<u64>)));
+        let page = postcard::to_allocvec(&(0u8, LogHead::of(&charter), head, curbs)).unwrap();
+        let question = Question::Reserve { term: 1, after: 0, head, curbs: postcard::from_bytes(&page).ok() };
+        let key = steward.shared_with(&charter.relay(relay).key, "harrow 2027 steward");
+        let tag = Nonce::tag(&key, &postcard::to_allocvec(&("question", serial, &question)).unwrap()).0;
+        harrow_steward::message::Message::Question { serial, question, tag }
+    };
+    // Dan's handset lends its turn and its disk.
+    let mut start_and_hear = |questions: Vec<_>| {
+        let (disk, load) =
+            (exchange.copy_disk(DAN), Load { airtime_left_percent: 100, queued: 0, battery_percent: None });
+        exchange.charter = harrow_steward::restore_curbs(&charter, &disk).unwrap().unwrap_or(charter.clone());
+        exchange.with_wallet(DAN, |_, turn| {
+            let start = harrow_base::Start::Restart;
+            let mut crier = Crier::new(turn, relay, relay_secret(relay), &disk, start).unwrap().unwrap();
+            questions.into_iter().for_each(|it| _ = crier.handle_message(turn, handset(DAN), it, &[], load));
+            turn.effects.parcels.clear();
+        });
+        harrow_steward::restore_curbs(&charter, &exchange.copy_disk(DAN)).unwrap().unwrap().is_frozen(BEN)
+    };
+    assert!(start_and_hear(vec![reserve(&[ANN]), reserve(&[ANN, BEN])]));
+    assert!(start_and_hear(vec![reserve(&[ANN])]), "the second freeze was lifted");
 }

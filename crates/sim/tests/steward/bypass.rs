@@ -3,7 +3,7 @@
 use harrow_base::{Dice, Start};
 use harrow_charter::{Address, QUORUM};
 use harrow_ledger::papers::{
-    Batch, Bypass, Certificate, Deed, Objections, Order, Record, Reports, Stamp, Tally,
+    Batch, Bypass, Certificate, ClosedBooks, Deed, Objections, Order, Record, Reports, Stamp, Tally, Totals,
 };
 use harrow_ledger::rules::{LAST_ROUND, Report};
 use harrow_payments::message::Message;
@@ -14,22 +14,21 @@ use rand::SeedableRng;
 use super::two_desks::turn;
 use super::*;
 
-fn audit_of(scenario: &Scenario, records: &[Record]) -> Audit {
+fn show(record: &Record) -> Message {
+    Message::Show { record: record.clone() }
+}
+
+/// The witnesses hear each message at its time, and the audit follows the last.
+fn audit_after(scenario: &Scenario, heard: &[(u64, Message)]) -> Audit {
     let (charter, disk, start) = (&scenario.charter, &Disk::new(), Start::Founding);
     let (dice, own) = (&mut Dice::seed_from_u64(1), Address::Handset(HandsetId(0)));
     let boot = |turn: &mut Turn, relay: RelayId| {
         let secret = Secret::from_seed(&scenario.relay_seed(relay));
         let wards = (0..).map(harrow_charter::WardId).zip(&charter.wards);
         let seats = wards.filter_map(|(ward, it)| Some((ward, it.seats.iter().position(|&it| it == relay)?)));
-        let mut witnesses = Vec::from_iter(
+        let witnesses = Vec::from_iter(
             seats.map(|(ward, seat)| Witness::new(turn, ward, seat, secret.clone(), disk, start).unwrap()),
         );
-        for witness in &mut witnesses {
-            records
-                .iter()
-                .cloned()
-                .for_each(|record| witness.handle_message(turn, own, &Message::Show { record }));
-        }
         (Crier::new(turn, relay, secret, disk, start).unwrap().unwrap(), witnesses)
     };
     let ((mut relays, mut desk, mut reader), _) = turn(dice, 0, charter, |turn| {
@@ -38,9 +37,23 @@ fn audit_of(scenario: &Scenario, records: &[Record]) -> Audit {
         let secret = Secret::from_seed(&scenario.steward_seed());
         (relays, Desk::new(turn, &reader, HandsetId(0), secret, disk, start).unwrap(), reader)
     });
-    turn(dice, 600, charter, |turn| desk.handle_task(turn, &mut reader, Task::Audit)).0.unwrap();
+    for (at, message) in heard {
+        for (relay, witness) in
+            relays.iter_mut().flat_map(|(relay, (_, all))| all.iter_mut().map(|it| (*relay, it)))
+        {
+            let seats = charter.ward(witness.core().ward()).seats;
+            let peer = Address::Relay(seats.into_iter().find(|&it| it != relay).unwrap());
+            let from = if let Message::Closed { .. } = message { peer } else { own };
+            if *at > 0 {
+                turn(dice, *at, charter, |turn| witness.handle_timeout(turn));
+            }
+            turn(dice, *at, charter, |turn| witness.handle_message(turn, from, message));
+        }
+    }
+    let last = heard.last().unwrap().0;
+    turn(dice, last + 600, charter, |turn| desk.handle_task(turn, &mut reader, Task::Audit)).0.unwrap();
     let load = Load { airtime_left_percent: 100, queued: 0, battery_percent: None };
-    for now in (600..HOUR).step_by(30) {
+    for now in (last + 600..last + HOUR).step_by(30) {
         for (to, question) in turn(dice, now, charter, |turn| desk.handle_timeout(turn, &mut reader)).1 {
             let Some((_, (crier, witnesses))) = relays.iter_mut().find(|it| Address::Relay(it.0) == to)
             else {
@@ -55,21 +68,49 @@ fn audit_of(scenario: &Scenario, records: &[Record]) -> Audit {
     desk.audit(charter).unwrap()
 }
 
+fn signers(scenario: &Scenario) -> impl Iterator<Item = (usize, Secret)> {
+    let secret = |&relay| Secret::from_seed(&scenario.relay_seed(relay));
+    scenario.charter.witnesses(BEN).iter().map(secret).enumerate().take(QUORUM)
+}
+
+/// Ben's payment to the steward.
+fn certificate(scenario: &Scenario, seq: u32, sum: u64) -> Record {
+    let (charter, mut tally) = (&scenario.charter, Tally::default());
+    let orders = vec![Order::plain(BEN, seq, Deed::Pay { payee: STEWARD, amount: sum.try_into().unwrap() })];
+    let batch = Batch { ward: charter.member(BEN).ward, stamp: Stamp(1), round: 0, orders };
+    signers(scenario)
+        .for_each(|(seat, secret)| tally.sign(&batch, seat, Objections::new(), &secret, charter));
+    Record::Certificate(Certificate { batch, tally })
+}
+
+/// The second certificate turns up while the ward holds the first, or when only its archive has that.
+#[test]
+fn the_desk_finds_a_double_spend_that_is_older_than_the_records_that_a_ward_keeps() {
+    let scenario = scenario([]);
+    let paid = [0, 1, 2].map(|seq| certificate(&scenario, seq, 1));
+    let totals = Totals::default().after(&paid.each_ref());
+    let mut checkpoint = ClosedBooks::unsigned(scenario.charter.member(BEN).ward, totals).checkpoint;
+    signers(&scenario).for_each(|(seat, secret)| checkpoint.sign(seat, &secret, &scenario.charter));
+    let proposal = Message::Closed { ward: checkpoint.ward, checkpoint: Some(checkpoint) };
+    for second_at in [0, 7 * DAY] {
+        let early = paid.iter().map(show).chain([proposal.clone()]).map(|it| (0, it));
+        let late = [(second_at, show(&certificate(&scenario, 1, 2))), (14 * DAY, show(&paid[2]))];
+        let findings = audit_after(&scenario, &Vec::from_iter(early.chain(late))).findings;
+        assert!(findings.iter().any(|it| it.contains("two certificates")), "{second_at}: {findings:?}");
+        assert_eq!(findings.iter().any(|it| it.contains("number 1 has two")), second_at == 0, "{findings:?}");
+    }
+}
+
 #[test]
 fn the_desk_fetches_a_bypass_and_does_not_take_its_number_for_a_missing_one() {
     let scenario = scenario([]);
     let charter = &scenario.charter;
-    let deed = Deed::Pay { payee: STEWARD, amount: 1.try_into().unwrap() };
-    let orders = vec![Order::plain(BEN, 1, deed)];
-    let batch = Batch { ward: charter.member(BEN).ward, stamp: Stamp(1), round: 0, orders };
-    let (mut reports, mut tally) = (Reports::none(BEN, 0), Tally::default());
-    for (seat, &relay) in charter.witnesses(BEN).iter().enumerate().take(QUORUM) {
-        let secret = Secret::from_seed(&scenario.relay_seed(relay));
+    let mut reports = Reports::none(BEN, 0);
+    for (seat, secret) in signers(&scenario) {
         reports.sign(seat, Report { promised: LAST_ROUND, vote: None, opener: 0 }, &secret, charter);
-        tally.sign(&batch, seat, Objections::new(), &secret, charter);
     }
-    let records = [Record::Certificate(Certificate { batch, tally }), Record::Bypass(Bypass(reports))];
-    let [without, with] = [&records[..1], &records].map(|records| audit_of(&scenario, records));
+    let heard = [certificate(&scenario, 1, 1), Record::Bypass(Bypass(reports))].map(|it| (0, show(&it)));
+    let [without, with] = [&heard[..1], &heard].map(|heard| audit_after(&scenario, heard));
     assert!(without.findings[0].contains("number 0"));
     assert!(with.is_in_order() && with.balances[&STEWARD] == 1, "{with:?}");
 }

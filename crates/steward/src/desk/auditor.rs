@@ -7,6 +7,7 @@
 //! therefore reported only after a second pass, which is held against what the first had gathered.
 
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::format;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
@@ -16,7 +17,8 @@ use harrow_ledger::papers::{
     Bypass, Certificate, Checkpoint, ClosedBooks, Cut, Download, Order, Record, RecordKey, Reference, Seat,
     Stamp, Totals, Wire,
 };
-use harrow_ledger::witness::{Position, position};
+use harrow_ledger::rules::VOUCHERS;
+use harrow_ledger::witness::{Conflicts, Position, position};
 use harrow_payments::{Backoff, Turn};
 
 use super::archive::Archive;
@@ -117,6 +119,8 @@ pub struct Auditor {
     visits: BTreeMap<WardId, Visit>,
     /// By each witness whose visit has ended, with whether it had shown all that it holds.
     summaries: BTreeMap<(WardId, Seat), (Said, bool)>,
+    /// The witnesses that say that they have seen two certificates at one number.
+    alarmed: BTreeSet<(WardId, Seat)>,
     /// What the second pass has added to the pile, once that has begun.
     second_pass: Option<BTreeSet<(WardId, RecordKey)>>,
     /// The steward asked for the audit under way.
@@ -133,8 +137,7 @@ impl Auditor {
         let closed: BTreeMap<_, ClosedBooks> = CLOSED.load(disk)?;
         let is_known = |order: &Order| charter.is_member(order.payer) && order.is_listed(charter);
         let are_known = |totals: &Totals| {
-            totals.accounts.keys().all(|&payer| charter.is_member(payer))
-                && totals.paid.keys().all(|payee| payee.index() < charter.members.len())
+            totals.accounts.keys().all(|&payer| charter.is_member(payer)) && totals.are_listed(charter)
         };
         if !certificates.iter().flat_map(|(_, it)| it.certified()).all(|(_, order)| is_known(order)) {
             return Err(PILE.damaged());
@@ -152,6 +155,7 @@ impl Auditor {
             had_left: Vec::new(),
             visits: BTreeMap::new(),
             summaries: BTreeMap::new(),
+            alarmed: BTreeSet::new(),
             second_pass: None,
             is_requested: false,
             look_at: now + audits::LOOK_GAP,
@@ -307,7 +311,7 @@ impl Auditor {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
-        let Page { ward, summary, settled, ref records, end, ref checkpoint } = *page;
+        let Page { ward, summary, settled, ref records, end, ref checkpoint, has_conflict } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
@@ -315,6 +319,7 @@ impl Auditor {
         };
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
         let Some((from, until)) = visit.stretches.pop() else { return };
+        self.alarmed.extend(has_conflict.then_some((ward, visit.seat)));
         if visit.said.is_none() {
             visit.said = Some((settled.map_or(summary, |it| it.open), checkpoint.clone()));
             visit.stretches.extend(end.filter(|&end| end > until).map(|end| (until, end)));
@@ -403,9 +408,9 @@ impl Auditor {
     fn drop_old(&mut self, turn: &mut Turn, ward: WardId) {
         let Some(totals) = self.closed.get(&ward).map(ClosedBooks::totals) else { return };
         let horizon = Stamp::horizon(self.moment.unwrap_or_default().time());
-        for (key, record) in
-            self.pile.extract_if(.., |(of, _), it| *of == ward && totals.supplant(it, horizon))
-        {
+        let conflicts = Conflicts::among(self.pile.iter().filter(|((of, _), _)| *of == ward).map(|it| it.1));
+        let is_old = |it: &Record| totals.supplant(it, horizon) && !conflicts.involve(it);
+        for (key, record) in self.pile.extract_if(.., |(of, _), it| *of == ward && is_old(it)) {
             match record {
                 Record::Bypass(_) => BYPASSES.remove(turn.writes(), &key),
                 _ => PILE.remove(turn.writes(), &key),
@@ -453,7 +458,16 @@ impl Auditor {
         }
         let is_judged = |key| self.second_pass.as_ref().is_none_or(|added| !added.contains(key));
         let records = self.pile.iter().map(|(key, record)| (record, is_judged(key)));
-        let sums = reckon(charter, is_complete, &self.had_left, &self.closed, records);
+        let mut sums = reckon(charter, is_complete, &self.had_left, &self.closed, records);
+        for ward in (0..charter.wards.len()).map(WardId::at) {
+            let count = self.alarmed.range((ward, 0)..(ward, SEATS)).count();
+            if count >= VOUCHERS {
+                sums.findings.push(format!(
+                    "{count} witnesses of ward {} have seen two certificates at one number",
+                    ward.0
+                ));
+            }
+        }
         Some(Audit { as_of, is_finished, witnesses, ..sums })
     }
 }

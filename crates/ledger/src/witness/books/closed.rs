@@ -7,7 +7,7 @@ use harrow_base::disk::{Table, Writes};
 use harrow_charter::{Charter, MemberId, WardId};
 
 use super::credits::Credits;
-use super::{Archive, Books, Retention};
+use super::{Archive, Books, Conflicts, Retention};
 use crate::papers::{Checkpoint, ClosedBooks, Cut, Record, Total, Totals};
 use crate::rules::Seq;
 
@@ -34,6 +34,7 @@ impl Books {
             retention: Retention::default(),
             log: BTreeMap::new(),
             settled: BTreeMap::new(),
+            conflicts: Conflicts::default(),
             bypassed: BTreeMap::new(),
             claims: BTreeMap::new(),
             accounts: totals.accounts.clone(),
@@ -117,7 +118,8 @@ impl Books {
     pub(super) fn replay(&mut self) {
         let fresh = Self::carried_forward(self.ward, self.closed.take(), core::mem::take(&mut self.credits));
         let Self { archive, retention, log, latest_takings, .. } = core::mem::replace(self, fresh);
+        self.archive = archive;
         log.into_iter().for_each(|(key, record)| self.apply(key, record));
-        (self.archive, self.retention, self.latest_takings) = (archive, retention, latest_takings);
+        (self.retention, self.latest_takings) = (retention, latest_takings);
     }
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod bypasses;
 mod closed;
+mod conflicts;
 mod credits;
 mod gaps;
 mod retention;
@@ -18,6 +19,7 @@ use self::archive::Archive;
 pub use self::archive::{Ending, Stretch};
 use self::bypasses::Bypassed;
 pub use self::closed::CLOSED;
+pub use self::conflicts::Conflicts;
 pub use self::gaps::{Found, NUMBERS_PER_QUERY, Span};
 use self::retention::Retention;
 use super::Position;
@@ -38,6 +40,7 @@ pub struct Books {
     log: BTreeMap<RecordKey, Record>,
     /// A payment is known by its payer and number, however many certificates hold it.
     settled: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
+    conflicts: Conflicts,
     bypassed: BTreeMap<(MemberId, Seq), Bypassed>,
     /// The latest certified claim at each number of the ward's own accounts.
     claims: BTreeMap<(MemberId, Seq), (Order, RecordKey)>,
@@ -49,12 +52,18 @@ pub struct Books {
 }
 
 impl Books {
-    pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
+    pub(crate) fn load(ward: WardId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
         let mut closed: BTreeMap<_, _> = CLOSED.load(disk)?;
+        if !closed.values().all(|it| it.totals().are_listed(charter)) {
+            return Err(CLOSED.damaged());
+        }
         let mut books = Self::carried_forward(ward, closed.remove(&ward), credits::load(ward, disk)?);
         books.archive = Archive::load(ward, disk)?;
         let rows: BTreeMap<_, _> = LOG.load(disk)?;
         for ((_, key), record) in rows.into_iter().filter(|((of, _), _)| *of == ward) {
+            if !record.is_listed(charter) {
+                return Err(LOG.damaged());
+            }
             books.apply(key, record);
         }
         Ok(books)
@@ -105,6 +114,9 @@ impl Books {
     }
 
     fn settle(&mut self, order: Order, payers_ward: WardId, key: RecordKey) {
+        if let Some(first) = self.rival_of(&order) {
+            return self.conflicts.note(first, order);
+        }
         if self.settled.contains_key(&(order.payer, order.seq)) {
             return;
         }

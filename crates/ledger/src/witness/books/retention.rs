@@ -71,7 +71,7 @@ impl Books {
     }
 
     fn is_stale(&self, record: &Record, horizon: Stamp) -> bool {
-        match record {
+        let is_old = match record {
             Record::Certificate(it) if it.batch.ward == self.ward => {
                 self.totals().supplant(record, horizon)
                     && !it.backed().any(|(_, entry)| self.is_pinned(entry))
@@ -81,7 +81,8 @@ impl Books {
             }
             Record::Certificate(it) => it.batch.stamp < horizon,
             Record::Voucher(_) | Record::Totals(_) => self.is_superseded(record),
-        }
+        };
+        is_old && !self.is_contested(record)
     }
 
     /// A bypass has no stamp, so it goes by that of the next order.

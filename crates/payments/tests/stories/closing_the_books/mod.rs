@@ -2,6 +2,7 @@
 
 mod earlier_releases;
 mod false_dates;
+mod lagging_charters;
 mod old_requests;
 mod skipping;
 mod wards;
