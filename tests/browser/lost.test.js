@@ -1,3 +1,4 @@
+import { readFileSync, writeFileSync } from "node:fs";
 import { enterWords, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
 
 test("a handset is lost in the middle of a payment, and a blank one ends it and pays again", async ({ valley }) => {
@@ -96,4 +97,39 @@ test("a steward's backup brings back the desk, and the words alone do once the k
   const enter = () => valley.cli("Sam", ["keys", "enter"], { HARROW_NEW_PIN: "2468", HARROW_WORDS: words });
   await expect.poll(() => enter().then(() => sam("steward", "log")).catch(String)).toContain("hand-over Sam");
   await limits(702);
+});
+
+test("a lost handset comes back, and its member says which of its pending payments are still owed", async ({ valley }) => {
+  const { name, folder } = await valley.handset("Ada");
+  const database = `${folder}/node.redb`;
+  /** Restarts the handset, on this disk if one is given, and returns the disk that it had. */
+  const restart = async (disk) => {
+    await valley.mischief({ do: "kill", node: name });
+    const former = readFileSync(database);
+    if (disk) writeFileSync(database, disk);
+    await valley.mischief({ do: "start", node: name });
+    await expect.poll(() => valley.api("Ada", "/v1/payments").then(({ status }) => status, () => null)).toBe(200);
+    return former;
+  };
+  const spare = await restart();
+  await valley.mischief({ do: "cut", villages: ["Harrow"] });
+  for (const [id, payee] of [[1, "Edith"], [2, "Bruno"]]) await valley.api("Ada", "/v1/payments", { id, payee, amount: 700 });
+  const lost = await restart(spare);
+  await valley.mischief({ do: "heal" });
+  await valley.cli("Ada", ["pay", "Edith", "7", "--wait"]);
+  await restart(lost);
+
+  const ada = await valley.open("Ada");
+  await follow(ada, /7.00 to Bruno is held/);
+  await expect(heading(ada, "Held: do you still want to pay?")).toBeVisible();
+  await inspect(ada, "held");
+  await press(ada, "It is still owed: pay it");
+  await expect(heading(ada, "Paid")).toBeVisible();
+  expect(await valley.cli("Ada", ["payments"])).toContain("confirm or release it");
+  await follow(ada, "Back to home");
+  await follow(ada, /7.00 to Edith is held/);
+  await press(ada, "Cancel it");
+  await expect(heading(ada, "Released, not paid")).toBeVisible();
+  expect(await valley.cli("Ada", ["confirm", "1"])).toContain("released");
+  for (const payee of ["Edith", "Bruno"]) expect((await valley.api(payee, "/v1/takings")).body).toHaveLength(1);
 });

@@ -103,7 +103,7 @@ FORGERIES = {
     money.every_audit_sums_to_zero: cook_the_audit,
     money.nothing_completes_without_a_quorum: backdate_a_taking_into_a_cut,
     money.only_what_cannot_be_afforded_is_refused: call_it("refused"),
-    money.only_what_was_cancelled_or_restored_is_released: call_it("released"),
+    money.only_what_was_cancelled_is_released: call_it("released"),
     money.a_balance_that_is_shown_is_not_stale: swell_a_balance,
     money.in_the_end_every_payment_is_ended_and_received: hide_a_taking,
     money.in_the_end_handsets_and_audit_agree_with_the_certificates: cook_the_audit,

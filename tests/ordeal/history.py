@@ -57,14 +57,16 @@ class History:
         self.orders = [order for verdict in self.verdicts.values() for order in verdict.get("certified", [])]
         self.paid = {(self.names[order["payer"]], order["seq"]): (self.names[order["payer"]], self.names[order["target"]], order["sum"])
                      for order in self.orders if order["kind"] == 0}
-        for refund in (it for it in self.payments.values() if "refund_of" in it.sent and "released" in it.outcomes):
-            # A handset that may have forgotten a refund releases the next by itself.
-            refund.release_asked |= self.may_repeat_a_refund(refund.node, (refund.sent["payee"], refund.sent["refund_of"]), refund.when("released"))
+
+    def named_by(self, row):
+        """The payments that a release or a confirmation can mean."""
+        return [it for it in self.payments.values() if it.sent["id"] == int(row["path"].split("/")[3])]
 
     def read_request(self, row):
         if row["path"].endswith("/release"):
-            if request := self.payments.get(int(row["path"].split("/")[3])):
+            for request in self.named_by(row):
                 request.release_asked = True
+        if row["path"].endswith(("/release", "/confirm")):
             return
         if row["path"] == "/v1/refunds":
             self.refunds_asked[row["node"]].setdefault((row["sent"]["payer"], row["sent"]["seq"]), row["began"])

@@ -72,6 +72,9 @@ def no_node_dies_or_turns_down_a_sound_request(history):
         is_forgotten_release = row.get("status") == 404 and row["path"].endswith("/release")
         is_doubtful_refund = row.get("status") in (400, 404, 422) and row["path"] == "/v1/refunds" \
             and history.may_repeat_a_refund(row["node"], (row["sent"]["payer"], row["sent"]["seq"]), row["t"])
+        if row.get("status") == 422 and row["path"].endswith("/confirm"):
+            refunds = [it.sent for it in history.named_by(row) if "refund_of" in it.sent]
+            is_doubtful_refund = any(history.may_repeat_a_refund(row["node"], (it["payee"], it["refund_of"]), row["t"]) for it in refunds)
         if row.get("fault") == "died" or (row.get("status") not in (None, 200, 401) and not is_forgotten_release and not is_doubtful_refund):
             yield str(row)
 

@@ -98,10 +98,10 @@ def only_what_cannot_be_afforded_is_refused(history):
                 yield str(request)
 
 
-def only_what_was_cancelled_or_restored_is_released(history):
+def only_what_was_cancelled_is_released(history):
     for request in history.payments.values():
         at = request.when("released")
-        if at < math.inf and not request.release_asked and not history.lost_disk(request.node, request.began, at):
+        if at < math.inf and not request.release_asked:
             yield str(request)
 
 
@@ -149,7 +149,7 @@ PROMISES = [
     every_audit_sums_to_zero,
     nothing_completes_without_a_quorum,
     only_what_cannot_be_afforded_is_refused,
-    only_what_was_cancelled_or_restored_is_released,
+    only_what_was_cancelled_is_released,
     a_balance_that_is_shown_is_not_stale,
     in_the_end_every_payment_is_ended_and_received,
     in_the_end_handsets_and_audit_agree_with_the_certificates,

@@ -55,6 +55,7 @@ def be_a_client(node, plan, is_over):
                 time.sleep(LOOK_EVERY_S / 4 if tries else 0)
             plan.pop(0)
         node.look()
+        node.answer_held()
         time.sleep(LOOK_EVERY_S)
 
 

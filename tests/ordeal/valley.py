@@ -157,6 +157,16 @@ class Node:
             lists = ("payments", "takings", "texts", "inbox", "balances", *(f"till?since_s=0&member={it}" for it in self.sellers))
             return feed is not None and all(self.ask("GET", f"/v1/{name}") is not None for name in lists)
 
+    def answer_held(self):
+        """No payment is a second try at another, so the member confirms each that is held, but for a refund that the till may have made."""
+        with self.talking:
+            listed = self.last_answers.get("/v1/payments")
+            if not isinstance(listed, list) or all(it["waiting"] != "confirmation" for it in listed):
+                return
+            for held in (it for it in self.ask("GET", "/v1/payments") or [] if it["waiting"] == "confirmation"):
+                if not self.ask("POST", f"/v1/payments/{held['id']}/confirm") and held["refund_of"] is not None:
+                    self.ask("POST", f"/v1/payments/{held['id']}/release")
+
     def did(self, fault):
         self.valley.note(node=self.name, fault=fault)
 

@@ -149,8 +149,7 @@ def refusals_and_releases_have_their_cause(history):
         (payer, payee, amount), at = request.purchase, request.when("refused", "released")
         terms = [it for it in history.terms[payer] if it["asked"] < at] + [it for it in history.terms[payee] if "leaving" in it]
         if "released" in request.states:
-            has_cause = request.is_release_asked or is_doubtful_refund(history, request, at)
-            yield has_cause, f"{request} was released, and nobody had asked{' (the steward had curbed it)' * bool(terms)}"
+            yield request.is_release_asked, f"{request} was released, and nobody had asked{' (the steward had curbed it)' * bool(terms)}"
         if "refused" not in request.states or any(it.get("frozen") or it.get("leaving") for it in terms):
             continue
         earned = sum(paid[2] for slot, paid in history.paid.items() if paid[1] == payer and history.received_at(slot) < request.began)
@@ -575,6 +574,9 @@ def no_sound_request_is_turned_down(history):
     for row in history.rows:
         if row.get("status") and row["status"] not in (200, 409, 507):
             is_forgotten = row["path"].endswith("/release") and history.lost_disk(row["node"], 1, row["t"])
+            if row["path"].endswith("/confirm") and row["status"] == 422:
+                held = (it for it in history.payments.values() if it.sent["id"] == int(row["path"].split("/")[3]))
+                is_forgotten = any(is_doubtful_refund(history, it, row["t"]) for it in held)
             if row["path"] == "/v1/refunds":
                 slot = row["sent"]["payer"], row["sent"]["seq"]
                 is_given = row["status"] == 422 and is_refunded_elsewhere(history, row["node"], slot, row["t"])

@@ -95,6 +95,7 @@ def lost_handset_comes_back_with_a_pending_payment(valley, ann, bob, spare):
     valley.stage("the new handset is checked", spare.is_checked)
     pays(valley, spare, "bob", 1101)
     was_paid = bool(bob.find("takings", amount=1100))
+    valley.made_again.add(id)
     ann.start()
     ends(valley, ann, id, "completed", "released")
     valley.expect("R1", "the old handset ends it as the new one did", ann.find("payments", id=id)["state"], "completed" if was_paid else "released")

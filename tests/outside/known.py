@@ -12,7 +12,6 @@ KNOWN = [
     ("three_relays_are_put_back_as_images", "B1", r"ann showed ann .*"),
     ("three_relays_are_put_back_as_images", "B6", r"ann showed ann .*"),
     ("texts_from_a_blank_handset_and_then_an_old_image", "T3", r"bob stored 'first: meet me at noon' after .*"),
-    ("lost_handset_comes_back_with_a_pending_payment", "M9", r"ann's .*'amount': '1100'.* was released, and nobody had asked"),
     ("storm.*", "T4", r".*, written between two losses of the disk, is called overtaken, and is not .*"),
 ]
 

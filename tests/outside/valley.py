@@ -54,6 +54,8 @@ class Valley:
         (root / "logs").mkdir(parents=True)
         self.record, self.recording = open(root / "record.jsonl", "w"), threading.Lock()
         self.is_over, self.ids, self.date_shift_s, self.air = threading.Event(), itertools.count(1000), 0, None
+        # The ids of the payments that their members have made again on another handset.
+        self.made_again = set()
         self.words, self.founded, self.untaps = {}, root / "plan" / "founded", []
         self.found(places, members, room)
         homes = {member.name: member.household or member.name for member in members}
@@ -526,6 +528,19 @@ class Handset(Node):
     def watch(self):
         while not self.valley.is_over.wait(max(LOOK_EVERY_REAL_S, len(self.valley.handsets) / LOOKS_A_SECOND_MAX)):
             self.look()
+            self.answer_held()
+
+    def answer_held(self):
+        """The member confirms each held payment, but for one that they have made again or a refund that the till may have made."""
+        with self.talking:
+            for member in self.members:
+                for held in [it for it in self.shown.get((member, "/v1/payments"), []) if it["waiting"] == "confirmation"]:
+                    path = f"/v1/payments/{held['id']}"
+                    if (self.ask("GET", path, member=member, quietly=True) or {}).get("waiting") != "confirmation":
+                        continue
+                    self.status = None
+                    if held["id"] in self.valley.made_again or (not self.ask("POST", f"{path}/confirm", {}, member) and self.status == 422):
+                        self.ask("POST", f"{path}/release", {}, member)
 
     def look(self, fully=False):
         """Reads the account, and the lists and the feed if there may be news. Returns whether it answered."""

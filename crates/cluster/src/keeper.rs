@@ -25,6 +25,8 @@ use crate::translate;
 const KNOCK_WAIT: Duration = Duration::from_millis(5);
 const START_WAIT_MAX: Duration = Duration::from_secs(120);
 const FEED_WAIT_S: u64 = 300;
+/// How often a member looks whether a pending payment is held, in the scenario's time.
+const HELD_LOOK_GAP: Duration = Duration::from_secs(120);
 /// An event may be this much later than a frame may, in the scenario's time. Its lag is added to a wait
 /// once, while a frame's is added on every hop and can make an ack miss its turn.
 pub const EVENT_GRACE: Duration = Duration::from_millis(400);
@@ -43,6 +45,8 @@ pub struct Keeper {
     not_before: Time,
     not_after: Option<Time>,
     lag: Lag,
+    /// `None` while no payment is pending.
+    held_look_at: Option<Time>,
 }
 
 impl Keeper {
@@ -74,6 +78,7 @@ impl Keeper {
             not_before,
             not_after,
             lag,
+            held_look_at: None,
         };
         if keeper.script.power(played) == Power::On {
             if played == 0 && !keeper.client.0.exists() {
@@ -141,11 +146,20 @@ impl Keeper {
         let has_feed = self.is_on() && !self.stage.scenario.is_relay(self.node);
         tokio::pin!(until);
         loop {
+            let look = self.stage.layout.sleep_until(self.held_look_at.unwrap_or_default());
             let feed = tokio::select! {
                 biased;
                 () = &mut until => return Ok(()),
                 death = death(&mut self.process) => return Err(death),
-                feed = self.client.feed(self.cursor, FEED_WAIT_S), if has_feed => feed,
+                feed = self.client.feed(self.cursor, FEED_WAIT_S), if has_feed => Some(feed),
+                () = look, if has_feed && self.held_look_at.is_some() => None,
+            };
+            let Some(feed) = feed else {
+                self.look_for_held_soon();
+                if matches!(translate::confirm_held(&self.client).await, Ok(false)) {
+                    self.held_look_at = None;
+                }
+                continue;
             };
             let Ok(feed) = feed else {
                 tokio::time::sleep(KNOCK_WAIT).await;
@@ -156,6 +170,10 @@ impl Keeper {
                 self.note(translate::dated(&self.stage.scenario.charter, entry)?)?;
             }
         }
+    }
+
+    fn look_for_held_soon(&mut self) {
+        self.held_look_at = Some(self.stage.layout.clock().now() + HELD_LOOK_GAP);
     }
 
     async fn take(&mut self, at: Time, step: Step) -> Result<()> {
@@ -195,6 +213,7 @@ impl Keeper {
             }
             Step::Lie => self.lie().await?,
             Step::Request(request) => {
+                self.look_for_held_soon();
                 let (charter, request) = (&self.stage.scenario.charter.clone(), &request);
                 self.call(|client| async move { translate::key_in(&client, charter, request).await }).await?;
             }
@@ -209,6 +228,7 @@ impl Keeper {
     /// Thaws the node, or starts it if there is no process to thaw.
     async fn wake(&mut self, at: Time) -> Result<()> {
         (self.is_frozen, self.not_before, self.not_after) = (false, at, self.script.up_until(self.played));
+        self.look_for_held_soon();
         if let Some(process) = &self.process {
             process.signal(Signal::SIGCONT);
             return Ok(());

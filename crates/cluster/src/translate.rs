@@ -5,7 +5,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::{Charter, MemberId, RelayId};
 use harrow_daemon::api::forms::{self, NewPayment, NewText, State};
 use harrow_daemon::{Client, ClientError, Dated};
-use harrow_node::{Notice, Outcome, Request, Taking, Text};
+use harrow_node::{Notice, Outcome, Request, Taking, Text, Waiting};
 
 const NOT_FOUND: u16 = 404;
 
@@ -25,12 +25,22 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
                 .await
                 .map(drop)
         }
+        Request::Confirm(RequestId(id)) => client.confirm(id).await.map(drop),
         Request::Release(RequestId(id)) => match client.release(id).await {
             // The handset has forgotten the payment, so nothing happens.
             Err(ClientError::Refused { status: NOT_FOUND, .. }) => Ok(()),
             released => released.map(drop),
         },
     }
+}
+
+/// No payment of a scenario is a second try at another, so the member confirms each that is held. Says whether any is pending.
+pub async fn confirm_held(client: &Client) -> Result<bool, ClientError> {
+    let payments: Vec<forms::Payment> = client.get("/v1/payments").await?;
+    for held in payments.iter().filter(|it| it.waiting == Some(Waiting::Confirmation)) {
+        client.confirm(held.id).await?;
+    }
+    Ok(payments.iter().any(|it| it.state == State::Pending))
 }
 
 pub fn member(charter: &Charter, name: &str) -> Result<MemberId> {

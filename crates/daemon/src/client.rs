@@ -73,6 +73,10 @@ impl Client {
         self.post("/v1/payments", payment).await
     }
 
+    pub async fn confirm(&self, id: u64) -> Result<Payment, ClientError> {
+        self.post(&format!("/v1/payments/{id}/confirm"), &()).await
+    }
+
     pub async fn release(&self, id: u64) -> Result<Payment, ClientError> {
         self.post(&format!("/v1/payments/{id}/release"), &()).await
     }

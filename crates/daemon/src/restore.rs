@@ -53,7 +53,10 @@ pub fn restore(
     let has_sales = rows.keys().any(|key| key.starts_with(&[harrow_node::pairing::TABLE]));
     let has_own_past = has_sales || rows::has_own_past(&rows).unwrap_or(true);
 
-    let Opened { rows: mut backed_up, mut makers, is_whole, .. } = backup;
+    let Opened { rows: mut backed_up, mut makers, is_whole, names_exchange } = backup;
+    if !names_exchange {
+        rows::hold_requests(&mut backed_up).map_err(|_| BackupError::NotOurs)?;
+    }
     let latest = latest_charter(charter, &Pairings, [&backed_up]);
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;

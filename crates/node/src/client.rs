@@ -10,6 +10,8 @@ pub enum Request {
     Text(RequestId, Text),
     Pay(RequestId, Purchase),
     Release(RequestId),
+    /// A payment that is held is still wanted.
+    Confirm(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
+pub use harrow_ledger::wallet::restoring::hold_requests;
 pub use harrow_payments::wallet::has_own_past;
 use harrow_payments::wallet::{self, add_takings};
 use harrow_post::rows as post;

@@ -37,7 +37,7 @@ pub enum Command {
         /// The number of the sale that it pays, as the payee's till gives it
         #[arg(long, value_name = "NUMBER")]
         sale: Option<u16>,
-        /// Wait until it has ended. The exit status is 0 only if it was paid, and 3 if it was refused or released
+        /// Wait until it has ended or is held. The exit status is 0 only if it was paid, and 3 if it was refused or released
         #[arg(long)]
         wait: bool,
         /// With --id, to repeat a try that failed. Its error gives both numbers
@@ -48,6 +48,12 @@ pub enum Command {
     },
     /// Ask to cancel a pending payment. It may be too late
     Release {
+        id: u64,
+        #[command(flatten)]
+        handset: Handset,
+    },
+    /// Say that a held payment is still wanted, so that it is paid
+    Confirm {
         id: u64,
         #[command(flatten)]
         handset: Handset,
@@ -95,11 +101,19 @@ pub async fn run(command: Command) -> Result<()> {
                 State::Lapsed if wait => {
                     bail!("it may have been paid before it lapsed: ask the payee before you pay again")
                 }
+                State::Pending if wait => {
+                    bail!(
+                        "it is held, so do not make a new one: run `harrow confirm {id}` or `harrow release {id}`"
+                    )
+                }
                 _ => Ok(()),
             }
         }
         Command::Release { id, handset } => {
             handset.post(&format!("/v1/payments/{id}/release"), &(), payment).await
+        }
+        Command::Confirm { id, handset } => {
+            handset.post(&format!("/v1/payments/{id}/confirm"), &(), payment).await
         }
         Command::Payments(handset) => handset.list("/v1/payments", payment).await,
         Command::Takings(handset) => handset.list("/v1/takings", taking).await,
@@ -156,7 +170,7 @@ async fn outcome(visit: &Visit, id: u64) -> Result<Payment> {
         let payment =
             visit.get::<Vec<Payment>>("/v1/payments").await?.into_iter().find(|payment| payment.id == id);
         match payment.with_context(|| format!("the handset has lost its record of payment {id}: ask the payee whether it came, before you pay again"))? {
-            Payment { state: State::Pending, .. } => {
+            Payment { state: State::Pending, waiting, .. } if waiting != Some(Waiting::Confirmation) => {
                 last = visit.get::<Feed>(&format!("/v1/feed?after={last}&wait_s=60")).await?.last;
             }
             payment => return Ok(payment),
@@ -206,6 +220,9 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::Market => " (the market is overloaded, and it will go by itself later)",
         Waiting::Funds => " (checking the balance with the witnesses)",
         Waiting::Terms => " (a limit, freeze or leaving is in its way: a relay must confirm that)",
+        Waiting::Confirmation => {
+            " (held, since you may have paid it from another device: confirm or release it)"
+        }
         Waiting::Witnesses => " (waiting for five witnesses)",
         Waiting::Lapsed | Waiting::LapsedUnpaid | Waiting::PayeeLeft => "",
         Waiting::Unlocking => " (asking the witnesses to finish or release it)",

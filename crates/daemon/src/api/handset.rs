@@ -37,7 +37,14 @@ pub fn routes(household: Household, pairing: Arc<Pairing>) -> Router {
         .route("/v1/balances", get(balances))
         .route("/v1/payments", get(payments).post(pay))
         .route("/v1/payments/{id}", get(one_payment))
-        .route("/v1/payments/{id}/release", post(release))
+        .route(
+            "/v1/payments/{id}/release",
+            post(async |caller, id| decide(caller, id, Request::Release).await),
+        )
+        .route(
+            "/v1/payments/{id}/confirm",
+            post(async |caller, id| decide(caller, id, Request::Confirm).await),
+        )
         .route("/v1/takings", get(takings))
         .route("/v1/feed", get(feed))
         .merge(account::routes())
@@ -166,14 +173,20 @@ pub(super) fn key_in_payment(
     payment(turn.node, id).filter(|payment| payment.purchase == purchase).ok_or_else(|| taken(id))
 }
 
-async fn release(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<forms::Payment> {
-    let (id, sees) = (RequestId(id?.0), caller.sees());
+/// Passes on the member's word on a payment, even one that still waits for its terms.
+async fn decide(
+    caller: Caller,
+    id: Result<Path<u64>, PathRejection>,
+    word: fn(RequestId) -> Request,
+) -> Reply<forms::Payment> {
+    let (id, sees, unkeyed) = (RequestId(id?.0), caller.sees(), caller.unkeyed.clone());
     let ask = move |turn: Turn<Handset>| {
-        payment(turn.node, id).filter(|payment| sees(payment.purchase.payer))?;
-        turn.node.handle_request(turn.now, Request::Release(id)).ok()?;
-        payment(turn.node, id)
+        unkeyed.key_in(turn.node, turn.now);
+        payment(turn.node, id).filter(|it| sees(it.purchase.payer)).ok_or_else(|| no_payment(id))?;
+        turn.node.handle_request(turn.now, word(id)).map_err(|error| Problem::invalid(error.to_string()))?;
+        payment(turn.node, id).ok_or_else(|| no_payment(id))
     };
-    let payment = caller.handle.ask(ask).await?.ok_or_else(|| no_payment(id))?;
+    let payment = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
 }
 

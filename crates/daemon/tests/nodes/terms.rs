@@ -51,3 +51,19 @@ async fn a_repeated_refund_or_payment_has_its_first_answer_and_waits_for_no_rela
         _ = bruno.post::<Value>("/v1/payments", &new) => panic!("a repeat has waited for a relay"),
     }
 }
+
+#[tokio::test]
+async fn a_payment_that_waits_for_its_terms_can_be_released() {
+    let valley = unpack("1");
+    with_steward(&valley);
+    let ada = start(folder(&valley, "payer"), run_handset).await;
+    let payment = json!({ "id": 71, "payee": "Bruno", "amount": 9_000_000 });
+    let release = async {
+        tokio::time::sleep(ANSWER_WAIT / 2).await;
+        ada.post::<Value>("/v1/payments/71/release", &()).await
+    };
+    let (made, released) = tokio::join!(ada.post::<Value>("/v1/payments", &payment), release);
+    assert_eq!(released.unwrap()["release_asked"], true);
+    assert_eq!(made.unwrap()["id"], 71);
+    assert_eq!(get(&ada, "/v1/payments/71").await["release_asked"], true);
+}

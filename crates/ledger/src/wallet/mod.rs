@@ -26,7 +26,7 @@ pub use self::deliveries::{Deliveries, Delivery, Receipted};
 pub use self::epoch::{Binding, Epoch};
 pub use self::history::HistoryReader;
 pub use self::payer::{
-    Account, CaughtUp, Inquiry, Need, Payer, Rival, Settled, TakingsBounds, Verdict, open_account,
+    Account, CaughtUp, Inquiry, Need, Payer, Settled, TakingsBounds, Verdict, open_account,
 };
 pub use self::payments::{Keyed, Payments, Stage};
 pub use self::proposer::{Proposer, Step};

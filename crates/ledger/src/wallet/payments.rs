@@ -14,7 +14,7 @@ use crate::papers::{Deed, Mark, Order, Reason};
 pub(super) const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// The request of each member's that last went out of turn.
 const OUT_OF_TURN: Table<MemberId, RequestId> = Table::new(0x2d);
-/// The requests that the handset has set out to release by itself, since the member may have made them again on another.
+/// The requests that an earlier release set out to release by itself, where this one would hold them.
 pub(super) const OVERTAKEN: Table<RequestId, ()> = Table::new(0x2b);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,17 @@ pub enum Stage {
     LapsedUnpaid,
     /// Out of line, since it may have ended at a number that is bypassed or forgotten. It is pending until a void records its lapse.
     Lapsing,
+    /// Out of line until the member confirms or releases it, since they may have made it again elsewhere.
+    Held,
+    /// It goes back in line once nothing is signed, since the signed orders stand for the first in line.
+    Rejoining,
+}
+
+impl Stage {
+    /// Pending, and out of line.
+    fn is_aside(self) -> bool {
+        matches!(self, Self::Lapsing | Self::Held | Self::Rejoining)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +70,11 @@ impl Keyed {
         order.payment().is_none_or(|sum| sum == (self.purchase.payee, self.purchase.amount))
     }
 
+    /// Whether it may yet be signed.
+    fn is_open(&self) -> bool {
+        self.stage == Stage::InLine || self.stage.is_aside() && self.stage != Stage::Lapsing
+    }
+
     pub fn is_paid(&self) -> bool {
         matches!(self.stage, Stage::Certified | Stage::PayeeLeft | Stage::Done(Outcome::Completed))
     }
@@ -84,7 +100,8 @@ pub struct Payments {
     all: BTreeMap<RequestId, Keyed>,
     pub overtaken: BTreeMap<RequestId, ()>,
     line: VecDeque<RequestId>,
-    lapsing: BTreeSet<RequestId>,
+    aside: BTreeSet<RequestId>,
+    out_of_turn: Option<RequestId>,
     /// How many were keyed in before this start.
     loaded: usize,
 }
@@ -94,13 +111,11 @@ impl Payments {
         let mut all: BTreeMap<_, _> = PAYMENTS.load(disk)?;
         all.retain(|_, keyed| keyed.purchase.payer == member);
         let overtaken = OVERTAKEN.load(disk)?;
-        let (first, loaded) = (OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member), all.len());
-        let lapsing =
-            all.iter().filter(|(_, it)| it.stage == Stage::Lapsing).map(|(request, _)| *request).collect();
-        let mut payments = Self { all, overtaken, line: VecDeque::new(), lapsing, loaded };
-        let in_line = payments.oldest_first().into_iter().filter(|(_, keyed)| keyed.stage == Stage::InLine);
-        payments.line = in_line.map(|(request, _)| request).collect();
-        payments.line.make_contiguous().sort_by_key(|&request| Some(request) != first);
+        let (out_of_turn, loaded) = (OUT_OF_TURN.load::<BTreeMap<_, _>>(disk)?.remove(&member), all.len());
+        let at = |is_so: fn(Stage) -> bool| all.iter().filter(move |(_, it)| is_so(it.stage)).map(|it| *it.0);
+        let (line, aside) = (at(|it| it == Stage::InLine).collect(), at(Stage::is_aside).collect());
+        let mut payments = Self { all, overtaken, line, aside, out_of_turn, loaded };
+        payments.sort_line();
         Ok(payments)
     }
 
@@ -124,38 +139,49 @@ impl Payments {
     pub(super) fn move_to_front(&mut self, cx: &mut Context, place: usize) {
         let Some(&first) = self.line.get(place) else { return };
         OUT_OF_TURN.put(cx.writes, &self.all[&first].purchase.payer, &first);
-        self.line.make_contiguous().sort_by_key(|request| (*request != first, self.all[request].place));
+        self.out_of_turn = Some(first);
+        self.sort_line();
     }
 
-    /// Notes the wish, and says whether it comes in time to be tried.
+    fn sort_line(&mut self) {
+        self.line.make_contiguous().sort_by_key(|&it| (Some(it) != self.out_of_turn, self.all[&it].place));
+    }
+
+    /// Only while nothing is signed.
+    pub(super) fn rejoin(&mut self, cx: &mut Context) {
+        for request in Vec::from_iter(self.aside_at(Stage::Rejoining).map(|(request, _)| request)) {
+            self.move_to(cx, request, Stage::InLine);
+            self.line.push_back(request);
+            self.sort_line();
+        }
+    }
+
+    /// Notes the wish, and says whether it concerns the line.
     pub(super) fn ask_release(&mut self, cx: &mut Context, request: RequestId) -> bool {
-        let is_news =
-            |keyed: &&mut Keyed| !keyed.wants_release && (keyed.stage == Stage::InLine || keyed.is_paid());
+        if self.get(request).is_some_and(|it| it.stage == Stage::Held) {
+            self.move_to(cx, request, Stage::Rejoining);
+        }
+        let is_news = |keyed: &&mut Keyed| !keyed.wants_release && (keyed.is_open() || keyed.is_paid());
         let Some(keyed) = self.all.get_mut(&request).filter(is_news) else { return false };
         keyed.wants_release = true;
         PAYMENTS.put(cx.writes, &request, keyed);
         keyed.stage == Stage::InLine
     }
 
-    /// A release that nobody has asked for.
-    pub(super) fn overtake(&mut self, cx: &mut Context, request: RequestId) {
-        if self.ask_release(cx, request) {
-            OVERTAKEN.put(cx.writes, &request, &());
-            self.overtaken.insert(request, ());
-        }
-    }
-
     pub(super) fn move_to(&mut self, cx: &mut Context, request: RequestId, stage: Stage) {
         let Some(keyed) = self.all.get_mut(&request) else { return };
-        assert_ne!(stage, Stage::InLine, "a request never rejoins the line");
+        assert!(
+            stage != Stage::InLine || keyed.stage == Stage::Rejoining,
+            "no other request rejoins the line"
+        );
         keyed.stage = stage;
         // No frame opens at a wrong date, so whoever has heard of a certificate knows it.
         keyed.keyed_on = keyed.keyed_on.or((stage == Stage::Certified).then_some(cx.date));
         PAYMENTS.put(cx.writes, &request, keyed);
         self.line.retain(|other| *other != request);
-        self.lapsing.remove(&request);
-        if stage == Stage::Lapsing {
-            self.lapsing.insert(request);
+        self.aside.remove(&request);
+        if stage.is_aside() {
+            self.aside.insert(request);
         }
         if let Stage::Done(outcome) = stage {
             cx.notices.push(Notice::Shown { request, outcome });
@@ -182,21 +208,35 @@ impl Payments {
         self.line.iter().map(|request| (*request, &self.all[request]))
     }
 
-    pub fn lapsing(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
-        self.lapsing.iter().map(|request| (*request, &self.all[request]))
+    pub(super) fn aside(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        self.aside.iter().map(|request| (*request, &self.all[request]))
     }
 
-    /// Those that an order may yet end.
+    /// Those that are out of line at this stage.
+    pub fn aside_at(&self, stage: Stage) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        self.aside().filter(move |(_, keyed)| keyed.stage == stage)
+    }
+
+    pub fn lapsing(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        self.aside_at(Stage::Lapsing)
+    }
+
+    /// Those that an order may yet end, the line first.
     pub(super) fn unended(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
-        self.line().chain(self.lapsing())
+        self.line().chain(self.aside())
+    }
+
+    /// Those that may yet be signed, the line first.
+    pub fn open(&self) -> impl Iterator<Item = (RequestId, &Keyed)> {
+        self.unended().filter(|(_, keyed)| keyed.is_open())
     }
 
     pub fn first_in_line(&self) -> Option<(RequestId, &Keyed)> {
         self.line().next()
     }
 
-    pub(super) fn oldest_in_line(&self) -> Option<(RequestId, &Keyed)> {
-        self.line().min_by_key(|(_, keyed)| keyed.place)
+    pub(super) fn oldest_open(&self) -> Option<(RequestId, &Keyed)> {
+        self.open().min_by_key(|(_, keyed)| keyed.place)
     }
 
     pub fn count(&self) -> usize {

@@ -18,6 +18,11 @@ pub struct Purchase {
 }
 
 impl Purchase {
+    /// As [`Order::payment`](crate::papers::Order::payment) gives it.
+    pub fn payment(&self) -> (MemberId, Amount) {
+        (self.payee, self.amount)
+    }
+
     pub fn sale(&self) -> Option<SaleNumber> {
         self.paid_for.sale()
     }

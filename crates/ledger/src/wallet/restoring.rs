@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 
 use super::Epoch;
 use super::payer::{ACCOUNTS, Account, IDLE_FENCES, Rivals};
-use super::payments::{OVERTAKEN, PAYMENTS, Payments};
+use super::payments::{Keyed, OVERTAKEN, PAYMENTS, Payments, Stage};
 use super::takings::{ARCHIVES, Held, Labels, TAKINGS};
 use crate::rules::Seq;
 
@@ -30,6 +30,23 @@ pub fn mark_accounts(disk: &Disk, writes: &mut Writes) -> Result<Vec<MemberId>, 
         Rivals::of_replacement(member, disk, writes)?;
     }
     Ok(suspects)
+}
+
+/// For a backup that may be of another exchange, where its payees' numbers were other people's: the member must confirm each
+/// pending request, under the name that it has here.
+pub fn hold_requests(disk: &mut Disk) -> Result<(), Damaged> {
+    let mut writes = Writes::default();
+    for (request, keyed) in PAYMENTS.load::<Vec<_>>(disk)? {
+        if keyed.stage == Stage::InLine && !keyed.wants_release {
+            PAYMENTS.put(&mut writes, &request, &Keyed { stage: Stage::Held, ..keyed });
+        }
+    }
+    for (member, mut account) in ACCOUNTS.load::<Vec<_>>(disk)? {
+        account.forget_signed();
+        ACCOUNTS.put(&mut writes, &member, &account);
+    }
+    writes.apply_to(disk);
+    Ok(())
 }
 
 /// An earlier version's guest passed the member's own payments without noting them, so its disk does not say whom they

@@ -15,6 +15,7 @@ const WHY = {
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
   steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward moves your account to a new key.",
+  confirmation: "Your account has been used without this handset, or since its backup was made, so you may have paid this already. Look at your statement or ask the payee, and then choose. Nothing happens until you do.",
   receipt: "The witnesses have signed, so the money is theirs and it can no longer be cancelled. It is waiting for the payee to confirm.",
 };
 
@@ -28,13 +29,13 @@ const VERDICTS = {
 };
 
 const SIGNED = ["waiting", "Pending, not confirmed yet"];
+const HELD = ["waiting", "Held: do you still want to pay?"];
 const FROZEN = "The steward has frozen your key. No money has moved. Ask them to thaw it, or to move your account to a new one.";
 const WAS_FROZEN = "Your key was frozen then, and no longer is. No money has moved.";
 const LEAVING = "One of you was leaving the exchange, or had left. No money has moved.";
 const TOO_LATE = "The request to cancel came too late: the witnesses had signed the payment. Only the payee can give it back.";
 const SAID_UNPAID = "It came back with an old backup, and will not be paid now. The payee’s handset says that it was not paid then either, but nothing else can show that: look at your balance before you pay again.";
 const TAKEN_OVER = "Another handset of yours was used while this was pending, and you may have paid from that. So this handset stopped it, and no money has moved. Pay again if it is still owed.";
-const REFUND_RELEASED = "It was cancelled, by you or because the handset found that it may have made this refund before. No money has moved.";
 
 /** Past this, and past a few times the usual wait, something is probably in the way. */
 const OVERDUE_S = 120;
@@ -63,6 +64,7 @@ function obstacle({ refused_for, left_then }) {
 export function payment({ id }) {
   const [sign, clock, choices] = [h("div", { role: "status" }), h("p.soft.centred"), h("div.stack")];
   const release = () => post(`/v1/payments/${id}/release`).then(wake);
+  const confirm = () => post(`/v1/payments/${id}/confirm`).then(wake);
   const witnesses = h("div.stack", { role: "status" });
   // What was found before the payment was made says nothing of it.
   const drawWitnesses = ([found, keyed_s]) => found && [
@@ -71,16 +73,17 @@ export function payment({ id }) {
     found.may_call && action("Find out which are down", () => post("/v1/witnesses/call").then(wake), ".plain"),
   ];
   const drawSign = (made) => {
-    const { payee, amount, note, state, waiting, refund_of, said_unpaid, taken_over } = made;
-    const [tone, heading, usual = WHY[waiting]] = waiting === "receipt" ? SIGNED : VERDICTS[state];
-    const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : state === "released" && refund_of != null ? REFUND_RELEASED : said_unpaid ? SAID_UNPAID : usual;
+    const { payee, amount, note, state, waiting, said_unpaid, taken_over } = made;
+    const [tone, heading, usual = WHY[waiting]] = { receipt: SIGNED, confirmation: HELD }[waiting] ?? VERDICTS[state];
+    const why = state === "refused" ? obstacle(made) ?? usual : taken_over ? TAKEN_OVER : said_unpaid ? SAID_UNPAID : usual;
     return verdict(tone, heading, h("p.figure", {}, money(amount)), h("p", {}, "to ", h("strong", {}, theirs(payee)), note && [" · ", theirs(note)]), h("p", {}, why));
   };
-  const drawChoices = ([mayRelease, isReleasing, isTooLate]) => [
+  const drawChoices = ([mayRelease, isReleasing, isTooLate, isHeld]) => [
+    isHeld && action("It is still owed: pay it", confirm),
     isReleasing && isTooLate && h("p.note", {}, TOO_LATE),
     mayRelease && (isReleasing
       ? h("p.note", {}, "You have asked to cancel. It stays pending until the witnesses answer, and may still be paid.")
-      : action("Try to cancel", release, ".danger")),
+      : action(isHeld ? "Cancel it" : "Try to cancel", release, ".danger")),
     h("a.button.plain", { href: link("home") }, "Back to home"),
   ];
   return {
@@ -92,11 +95,12 @@ export function payment({ id }) {
       const made = await find(`/v1/payments/${Number(id) || 0}`);
       if (!made) return show(sign, null, () => h("p.note", {}, "This handset has no record of that payment."));
       show(sign, made, drawSign);
-      clock.textContent = made.waiting && made.waiting !== "steward" ? outlook(made) : `Made at ${time(made.keyed_s)}`;
+      const isUnderWay = made.waiting && !["steward", "confirmation"].includes(made.waiting);
+      clock.textContent = isUnderWay ? outlook(made) : `Made at ${time(made.keyed_s)}`;
       const { radio_answering, hears_relay } = me.account;
-      const doubtsWitnesses = made.waiting && made.waiting !== "steward" && !isFinal(made) && isOverdue(made) && radio_answering && hears_relay;
+      const doubtsWitnesses = isUnderWay && !isFinal(made) && isOverdue(made) && radio_answering && hears_relay;
       show(witnesses, [doubtsWitnesses && await get("/v1/witnesses"), made.keyed_s], drawWitnesses);
-      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), made.release_asked, isFinal(made)], drawChoices);
+      show(choices, [made.waiting && !["receipt", "payee"].includes(made.waiting), made.release_asked, isFinal(made), made.waiting === "confirmation"], drawChoices);
     },
   };
 }

@@ -66,6 +66,8 @@ pub enum Waiting {
     LapsedUnpaid,
     /// A relay's word on amendments. The terms that the handset knows would refuse it, and they may be old.
     Terms,
+    /// The member, to confirm or release it. They may have made it again on another device.
+    Confirmation,
 }
 
 /// What is known of the charter as a payment is keyed in.
@@ -88,9 +90,9 @@ pub struct Payment {
     pub outcome: Option<Outcome>,
     /// `None` once it has an outcome.
     pub waiting: Option<Waiting>,
-    /// It was released unasked, since the member may have made it again on another handset.
+    /// An earlier release let it go unasked, since the member may have made it again on another handset.
     pub is_overtaken: bool,
-    /// The member or the handset has asked to release it, in time or not.
+    /// The member has asked to release it, in time or not.
     pub is_release_asked: bool,
     /// Of one that was refused, if this device knew the reason then.
     pub obstacle: Option<Obstacle>,

@@ -41,6 +41,7 @@ use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::wallet::Held;
+use harrow_ledger::wallet::Stage;
 pub use harrow_ledger::wallet::restoring::has_own_past;
 pub use harrow_ledger::wallet::{Memory, SaleOpening, Tick, open_account};
 
@@ -168,6 +169,18 @@ impl Wallet {
     pub fn release(&mut self, turn: &mut Turn, request: RequestId) {
         self.purses.iter_mut().for_each(|purse| purse.release(turn, request));
         self.handle_timeout(turn);
+    }
+
+    /// Lets a held payment go ahead. Any other request is ignored.
+    pub fn confirm(&mut self, turn: &mut Turn, request: RequestId) -> Result<(), PayError> {
+        self.purses.iter_mut().try_for_each(|purse| purse.confirm(turn, request))?;
+        self.handle_timeout(turn);
+        Ok(())
+    }
+
+    /// A payment that waits for its member to confirm or release it.
+    pub fn first_held(&self) -> Option<RequestId> {
+        self.purses.iter().find_map(|it| it.payer.payments().aside_at(Stage::Held).next()).map(|it| it.0)
     }
 
     /// Says whether anything came of it. In a market most messages concern somebody else.

@@ -38,6 +38,7 @@ fn cut_off(exchange: &mut Exchange) {
 
 fn play_by_chance(seed: u64) {
     let (mut exchange, mut dice) = (Exchange::new(), Dice::seed_from_u64(seed));
+    exchange.is_held_wanted = Some(true);
     let (mut requests, mut backups, mut others) = (Vec::new(), vec![Disk::new()], Vec::new());
     // A ward closes its books only if there is enough to drop.
     trade(&mut exchange, BEN, DAN);
@@ -124,6 +125,7 @@ fn assert_each_ends_once(
 fn a_lost_handset_learns_how_its_chain_of_payments_was_finished() {
     for sum in 1..=3 {
         let mut exchange = Exchange::new();
+        exchange.is_held_wanted = Some(false);
         exchange.lose(|_, _, it| matches!(it, Message::Tour { step, .. } if step.tally.votes.len() == 4));
         let requests = [sum; 5].map(|sum| exchange.pay(ANN, CAT, sum));
         exchange.wait_s(600);
@@ -201,6 +203,7 @@ fn a_request_that_was_released_in_closed_books_is_not_paid_from_a_backup_whose_c
 #[test]
 fn a_payment_on_a_blank_handset_is_made_however_long_its_ward_is_out_of_reach() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(true);
     trade(&mut exchange, ANN, BEN);
     cut_off(&mut exchange);
     exchange.restart_from(handset(ANN), Disk::new());
@@ -339,6 +342,7 @@ fn no_two_liars_let_a_device_skip_an_order_that_it_has_asked_about() {
 #[test]
 fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(false);
     trade(&mut exchange, ANN, BEN);
     exchange.wait_s(WEEK_S);
     exchange.restart_from(handset(ANN), Disk::new());
@@ -352,6 +356,7 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     for disk in [older, later] {
         exchange.settle_from(ANN, disk);
         assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
+        exchange.is_held_wanted = Some(true);
     }
 }
 
@@ -364,6 +369,7 @@ fn a_request_ends_once_and_in_one_way_whichever_copies_of_the_disk_come_and_go()
 /// Ann's disk has seldom been borne out, so her large payments wait for summaries and are passed.
 fn play_at_a_large_market(seed: u64) {
     let (mut exchange, mut dice) = (Exchange::with_market(150), Dice::seed_from_u64(seed));
+    exchange.is_held_wanted = Some(true);
     let (mut requests, mut backups, mut others) =
         (Vec::new(), vec![Disk::new(), first_disk(ANN)], Vec::new());
     let is_routine_check = |it: &Message| matches!(it, Message::Ask { attempt, .. } if !attempt.is_urgent);

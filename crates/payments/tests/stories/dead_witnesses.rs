@@ -371,6 +371,7 @@ fn five_witnesses_settle_however_an_old_copy_has_divided_them() {
     let cases = sides.cartesian_product([[0, 1], [0, 6], [5, 6]]).collect_vec();
     cases.into_par_iter().for_each(|((first, second), dead)| {
         let (mut exchange, _, request) = after_old_copy(&(0..first).collect_vec());
+        exchange.is_held_wanted = Some(true);
         deliver_only_to(&mut exchange, &(first..first + second).collect_vec());
         kill(&mut exchange, &dead);
         if (first + second) % 2 == 1 {

@@ -229,6 +229,8 @@ pub struct Exchange {
     pub strain_at_home: f32,
     /// Whether every node has word of a jam somewhere.
     pub is_jammed: bool,
+    /// What members say at once when asked whether a held payment is still wanted. With `None` they say nothing.
+    pub is_held_wanted: Option<bool>,
     pub is_market_ebbing: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
@@ -294,6 +296,7 @@ impl Exchange {
             scarcity_at_home: 0.0,
             strain_at_home: 0.0,
             is_jammed: false,
+            is_held_wanted: None,
             is_market_ebbing: false,
             is_in_square: false,
             is_market_day: false,
@@ -451,9 +454,14 @@ impl Exchange {
 
     fn with_machine(&mut self, node: Address, act: impl FnOnce(&mut Machine, &mut Turn)) {
         if let Some(mut machine) = self.running.remove(&node) {
-            let is_current = !self.stale.contains_key(&node);
+            let (is_current, is_held_wanted) = (!self.stale.contains_key(&node), self.is_held_wanted);
             self.with_turn(node, |turn| {
                 act(&mut machine, turn);
+                while let Machine::Wallet(wallet) = &mut machine
+                    && let Some((held, is_wanted)) = wallet.first_held().zip(is_held_wanted)
+                {
+                    if is_wanted { wallet.confirm(turn, held).unwrap() } else { wallet.release(turn, held) }
+                }
                 // A question about amendments is answered at once, unless the story holds them back from this node.
                 if let Machine::Wallet(wallet) = &mut machine
                     && is_current
@@ -631,6 +639,28 @@ impl Exchange {
 
     pub fn release(&mut self, payer: MemberId, request: RequestId) {
         self.with_machine(handset(payer), |machine, turn| machine.wallet().release(turn, request));
+    }
+
+    /// The requests that wait on this device for their member's word, oldest first.
+    pub fn held_on(&mut self, device: Address) -> Vec<RequestId> {
+        let payments = self.running.get_mut(&device).unwrap().wallet().payments();
+        let held = Some(harrow_payments::wallet::Waiting::Confirmation);
+        payments.iter().filter(|it| it.waiting == held).map(|it| it.request).collect()
+    }
+
+    /// Just these must be held. The member confirms the first lot and releases the second, and all [settles](Self::settle).
+    pub fn answer(&mut self, device: Address, wanted: &[RequestId], unwanted: &[RequestId]) {
+        let asked = BTreeSet::from_iter(self.held_on(device));
+        assert_eq!(
+            asked,
+            wanted.iter().chain(unwanted).copied().collect(),
+            "what the member was asked about"
+        );
+        self.with_machine(device, |machine, turn| {
+            wanted.iter().for_each(|&it| machine.wallet().confirm(turn, it).unwrap());
+            unwanted.iter().for_each(|&it| machine.wallet().release(turn, it));
+        });
+        self.settle();
     }
 
     /// Gives every node this charter, but for those that stay unaware of it.

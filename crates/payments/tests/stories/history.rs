@@ -91,6 +91,7 @@ fn a_request_of_an_earlier_release_is_known_by_its_turn_unless_that_release_clos
 #[test]
 fn an_equal_payment_at_a_requests_number_in_another_epoch_does_not_pass_for_it() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(true);
     let first = exchange.copy_disk(ANN);
     exchange.mute(handset(ANN));
     let requests = [DAN, CAT].map(|payee| exchange.pay(ANN, payee, 500));

@@ -339,6 +339,7 @@ fn in_a_jam_neighbours_who_missed_their_certificates_are_told_of_them() {
 #[test]
 fn in_a_jam_an_old_backup_does_not_wait_for_an_appointment_at_each_step_of_its_walk() {
     let mut exchange = Exchange::with_market(150);
+    exchange.is_held_wanted = Some(true);
     for _ in 0..8 {
         exchange.pay(ANN, BEN, 1);
         exchange.wait_s(300);

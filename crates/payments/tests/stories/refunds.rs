@@ -28,6 +28,7 @@ fn pay_and_refund(exchange: &mut Exchange) -> Disk {
 fn a_certificate_that_a_blank_till_recovers_is_not_refunded_twice() {
     for has_found_out in [false, true] {
         let mut exchange = Exchange::new();
+        exchange.is_held_wanted = Some(false);
         pay_and_refund(&mut exchange);
         exchange.pay(BEN, CAT, 1);
         exchange.wait_s(600);
@@ -47,6 +48,7 @@ fn a_certificate_that_a_blank_till_recovers_is_not_refunded_twice() {
 #[test]
 fn a_till_restored_from_before_a_refund_does_not_repeat_it_and_still_refunds_new_takings() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(false);
     let backup = pay_and_refund(&mut exchange);
     exchange.restart_from(handset(BEN), backup);
     let again = refund(&mut exchange, 0).unwrap();
@@ -66,6 +68,7 @@ fn a_till_restored_from_before_a_refund_does_not_repeat_it_and_still_refunds_new
 fn a_till_that_is_restored_with_its_clock_behind_does_not_repeat_a_refund() {
     for has_lost_date in [false, true] {
         let mut exchange = Exchange::new();
+        exchange.is_held_wanted = Some(false);
         let backup = pay_and_refund(&mut exchange);
         let lag = if has_lost_date { exchange.now.since(Time::ZERO) } else { Duration::from_secs(900) };
         exchange.clock_lags.insert(handset(BEN), lag);
@@ -215,6 +218,7 @@ fn a_replaced_till_refunds_new_takings_after_one_under_a_false_date() {
 #[test]
 fn two_tills_with_one_key_refund_a_taking_once() {
     let (mut exchange, till) = (Exchange::new(), handset(BEN));
+    exchange.is_held_wanted = Some(false);
     let first = exchange.pause(till);
     exchange.switch_on(till);
     exchange.wait_s(3600);
@@ -366,6 +370,7 @@ fn the_refunds_of_a_payment_add_up_to_its_sum_and_no_more() {
 fn part_refunds_do_not_pass_the_sum_though_the_till_has_forgotten_one() {
     for (is_marked, sum) in [(false, 600), (true, 600), (false, 1000), (true, 1000)] {
         let mut exchange = Exchange::new();
+        exchange.is_held_wanted = Some(false);
         exchange.pay(ANN, BEN, 1200);
         exchange.wait_s(60);
         refund_part(&mut exchange, 200).unwrap();

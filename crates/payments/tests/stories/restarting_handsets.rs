@@ -60,9 +60,9 @@ fn after_trade() -> Exchange {
 
 /// The disk is then just what it would be had this been the first handset, and been lost with the payment pending.
 #[test]
-#[should_panic(expected = "it was released unasked")]
 fn a_payment_on_a_handset_that_is_falsely_called_the_first_outlives_a_restart() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(true);
     exchange.settle_from(ANN, Disk::new());
     exchange.mute(handset(ANN));
     exchange.restart_from(handset(ANN), first_disk(ANN));

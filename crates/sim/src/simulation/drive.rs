@@ -6,7 +6,7 @@ use harrow_air::{Event, RadioId, Reception};
 use harrow_base::radio::{Frame, Purpose};
 use harrow_base::{Duration, Start};
 use harrow_node::{Notice, Outcome, Output, Request};
-use harrow_scenario::{NodeId, Seen, Sent};
+use harrow_scenario::{Action, NodeId, Seen, Sent};
 use harrow_tape::Entry;
 use rand::Rng;
 
@@ -160,6 +160,26 @@ impl<W: Watcher> Simulation<'_, W> {
             self.trouble(id, "a node keeps asking to be woken in the past".into());
         }
         self.set_alarm(id);
+        self.answer_held(id);
+    }
+
+    /// No payment of a scenario is a second try at another, so the member confirms each that is held. They release only a
+    /// refund that the till says it may have made.
+    fn answer_held(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        let clock = station.clock(self.now);
+        let Some(Machine::Handset(handset)) = station.running() else { return };
+        let Some(held) = handset.first_held() else { return };
+        let mut answers = [Request::Confirm(held), Request::Release(held)].into_iter();
+        let Some(request) = answers.find(|it| handset.handle_request(clock, it.clone()).is_ok()) else {
+            return;
+        };
+        station.record(clock, |_| Entry::Request { request: request.clone(), waited: None });
+        if request == Request::Release(held) {
+            let action = Action::Request(id, request);
+            self.trade.refunds.push(harrow_scenario::Event { at: self.now, action });
+        }
+        self.drive(id);
     }
 
     fn carry_out(&mut self, id: NodeId, output: Output) {

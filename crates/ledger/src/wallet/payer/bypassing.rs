@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::MemberId;
 
+use super::holding::Elsewhere;
 use super::{Account, Payer};
 use crate::papers::{Bypass, Order};
 use crate::wallet::{Binding, Context, Epoch, Keyed, Stage};
@@ -29,7 +30,7 @@ impl Payer {
         if !is_open || !bypass.is_proof(cx.charter, cx.verifier) {
             return None;
         }
-        let (mut requests, mut refunded) = (Vec::new(), Vec::new());
+        let (mut requests, mut unknown, mut refunded) = (Vec::new(), Vec::new(), Vec::new());
         let may_begin_epoch = bypass.undecided().iter().any(|order| order.round > 0);
         let mut epoch = if may_begin_epoch { Epoch::Unknown } else { self.account.epoch };
         for order in bypass.undecided() {
@@ -42,6 +43,7 @@ impl Payer {
                 let may_refund = order.paid_for.refund_of().is_some() || self.may_be_unnamed_refund(&order);
                 refunded.extend(order.payment().filter(|_| may_refund).map(|(payee, _)| payee));
                 self.lapse_look_alikes(cx, &order);
+                unknown.push(order);
             }
         }
         // A request whose order may have a certificate is never signed again.
@@ -57,6 +59,7 @@ impl Payer {
             ..Account::default()
         };
         self.move_on(cx, account);
+        unknown.iter().for_each(|order| self.hold_doubtful(cx, Elsewhere::Order(order, None)));
         Some(refunded)
     }
 
@@ -74,7 +77,7 @@ impl Payer {
             Binding::Slot(_, seq) => seq == order.seq,
             binding => binding == Binding::LegacyTurn,
         };
-        let alike = self.payments.line().filter(|(_, keyed)| may_be_there(keyed) && keyed.fits(order));
+        let alike = self.payments.open().filter(|(_, keyed)| may_be_there(keyed) && keyed.fits(order));
         for request in Vec::from_iter(alike.map(|(request, _)| request)) {
             self.payments.move_to(cx, request, Stage::Lapsing);
         }

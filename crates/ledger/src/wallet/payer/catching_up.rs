@@ -10,6 +10,7 @@ use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId};
 use harrow_charter::MemberId;
 
+use super::holding::Elsewhere;
 use super::{Account, Payer, Settled};
 use crate::papers::{Certificate, HistoryAnswer, HistoryQuery, Nonce, Verified};
 use crate::rules::Seq;
@@ -67,7 +68,7 @@ impl Payer {
         };
         let doubtful = self
             .payments
-            .line()
+            .open()
             .enumerate()
             .filter(|&(place, (_, keyed))| self.may_have_ended_in(gap, place, keyed, cx));
         for request in Vec::from_iter(doubtful.map(|(_, (request, _))| request)) {
@@ -143,5 +144,6 @@ impl Payer {
                 ..Account::default()
             },
         );
+        self.hold_doubtful(cx, Elsewhere::Skipped);
     }
 }

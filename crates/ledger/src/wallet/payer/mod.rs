@@ -10,10 +10,13 @@
 //! - If the ward is locked on something else, it opens a later round and hears five reports (`rounds.rs`).
 //! - Once a request is on disk as pending, only a certificate ends it: a payment, or a void that bears its
 //!   id. So a backup that brings the request back also finds out what became of it.
+//!
+//! Where the member may have made a request again on another device, this one asks them (`holding.rs`).
 
 mod bypassing;
 mod catching_up;
 mod claiming;
+mod holding;
 mod past;
 mod rivals;
 mod rounds;
@@ -24,15 +27,14 @@ mod terms;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 pub use self::catching_up::CaughtUp;
 use self::past::{Past, own_rows};
-pub use self::rivals::Rival;
 pub(super) use self::rivals::{IDLE_FENCES, Rivals};
 pub use self::rounds::Need;
 use self::rounds::Phase;
@@ -71,6 +73,10 @@ pub struct Account {
 }
 
 impl Account {
+    pub(super) fn forget_signed(&mut self) {
+        (self.signed, self.ahead) = (None, Vec::new());
+    }
+
     /// The order that the number before `next` was settled by.
     pub fn last_order(&self, member: MemberId) -> Option<&Order> {
         Some(self.last.as_ref()?.order_of(member, self.next.checked_sub(1)?)?.1)
@@ -92,6 +98,8 @@ pub struct Payer {
     opening_balance: i128,
     account: Account,
     payments: Payments,
+    /// When the member confirmed each request that they have since the start.
+    confirmed: BTreeMap<RequestId, Time>,
     deliveries: Deliveries,
     /// See [`Payer::found_paid`].
     found: BTreeMap<Seq, Option<RequestId>>,
@@ -160,6 +168,7 @@ impl Payer {
             is_blank: is_restart && saved.is_none() && payments.first_in_line().is_none(),
             account: saved.unwrap_or(Account { must_read_first: is_restart, ..Account::default() }),
             payments,
+            confirmed: BTreeMap::new(),
             deliveries: Deliveries::load(member, &secret, disk, cx.charter)?,
             secret,
             found: own_rows(member, catching_up::FOUND.load(disk)?),
@@ -186,8 +195,9 @@ impl Payer {
         Ok(payer)
     }
 
-    /// The charter has changed, and with it perhaps the member's key or a payee's.
+    /// The charter has changed, and with it perhaps the opening balance, the member's key or a payee's.
     pub fn handle_amendment(&mut self, charter: &Charter) {
+        self.opening_balance = charter.opening_balance(self.member);
         self.deliveries.rekey(&self.secret, charter);
         self.review_key(charter);
     }
@@ -227,6 +237,7 @@ impl Payer {
         if must_unlock {
             self.phase = Some(Phase::Unlocking(None));
         }
+        self.rejoin(cx);
         must_unlock
     }
 

@@ -3,7 +3,6 @@
 
 use alloc::collections::BTreeMap;
 
-use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::MemberId;
 use rand::Rng;
@@ -12,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use super::Payer;
 use crate::papers::{Mark, Order};
 use crate::rules::Seq;
-use crate::wallet::{Context, Epoch, Payments};
+use crate::wallet::{Context, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
 /// The ids of the fences that were signed on a disk with no request of its own, by their numbers. A backup that takes the place
-/// of that disk is given them. Nothing was paid again there, so they overtake none of the backup's requests.
+/// of that disk is given them. Nothing was paid again there, so they hold none of the backup's requests.
 pub(in crate::wallet) const IDLE_FENCES: Table<(MemberId, Seq), u32> = Table::new(0x4d);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -40,19 +39,6 @@ impl Rivals {
         RIVALS.put(writes, &member, &rivals);
         Ok(rivals)
     }
-}
-
-/// An order that one of the member's own handsets made, and this one does not know.
-#[derive(Clone, Copy)]
-pub struct Rival {
-    /// That handset knew that it was behind.
-    pub takes_over: bool,
-    /// It has ended this device's epoch, and so is from no forgotten life.
-    pub ends_epoch: bool,
-    /// The epoch that the order belongs to.
-    pub epoch: Epoch,
-    /// The requests before this place in line were keyed in before the device knew that it was behind.
-    pub behind_from: usize,
 }
 
 impl Payer {
@@ -82,22 +68,16 @@ impl Payer {
         }
     }
 
-    /// The open number has been settled by an order that this device does not know.
-    pub(super) fn meet_foreign_order(&mut self, cx: &mut Context, order: &Order) -> Option<Rival> {
-        // A guest works beside the member's own handset, and replaces nothing.
-        if self.is_guest || order.is_from_guest() {
-            return None;
-        }
-        let behind_from = self.rivals.behind_from.replace(0).unwrap_or(usize::MAX);
-        let takes_over = order.mark.is_some_and(Mark::takes_over);
-        self.rivals.may_exist |= takes_over;
+    /// For an order that this device does not know. A guest works beside the member's own handset, and replaces nothing.
+    pub(super) fn may_be_rivals(&self, order: &Order) -> bool {
+        !self.is_guest && !order.is_from_guest()
+    }
+
+    /// The open number has been settled by such an order.
+    pub(super) fn meet_rival(&mut self, cx: &mut Context, order: &Order) {
+        self.rivals.behind_from = Some(0);
+        self.rivals.may_exist |= order.mark.is_some_and(Mark::takes_over);
         RIVALS.put(cx.writes, &self.member, &self.rivals);
-        Some(Rival {
-            takes_over,
-            ends_epoch: self.held.is_some(),
-            epoch: self.account.epoch.after(order),
-            behind_from,
-        })
     }
 
     /// There is some other sign that another of the member's handsets is in use.
@@ -110,10 +90,5 @@ impl Payer {
 
     pub fn may_have_rival(&self) -> bool {
         self.rivals.may_exist
-    }
-
-    /// Sets out to release a request unasked, since the member may have made it again on a rival.
-    pub fn overtake(&mut self, cx: &mut Context, request: RequestId) {
-        self.payments.overtake(cx, request);
     }
 }

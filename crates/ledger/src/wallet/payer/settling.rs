@@ -2,7 +2,8 @@
 
 use harrow_base::{RequestId, Time};
 
-use super::{Account, Payer, Rival};
+use super::holding::Elsewhere;
+use super::{Account, Payer};
 use crate::papers::{Certificate, Deed, Order, Reason, Verified};
 use crate::wallet::{Binding, Context, Epoch, Keyed};
 
@@ -16,8 +17,8 @@ pub struct Settled {
     pub is_fresh: bool,
     /// Another device made it, or a life that this one has forgotten.
     pub is_foreign: bool,
-    /// If that was one of the member's own handsets, and this is another.
-    pub rival: Option<Rival>,
+    /// That was one of the member's own handsets, and so is this.
+    pub is_rivals: bool,
     /// If it is a payment, it may be a refund that does not say so.
     pub may_hide_refund: bool,
 }
@@ -54,7 +55,10 @@ impl Payer {
             self.lapse_look_alikes(cx, &order);
             self.past.note(cx, order, date);
         }
-        let rival = if is_foreign { self.meet_foreign_order(cx, &order) } else { None };
+        let is_rivals = is_foreign && self.may_be_rivals(&order);
+        if is_rivals {
+            self.meet_rival(cx, &order);
+        }
         if !is_foreign && is_fresh && order.mark.is_some() {
             self.note_caught_up(cx);
         }
@@ -82,7 +86,10 @@ impl Payer {
             claimed: None,
         };
         self.move_on(cx, account);
-        Settled { order, request, is_fresh, is_foreign, rival, may_hide_refund }
+        if is_foreign {
+            self.hold_doubtful(cx, Elsewhere::Order(&order, certificate.map(|_| date)));
+        }
+        Settled { order, request, is_fresh, is_foreign, is_rivals, may_hide_refund }
     }
 
     /// For an order at the open number. Before claims, a refund did not name its payment. A guest never made one.
@@ -100,9 +107,8 @@ impl Payer {
         let bound = pending.find(|(_, it)| it.binding == Binding::Slot(epoch, order.seq));
         // An earlier release left the id out only if it had signed the order before, and then took requests in turn.
         let is_in_turn = epoch == Epoch::First && !self.account.last_was_foreign;
-        let in_turn = || {
-            self.payments.oldest_in_line().filter(|(_, it)| is_in_turn && it.binding == Binding::LegacyTurn)
-        };
+        let in_turn =
+            || self.payments.oldest_open().filter(|(_, it)| is_in_turn && it.binding == Binding::LegacyTurn);
         bound.or_else(in_turn).filter(|(_, it)| order.payment().is_some() && it.fits(order))
     }
 
@@ -122,5 +128,6 @@ impl Payer {
     pub(super) fn move_on(&mut self, cx: &mut Context, account: Account) {
         (self.account, self.phase, self.claim) = (account, None, None);
         self.save(cx);
+        self.rejoin(cx);
     }
 }

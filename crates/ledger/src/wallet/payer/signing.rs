@@ -7,7 +7,7 @@ use harrow_charter::Charter;
 use super::{Payer, TakingsBounds};
 use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SignedOrder};
 use crate::rules::Seq;
-use crate::wallet::{Binding, Context, Keyed, Notice, Purchase};
+use crate::wallet::{Binding, Context, Keyed, Notice, Purchase, Stage};
 
 /// What is to become of a request, or what must be learnt first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,10 @@ impl Payer {
     /// The request whose turn it is, at the open number or chained on behind what is signed there.
     pub fn next_to_sign(&self) -> Option<(RequestId, &Keyed)> {
         let may_chain = |first: Order| {
-            first.is_for_request() && self.held.is_some() && self.account.ahead.len() < SignedOrder::AHEAD_MAX
+            first.is_for_request()
+                && self.held.is_some()
+                && self.payments.aside_at(Stage::Rejoining).next().is_none()
+                && self.account.ahead.len() < SignedOrder::AHEAD_MAX
         };
         let may_sign = !self.lacks_epoch()
             && self.payments.lapsing().next().is_none()

@@ -192,6 +192,16 @@ impl Purse {
         }
     }
 
+    pub fn confirm(&mut self, turn: &mut Turn, request: RequestId) -> Result<(), PayError> {
+        let held = self.payer.payments().get(request).filter(|it| it.stage == Stage::Held);
+        if held.is_some_and(|it| self.may_refund_twice(&it.purchase)) {
+            return Err(PayError::MayBeRefunded);
+        }
+        self.payer.confirm(&mut turn.context(), request);
+        self.doubt_takings_if_short(turn, 0);
+        Ok(())
+    }
+
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.tend_day(turn);
@@ -364,6 +374,8 @@ impl Purse {
                 Stage::Lapsing => (None, Some(Waiting::Unlocking)),
                 Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
+                Stage::Held => (None, Some(Waiting::Confirmation)),
+                Stage::Rejoining => (None, Some(Waiting::InLine)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
                 Stage::InLine if self.is_deadlocked() => (None, Some(Waiting::Steward)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),

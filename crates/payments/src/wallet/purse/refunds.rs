@@ -75,9 +75,9 @@ impl Purse {
 
     pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
         let doubtful =
-            self.payer.payments().line().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
+            self.payer.payments().open().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
-            self.payer.release(&mut turn.context(), request);
+            self.payer.hold(&mut turn.context(), request);
         }
     }
 

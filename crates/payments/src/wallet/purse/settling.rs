@@ -91,9 +91,9 @@ impl Purse {
 
     /// For each number that the device has passed, by its certificate or by the history.
     pub(super) fn follow_settling(&mut self, turn: &mut Turn, settled: Settled, was_current: bool) {
-        let Settled { order, request, is_fresh, is_foreign, rival, may_hide_refund } = settled;
-        if let Some(rival) = rival {
-            self.meet_rival(turn, &order, rival, was_current);
+        let Settled { order, request, is_fresh, is_foreign, is_rivals, may_hide_refund } = settled;
+        if is_rivals {
+            self.meet_rival(turn, &order, was_current);
         }
         if is_foreign {
             self.fence_soon(turn);

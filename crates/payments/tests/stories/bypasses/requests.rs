@@ -287,6 +287,7 @@ fn two_different_bypasses_of_one_number_have_no_payment_made_twice() {
 #[test]
 fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_undecided() {
     let mut exchange = exchange();
+    exchange.is_held_wanted = Some(true);
     move_key(&mut exchange, 1..=1);
     let pay_from_blank = |exchange: &mut Exchange, times| {
         exchange.heal();

@@ -30,6 +30,7 @@ fn forget_takeovers(exchange: &mut Exchange) {
 #[test]
 fn a_blank_handsets_payment_outlives_a_restart_though_the_first_release_closed_the_books() {
     let mut exchange = a_week_after_trade();
+    exchange.is_held_wanted = Some(true);
     forget_takeovers(&mut exchange);
     exchange.restart_from(handset(ANN), Disk::new());
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);

@@ -146,8 +146,9 @@ fn it_completes_even_if_its_payee_has_lost_its_disk_too() {
 }
 
 #[test]
-fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_released() {
+fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_held() {
     let mut exchange = a_week_after_trade();
+    exchange.is_held_wanted = Some(false);
     exchange.mute(GUEST);
     exchange.switch_on(GUEST);
     let request = exchange.pay_from(GUEST, ANN, CAT, 500);
@@ -248,6 +249,7 @@ fn a_new_payment_on_a_backup_older_than_the_books_holds_up_no_other_while_its_pa
 #[test]
 fn a_refund_that_waits_for_a_silent_customer_is_not_made_once_a_forgotten_one_has_been_found() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(false);
     let refund = |exchange: &mut Exchange| {
         exchange.key_in(handset(BEN), purchase(BEN, CAT, 450, PaidFor::Refund(0))).unwrap()
     };
@@ -278,8 +280,9 @@ fn a_refund_that_waits_for_a_silent_customer_is_not_made_once_a_forgotten_one_ha
 }
 
 #[test]
-fn a_payment_on_a_backup_older_than_the_books_is_released_once_another_handset_has_taken_over() {
+fn a_payment_on_a_backup_older_than_the_books_is_held_once_another_handset_has_taken_over() {
     let (mut exchange, backup) = with_a_backup_thirty_behind();
+    exchange.is_held_wanted = Some(false);
     exchange.wait_s(WEEK_S);
     exchange.switch_off(handset(CAT));
     exchange.restart_from(handset(ANN), backup);
@@ -304,6 +307,7 @@ fn a_payment_on_a_backup_older_than_the_books_is_released_once_another_handset_h
 #[test]
 fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_ward_has_answered() {
     let mut exchange = a_week_after_trade();
+    exchange.is_held_wanted = Some(true);
     exchange.restart_from(handset(ANN), Disk::new());
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
@@ -314,6 +318,7 @@ fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_wa
 #[test]
 fn so_is_one_on_an_old_backup_that_was_put_back_by_hand() {
     let (mut exchange, backup) = with_a_backup_thirty_behind();
+    exchange.is_held_wanted = Some(true);
     exchange.wait_s(WEEK_S);
     exchange.restart_from(handset(ANN), backup);
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
@@ -379,6 +384,7 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
         [(0, 0, Completed, 500), (0, 2, Released, 0), (600, 0, Completed, 500), (600, 2, Completed, 500)];
     for (lived_s, days_off, outcome, paid) in cases {
         let mut exchange = a_week_after_trade();
+        exchange.is_held_wanted = Some(outcome == Completed);
         exchange.restart_from(handset(ANN), Disk::new());
         let (requests, backup) = pay_and_back_up(&mut exchange, 1);
         if lived_s > 0 {

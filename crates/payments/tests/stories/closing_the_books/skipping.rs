@@ -44,6 +44,7 @@ fn pay_on_a_backup_that_is_thirty_payments_behind(after_s: u64) {
 #[test]
 fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
     let (mut exchange, backup) = with_a_backup_thirty_behind();
+    exchange.is_held_wanted = Some(true);
     exchange.said.clear();
     exchange.restart_from(handset(ANN), backup);
     let request = exchange.pay(ANN, CAT, 500);
@@ -69,6 +70,7 @@ fn nor_does_one_on_which_a_payment_is_keyed_in_at_once() {
 fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
     for is_still_on in [false, true] {
         let (mut exchange, backup) = with_a_backup_thirty_behind();
+        exchange.is_held_wanted = Some(true);
         exchange.restart_from(handset(ANN), backup);
         exchange.mute(handset(ANN));
         let request = exchange.pay(ANN, CAT, 500);
@@ -89,6 +91,7 @@ fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
 #[test]
 fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
     let mut exchange = Exchange::in_use();
+    exchange.is_held_wanted = Some(true);
     let mut backup = exchange.copy_disk(ANN);
     for _ in 0..7 {
         exchange.pay(ANN, BEN, 1);

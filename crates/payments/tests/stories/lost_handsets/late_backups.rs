@@ -79,6 +79,7 @@ fn a_payment_in_a_backup_that_is_added_after_a_blank_recovery_is_made_unless_ano
 {
     for (has_epoch, has_rival) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut exchange = Exchange::in_use();
+        exchange.is_held_wanted = Some(false);
         if !has_epoch {
             exchange.switch_on(handset(ANN));
         }

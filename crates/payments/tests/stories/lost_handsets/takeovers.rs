@@ -1,4 +1,4 @@
-//! Which pending payments are released when another handset has taken over, and which go ahead.
+//! Which pending payments are held when another device has used the account, and which go ahead.
 
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId};
@@ -27,12 +27,13 @@ fn paid_after_a_takeover(mut exchange: Exchange, pays_at_once: bool, is_still_on
         exchange.resume(lost);
     }
     exchange.settle();
+    exchange.answer(handset(ANN), &[], &requests);
     assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Released); 2], "they were paid after all");
     [BEN, CAT].map(|payee| exchange.balance(payee))
 }
 
 #[test]
-fn what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over() {
+fn what_was_pending_on_a_lost_handset_is_held_once_another_has_taken_over() {
     for case in 0..8 {
         let [is_marked, pays_at_once, is_still_on] = [1, 2, 4].map(|bit| case & bit > 0);
         let mut exchange = Exchange::in_use();
@@ -47,10 +48,11 @@ fn what_was_pending_on_a_lost_handset_is_released_once_another_has_taken_over() 
 fn a_lost_handset_with_marked_payments_knows_of_a_takeover_though_the_date_has_been_set_back() {
     let mut exchange = Exchange::new();
     exchange.wait_s(7200);
-    let (_, its_disk) = lost_with_a_marked_payment(&mut exchange);
+    let (request, its_disk) = lost_with_a_marked_payment(&mut exchange);
     exchange.date_set_back = Duration::from_secs(3600);
     exchange.settle_from(ANN, Disk::new());
     exchange.settle_from(ANN, its_disk);
+    exchange.answer(handset(ANN), &[], &[request]);
     assert_eq!(exchange.balance(BEN), 0, "they were paid after all");
 }
 
@@ -113,7 +115,7 @@ fn lost_with_a_marked_payment(exchange: &mut Exchange) -> (RequestId, Disk) {
 }
 
 #[test]
-fn a_payment_that_a_takeover_has_ended_is_told_from_one_that_was_cancelled() {
+fn a_payment_that_a_takeover_has_held_is_told_from_one_that_was_cancelled() {
     let [taken_over, cancelled] = [false, true].map(|cancels| {
         let mut exchange = Exchange::new();
         let (request, its_disk) = lost_with_a_marked_payment(&mut exchange);
@@ -151,6 +153,7 @@ fn a_takeover_is_known_however_soon_it_came_and_whichever_disk_was_restored() {
             mark_as_restored(&mut its_disk).unwrap();
         }
         exchange.settle_from(ANN, its_disk);
+        exchange.answer(handset(ANN), &[], &[request]);
         assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Released), 800), "{case}");
     }
 }
@@ -159,6 +162,7 @@ fn a_takeover_is_known_however_soon_it_came_and_whichever_disk_was_restored() {
 #[test]
 fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_long_after() {
     let mut exchange = Exchange::in_use();
+    exchange.is_held_wanted = Some(true);
     let backup = exchange.copy_disk(ANN);
     exchange.switch_on(handset(ANN));
     crate::dead_witnesses::stop_payments_at_four_votes(&mut exchange);
@@ -178,6 +182,7 @@ fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_l
 #[test]
 fn a_new_payment_goes_ahead_on_a_backup_that_is_older_than_the_disk_which_was_replaced() {
     let mut exchange = Exchange::in_use();
+    exchange.is_held_wanted = Some(true);
     let backup = exchange.copy_disk(ANN);
     exchange.pay(ANN, DAN, 2);
     exchange.wait_s(300);
@@ -191,10 +196,10 @@ fn a_new_payment_goes_ahead_on_a_backup_that_is_older_than_the_disk_which_was_re
 }
 
 /// What Ben has in the end, if a guest pays him the same 800 and the lost handset is found so long afterwards.
-fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool) -> i128 {
+fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool, is_wanted: bool) -> i128 {
     let mut exchange = Exchange::in_use();
     exchange.mute(handset(ANN));
-    exchange.pay(ANN, BEN, 800);
+    let request = [exchange.pay(ANN, BEN, 800)];
     let lost = exchange.pause(handset(ANN));
     exchange.switch_on(GUEST);
     exchange.pay_from(GUEST, ANN, BEN, 800);
@@ -205,21 +210,26 @@ fn paid_beside_a_guest(found_after_s: u64, is_still_on: bool) -> i128 {
         exchange.switch_on(handset(ANN));
     }
     exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+    let (wanted, unwanted) = request.split_at(is_wanted.into());
+    exchange.answer(handset(ANN), wanted, unwanted);
     exchange.balance(BEN)
 }
 
 /// It looks just like a guest that pays beside the member's own handset, and then both payments must be made.
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
-fn what_was_pending_on_a_lost_handset_is_released_once_a_guest_has_paid_it_again() {
-    let paid = [(300, false), (7200, false), (86_400, true)].map(|(s, is_on)| paid_beside_a_guest(s, is_on));
-    assert_eq!(paid, [800; 3], "Ben was paid twice");
+fn what_was_pending_on_a_lost_handset_is_held_once_a_guest_has_paid_it_again() {
+    for (found_after_s, is_on) in [(300, false), (300, true), (7200, false), (86_400, true)] {
+        assert_eq!(
+            [false, true].map(|is_wanted| paid_beside_a_guest(found_after_s, is_on, is_wanted)),
+            [800, 1600]
+        );
+    }
 }
 
 /// The same, with the two devices the other way round.
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
-fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_paid_again() {
+fn what_was_pending_on_a_lost_guest_is_held_if_its_payee_has_been_paid_since() {
     let mut exchange = Exchange::new();
     exchange.switch_on(GUEST);
     exchange.pay_from(GUEST, ANN, DAN, 1);
@@ -231,6 +241,7 @@ fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_p
     exchange.settle();
     exchange.switch_on(GUEST);
     exchange.settle();
+    exchange.answer(GUEST, &[requests[2]], &[requests[1]]);
     let outcomes = requests.map(|it| exchange.outcome(it));
     assert_eq!(outcomes, [Completed, Released, Completed].map(Some), "Ben was paid twice");
 }
@@ -238,6 +249,7 @@ fn what_was_pending_on_a_lost_guest_is_released_once_for_each_time_that_it_was_p
 #[test]
 fn a_payment_outlives_a_restart_though_a_guest_had_paid_the_same_before_it_was_keyed_in() {
     let mut exchange = Exchange::in_use();
+    exchange.is_held_wanted = Some(true);
     exchange.switch_off(handset(ANN));
     exchange.switch_on(GUEST);
     exchange.pay_from(GUEST, ANN, BEN, 800);
@@ -255,6 +267,7 @@ fn a_payment_outlives_a_restart_though_a_guest_had_paid_the_same_before_it_was_k
 #[test]
 fn a_regular_payment_is_made_though_the_clock_is_put_right_while_it_is_pending() {
     let mut exchange = Exchange::new();
+    exchange.is_held_wanted = Some(true);
     exchange.pay(ANN, DAN, 1);
     exchange.wait_s(86_400);
     let backup = exchange.copy_disk(ANN);
@@ -272,23 +285,22 @@ fn a_regular_payment_is_made_though_the_clock_is_put_right_while_it_is_pending()
 
 /// To the first replacement it looks like an old backup's forgotten life, after which a new payment must go ahead.
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
-fn what_was_pending_on_a_replacement_that_was_lost_before_it_had_caught_up_is_released_too() {
+fn what_was_pending_on_a_replacement_that_was_lost_before_it_had_caught_up_is_held_too() {
     let mut exchange = Exchange::new();
     exchange.mute(handset(ANN));
     exchange.restart_from(handset(ANN), Disk::new());
-    exchange.pay(ANN, BEN, 800);
+    let request = exchange.pay(ANN, BEN, 800);
     let its_disk = exchange.copy_disk(ANN);
     exchange.restart_from(handset(ANN), Disk::new());
     exchange.pay(ANN, BEN, 800);
     exchange.settle();
     exchange.settle_from(ANN, its_disk);
+    exchange.answer(handset(ANN), &[], &[request]);
     assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
 }
 
 /// The disk is then just what it would be had the payment been pending when the handset was lost.
 #[test]
-#[should_panic(expected = "it was released unasked")]
 fn a_new_payment_on_a_handset_that_was_replaced_outlives_a_restart() {
     let mut exchange = Exchange::in_use();
     let its_disk = exchange.copy_disk(ANN);
@@ -298,5 +310,86 @@ fn a_new_payment_on_a_handset_that_was_replaced_outlives_a_restart() {
     let request = exchange.pay(ANN, BEN, 800);
     exchange.switch_on(handset(ANN));
     exchange.settle();
+    exchange.answer(handset(ANN), &[request], &[]);
     assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
+}
+
+#[test]
+fn a_payment_is_held_though_its_second_try_lies_among_numbers_that_are_skipped() {
+    for (is_still_on, lost_s) in [(false, 20), (true, 900)] {
+        let mut exchange = Exchange::in_use();
+        exchange.mute(handset(ANN));
+        let request = exchange.pay(ANN, BEN, 800);
+        exchange.wait_s(1);
+        let lost = exchange.pause(handset(ANN));
+        exchange.switch_on(GUEST);
+        for (payee, sum) in [[(CAT, 1); 5], [(BEN, 800), (CAT, 1), (CAT, 1), (CAT, 1), (CAT, 1)]].concat() {
+            exchange.pay_from(GUEST, ANN, payee, sum);
+            exchange.wait_s(20);
+        }
+        // Only an own handset's order says that all before it are receipted, which lets a page leave them out.
+        let its_disk = exchange.copy_disk(ANN);
+        exchange.heal();
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_s(400);
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(lost_s);
+        exchange.bring_back((lost, its_disk));
+        if !is_still_on {
+            exchange.switch_on(handset(ANN));
+        }
+        exchange.settle();
+        exchange.answer(handset(ANN), &[], &[request]);
+        assert_eq!(exchange.balance(BEN), 800);
+    }
+}
+
+/// Ann's payment of 800 to Ben is held.
+fn with_a_held_payment() -> (Exchange, RequestId) {
+    let mut exchange = Exchange::new();
+    let (request, its_disk) = lost_with_a_marked_payment(&mut exchange);
+    exchange.settle_from(ANN, Disk::new());
+    exchange.settle_from(ANN, its_disk);
+    (exchange, request)
+}
+
+#[test]
+fn a_held_payment_outlives_a_restart_lets_others_pass_and_is_paid_once_for_all_copies_of_the_disk() {
+    let (mut exchange, held) = with_a_held_payment();
+    let copy = exchange.copy_disk(ANN);
+    exchange.switch_on(handset(ANN));
+    let later = exchange.pay(ANN, CAT, 5);
+    exchange.settle();
+    assert_eq!([held, later].map(|it| exchange.outcome(it)), [None, Some(Completed)]);
+    exchange.answer(handset(ANN), &[held], &[]);
+    exchange.restart_from(handset(ANN), copy);
+    exchange.answer(handset(ANN), &[held], &[]);
+    assert_eq!((exchange.payments(ANN)[1].outcome, exchange.balance(BEN)), (Some(Completed), 800));
+}
+
+#[test]
+fn a_payment_that_is_confirmed_behind_a_signed_one_is_not_taken_for_it_after_a_restart() {
+    let (mut exchange, held) = with_a_held_payment();
+    exchange.mute(handset(ANN));
+    let signed = exchange.pay(ANN, CAT, 5);
+    exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, held)).unwrap();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(1);
+    exchange.release(ANN, signed);
+    exchange.settle();
+    assert_eq!([held, signed].map(|it| exchange.outcome(it)), [Some(Completed), Some(Released)]);
+}
+
+#[test]
+fn what_is_pending_in_a_backup_that_names_no_exchange_is_held_though_it_was_signed() {
+    let mut exchange = Exchange::new();
+    exchange.mute(handset(ANN));
+    let requests = [BEN, CAT].map(|payee| exchange.pay(ANN, payee, 800));
+    exchange.wait_s(1);
+    let mut backup = exchange.copy_disk(ANN);
+    harrow_ledger::wallet::restoring::hold_requests(&mut backup).unwrap();
+    mark_as_restored(&mut backup).unwrap();
+    exchange.settle_from(ANN, backup);
+    exchange.answer(handset(ANN), &requests[1..], &requests[..1]);
+    assert_eq!([BEN, CAT].map(|it| exchange.balance(it)), [0, 800]);
 }
