@@ -22,6 +22,7 @@ type OldVote = (Round, MemberId, u64, &'static [usize]);
 
 /// Leaves the locks and papers of a version that had no prevotes, and upgrades the ward.
 fn upgrade_with_votes(exchange: &mut Exchange, votes: &[OldVote]) {
+    exchange.is_held_wanted = Some(true);
     let (ward, witnesses) = (exchange.charter.member(ANN).ward, exchange.witnesses(ANN));
     for &(round, payee, sum, seats) in votes {
         let mark = Some(Mark { is_legacy: true, ..Mark::new(payee.0) });
