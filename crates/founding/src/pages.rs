@@ -117,7 +117,8 @@ async fn import_members(
 ) -> Reply<Import> {
     let mut proposal = Proposal::read(&folder).map_err(Problem::unfit)?;
     let Query(Importing { update, accept }) = importing?;
-    let imported = proposal.import_members(&file?, update).map_err(Problem::unfit)?;
+    let mut imported = proposal.import_members(&file?, update).map_err(Problem::unfit)?;
+    imported.notes.extend(imported.faults.is_empty().then(|| proposal.totals()));
     if accept {
         imported.check().and_then(|()| proposal.write(&folder)).map_err(Problem::unfit)?;
     }

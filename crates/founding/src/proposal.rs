@@ -117,18 +117,27 @@ impl Proposal {
 
     /// A file that is missing counts as empty.
     pub fn read(folder: &Path) -> Result<Self> {
+        Self::read_with_notes(folder).map(|it| it.0)
+    }
+
+    /// With sentences on what was left out of the list of members.
+    pub fn read_with_notes(folder: &Path) -> Result<(Self, Vec<String>)> {
         let bytes = |file| match fs::read(folder.join(file)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             read => read.reading(&folder.join(file), "check that it is a file that you can read"),
         };
         let terms = String::from_utf8(bytes(TERMS)?)
             .reading(&folder.join(TERMS), "save it as plain text in UTF-8")?;
-        let proposal = Self {
+        let members = bytes(MEMBERS)?;
+        let mut proposal = Self {
             terms: toml::from_str(&terms).context(TERMS)?,
             places: tables::read_places(&bytes(PLACES)?).context(PLACES)?,
-            members: tables::read_members(&bytes(MEMBERS)?).context(MEMBERS)?,
+            members: tables::read_members(&members).context(MEMBERS)?,
         };
-        proposal.check().map(|()| proposal)
+        let notes =
+            tables::members_sheet(&members)?.notes().iter().map(|it| format!("{MEMBERS}: {it}")).collect();
+        proposal.respell_places();
+        proposal.check().map(|()| (proposal, notes))
     }
 
     pub fn write(&self, folder: &Path) -> Result<()> {

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use harrow_daemon::money;
 use harrow_daemon::names::{Names, spelling};
 use harrow_sheet::members::{APPLICATION, BALANCE, HOUSEHOLD, LIMIT, NAME, NAMES, VILLAGE};
-use harrow_sheet::{Column, Import, Row, Sheet, is_negative};
+use harrow_sheet::{Column, Import, Row, Sheet};
 
 use crate::{Kind, Member, Place, Proposal};
 
@@ -62,25 +62,11 @@ pub fn read_members(file: &[u8]) -> Result<Vec<Member>> {
 }
 
 /// It is refused if it has sums of money that the exchange would be founded without.
-fn members_sheet(file: &[u8]) -> Result<Sheet> {
+pub(crate) fn members_sheet(file: &[u8]) -> Result<Sheet> {
     let sheet =
         Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, BALANCE, HOUSEHOLD, APPLICATION]].concat())?;
     sheet.require_names().and(sheet.require(VILLAGE))?;
-    for (heading, mut cells) in sheet.other_columns() {
-        cells.retain(|cell| cell.contains(|it| matches!(it, '1'..='9')));
-        let is_headed = |word| !cells.is_empty() && heading.to_lowercase().contains(word);
-        let mut figures = cells.iter().filter(|cell| !cell.contains(char::is_alphabetic));
-        // Balances sum to zero, so under any heading some of them are negative.
-        ensure!(
-            sheet.has(BALANCE) || !is_headed("balance") && !figures.clone().any(|cell| is_negative(cell)),
-            "the column “{heading}” seems to hold balances: head it “balance” if it does, or else add a column “balance”"
-        );
-        ensure!(
-            sheet.has(LIMIT) || !is_headed("limit") && figures.next().is_none(),
-            "the column “{heading}” holds numbers, and no column gives the credit limits: head it “limit” if it does, or else add a column “limit”"
-        );
-    }
-    Ok(sheet)
+    sheet.require_sums_read().map(|()| sheet)
 }
 
 /// `names` are those of the rows above.
@@ -92,7 +78,37 @@ fn read_member(row: &Row, names: &mut Names) -> Result<Member> {
     member.check_name(names).map(|()| member)
 }
 
+/// Gives a place's name the capitals that it has on the map.
+fn respell(name: &mut String, spellings: &HashMap<String, String>) {
+    if let Some(mapped) = spellings.get(name).or_else(|| spellings.get(&spelling(name))) {
+        name.clone_from(mapped);
+    }
+}
+
 impl Proposal {
+    fn spellings(&self, kind: Kind) -> HashMap<String, String> {
+        let names = self.of_kind(kind).map(|it| &it.name);
+        let loose = names.clone().map(|it| (spelling(it), it.clone()));
+        loose.chain(names.map(|it| (it.clone(), it.clone()))).collect()
+    }
+
+    pub(crate) fn respell_places(&mut self) {
+        let [villages, markets] = [Kind::Village, Kind::Market].map(|kind| self.spellings(kind));
+        self.members.iter_mut().for_each(|it| respell(&mut it.village, &villages));
+        self.places.iter_mut().for_each(|it| respell(&mut it.market, &markets));
+    }
+
+    /// A sentence to check against the exchange's earlier books.
+    pub(crate) fn totals(&self) -> String {
+        let total = |of: fn(&Member) -> i128| money::show(self.members.iter().map(of).sum::<i128>());
+        format!(
+            "In all, the limits come to {}, the credits to {} and the debts to {}.",
+            total(|it| it.limit.into()),
+            total(|it| it.balance.max(0).into()),
+            total(|it| -i128::from(it.balance.min(0)))
+        )
+    }
+
     /// Adds the members on a sheet's sound lines. One that differs from the listed member of its name is a
     /// fault, since it may be someone else, unless the steward has asked to `update`.
     pub fn import_members(&mut self, file: &[u8], update: bool) -> Result<Import> {
@@ -100,13 +116,12 @@ impl Proposal {
         sheet.require_somebody()?;
         // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
         let listed: HashMap<_, _> = self.members.iter().map(|it| spelling(&it.name)).zip(0..).collect();
-        let villages: HashMap<_, _> =
-            self.of_kind(Kind::Village).map(|it| (spelling(&it.name), &it.name)).collect();
+        let villages = self.spellings(Kind::Village);
         let (mut in_sheet, mut in_list) = (Names::default(), Names::default());
         self.members.iter().try_for_each(|member| member.check_name(&mut in_list))?;
         let (rows, mut imported) = sheet.convert_each(|row| {
             let mut member = read_member(row, &mut in_sheet)?;
-            villages.get(&spelling(&member.village)).inspect(|name| member.village.clone_from(name));
+            respell(&mut member.village, &villages);
             self.check_home(&member)?;
             let Some(&place) = listed.get(&spelling(&member.name)) else {
                 return member.check_name(&mut in_list).and(member.check_sums()).map(|()| (None, member));

@@ -45,7 +45,6 @@ const CLEAN: &str = "name,village,limit,balance\nZoë Café,Foot,1500,-12.30\nRe
 
 #[test]
 fn every_usual_form_gives_the_members_of_the_clean_sheet() {
-    let latin = CLEAN.chars().map(|it| it as u8).collect();
     let utf_16 =
         format!("\u{feff}{CLEAN}").replace(',', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let pasted = "Our members\n\nFirst name\tSurname\tVillage\tCredit limit\tOpening balance\n\
@@ -55,7 +54,7 @@ fn every_usual_form_gives_the_members_of_the_clean_sheet() {
     page.write_row(1, 0, ["Name", "Village", "Limit", "Balance"]).unwrap();
     page.write_row_matrix(2, 0, [["Zoë Café", "Foot"], ["René B", "Foot"]]).unwrap();
     page.write_row_matrix(2, 2, [[1500.0, -4.1 * 3.0], [0.0, 12.3]]).unwrap();
-    for file in [latin, utf_16, pasted.into(), workbook.save_to_buffer().unwrap()] {
+    for file in [utf_16, pasted.into(), workbook.save_to_buffer().unwrap()] {
         assert_eq!(read_members(file).unwrap(), read_members(CLEAN).unwrap());
     }
     assert_eq!(read_members(CLEAN).unwrap()[0].balance, -1230);

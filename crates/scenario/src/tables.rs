@@ -78,5 +78,12 @@ fn read_table<T>(
     convert: impl FnMut(&Row) -> anyhow::Result<T>,
 ) -> Rows<T> {
     let sheet = Sheet::read_up_to(ROWS_MAX, &read(folder, file)?, &[needed, optional].concat()).at(file)?;
+    if sheet.is_blank() {
+        return Err(format!(
+            "the file is empty: give it at least its headings, {}",
+            needed.concat().join(",")
+        ))
+        .at(file);
+    }
     needed.iter().try_for_each(|column| sheet.require(column)).and_then(|()| sheet.convert(convert)).at(file)
 }

@@ -42,6 +42,7 @@ fn a_mistake_is_reported_with_its_place_and_its_cure() {
         ("events.jsonl", r#"{"t":1,"do":"off","node":"m1.w8"}"#, "count them from 1 to 7"),
         ("events.jsonl", r#"{"t":1,"do":"wipe","node":"r1"}"#, "put an `off` before"),
         ("events.jsonl", r#"{"t":1,"do":"clock","node":"h1","error_s":5}"#, "only at t = 0, or while"),
+        ("survey.csv", "", "survey.csv: the file is empty"),
         ("survey.csv", "from,to,snr_db,loss\nr0,r99,3,0", "survey.csv, line 2: no site is named `r99`"),
         ("events.jsonl", r#"{"t":1,"do":"lie","node":"h1"}"#, "only a relay"),
         ("events.jsonl", r#"{"t":1,"do":"dance"}"#, "unknown variant `dance`"),

@@ -60,7 +60,10 @@ fn at_once(folder: &Path, start_unix_s: u64) -> Result<()> {
         "{} holds no plan: check its name, or leave out --now to make one in a browser",
         folder.display()
     );
-    let (proposal, out) = (Proposal::read(folder)?, Founded::path_in(folder));
+    let ((proposal, notes), out) = (Proposal::read_with_notes(folder)?, Founded::path_in(folder));
+    for note in notes {
+        output::report(&format!("{note}\n"));
+    }
     let made = proposal.check_ready()?.application.is_empty().then(|| Words(entropy()));
     found(&proposal, made.as_ref(), start_unix_s, &out)?;
     output::report(&format!(
