@@ -243,6 +243,7 @@ fn page(
     }
     Some(Page {
         ward: witness.ward(),
+        edition: charter.edition(),
         summary: Summary::of(stretch().map(|(key, _)| key)),
         settled: (from == 0)
             .then(|| Settled::of(stretch().map(|(_, it)| it), &witness.books().totals().cut())),

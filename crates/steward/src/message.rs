@@ -210,6 +210,8 @@ pub enum Promise {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     pub ward: WardId,
+    /// Of the witness's charter. Under an earlier one its books can look wrong.
+    pub edition: u32,
     /// Of the certificates in the stretch.
     pub summary: Summary,
     /// Of the orders that they certify and the numbers that are bypassed, for a stretch that starts where the log does. One order can have

@@ -20,27 +20,32 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let mut charter = Folder::at(&args.folders[0]).charter()?;
-    let (mut disks, mut unread) = (BTreeMap::new(), Vec::new());
+    let (mut disks, mut unread) = (Vec::new(), Vec::new());
     for folder in args.folders.iter().map(Folder::at) {
         if folder.settings()?.relay.is_some() {
             let own = folder.charter()?;
             let (first, place) = (args.folders[0].display(), folder.path().display());
             ensure!(own.id == charter.id, "{place} is of another exchange than {first}: leave one out");
-            let (relay, _) = relay_of(&folder, &own)?;
+            let (relay, secret) = relay_of(&folder, &own)?;
             if own.edition() > charter.edition() {
                 charter = own;
             }
             match Snapshot::take(&folder.database()).and_then(|snapshot| snapshot.open()?.disk()) {
                 // The relay has never run, or has been wiped.
                 Ok(disk) if disk.is_empty() && !folder.database().exists() => {}
-                Ok(disk) => _ = disks.insert(relay, disk),
+                Ok(disk) => disks.push((relay, secret.enrol().key, disk)),
                 Err(error) => unread.push(format!("{}: {error}", folder.database().display())),
             }
         }
     }
-    disks.keys().next().context("no relay's disk could be read: name the relays' folders")?;
-    let charter = harrow_node::latest_charter(&charter, &Pairings, disks.values()).unwrap_or(charter);
-    let mut audit = harrow_node::audit(&charter, &Pairings, disks.iter().map(|(&relay, disk)| (relay, disk)));
+    disks.first().context("no relay's disk could be read: name the relays' folders")?;
+    let charter = harrow_node::latest_charter(&charter, &Pairings, disks.iter().map(|(.., disk)| disk))
+        .unwrap_or(charter);
+    let mut audit =
+        harrow_node::audit(&charter, &Pairings, disks.iter().map(|(relay, _, disk)| (*relay, disk)));
+    // A retired relay's certificates are evidence, but it is no longer a witness.
+    let seated = disks.iter().filter(|(relay, key, _)| charter.relay(*relay).key == *key);
+    let disks = BTreeMap::from_iter(seated.map(|(relay, _, disk)| (*relay, disk)));
     audit.findings.append(&mut unread);
     let unheard = charter.wards.iter().enumerate().filter_map(|(number, ward)| {
         let read = ward.seats.iter().filter(|seat| disks.get(seat).is_some_and(|disk| harrow_node::has_caught_up(disk, WardId::at(number), charter.was_replaced(**seat)))).count();

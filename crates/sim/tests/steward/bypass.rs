@@ -1,6 +1,8 @@
 //! No handset of the simulator splits its witnesses, so here they are shown the records, and the desk audits them.
 
 use harrow_base::{Dice, Start};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::Amendment;
 use harrow_charter::{Address, QUORUM};
 use harrow_ledger::papers::{
     Batch, Bypass, Certificate, ClosedBooks, Deed, Objections, Order, Record, Reports, Stamp, Tally, Totals,
@@ -20,6 +22,10 @@ fn show(record: &Record) -> Message {
 
 /// The witnesses hear each message at its time, and the audit follows the last.
 fn audit_after(scenario: &Scenario, heard: &[(u64, Message)]) -> Audit {
+    audit_of_relays_with(&scenario.charter, scenario, heard)
+}
+
+fn audit_of_relays_with(theirs: &Charter, scenario: &Scenario, heard: &[(u64, Message)]) -> Audit {
     let (charter, disk, start) = (&scenario.charter, &Disk::new(), Start::Founding);
     let (dice, own) = (&mut Dice::seed_from_u64(1), Address::Handset(HandsetId(0)));
     let boot = |turn: &mut Turn, relay: RelayId| {
@@ -60,7 +66,7 @@ fn audit_after(scenario: &Scenario, heard: &[(u64, Message)]) -> Audit {
                 continue;
             };
             let ask = |turn: &mut Turn| crier.handle_message(turn, own, question, witnesses, load);
-            for (_, answer) in turn(dice, now, charter, ask).1 {
+            for (_, answer) in turn(dice, now, theirs, ask).1 {
                 turn(dice, now, charter, |turn| desk.handle_message(turn, &mut reader, to, &answer));
             }
         }
@@ -113,4 +119,16 @@ fn the_desk_fetches_a_bypass_and_does_not_take_its_number_for_a_missing_one() {
     let [without, with] = [&heard[..1], &heard].map(|heard| audit_after(&scenario, heard));
     assert!(without.findings[0].contains("number 0"));
     assert!(with.is_in_order() && with.balances[&STEWARD] == 1, "{with:?}");
+}
+
+#[test]
+fn a_desk_that_lacks_amendments_judges_no_balance_by_a_limit_that_has_been_raised_since() {
+    let scenario = scenario([]);
+    let (charter, sum) = (&scenario.charter, scenario.charter.credit_limit(BEN).hundredths() + 1);
+    let raise = Change::Limit { member: BEN, limit: sum.try_into().unwrap() };
+    let raise = Amendment::sign(raise, &Secret::from_seed(&scenario.steward_seed()), charter);
+    let heard = [(0, show(&certificate(&scenario, 0, sum)))];
+    assert!(audit_after(&scenario, &heard).findings[0].contains("below their limit"));
+    let audit = audit_of_relays_with(&charter.amended(&raise, &Pairings).unwrap(), &scenario, &heard);
+    assert!(!audit.is_complete && audit.findings.is_empty(), "{audit:?}");
 }

@@ -2,6 +2,10 @@
 
 use harrow_steward::desk::TaskError;
 
+use harrow_base::{Dice, Start};
+use harrow_steward::{Desk, Reader};
+use rand::SeedableRng;
+
 use super::*;
 
 const DEPUTYS_SEED: [u8; 32] = [9; 32];
@@ -71,4 +75,56 @@ fn the_desk_audits_by_itself_and_remembers_who_last_traded_when() {
     let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
     assert!(desk.audit(&scenario.charter).unwrap().as_of > audit.as_of);
     assert_eq!([STEWARD, BEN].map(|it| desk.last_trade(it)), [None, Some(audit.payments[0].at)]);
+}
+
+fn audit_by(scenario: &Scenario, tasks: &[(u64, Task)], until_s: u64) -> Audit {
+    let simulation = play(scenario, tasks, until_s);
+    let steward = handset(scenario, &simulation, STEWARD);
+    steward.desk().unwrap().audit(steward.charter()).unwrap()
+}
+
+#[test]
+fn an_audit_that_was_asked_for_goes_on_after_a_restart() {
+    let scenario =
+        scenario([(2 * HOUR, pay(1, STEWARD, BEN, 500))].into_iter().chain(restart_desk(3 * HOUR + 1, 0.0)));
+    let audit = audit_by(&scenario, &[(100, Task::Audit), (3 * HOUR, Task::Audit)], 12 * HOUR);
+    assert!(audit.is_in_order() && audit.balances[&BEN] == 500, "{audit:?}");
+}
+
+#[test]
+fn an_audit_is_dated_by_the_relays_and_not_by_a_flat_clock() {
+    let audit =
+        |error_s| audit_by(&scenario(restart_desk(DAY, error_s)), &[(DAY + 61, Task::Audit)], DAY + 8 * HOUR);
+    let [sound, flat] = [0.0, -(DAY as f64)].map(audit);
+    assert!(flat.is_in_order() && flat.as_of.as_secs().abs_diff(sound.as_of.as_secs()) < HOUR, "{flat:?}");
+}
+
+#[test]
+fn a_kept_audit_opens_after_an_admission_that_it_lists_was_taken_back() {
+    let scenario = scenario([]);
+    let (charter, mut audit, mut disk) = (&scenario.charter, audit_at(&scenario, 100), Disk::new());
+    let listed = audit.clone();
+    audit.balances.insert(MemberId::at(charter.members.len()), 0);
+    harrow_steward::desk::AUDITS.insert(&mut disk, &1, &audit);
+    let (desk, _) = two_desks::turn(&mut Dice::seed_from_u64(1), 0, charter, |turn| {
+        let reader = Reader::new(turn, STEWARD, &disk, Start::Restart).unwrap().unwrap();
+        Desk::new(
+            turn,
+            &reader,
+            HandsetId(0),
+            Secret::from_seed(&scenario.steward_seed()),
+            &disk,
+            Start::Restart,
+        )
+    });
+    assert_eq!(desk.unwrap().audit(charter), Some(listed));
+}
+
+#[test]
+fn a_member_who_came_back_during_an_audit_is_not_said_to_have_left_with_a_balance() {
+    let mut charter = Charter::clone(&scenario([]).charter);
+    let opening = |hundredths| OpeningBalance { hundredths, kept_for: None };
+    charter.openings = [(BEN, opening(700)), (STEWARD, opening(-700))].into_iter().collect();
+    let audit = harrow_steward::desk::reckon(&charter, true, &[BEN], &[].into(), [].into_iter());
+    assert_eq!(audit.findings, [""; 0]);
 }

@@ -1,6 +1,7 @@
 //! The finished audits. Only the last is held in memory, since one of a market day lists 25,000 payments.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -22,8 +23,9 @@ pub struct Archive {
 
 impl Archive {
     pub fn load(disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
-        let mut audits = AUDITS.load::<BTreeMap<_, _>>(disk)?;
-        if audits.values().flat_map(|it| it.balances.keys()).any(|it| it.index() >= charter.members.len()) {
+        let audits = AUDITS.load::<Vec<_>>(disk)?.into_iter().map(|(number, it)| (number, it.under(charter)));
+        let mut audits = BTreeMap::from_iter(audits);
+        if audits.values().flat_map(|it| it.balances.keys()).any(|&it| !charter.lists(it)) {
             return Err(AUDITS.damaged());
         }
         let (numbers, last) = (audits.keys().copied().collect(), audits.pop_last().map(|(_, audit)| audit));
@@ -54,7 +56,7 @@ impl Archive {
 
 /// Whether the earlier audit shows nothing that the later one does not.
 fn is_repeat(later: &Audit, earlier: &Audit) -> bool {
-    later.is_complete
+    (later.is_complete || !earlier.is_complete)
         && earlier.findings.is_empty()
         && (earlier.is_in_order() || !earlier.is_complete)
         && earlier.brought_forward == later.brought_forward
@@ -83,6 +85,11 @@ fn an_audit_whose_payments_net_to_zero_is_not_replaced_by_one_that_lacks_them() 
         findings,
         witnesses,
     };
-    assert!(is_repeat(&earlier, &earlier));
+    let incomplete = Audit { is_complete: false, ..earlier.clone() };
+    assert!(
+        is_repeat(&earlier, &earlier)
+            && is_repeat(&incomplete, &incomplete)
+            && !is_repeat(&incomplete, &earlier)
+    );
     assert!(!is_repeat(&Audit { payments: [].into(), ..earlier.clone() }, &earlier));
 }

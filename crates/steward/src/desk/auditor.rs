@@ -31,6 +31,8 @@ use crate::parameters::audits;
 const PILE: Table<(WardId, RecordKey), Certificate> = Table::new(0x74);
 const BYPASSES: Table<(WardId, RecordKey), Bypass> = Table::new(0x7b);
 const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
+/// The steward has asked for an audit that has yet to end.
+const REQUESTED: Table<(), ()> = Table::new(0x8e);
 
 /// The books are compared as of this long ago, by when every witness should have heard of a certificate.
 const SETTLING: Duration = Duration::from_secs(30);
@@ -38,6 +40,8 @@ const SETTLING: Duration = Duration::from_secs(30);
 const LIST_MAX: usize = 12;
 /// A liar could otherwise have the desk halve the whole log, stretch by stretch.
 const FRUITLESS_MAX: u32 = 64;
+/// What a page counts for that the desk cannot judge yet. So a liar who claims later amendments is waited for eight times.
+const FRUITLESS_WHILE_BEHIND: u32 = FRUITLESS_MAX / 8;
 /// A page takes up to 100 s to cross an idle valley. Asking again after 30 had most pages sent twice.
 const AGAIN: Backoff = Backoff::secs(150, 1800);
 /// While a witness is answering, silence more likely means that errands have no airtime.
@@ -77,6 +81,8 @@ struct Visit {
     due: Time,
     tries: u32,
     fruitless: u32,
+    /// The desk's edition when it last could not judge a page.
+    behind_at: Option<u32>,
     /// While the totals of that checkpoint are being fetched.
     copying: Option<Download>,
 }
@@ -85,8 +91,21 @@ impl Visit {
     /// To the first of these seats.
     fn new(mut rest: VecDeque<Seat>, moment: Position, due: Time) -> Option<Self> {
         let (seat, stretches) = (rest.pop_front()?, [(0, moment)].into());
-        let (deferred, round, said, asked, tries, fruitless, copying) = Default::default();
-        Some(Self { seat, rest, deferred, round, said, stretches, asked, due, tries, fruitless, copying })
+        let (deferred, round, said, asked, tries, fruitless, behind_at, copying) = Default::default();
+        Some(Self {
+            seat,
+            rest,
+            deferred,
+            round,
+            said,
+            stretches,
+            asked,
+            due,
+            tries,
+            fruitless,
+            behind_at,
+            copying,
+        })
     }
 
     /// Puts off a seat that has not answered at all, so that a dead one does not hold up the others. Says whether it did.
@@ -114,6 +133,8 @@ pub struct Auditor {
     closed: BTreeMap<WardId, ClosedBooks>,
     /// The witnesses are compared on what was stamped before this.
     moment: Option<Stamp>,
+    /// Whether that is by the date on the air. If not, the audit begins again once the desk has it.
+    is_dated: bool,
     /// Those who had left when it began.
     had_left: Vec<MemberId>,
     visits: BTreeMap<WardId, Visit>,
@@ -148,24 +169,31 @@ impl Auditor {
         }
         let certificates = certificates.into_iter().map(|(key, it)| (key, Record::Certificate(it)));
         let bypasses = bypasses.into_iter().map(|(key, it)| (key, Record::Bypass(it)));
-        Ok(Self {
+        let mut auditor = Self {
             pile: certificates.chain(bypasses).collect(),
             closed,
             moment: None,
+            is_dated: false,
             had_left: Vec::new(),
             visits: BTreeMap::new(),
             summaries: BTreeMap::new(),
             alarmed: BTreeSet::new(),
             second_pass: None,
-            is_requested: false,
+            is_requested: !REQUESTED.load::<Vec<_>>(disk)?.is_empty(),
             look_at: now + audits::LOOK_GAP,
             archive: Archive::load(disk, charter)?,
-        })
+        };
+        if auditor.is_requested {
+            auditor.moment = Some(Stamp::at(now).max(Stamp(1)));
+            auditor.begin_pass(charter, now);
+        }
+        Ok(auditor)
     }
 
     /// For the steward. Does nothing while an audit that they asked for is under way.
-    pub fn request(&mut self, turn: &Turn) {
+    pub fn request(&mut self, turn: &mut Turn) {
         if self.visits.is_empty() || !self.is_requested {
+            REQUESTED.put(turn.writes(), &(), &());
             self.begin(turn, true);
         }
     }
@@ -190,18 +218,17 @@ impl Auditor {
         self.moment = Some(Stamp::at(turn.date() - SETTLING).max(Stamp(1)));
         self.had_left =
             turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
-        (self.second_pass, self.is_requested) = (None, is_requested);
-        self.begin_pass(turn);
+        (self.second_pass, self.is_requested, self.is_dated) =
+            (None, is_requested, turn.carrier.knows_date());
+        self.begin_pass(turn.charter, turn.now);
     }
 
-    fn begin_pass(&mut self, turn: &Turn) {
+    fn begin_pass(&mut self, charter: &Charter, now: Time) {
         self.summaries.clear();
-        (0..turn.charter.wards.len()).for_each(|ward| self.begin_ward(turn, WardId::at(ward)));
-    }
-
-    fn begin_ward(&mut self, turn: &Turn, ward: WardId) {
-        let first = Visit::new(itinerary(turn.charter, ward).into(), self.moment(), turn.now);
-        self.visits.extend(first.map(|visit| (ward, visit)));
+        for ward in (0..charter.wards.len()).map(WardId::at) {
+            let first = Visit::new(itinerary(charter, ward).into(), self.moment(), now);
+            self.visits.extend(first.map(|visit| (ward, visit)));
+        }
     }
 
     fn moment(&self) -> Position {
@@ -226,6 +253,9 @@ impl Auditor {
         asker: &mut Asker,
         is_silent: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
+        if !self.visits.is_empty() && !self.is_dated && turn.carrier.knows_date() {
+            self.begin(turn, self.is_requested);
+        }
         let due: Vec<_> = self.visits.extract_if(.., |_, visit| visit.due <= turn.now).collect();
         let (was_at_work, mut passed_over) = (!due.is_empty(), Vec::new());
         for (ward, mut visit) in due {
@@ -261,8 +291,12 @@ impl Auditor {
         let Some(audit) = self.reckon(turn.charter) else { return };
         if audit.is_complete && !audit.findings.is_empty() && self.second_pass.is_none() {
             self.second_pass = Some(BTreeSet::new());
-            self.begin_pass(turn);
-        } else {
+            return self.begin_pass(turn.charter, turn.now);
+        }
+        if self.is_requested {
+            REQUESTED.remove(turn.writes(), &());
+        }
+        if self.is_dated {
             self.archive.keep(audit, turn.writes());
         }
     }
@@ -311,13 +345,21 @@ impl Auditor {
     }
 
     pub fn hear(&mut self, turn: &mut Turn, relay: RelayId, serial: u64, page: &Page) {
-        let Page { ward, summary, settled, ref records, end, ref checkpoint, has_conflict } = *page;
+        let Page { ward, edition, summary, settled, ref records, end, ref checkpoint, has_conflict } = *page;
         let Some(visit) =
             self.visits.get_mut(&ward).filter(|visit| turn.charter.ward(ward).seats[visit.seat] == relay)
         else {
             return;
         };
         let Some((_, is_listed)) = visit.asked.take_if(|(since, _)| *since <= serial) else { return };
+        if !self.is_dated || edition > turn.charter.edition() {
+            turn.verifier.note_unlisted();
+            let has_advanced =
+                visit.behind_at.replace(turn.charter.edition()).is_some_and(|it| it < turn.charter.edition());
+            visit.fruitless += if has_advanced { 0 } else { FRUITLESS_WHILE_BEHIND };
+            (visit.due, visit.tries) = (turn.now + AGAIN.first, 0);
+            return;
+        }
         let Some((from, until)) = visit.stretches.pop() else { return };
         self.alarmed.extend(has_conflict.then_some((ward, visit.seat)));
         if visit.said.is_none() {
@@ -398,7 +440,9 @@ impl Auditor {
 
     fn close(&mut self, turn: &mut Turn, closed: ClosedBooks) {
         let ward = closed.checkpoint.ward;
-        if self.closed.get(&ward).is_none_or(|held| closed.supersede(held)) {
+        if self.closed.get(&ward).is_none_or(|held| closed.supersede(held))
+            && closed.is_proof(turn.charter, turn.verifier)
+        {
             CLOSED.put(turn.writes(), &ward, &closed);
             self.closed.insert(ward, closed);
         }

@@ -57,6 +57,12 @@ pub enum Verdict {
 }
 
 impl Audit {
+    /// Without those whose admissions were withheld at the time, and have been taken back since.
+    pub fn under(mut self, charter: &Charter) -> Self {
+        self.balances.retain(|&member, balance| *balance != 0 || charter.is_member(member));
+        self
+    }
+
     /// Whether it is complete, found nothing, and has no witness that disagrees.
     pub fn is_in_order(&self) -> bool {
         let disagrees = |(.., verdict): &(_, _, Verdict)| matches!(verdict, Verdict::Disagrees { .. });
@@ -145,9 +151,9 @@ pub fn reckon<'a>(
         }
     }
     // An audit that began before they left may lack their last payments.
-    let gone = balances
-        .iter()
-        .filter(|&(member, &balance)| is_complete && balance != 0 && had_left.contains(member));
+    let gone = balances.iter().filter(|&(member, &balance)| {
+        is_complete && balance != 0 && had_left.contains(member) && charter.has_left(*member)
+    });
     findings
         .extend(gone.map(|(&member, _)| format!("{} has left with a balance: let them stay", name(member))));
     Audit {

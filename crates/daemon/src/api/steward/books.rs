@@ -50,8 +50,11 @@ pub(super) fn routes() -> Router<Arc<Household>> {
 }
 
 async fn kept(steward: &Steward) -> Result<BTreeMap<u32, Audit>, Problem> {
-    let rows = steward.ask_handset(None, |_, turn: &Turn<Handset>| turn.store.table(AUDITS.prefix)).await??;
-    Ok(AUDITS.load(&rows).map_err(StoreError::Unusable)?)
+    let read =
+        |_: &Desk, turn: &Turn<Handset>| (turn.node.charter().clone(), turn.store.table(AUDITS.prefix));
+    let (charter, rows) = steward.ask_handset(None, read).await?;
+    let audits: Vec<_> = AUDITS.load(&rows?).map_err(StoreError::Unusable)?;
+    Ok(audits.into_iter().map(|(number, audit)| (number, audit.under(&charter))).collect())
 }
 
 async fn list(steward: Steward) -> Reply<Vec<Kept>> {
