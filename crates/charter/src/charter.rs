@@ -10,7 +10,7 @@ use crate::image::Tables;
 use crate::keys::{Enrolment, PublicKey};
 use crate::stewardship::{Stewardship, Turnover};
 use crate::{
-    Amount, ByMember, Counts, Handset, HandsetId, HandsetRow, Member, MemberId, MemberRow, Numbering,
+    Amount, ByMember, Counts, Handset, HandsetId, HandsetRow, Listed, Member, MemberId, MemberRow, Numbering,
     OpeningBalance, RelayId, Roster, SiteId, Survey, WardId, wards,
 };
 
@@ -41,6 +41,8 @@ pub struct Charter {
     pub openings: ByMember<OpeningBalance>,
     /// Since format 3. How long the slowest handset's modem takes from being handed a frame to sending it.
     pub turnaround_ms: u16,
+    /// Since format 4. Each is under the vacancy that was made for them, which gives their village. Anyone may fill it.
+    pub listed: ByMember<Listed>,
     /// See [`Self::intern`].
     #[serde(skip)]
     pub derived: Tables,
@@ -148,6 +150,7 @@ impl Charter {
             numbering,
             turnover: Turnover::default(),
             openings: ByMember::default(),
+            listed: ByMember::default(),
             derived: Tables::default(),
             turnaround_ms: TURNAROUND_MS,
         })

@@ -7,10 +7,10 @@ use alloc::vec::Vec;
 use harrow_base::radio::TURNAROUND_MS;
 
 use crate::stewardship::Turnover;
-use crate::{Charter, MemberId, OpeningBalance};
+use crate::{Charter, Listed, MemberId, OpeningBalance};
 
 /// Raise it with any change to the charter's fields, or to the kinds of amendment.
-pub const FORMAT: u16 = 3;
+pub const FORMAT: u16 = 4;
 const MAGIC: &[u8] = b"harrow charter\0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +50,8 @@ impl Charter {
 fn defaults_added_by(format: u16) -> Vec<u8> {
     let encoded = match format {
         2 => postcard::to_allocvec(&Turnover::default()),
-        _ => postcard::to_allocvec(&(BTreeMap::<MemberId, OpeningBalance>::new(), TURNAROUND_MS)),
+        3 => postcard::to_allocvec(&(BTreeMap::<MemberId, OpeningBalance>::new(), TURNAROUND_MS)),
+        _ => postcard::to_allocvec(&BTreeMap::<MemberId, Listed>::new()),
     };
     encoded.expect("it is plain data")
 }

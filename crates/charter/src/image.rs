@@ -54,6 +54,7 @@ impl ImageWriter {
         mem::take(&mut rest.members).write(&mut lists);
         mem::take(&mut rest.handsets).write(&mut lists);
         mem::take(&mut rest.openings).write(&mut lists);
+        mem::take(&mut rest.listed).write(&mut lists);
         mem::take(&mut rest.stewardship.recovery).write(&mut lists);
         lists.add(&mem::take(&mut rest.relays));
         rest.wards.iter_mut().for_each(|ward| lists.add(&mem::take(&mut ward.members)));
@@ -93,6 +94,7 @@ impl Charter {
         charter.members.read(&mut tables)?;
         charter.handsets.read(&mut tables)?;
         charter.openings.read(&mut tables)?;
+        charter.listed.read(&mut tables)?;
         charter.stewardship.recovery.read(&mut tables)?;
         charter.relays = tables.read()?.into();
         for ward in &mut charter.wards {

@@ -39,4 +39,4 @@ pub use survey::{ESTIMATED_LOSS, Link, Site, Survey, heard_above};
 
 /// If not, this build is for simulations only, and anyone can forge its signatures.
 pub const HAS_REAL_CURVES: bool = cfg!(not(feature = "stand-in"));
-pub use opening::OpeningBalance;
+pub use opening::{Listed, OpeningBalance};

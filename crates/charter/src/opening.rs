@@ -1,17 +1,26 @@
-//! The balances that an exchange brings with it from its earlier books. They are fixed at the founding, and sum to zero.
+//! What an exchange brings with it from its earlier books: balances, which are fixed at the founding and sum to zero, and
+//! people who have yet to join.
 
 use alloc::collections::BTreeMap;
+use alloc::format;
 use alloc::string::String;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, MemberId};
+use crate::{Amount, Charter, MemberId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OpeningBalance {
     pub hundredths: i64,
-    /// Whose it is, if the account was a vacancy at the founding. That vacancy is kept for them.
+    /// The name under which it was listed, unless it is a founding member's. A vacancy that has one is kept for them.
     pub kept_for: Option<String>,
+}
+
+/// Someone on the founding's list who had not applied by then.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: String,
+    pub limit: Amount,
 }
 
 impl Charter {
@@ -21,19 +30,28 @@ impl Charter {
 
     /// Of every member in the directory, and of any other account that has one.
     pub fn opening_balances(&self) -> BTreeMap<MemberId, i128> {
-        let accounts = self.directory().map(|(member, _)| member).chain(self.openings.iter().map(|it| it.0));
+        let others = self.openings.iter().filter(|it| it.1.hundredths != 0).map(|it| it.0);
+        let accounts = self.directory().map(|(member, _)| member).chain(others);
         accounts.map(|member| (member, self.opening_balance(member))).collect()
     }
 
-    /// The vacancies in which a balance waits for someone to join, with their names.
-    pub fn kept_vacancies(&self) -> impl Iterator<Item = (MemberId, String)> {
-        let vacant = self.openings.iter().filter(|&(member, _)| !self.is_member(member));
-        vacant.filter_map(|(member, opening)| Some((member, opening.kept_for?)))
+    /// The accounts that have the balance of someone who was [listed](Listed), each with that listed name.
+    pub fn listed_balances(&self) -> impl Iterator<Item = (MemberId, String)> {
+        let held = self.openings.iter().filter(|it| it.1.hundredths != 0);
+        held.filter_map(|(member, opening)| Some((member, opening.kept_for?)))
     }
 
-    /// The member's name, or that of the one for whom the vacancy is kept.
+    /// Those of them that are vacancies, in which the balance waits for someone to join.
+    pub fn kept_vacancies(&self) -> impl Iterator<Item = (MemberId, String)> {
+        self.listed_balances().filter(|&(member, _)| !self.is_member(member))
+    }
+
+    /// The member's name, or that of the one for whom the vacancy is kept. No vacancy is called as a member is.
     pub fn account_name(&self, member: MemberId) -> String {
-        let kept_for = self.openings.get(member).and_then(|it| it.kept_for);
-        kept_for.filter(|_| !self.is_member(member)).unwrap_or_else(|| self.member(member).name.into())
+        match self.openings.get(member).and_then(|it| it.kept_for).filter(|_| !self.is_member(member)) {
+            Some(listed) if self.named(&listed).is_some() => format!("{listed} (opening balance)"),
+            Some(listed) => listed,
+            None => self.member(member).name.into(),
+        }
     }
 }

@@ -1,10 +1,17 @@
-//! Those whom the steward listed at the founding, and who have yet to join. The list is on the steward's handset
-//! alone, and does nothing but fill in the form that admits them.
+//! Those whom the steward listed at the founding, and who have yet to join.
+//!
+//! The charter has them, so every later steward does. One from before format 4 has only those with a balance, and the
+//! whole list is then a file on the founder's handset.
 
-use anyhow::Result;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use harrow_charter::stewardship::Change;
+use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Folder, write_durably};
+use crate::names::{likenesses, spelling};
+use crate::{Folder, money, write_durably};
 
 const FILE: &str = "expected.json";
 
@@ -13,6 +20,12 @@ pub struct Expected {
     pub name: String,
     pub home: String,
     pub limit: u64,
+    /// The opening balance that waits for them. It is always taken from the charter.
+    #[serde(skip_deserializing)]
+    pub balance: i128,
+    /// The one in which it waits.
+    #[serde(skip)]
+    pub vacancy: Option<MemberId>,
 }
 
 pub fn read(folder: &Folder) -> Result<Vec<Expected>> {
@@ -21,4 +34,67 @@ pub fn read(folder: &Folder) -> Result<Vec<Expected>> {
 
 pub fn write(folder: &Folder, list: &[Expected]) -> Result<()> {
     write_durably(&folder.path().join(FILE), &serde_json::to_vec_pretty(list)?)
+}
+
+/// The one place that says whether a newcomer is someone who was listed.
+pub struct Awaited {
+    /// By the [`spelling`] of the name. The founding lists no two who have the same.
+    people: BTreeMap<String, Expected>,
+    /// The spellings of those for whom a balance waits, by their [`likenesses`].
+    alike: BTreeMap<String, String>,
+}
+
+impl Awaited {
+    pub fn read(folder: &Folder, charter: &Charter) -> Result<Self> {
+        let person = |vacancy, name, limit: Amount| Expected {
+            name,
+            home: charter.survey.site(charter.handset(charter.member(vacancy).handset).home).name.clone(),
+            limit: limit.hundredths(),
+            balance: 0,
+            vacancy: None,
+        };
+        let listed = charter.listed.iter().map(|(vacancy, it)| person(vacancy, it.name, it.limit));
+        let mut people =
+            BTreeMap::from_iter(read(folder)?.into_iter().chain(listed).map(|it| (spelling(&it.name), it)));
+        let joined = BTreeSet::from_iter(joined(charter).map(|name| spelling(&name)));
+        people.retain(|spelt, _| !joined.contains(spelt));
+
+        let mut alike = BTreeMap::new();
+        for (vacancy, name) in charter.kept_vacancies() {
+            let spelt = spelling(&name);
+            alike.extend(likenesses(&name).map(|likeness| (likeness, spelt.clone())));
+            let kept = person(vacancy, name, charter.member(vacancy).credit_limit);
+            let limit = people.get(&spelt).unwrap_or(&kept).limit;
+            let balance = charter.opening_balance(vacancy);
+            people.insert(spelt, Expected { limit, balance, vacancy: Some(vacancy), ..kept });
+        }
+        Ok(Self { people, alike })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Expected> {
+        self.people.values()
+    }
+
+    /// Whoever is listed under this name. One that is only like that of someone for whom a balance waits is refused: to take
+    /// it for theirs could give their money to another, and not to could leave it stranded.
+    pub fn find(&self, name: &str) -> Result<Option<&Expected>> {
+        let listed = self.people.get(&spelling(name));
+        let near = likenesses(name).iter().find_map(|likeness| self.people.get(self.alike.get(likeness)?));
+        if let (None, Some(Expected { name, balance, .. })) = (listed, near) {
+            bail!(
+                "an opening balance of {} waits for “{name}”: if this is them, write the name just so. If it is someone else, add something to tell them apart",
+                money::show(*balance)
+            );
+        }
+        Ok(listed)
+    }
+}
+
+/// Every name that a member has had, and the listed names whose balances the steward has given to a member.
+fn joined(charter: &Charter) -> impl Iterator<Item = String> {
+    let given = charter.amendments().iter().filter_map(|it| match it.change {
+        Change::Reassign { to, .. } if charter.is_member(to) => charter.openings.get(to)?.kept_for,
+        _ => None,
+    });
+    charter.names().map(|(_, name)| name.to_owned()).chain(given)
 }

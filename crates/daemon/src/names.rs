@@ -60,6 +60,18 @@ pub fn folded(name: &str) -> String {
     words.nfd().filter(|&it| !is_combining_mark(it)).flat_map(char::to_lowercase).collect()
 }
 
+/// As it is compared to find what someone may have meant: its letters and digits, without capitals or accents.
+pub fn letters(name: &str) -> String {
+    // Unicode counts some apostrophes, such as “ʼ”, as letters.
+    let is_letter = |it: &char| it.is_alphanumeric() && !('\u{2b0}'..='\u{2ff}').contains(it);
+    folded(name).chars().filter(is_letter).collect()
+}
+
+/// Two names that have one of these in common may be one person's, typed in two ways.
+pub fn likenesses(name: &str) -> [String; 2] {
+    readings(name).map(|reading| letters(&reading))
+}
+
 /// The name's skeletons by Unicode's TS #39, without spaces or punctuation. “I” is both the capital of “i” and the
 /// double of “l”, so capitals are dropped before in one reading and afterwards in the other.
 fn readings(name: &str) -> [String; 2] {

@@ -6,11 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use harrow_base::radio::Band;
-use harrow_daemon::expected::{self, Expected};
 use harrow_daemon::settings::Settings;
 use harrow_daemon::{FileError, Folder, sync_parent, write_charter, write_durably};
 
-use crate::Proposal;
 use crate::found::Made;
 
 const RELAY_SETTINGS: &str = include_str!("../../../deploy/relay/settings.toml");
@@ -42,7 +40,7 @@ impl Founded {
     }
 
     /// All of it appears at once, or none.
-    pub(crate) fn write(&self, made: &Made, proposal: &Proposal, start_unix_s: u64) -> Result<()> {
+    pub(crate) fn write(&self, made: &Made, start_unix_s: u64) -> Result<()> {
         let beside = std::path::absolute(&self.0)?.parent().unwrap_or(&self.0).to_owned();
         let scratch = tempfile::tempdir_in(beside).writing(&self.0)?;
         let draft = Self(scratch.path().join("draft"));
@@ -70,10 +68,6 @@ impl Founded {
         made.steward_account
             .iter()
             .try_for_each(|account| desk.recover(&[account.clone()].into_iter().collect()))?;
-        let to_come = proposal.members.iter().filter(|member| made.charter.named(&member.name).is_none());
-        let to_come =
-            to_come.map(|it| Expected { name: it.name.clone(), home: it.village.clone(), limit: it.limit });
-        expected::write(&desk, &to_come.collect::<Vec<_>>())?;
         fs::rename(&draft.0, &self.0).and_then(|()| sync_parent(&self.0)).writing(&self.0)
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use harrow_charter::keys::{Application, Card, Enrolment, Secret, Words};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{AmendmentError, Slip, Steward};
-use harrow_charter::{Amount, Charter, Founding, MemberId, NewMember, OpeningBalance};
+use harrow_charter::{Amount, Charter, Founding, Listed, MemberId, NewMember, OpeningBalance};
 use harrow_daemon::entropy;
 
 use crate::{Founded, Member, Proposal, Terms};
@@ -34,7 +34,7 @@ pub fn found(proposal: &Proposal, words: Option<&Words>, start_unix_s: u64, out:
         !out.exists(),
         "this exchange has been founded already, in {place}: to found another, move that away"
     );
-    founded.write(&make(proposal, words)?, proposal, start_unix_s)?;
+    founded.write(&make(proposal, words)?, start_unix_s)?;
     Ok(founded)
 }
 
@@ -87,7 +87,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
         _ => None,
     };
     let (mut members, mut recovery, mut desk) = (Vec::new(), BTreeMap::new(), None);
-    let mut openings = BTreeMap::new();
+    let (mut openings, mut to_come) = (BTreeMap::new(), BTreeMap::new());
     let mut handsets: Vec<_> = layout.homes.iter().map(|&home| (String::new(), home)).collect();
     for (id, &(listed, handset)) in (0..).map(MemberId).zip(&layout.accounts) {
         let founder = listed.filter(|&it| it == steward || !it.application.is_empty());
@@ -102,6 +102,9 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
             )
         }));
         let Some(member) = founder else {
+            if let Some(it) = listed {
+                to_come.insert(id, Listed { name: it.name.clone(), limit: it.limit.try_into()? });
+            }
             let credit_limit = bringer.map_or(0, |it| it.limit).try_into()?;
             members.push(NewMember { credit_limit, ..NewMember::vacancy(handset) });
             continue;
@@ -124,6 +127,7 @@ fn make(proposal: &Proposal, words: Option<&Words>) -> Result<Made> {
     let mut charter =
         Charter::found(Founding { name, network_key, band, survey, nearby_km, relays, handsets, members })?;
     (charter.openings, charter.turnaround_ms) = (openings.into_iter().collect(), terms.turnaround_ms);
+    charter.listed = to_come.into_iter().collect();
     charter.mark_as_newly_founded();
     let handset = desk.expect("the steward is one of the members");
     let household = charter.handset(handset).members;

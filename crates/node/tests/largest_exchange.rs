@@ -97,6 +97,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         wards: (0..WARDS).map(ward).collect(),
         stewardship: Default::default(),
         openings: Default::default(),
+        listed: Default::default(),
         turnover: Default::default(),
         numbering: Numbering::fixed(Counts {
             relays: RELAYS,

@@ -67,6 +67,11 @@ pub enum Change {
         former: String,
         name: String,
     },
+    /// Gives a listed person's opening balance, whole, to an account that has none. Either may be a vacancy.
+    Reassign {
+        from: MemberId,
+        to: MemberId,
+    },
 }
 
 impl Change {
@@ -182,6 +187,16 @@ pub enum AmendmentError {
     StewardLeaving,
     #[error("they bring a debt with them that is more than that limit: give a limit that covers it")]
     LimitBelowDebt,
+    #[error(
+        "a founding member's opening balance was settled at the founding: pick a member who has joined since"
+    )]
+    Founder,
+    #[error("that member has another opening balance: take that back first")]
+    HasOpening,
+    #[error("the balance of a member who is leaving, or has left, cannot change: let them stay first")]
+    NotStaying,
+    #[error("that would let a balance fall below the largest amount that there is")]
+    OutOfRange,
 }
 
 pub(super) fn demand(holds: bool, otherwise: AmendmentError) -> Result<(), AmendmentError> {
@@ -271,6 +286,7 @@ impl Charter {
                 demand(self.named(name).is_none_or(|holder| holder == member), NameTaken)?;
                 self.members.at_mut(member.index()).name = name.clone();
             }
+            Change::Reassign { from, to } => self.reassign(number, from, to)?,
             Change::Limit { member, limit } => {
                 demand(self.is_member(member), Unknown)?;
                 let before = core::mem::replace(&mut self.members.at_mut(member.index()).credit_limit, limit);

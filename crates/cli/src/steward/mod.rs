@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harrow_charter::Charter;
 use harrow_daemon::api::steward::forms::{
-    Admission, Audit, Freeze, NewKey, NewLimit, NewName, NewNotice, Relay, Replacement,
+    Admission, Audit, Freeze, NewKey, NewLimit, NewName, NewNotice, Reassignment, Relay, Replacement,
 };
 use harrow_daemon::api::steward::readiness::{Readiness, Verdict};
 use harrow_daemon::{ClientError, FileError, Visit, money};
@@ -136,6 +136,18 @@ enum Command {
         #[command(flatten)]
         desk: Handset,
     },
+    /// Give an opening balance to the member whose it is, if it still waits or has gone to another
+    Opening {
+        /// The name under which the founding's list has it
+        listed: String,
+        #[arg(required_unless_present = "take_back")]
+        name: Option<String>,
+        /// Take it from the member who has it, and let it wait again
+        #[arg(long, conflicts_with = "name")]
+        take_back: bool,
+        #[command(flatten)]
+        desk: Handset,
+    },
     /// Say whether the valley is ready for a market, or list the roofs to visit. It fails unless it is ready
     Ready(Handset),
     /// List how each relay is, and what it last reported
@@ -212,6 +224,9 @@ async fn work(command: Command) -> Result<()> {
         Command::Log(desk) => desk.get("/v1/steward", wording::overview).await,
         Command::Rename { name, new_name, desk } => {
             desk.post("/v1/steward/rename", &NewName { member: name, name: new_name }, wording::entry).await
+        }
+        Command::Opening { listed, name, desk, .. } => {
+            desk.post("/v1/steward/opening", &Reassignment { listed, member: name }, wording::entry).await
         }
         Command::Audits { journal: None, desk, .. } => desk.list("/v1/steward/audits", wording::kept).await,
         Command::Audits { journal: Some(file), number, desk } => {

@@ -10,13 +10,16 @@ use harrow_sheet::Import;
 
 use crate::member::handset::lines;
 
-pub fn entry(Entry { number, kind, name, limit, count, witnesses, in_force, waiting }: &Entry) -> String {
+pub fn entry(
+    Entry { number, kind, name, limit, opening, count, witnesses, in_force, waiting }: &Entry,
+) -> String {
     let limit = limit.map_or(String::new(), |limit| format!(", limit {}", money::show(limit)));
+    let opening = opening.map_or(String::new(), |it| format!(", opening balance {}", money::show(it)));
     let count = count.map_or(String::new(), |count| format!(", for {count} more"));
     let state = if *in_force { "in force" } else { "on its way" };
     let waiting = waiting.as_ref().map_or(String::new(), |it| format!(". {it}"));
     format!(
-        "amendment {number}: {kind} {name}{limit}{count}: {state}, held by {witnesses} of 7 witnesses{waiting}"
+        "amendment {number}: {kind} {name}{limit}{opening}{count}: {state}, held by {witnesses} of 7 witnesses{waiting}"
     )
 }
 
@@ -44,7 +47,9 @@ pub fn overview(
     )
 }
 
-pub fn member(Member { member, village, limit, frozen, in_force, left, leaving }: &Member) -> String {
+pub fn member(
+    Member { member, village, limit, frozen, in_force, left, leaving, opening }: &Member,
+) -> String {
     let state = match *leaving {
         _ if *left => return format!("{member}, {village}: has left"),
         Some(Leaving { balance: Some(balance), .. }) if balance != 0 => {
@@ -53,8 +58,11 @@ pub fn member(Member { member, village, limit, frozen, in_force, left, leaving }
         Some(Leaving { wards_left, .. }) => format!(", leaving: waiting for {wards_left} of the wards"),
         None => String::new(),
     };
+    let opening = opening.as_ref().filter(|it| it.listed != *member).map_or(String::new(), |it| {
+        format!(", with the opening balance of {} that was listed for {}", money::show(it.balance), it.listed)
+    });
     format!(
-        "{member}, {village}: limit {}{}{}{state}",
+        "{member}, {village}: limit {}{}{}{state}{opening}",
         money::show(*limit),
         if *frozen { ", FROZEN" } else { "" },
         if *in_force { "" } else { " (NOT YET IN FORCE)" }

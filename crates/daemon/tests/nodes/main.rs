@@ -5,6 +5,7 @@ mod charters;
 mod exchanges;
 mod forged_backups;
 mod old_backups;
+mod openings;
 mod recovery;
 mod relays;
 mod releases;

@@ -1,5 +1,7 @@
 //! Amendments, racing with payments. Here they reach every node at once, but for those that a story holds back.
 
+mod openings;
+
 use harrow_base::disk::Disk;
 use harrow_charter::keys::{Card, Secret, Words};
 use harrow_charter::signature::Pairings;

@@ -49,6 +49,7 @@ static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
     Arc::new(Charter {
         stewardship: Default::default(),
         openings: Default::default(),
+        listed: Default::default(),
         turnaround_ms: harrow_base::radio::TURNAROUND_MS,
         turnover: Default::default(),
         numbering: Numbering::fixed(Counts { relays: 0, sites: 2, handsets: 3, members: 4 }),

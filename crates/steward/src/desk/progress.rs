@@ -86,12 +86,14 @@ impl<'a> Holdings<'a> {
     }
 }
 
-/// A payment that three witnesses report having voted for may be finished in spite of a freeze, a lower limit or a
-/// move. Two liars and one witness that has not heard are three, so these are in force only once all seven hold them.
+/// A payment that three witnesses report having voted for may be finished in spite of a freeze, a lower limit, a
+/// lower opening balance or a move. Two liars and one witness that has not heard are three,
+/// so these are in force only once all seven hold them.
 /// A leaving takes as many as the check that ends it, so that one dead relay in the valley holds up neither.
 fn holders_needed(amendment: &Amendment, charter: &Charter) -> usize {
     match amendment.change {
         Change::Membership { membership: Membership::Leaving, .. } => AGREEING_MIN,
+        Change::Reassign { .. } => SEATS,
         _ if charter.curb_of(amendment).is_some() => SEATS,
         _ => QUORUM,
     }
@@ -110,6 +112,7 @@ pub(super) fn wards_concerned(change: &Change, charter: &Charter) -> Vec<WardId>
         | Change::Join { member, .. }
         | Change::Rename { member, .. }
         | Change::Membership { member, .. } => [charter.member(member).ward].into(),
+        Change::Reassign { from, to } => [from, to].map(|it| charter.member(it).ward).into(),
         Change::MakeRoom { ward, .. } => [ward].into(),
         Change::AddRelay(_) | Change::HandOver(_) | Change::Deputy(_) => {
             own_ward(charter).into_iter().collect()

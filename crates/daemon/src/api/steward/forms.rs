@@ -39,6 +39,16 @@ pub struct NewName {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct Reassignment {
+    /// The name under which the founding's list has the opening balance.
+    pub listed: String,
+    /// Null to let it wait again. It may not be left out, so that no slip of the hand does that.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub member: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Freeze {
     pub member: String,
     pub frozen: bool,
@@ -151,11 +161,14 @@ impl Overview {
 pub struct Entry {
     pub number: u32,
     /// `admit`, `limit`, `freeze`, `thaw`, `move`, `replace`, `join`, `room`, `add-relay`, `leaving`, `left`,
-    /// `stay`, `hand-over`, `deputy`, `dismiss` or `rename`.
+    /// `stay`, `hand-over`, `deputy`, `dismiss`, `rename` or `opening`.
     pub kind: String,
     /// The member, the relay or the spot.
     pub name: String,
     pub limit: Option<u64>,
+    /// The opening balance that it gives them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opening: Option<i128>,
     /// How many vacancies were made.
     pub count: Option<u16>,
     /// How many of the seven witnesses have said that they hold it.
@@ -168,7 +181,18 @@ pub struct Entry {
 impl Entry {
     pub fn new(holdings: &Holdings, charter: &Charter, amendment: &Amendment) -> Self {
         let name = |member: MemberId| charter.member(member).name;
+        let given = match amendment.change {
+            Change::Admit { member, .. }
+            | Change::Join { member, .. }
+            | Change::Reassign { to: member, .. } => charter.opening_balance_after(member, amendment.number),
+            _ => 0,
+        };
+        let account;
         let (kind, name, limit) = match amendment.change {
+            Change::Reassign { to, .. } => {
+                account = charter.account_name(to);
+                ("opening", account.as_str(), None)
+            }
             Change::Admit { member, limit, .. } => ("admit", name(member), Some(limit)),
             Change::Limit { member, limit } => ("limit", name(member), Some(limit)),
             Change::Freeze { member, is_frozen } => {
@@ -197,6 +221,7 @@ impl Entry {
             kind: kind.into(),
             name: name.into(),
             limit,
+            opening: (given != 0).then_some(given),
             count,
             witnesses,
             in_force,
@@ -234,6 +259,15 @@ pub struct Member {
     pub in_force: bool,
     pub left: bool,
     pub leaving: Option<Leaving>,
+    /// The balance that had waited for someone on the founding's list, if they have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opening: Option<Opening>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub listed: String,
+    pub balance: i128,
 }
 
 /// How far the desk's check on a member who is leaving has got.
@@ -273,6 +307,8 @@ impl Member {
             in_force,
             left: charter.has_left(id),
             leaving,
+            opening: (charter.openings.get(id))
+                .and_then(|it| Some(Opening { listed: it.kept_for?, balance: it.hundredths.into() })),
         }
     }
 }

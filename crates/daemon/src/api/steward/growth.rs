@@ -8,9 +8,10 @@ use harrow_charter::stewardship::{AmendmentError, Change, Membership, NewRelay};
 use harrow_charter::{Charter, SiteId};
 use serde::{Deserialize, Serialize};
 
+use super::admitting::Register;
 use super::{Form, Steward, amount, forms, problem, slip};
 use crate::api::{Household, Problem, Reply};
-use crate::names::{Names, folded};
+use crate::names::folded;
 
 /// A position further out than this is a slip of the hand, and would not fit the amendment.
 const MAP_KM_MAX: f64 = 100_000.0;
@@ -87,9 +88,9 @@ async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
             "household: everyone on that handset has left: admit the newcomer with a handset of their own",
         ));
     }
-    let member = super::vacancy_for(&name, charter.handset(household).home, "household", &charter)?;
+    let home = charter.handset(household).home;
+    let member = Register::read(&steward.0.folder, &charter)?.enter(&name, home, "household", &charter)?;
     let (limit, application) = (amount(limit)?, slip("application", &application)?);
-    let name = super::distinct_name(name, &mut Names::of(&charter))?;
     steward.amend(Change::Join { member, household, name, limit, application }).await
 }
 

@@ -1,5 +1,6 @@
 //! What a steward can ask of their handset, and what any member can of the steward's doing.
 
+mod admitting;
 pub mod books;
 pub mod forms;
 pub mod growth;
@@ -20,7 +21,7 @@ use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::Time;
-use harrow_charter::keys::{Application, Card};
+use harrow_charter::keys::Card;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
 use harrow_charter::{Amount, Charter, MemberId, SiteId};
 use harrow_node::Handset;
@@ -32,7 +33,6 @@ pub(super) use terms::await_terms;
 use self::readiness::{Checkup, Readiness};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::{Handle, Turn};
-use crate::names::{Names, folded};
 
 type Form<T> = Result<Json<T>, JsonRejection>;
 
@@ -47,7 +47,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/directory/refresh", post(refresh))
         .route("/v1/steward", get(overview))
         .route("/v1/steward/members", get(members))
-        .route("/v1/steward/admit", post(admit))
+        .route("/v1/steward/admit", post(admitting::admit))
         .route(
             "/v1/steward/import",
             post(sheets::import).layer(DefaultBodyLimit::max(harrow_sheet::BYTES_MAX)),
@@ -63,7 +63,8 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/relays", get(relays).post(ask_relays))
         .route("/v1/steward/readiness", get(readiness))
         .route("/v1/steward/audit", get(audit).post(begin_audit))
-        .route("/v1/steward/rename", post(rename))
+        .route("/v1/steward/rename", post(admitting::rename))
+        .route("/v1/steward/opening", post(admitting::reassign))
         .merge(books::routes())
         .merge(succession::routes())
         .merge(growth::routes())
@@ -256,41 +257,6 @@ fn none_called<'a>(field: &str, name: &str, names: impl Iterator<Item = &'a str>
     Problem::invalid(format!("{field}: no village is called {name:?}: pick one of {names}"))
 }
 
-fn distinct_name(name: String, taken: &mut Names) -> Result<String, Problem> {
-    taken.add(&name).map(|()| name).map_err(|error| Problem::invalid(format!("name: {error}")))
-}
-
-/// The one in which a balance waits for this name, or else any that is free at `home`.
-fn vacancy_for(name: &str, home: SiteId, field: &str, charter: &Charter) -> Result<MemberId, Problem> {
-    let (sought, spot) = (folded(name), |site| &charter.survey.site(site).name);
-    let exact = charter.kept_vacancies().find(|it| it.1 == name);
-    let Some((member, kept_for)) =
-        exact.or_else(|| charter.kept_vacancies().find(|it| folded(&it.1) == sought))
-    else {
-        let free = charter.vacancies().find(|&(_, at)| at == home).map(|(member, _)| member);
-        return free.ok_or_else(|| {
-            Problem::invalid(format!(
-                "{field}: there is no vacancy at {:?}: make room there first",
-                spot(home)
-            ))
-        });
-    };
-    match charter.handset(charter.member(member).handset).home {
-        at if at == home => Ok(member),
-        at => Err(Problem::invalid(format!(
-            "{field}: the balance of {kept_for} waits at {:?}: admit them there, or if this is someone else, add something to their name",
-            spot(at)
-        ))),
-    }
-}
-
-fn admission(form: forms::Admission, charter: &Charter, taken: &mut Names) -> Result<Change, Problem> {
-    let forms::Admission { name, home, limit, application } = form;
-    let member = vacancy_for(&name, growth::home_named(charter, &home)?, "home", charter)?;
-    let application: Application = slip("application", &application)?;
-    Ok(Change::Admit { member, name: distinct_name(name, taken)?, limit: amount(limit)?, application })
-}
-
 fn amount(limit: u64) -> Result<Amount, Problem> {
     limit.try_into().map_err(|error| Problem::invalid(format!("limit: {error}")))
 }
@@ -307,23 +273,9 @@ async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
     Ok(Json(steward.ask(None, |desk, charter, _| forms::Member::all(desk, charter)).await?))
 }
 
-async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::Entry> {
-    let charter = steward.0.charter();
-    steward.amend(admission(form?.0, &charter, &mut Names::of(&charter))?).await
-}
-
 async fn limit(steward: Steward, form: Form<forms::NewLimit>) -> Reply<forms::Entry> {
     let Json(forms::NewLimit { member, limit }) = form?;
     steward.amend(Change::Limit { member: steward.0.anyone("member", &member)?, limit: amount(limit)? }).await
-}
-
-async fn rename(steward: Steward, form: Form<forms::NewName>) -> Reply<forms::Entry> {
-    let (Json(forms::NewName { member, name }), charter) = (form?, steward.0.charter());
-    let member = steward.0.anyone("member", &member)?;
-    let mut taken = Names::of_others(&charter, Some(member));
-    charter.kept_vacancies().for_each(|(_, awaited)| _ = taken.add(&awaited));
-    let (former, name) = (charter.member(member).name.to_owned(), distinct_name(name, &mut taken)?);
-    steward.amend(Change::Rename { member, former, name }).await
 }
 
 async fn freeze(steward: Steward, form: Form<forms::Freeze>) -> Reply<forms::Entry> {

@@ -13,11 +13,11 @@ use harrow_sheet::{Import, Row, Sheet};
 use harrow_steward::desk::Task;
 use serde::Deserialize;
 
+use super::admitting::Register;
 use super::forms::Admission;
-use super::{Steward, admission, slip};
+use super::{Steward, slip};
 use crate::api::{Problem, Reply};
-use crate::expected::{self, Expected};
-use crate::names::{Names, folded, spelling};
+use crate::names::{Names, spelling};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -32,9 +32,9 @@ pub(super) async fn import(
     choice: Result<Query<Choice>, QueryRejection>,
     file: Result<Bytes, BytesRejection>,
 ) -> Reply<Import> {
-    let (file, expected) = (file?, expected::read(&steward.0.folder)?);
-    let charter = steward.ask(None, |_, charter, _| charter.clone()).await?;
-    let planned = tokio::task::spawn_blocking(move || plan(&file, charter, &expected));
+    let (file, charter) = (file?, steward.ask(None, |_, charter, _| charter.clone()).await?);
+    let register = Register::read(&steward.0.folder, &charter)?;
+    let planned = tokio::task::spawn_blocking(move || plan(&file, charter, register));
     let (import, changes) = planned.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
     if choice?.accept {
         import.check().map_err(Problem::unfit)?;
@@ -46,11 +46,11 @@ pub(super) async fn import(
 }
 
 /// Tries each row's change on `charter`, a copy.
-fn plan(file: &[u8], mut charter: Charter, expected: &[Expected]) -> Result<(Import, Vec<Change>)> {
+fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Import, Vec<Change>)> {
     let sheet = Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, APPLICATION]].concat())?;
     sheet.require_names().and(sheet.require_somebody())?;
     ensure!(sheet.has(LIMIT) || sheet.has(APPLICATION), "add a column headed “limit” or “application”");
-    let (mut in_sheet, mut taken) = (Names::default(), Names::of(&charter));
+    let mut in_sheet = Names::default();
     let directory = Vec::from_iter(charter.directory().map(|(id, it)| (id, spelling(it.name))));
     let (changes, mut import) = sheet.convert_each(|row| {
         let name = row.name()?;
@@ -61,7 +61,7 @@ fn plan(file: &[u8], mut charter: Charter, expected: &[Expected]) -> Result<(Imp
         let sought = spelling(&name);
         let change = match directory.iter().find(|it| it.1 == sought) {
             Some(&(member, _)) => new_limit(row, member, &charter)?,
-            None => Some(newcomer(row, name, &charter, expected, &mut taken)?),
+            None => Some(newcomer(row, name, &charter, &mut register)?),
         };
         change.iter().try_for_each(|change| charter.try_out(change, &Pairings))?;
         Ok(change)
@@ -88,26 +88,16 @@ fn new_limit(row: &Row, member: MemberId, charter: &Charter) -> Result<Option<Ch
 }
 
 /// What the row leaves blank is taken from the founding's list.
-fn newcomer(
-    row: &Row,
-    name: String,
-    charter: &Charter,
-    expected: &[Expected],
-    taken: &mut Names,
-) -> Result<Change> {
+fn newcomer(row: &Row, name: String, charter: &Charter, register: &mut Register) -> Result<Change> {
     let application = slip_in(&row.optional(APPLICATION)).to_owned();
     ensure!(
         !application.is_empty(),
         "no member is called “{name}”: mend the name, or give their application"
     );
-    let sought = folded(&name);
-    let listed = expected
-        .iter()
-        .find(|it| it.name == name)
-        .or_else(|| expected.iter().find(|it| folded(&it.name) == sought));
+    let listed = register.awaited.find(&name)?;
     let home = row.text(VILLAGE).or_else(|blank| listed.map(|it| it.home.clone()).ok_or(blank))?;
     let limit = row.limit()?.or(listed.map(|it| it.limit)).context("fill in “limit”")?;
-    admission(Admission { name, home, limit, application }, charter, taken).map_err(reason)
+    register.admission(Admission { name, home, limit, application }, charter).map_err(reason)
 }
 
 /// A phone gives its application as a link that ends in the slip.

@@ -10,7 +10,7 @@ use super::{Form, Steward, await_release, slip};
 use crate::api::code::code;
 use crate::api::forms::Code;
 use crate::api::{Problem, Reply};
-use crate::expected::{self, Expected};
+use crate::expected::{Awaited, Expected};
 use crate::welcome;
 
 /// What the newcomer's code holds, but for their name.
@@ -54,7 +54,5 @@ pub(super) async fn welcome(steward: Steward, form: Form<Shown>) -> Reply<Option
 }
 
 pub(super) async fn expected(steward: Steward) -> Reply<Vec<Expected>> {
-    let (mut list, charter) = (expected::read(&steward.0.folder)?, steward.0.charter());
-    list.retain(|listed| charter.named(&listed.name).is_none());
-    Ok(Json(list))
+    Ok(Json(Awaited::read(&steward.0.folder, &steward.0.charter())?.iter().cloned().collect()))
 }

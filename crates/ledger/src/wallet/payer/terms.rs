@@ -118,7 +118,8 @@ impl Payer {
         let Some((payee, amount)) = self.account.signed.and_then(|order| order.payment()) else { return };
         let limits = charter.limits(self.member).iter().map(|&(_, limit)| limit);
         let lowest = limits.fold(charter.member(self.member).credit_limit, Amount::min);
-        if i128::from(amount) <= i128::from(lowest) + self.balance_before_takings()
+        if i128::from(amount)
+            <= i128::from(lowest) + charter.lowest_opening_balance(self.member) - self.account.spent
             && !charter.has_ever_barred(self.member, payee)
             && self.wish() == self.account.signed
         {

@@ -1,0 +1,77 @@
+//! Putting right an opening balance that has gone to the wrong account, or to none.
+//!
+//! One amendment takes it from one account and gives it to another, so the balances sum to zero in every edition.
+//!
+//! The account whose balance falls may have spent the sum, and witnesses that lack the amendment still let it. So the limit
+//! that [binds](Charter::binding_limit) it rises by as much as the balance falls, and all that any edition allowed stays
+//! lawful. The same amendment lowers the limit again, which binds once it has been heeded, as any lower limit does. Five
+//! witnesses hold the amendment by then, and the three honest ones among them stop any payment by the old balance.
+
+use super::amendment::AmendmentError::{self, *};
+use super::amendment::demand;
+use super::{Change, Membership};
+use crate::{Amount, Charter, MemberId, OpeningBalance};
+
+impl Charter {
+    pub(super) fn reassign(
+        &mut self,
+        number: u32,
+        from: MemberId,
+        to: MemberId,
+    ) -> Result<(), AmendmentError> {
+        let opening = self.openings.get(from).filter(|it| it.hundredths != 0).ok_or(Unknown)?;
+        demand(to.index() < self.members.len(), Unknown)?;
+        demand(from != to, NoChange)?;
+        demand(opening.kept_for.is_some() && !self.is_founder(to), Founder)?;
+        demand(self.opening_balance(to) == 0, HasOpening)?;
+        demand([from, to].iter().all(|&it| self.membership(it) == Membership::Staying), NotStaying)?;
+        self.allow_fall(
+            number,
+            if opening.hundredths > 0 { from } else { to },
+            opening.hundredths.unsigned_abs(),
+        )?;
+        // Earlier audits show the balance under the vacancy's number, so it keeps the name and is given to nobody else.
+        let kept_for = opening.kept_for.clone().filter(|_| !self.is_member(from));
+        self.openings.insert(from, OpeningBalance { hundredths: 0, kept_for });
+        self.openings.insert(to, opening);
+        Ok(())
+    }
+
+    pub fn is_founder(&self, id: MemberId) -> bool {
+        let admits = |it: &Change| matches!(*it, Change::Admit { member, .. } | Change::Join { member, .. } if member == id);
+        self.is_member(id) && !self.amendments().iter().any(|it| admits(&it.change))
+    }
+
+    /// What the account's opening balance was once this amendment had been made.
+    pub fn opening_balance_after(&self, member: MemberId, amendment: u32) -> i128 {
+        let later = self.amendments().iter().skip(amendment as usize);
+        // The account that is given a balance had none, so each reassignment is an exchange of two.
+        self.opening_balance(later.fold(member, |holder, it| match it.change {
+            Change::Reassign { from, to } if holder == from => to,
+            Change::Reassign { from, to } if holder == to => from,
+            _ => holder,
+        }))
+    }
+
+    /// By any edition up to this one.
+    pub fn lowest_opening_balance(&self, member: MemberId) -> i128 {
+        let changes = self.amendments().iter().filter(|it| matches!(it.change, Change::Reassign { .. }));
+        changes
+            .map(|it| self.opening_balance_after(member, it.number - 1))
+            .fold(self.opening_balance(member), i128::min)
+    }
+
+    fn allow_fall(&mut self, number: u32, member: MemberId, hundredths: u64) -> Result<(), AmendmentError> {
+        let limit = self.member(member).credit_limit;
+        let highest = self.binding_limit(member, None).hundredths();
+        let raised = Amount::try_from(highest + hundredths).map_err(|_| OutOfRange)?;
+        if self.is_member(member) {
+            let limits = self.stewardship.limits.entry(member).or_insert([(0, limit)].into());
+            limits.extend([(number, raised), (number, limit)]);
+        } else if self.opening_balance(member) + i128::from(limit) < hundredths.into() {
+            // Audits hold a vacancy to its limit too. Its admission sets another, which must cover the debt.
+            self.members.at_mut(member.index()).credit_limit = raised;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Who is given the opening balances of the founding's list.
+
+use harrow_charter::keys::Words;
+use harrow_charter::stewardship::{Slip, Steward};
+use harrow_charter::{Charter, HandsetId, OpeningBalance};
+use harrow_daemon::{Client, ClientError, run_handset, write_charter};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{folder, get, start, steward, unpack};
+
+const PAT: &str = "Pat O'Neill";
+const LISTED: [(&str, i64); 4] = [(PAT, -8000), ("Lê Hùng", 3000), ("Mary-Ann Day", 5000), ("Lê Hưng", 0)];
+
+pub struct Desk {
+    pub client: Client,
+    home: String,
+    _valley: TempDir,
+}
+
+impl Desk {
+    /// As release 0.4.0 founded it: the charter has the balances, and the list is a file on the steward's handset.
+    pub async fn open() -> Self {
+        let valley = unpack("1");
+        let folder = folder(&valley, "payer");
+        let mut charter = folder.charter().unwrap();
+        charter.appoint(Steward { key: steward().enrol().key, handset: HandsetId(0) }, 8);
+        let site = charter.handset(HandsetId(0)).home;
+        let (home, free) = (
+            charter.survey.site(site).name.clone(),
+            Vec::from_iter(charter.vacancies().filter(|it| it.1 == site)),
+        );
+        for ((member, _), (name, hundredths)) in free.into_iter().zip(LISTED).filter(|it| it.1.1 != 0) {
+            charter.openings.insert(member, OpeningBalance { hundredths, kept_for: Some(name.into()) });
+            charter.members.at_mut(member.index()).credit_limit = 10_000.try_into().unwrap();
+        }
+        write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+        let list = LISTED.map(|(name, _)| json!({ "name": name, "home": home, "limit": 10_000 }));
+        std::fs::write(folder.path().join("expected.json"), json!(list).to_string()).unwrap();
+        folder.set_steward_key(&[100; 32]).unwrap();
+        let client = start(folder, run_handset).await;
+        client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
+        Self { client, home, _valley: valley }
+    }
+
+    pub async fn post(&self, what: &str, form: Value) -> Result<Value, ClientError> {
+        self.client.post(&format!("/v1/steward/{what}"), &form).await
+    }
+
+    pub async fn admit(&self, name: &str) -> Result<Value, ClientError> {
+        self.post("admit", json!({ "name": name, "home": self.home, "limit": 10_000, "application": slip() }))
+            .await
+    }
+
+    pub async fn import(&self, sheet: impl Into<Vec<u8>>) -> Result<Value, ClientError> {
+        self.client.visit().upload("/v1/steward/import?accept=true", sheet.into()).await
+    }
+
+    /// The opening balances of these members. All that there are must sum to zero.
+    async fn openings<const N: usize>(&self, names: [&str; N]) -> [i128; N] {
+        let charter =
+            Charter::from_file(&self.client.visit().download("/v1/charter").await.unwrap()).unwrap();
+        assert_eq!(charter.opening_balances().values().sum::<i128>(), 0);
+        names.map(|name| charter.opening_balance(charter.named(name).unwrap()))
+    }
+}
+
+pub fn slip() -> String {
+    Words(harrow_daemon::entropy()).apply().to_slip()
+}
+
+#[tokio::test]
+async fn two_listed_names_that_differ_in_an_accent_each_get_their_own_balance() {
+    let desk = Desk::open().await;
+    let (poor, rich) = (desk.admit("Lê Hưng").await.unwrap(), desk.admit("Lê Hùng").await.unwrap());
+    assert_eq!(desk.openings(["Lê Hưng", "Lê Hùng"]).await, [0, 3000]);
+    assert_eq!([&poor["opening"], &rich["opening"]], [&Value::Null, &json!(3000)]);
+}
+
+#[tokio::test]
+async fn a_name_that_is_nearly_one_for_which_a_balance_waits_is_refused_at_every_door() {
+    let desk = Desk::open().await;
+    for (typed, listed) in [("Pat O’Neill", PAT), ("Mary Ann Day", "Mary-Ann Day"), ("Le Hung", "Lê Hùng")]
+    {
+        let lodger = json!({ "name": typed, "household": "Ada", "limit": 10_000, "application": slip() });
+        let sheet = format!("name,village,limit,application\n{typed},{},100,{}\n", desk.home, slip());
+        for answer in [
+            desk.admit(typed).await,
+            desk.post("join", lodger).await,
+            desk.import(sheet).await,
+            desk.post("rename", json!({ "member": "Bruno", "name": typed })).await,
+        ] {
+            let refusal = answer.expect_err(typed).to_string();
+            assert!(refusal.contains(listed), "{refusal}");
+        }
+    }
+    desk.admit("pat  o'neill").await.unwrap();
+    assert_eq!(desk.openings(["pat  o'neill"]).await, [-8000]);
+}
+
+#[tokio::test]
+async fn a_member_who_was_admitted_under_a_nickname_is_given_their_balance_and_then_their_name() {
+    let desk = Desk::open().await;
+    desk.admit("Paddy").await.unwrap();
+    let rename = || desk.post("rename", json!({ "member": "Paddy", "name": PAT }));
+    let give = |member| desk.post("opening", json!({ "listed": PAT, "member": member }));
+    assert!(rename().await.unwrap_err().to_string().contains("harrow steward opening"));
+    assert!(give("Bruno").await.unwrap_err().to_string().contains("founding member"));
+    assert_eq!(give("Paddy").await.unwrap()["opening"], -8000);
+    assert!(give("Paddy").await.unwrap_err().to_string().contains("nothing to do"));
+    assert!(!get(&desk.client, "/v1/steward/expected").await.to_string().contains(PAT));
+    rename().await.unwrap();
+    assert_eq!(desk.openings([PAT]).await, [-8000]);
+}
+
+#[tokio::test]
+async fn two_members_who_have_each_others_balances_get_their_own() {
+    let (desk, [one, other]) = (Desk::open().await, [PAT, "Lê Hùng"]);
+    for name in [one, other] {
+        desk.admit(name).await.unwrap();
+    }
+    let give =
+        |listed, member: Option<&str>| desk.post("opening", json!({ "listed": listed, "member": member }));
+    assert!(give(one, Some(other)).await.unwrap_err().to_string().contains("take that back first"));
+    for (listed, member) in [(other, None), (one, Some(other)), (other, Some(one))] {
+        give(listed, member).await.unwrap();
+    }
+    assert_eq!(desk.openings([one, other]).await, [3000, -8000]);
+}
