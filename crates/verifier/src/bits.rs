@@ -12,6 +12,10 @@ impl<'a> Bits<'a> {
         Self { bytes, read: 0 }
     }
 
+    pub fn left(&self) -> usize {
+        self.bytes.len() * 8 - self.read
+    }
+
     pub fn flag(&mut self) -> Result<bool> {
         let byte = self.bytes.get(self.read / 8).context("it runs out of bits")?;
         let is_set = byte & (0x80 >> (self.read % 8)) != 0;
@@ -46,7 +50,7 @@ impl<'a> Bits<'a> {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        let left = self.bytes.len() * 8 - self.read;
+        let left = self.left();
         ensure!(left < 8, "bytes are left over");
         ensure!(self.fixed(left as u64)? == 0, "a padding bit is set");
         Ok(())

@@ -59,6 +59,9 @@ impl Checkpoint {
         })?;
         let claims = list(&mut bits, |bits| Ok((bits.number(1, 1 << 16)?, bits.flag()?).0))?;
         let paid = list(&mut bits, |bits| Ok((sum(bits)?, bits.fixed(16)?).0))?;
+        if bits.left() >= 8 {
+            paid.values().try_for_each(|_| bits.fixed(48).map(drop))?;
+        }
         bits.finish()?;
         ensure!(
             (accounts.values().map(|it| it.0).sum(), claims.values().sum()) == (numbers, rounds),

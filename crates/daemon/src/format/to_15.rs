@@ -1,5 +1,7 @@
 //! The step from format 14 to format 15. Each rewrite has its own file in `to_15/`.
 
+mod bases;
+
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[];
+pub const REWRITES: &[Rewrite] = &[bases::forget_digests];

@@ -16,13 +16,26 @@ use crate::rules::Seq;
 use crate::wire_fields;
 
 /// One ward's payments to the member.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credited {
     pub certified: Total,
-    /// Those that have votes, and may have a certificate that the ward has not seen.
-    pub open: Total,
+    /// Those that have votes, and may have a certificate that the ward has not seen. `None` if it had too many to list.
+    pub open: Option<Total>,
 }
 wire_fields!(Credited { certified, open });
+
+impl Credited {
+    /// Every payment that may be final.
+    pub fn at_most(&self) -> Option<Total> {
+        Some(self.certified + self.open?)
+    }
+}
+
+impl Default for Credited {
+    fn default() -> Self {
+        Self { certified: Total::ZERO, open: Some(Total::ZERO) }
+    }
+}
 
 /// What one seat holds of an account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,25 +90,47 @@ impl Check {
     }
 }
 
+/// What a view has that the one before it does not: its number and lock, and each ward's payments that differ.
+type Changes = ((Seq, bool), Vec<Option<Credited>>);
+
+impl View {
+    fn blank(charter: &Charter) -> Self {
+        Self { next: 0, is_open: false, credited: alloc::vec![Credited::default(); charter.wards.len()] }
+    }
+
+    fn changes_from(&self, before: &Self) -> Changes {
+        let credited = self.credited.iter().enumerate();
+        let changed = credited.map(|(ward, &it)| (before.credited.get(ward) != Some(&it)).then_some(it));
+        ((self.next, self.is_open), changed.collect())
+    }
+
+    fn changed_by(&self, ((next, is_open), changed): Changes) -> Result<Self, Malformed> {
+        let credited = self.credited.iter().zip(&changed).map(|(&before, it)| it.unwrap_or(before)).collect();
+        (changed.len() == self.credited.len()).then_some(Self { next, is_open, credited }).ok_or(Malformed)
+    }
+}
+
 /// Seats nearly always agree, so a view is written only where it differs from the one before.
 impl Wire for Check {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         (self.member, (self.nonce, self.tag)).emit(to, charter);
         Seats::from_iter(self.views.keys().copied()).emit(to, charter);
-        let mut before = None;
+        let mut before = &View::blank(charter);
         for (view, age) in self.views.values() {
-            let differs = before.replace(view) != Some(view);
-            (differs.then(|| view.clone()), *age).emit(to, charter);
+            ((view != before).then(|| view.changes_from(before)), *age).emit(to, charter);
+            before = view;
         }
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (member, (nonce, tag)) = Wire::parse(from, charter)?;
-        let (mut views, mut before) = (BTreeMap::new(), None);
+        let (mut views, mut view) = (BTreeMap::new(), View::blank(charter));
         for seat in Seats::parse(from, charter)?.iter() {
-            let (view, age): (Option<View>, _) = Wire::parse(from, charter)?;
-            before = view.or(before).filter(|it| it.credited.len() == charter.wards.len());
-            views.insert(seat, (before.clone().ok_or(Malformed)?, age));
+            let (changes, age): (Option<Changes>, _) = Wire::parse(from, charter)?;
+            if let Some(changes) = changes {
+                view = view.changed_by(changes)?;
+            }
+            views.insert(seat, (view.clone(), age));
         }
         Ok(Self { member, nonce, views, tag })
     }

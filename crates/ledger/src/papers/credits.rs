@@ -7,7 +7,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId, SEATS, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Attestation, Manifest, Total, Wire};
+use super::{Attestation, Manifest, OpenPayments, Total, Wire};
 use crate::rules::Seq;
 use crate::wire_fields;
 
@@ -46,41 +46,35 @@ impl Attestation for RunningTotals {
 }
 
 impl RunningTotals {
-    /// Two frames' worth.
+    /// Three frames' worth.
     pub const LINES_MAX: usize = 40;
 }
 
 /// Every payment to that other ward which was final before the challenge was drawn is in `certified` or in `open`.
-/// Each signer holds exactly `certified`, and has no other vote than those listed. Five signers include an honest voter
+/// Each signer holds exactly `certified`, and has no vote that `open` leaves out. Five signers include an honest voter
 /// of every certificate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ceiling {
     pub challenge: Challenge,
     pub certified: Total,
-    /// Each payment with its payee.
-    pub open: Vec<(MemberId, Total)>,
+    pub open: OpenPayments,
 }
 wire_fields!(Ceiling { challenge, certified, open });
-
-impl Ceiling {
-    /// Two such lists and a page of lines fit a parcel.
-    pub const OPEN_MAX: usize = 32;
-}
 
 /// A random number from each seat of the asking ward, or zero. A seat that finds its own in a paper knows, by its own
 /// clock, a moment before the paper was signed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Challenge(pub [u16; SEATS]);
+pub struct Challenge(pub [u32; SEATS]);
 
 impl Wire for Challenge {
     fn emit(&self, to: &mut Writer, _: &Charter) {
-        self.0.iter().for_each(|&token| to.fixed(token.into(), u16::BITS));
+        self.0.iter().for_each(|&token| to.fixed(token.into(), u32::BITS));
     }
 
     fn parse(from: &mut Reader, _: &Charter) -> Result<Self, Malformed> {
         let mut challenge = Self::default();
         for token in &mut challenge.0 {
-            *token = from.fixed(u16::BITS)? as u16;
+            *token = from.fixed(u32::BITS)? as u32;
         }
         Ok(challenge)
     }
@@ -108,13 +102,21 @@ impl Cut {
         self.0.get(&payer).copied().unwrap_or(0)
     }
 
-    /// The numbers, in the order of the ward's list of members.
-    pub fn to_bytes(&self, ward: WardId, charter: &Charter) -> Vec<u8> {
-        Vec::from_iter(charter.ward(ward).members.iter().map(|&payer| self.at(payer))).to_bytes(charter)
+    /// The numbers, in the order of the ward's list of members. `None` if this charter lacks one of the accounts.
+    pub fn to_bytes(&self, ward: WardId, charter: &Charter) -> Option<Vec<u8>> {
+        let mut numbers = Vec::from_iter(charter.ward(ward).members.iter().map(|&payer| self.at(payer)));
+        // So that the bytes are the same under every edition that lists the accounts.
+        numbers.truncate(numbers.iter().rposition(|&seq| seq > 0).map_or(0, |last| last + 1));
+        let is_used = |seq: &&Seq| **seq > 0;
+        (numbers.iter().filter(is_used).count() == self.0.values().filter(is_used).count())
+            .then(|| numbers.to_bytes(charter))
     }
 
+    /// Fails if this charter lacks one of the accounts.
     pub fn from_bytes(bytes: &[u8], ward: WardId, charter: &Charter) -> Result<Self, Malformed> {
-        let numbers = charter.ward(ward).members.iter().copied().zip(Vec::<Seq>::from_bytes(bytes, charter)?);
-        Ok(Self(numbers.filter(|&(_, seq)| seq > 0).collect()))
+        let (numbers, members) = (Vec::<Seq>::from_bytes(bytes, charter)?, &charter.ward(ward).members);
+        let used = numbers.into_iter().enumerate().filter(|&(_, seq)| seq > 0);
+        let accounts = used.map(|(place, seq)| Ok((*members.get(place).ok_or(Malformed)?, seq)));
+        accounts.collect::<Result<_, _>>().map(Self)
     }
 }

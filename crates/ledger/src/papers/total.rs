@@ -12,20 +12,36 @@ use crate::rules::Seq;
 
 /// What some payments come to, and an additive hash of which they are. Equal sums alone would not show that two nodes
 /// hold the same, since each could lack a different payment of one price. Payments of nothing leave no trace.
+///
+/// A till holds one total against thousands of its own, so the hash must be long. Releases up to 0.4 kept only its low
+/// [`SHORT_DIGEST_BITS`], and a ward goes on from what their last checkpoint says. So the totals of a ward that they
+/// began are off by a constant for each payee, which a till learns with its base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Total {
     pub sum: i128,
-    pub digest: u16,
+    pub digest: u64,
 }
+
+pub(super) const SHORT_DIGEST_BITS: u32 = 16;
 
 impl Total {
     pub const ZERO: Self = Self { sum: 0, digest: 0 };
 
     pub fn of(payer: MemberId, seq: Seq, amount: Amount) -> Self {
         let number = u64::from(payer.0) << 32 | u64::from(seq);
-        let [high, low, ..] = *blake3::hash(&number.to_be_bytes()).as_bytes();
-        let digest = if amount == Amount::ZERO { 0 } else { u16::from_be_bytes([high, low]) };
+        let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&number.to_be_bytes()).as_bytes();
+        let digest = if amount == Amount::ZERO {
+            0
+        } else {
+            u64::from_be_bytes([a, b, c, d, e, f, g, h]).rotate_left(SHORT_DIGEST_BITS)
+        };
         Self { sum: amount.into(), digest }
+    }
+
+    /// The later of two totals that a ward has signed for one payee. Two of one sum stand for the same payments, and
+    /// differ only if they go on from different checkpoints of an earlier release. The ward sends its own until it is taken.
+    pub fn updated_by(self, other: Self) -> Self {
+        core::cmp::max_by_key(self, other, |it| (it.sum, it.digest >> SHORT_DIGEST_BITS != 0))
     }
 }
 
@@ -66,10 +82,10 @@ impl Sum for Total {
 
 impl Wire for Total {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
-        to.flag(self.sum != 0);
-        if self.sum != 0 {
-            (self.sum - 1).emit(to, charter);
-            to.fixed(self.digest.into(), u16::BITS);
+        to.flag(*self != Self::ZERO);
+        if *self != Self::ZERO {
+            self.sum.emit(to, charter);
+            to.fixed(self.digest, u64::BITS);
         }
     }
 
@@ -77,7 +93,8 @@ impl Wire for Total {
         if !from.flag()? {
             return Ok(Self::ZERO);
         }
-        Ok(Self { sum: i128::parse(from, charter)? + 1, digest: from.fixed(u16::BITS)? as u16 })
+        let total = Self { sum: i128::parse(from, charter)?, digest: from.fixed(u64::BITS)? };
+        (total != Self::ZERO).then_some(total).ok_or(Malformed)
     }
 }
 

@@ -50,6 +50,8 @@ pub struct Finding {
     pub unseen: Option<i128>,
     /// An honest seat knows of a payment, certified or open, that the device cannot be shown to hold.
     pub is_short: bool,
+    /// An honest seat knows of as much as the device held at the moment of doubt, so it has no surplus.
+    pub is_accounted_for: bool,
 }
 
 impl Views {
@@ -96,39 +98,74 @@ impl Views {
         self.by_seat.values().filter(|it| (it.view.next, it.view.is_open) > (seq, false)).count()
     }
 
-    pub fn judge(&self, takings: &Takings, doubt: Doubt, charter: &Charter) -> Finding {
+    /// Each seat's word on the ward's payments, with the moment as of which that has them all, and how many seats it takes.
+    fn on(&self, takings: &Takings, charter: &Charter) -> (Vec<(Credited, Option<Time>)>, usize) {
         let is_own = charter.member(takings.payee()).ward == takings.ward();
-        let quorum = if is_own { QUORUM } else { VOUCHERS };
-        let views = Vec::from_iter(self.by_seat.values().map(|it| {
+        let views = self.by_seat.values().map(|it| {
             (it.view.credited[takings.ward().index()], if is_own { Some(it.asked_at) } else { it.totals_at })
+        });
+        (views.collect(), if is_own { QUORUM } else { VOUCHERS })
+    }
+
+    /// For takings that lack their digest: how much more the ward's is than their own. Fresh views count every payment
+    /// that the device held by then, so those of the same sum stand for the same payments.
+    pub(crate) fn digest_difference(
+        &self,
+        takings: &Takings,
+        doubt: Doubt,
+        charter: &Charter,
+    ) -> Option<u64> {
+        let (views, quorum) = self.on(takings, charter);
+        let differences = Vec::from_iter(views.into_iter().filter_map(|(credited, at)| {
+            let all = credited.at_most().filter(|&it| takings.cannot_compare(it))?;
+            Some(all - takings.total_before(at.filter(|&at| at >= doubt.at)?)).filter(|it| it.sum == 0)
         }));
+        let is_agreed = |one: &&Total| differences.iter().filter(|it| it == one).count() >= quorum;
+        differences.iter().find(is_agreed).map(|it| it.digest)
+    }
+
+    pub fn judge(&self, takings: &Takings, doubt: Doubt, charter: &Charter) -> Finding {
+        let (views, quorum) = self.on(takings, charter);
+        let floor = nth_greatest(VOUCHERS, views.iter().map(|(it, _)| it.certified)).unwrap_or_default();
+        if takings.may_count_twice() {
+            return Finding {
+                floor,
+                complete_at: None,
+                unseen: None,
+                is_short: true,
+                is_accounted_for: false,
+            };
+        }
         let held = takings.subsets();
-        let has_open = |it: &Credited| held.has_run(it.open) || held.has_all_but_run(it.certified + it.open);
-        let has_certified = |it: &Credited| {
-            held.has_all_but_run(it.certified) || held.has_all_but_run(it.certified + it.open)
-        };
-        let (whole, short): (Vec<_>, Vec<_>) =
-            views.iter().partition(|(it, _)| has_certified(it) && has_open(it));
+        let has_all = |it: &Credited| it.at_most().is_some_and(|all| held.has_all_but_run(all));
+        let has_open = |it: &Credited| it.open.is_some_and(|open| held.has_run(open)) || has_all(it);
+        let has_certified = |it: &Credited| held.has_all_but_run(it.certified) || has_all(it);
+        let (whole, mut short): (Vec<_>, Vec<_>) =
+            views.iter().copied().partition(|(it, _)| has_certified(it) && has_open(it));
+        short.retain(|(it, _)| !has_open(it) || !takings.cannot_compare(it.certified));
 
         let fresh = views.iter().filter(|(_, at)| *at >= Some(doubt.at));
         let fresh = Vec::from_iter(fresh.map(|(it, _)| it));
         // Seats may have voted for different payments, so each counts. The quorum with the least will do.
         let open_among = |views: Vec<&&Credited>| {
-            let mut open =
-                Vec::from_iter(views.iter().map(|it| if has_open(it) { Total::ZERO } else { it.open }));
+            let mut open = Vec::from_iter(
+                views.iter().filter_map(|it| if has_open(it) { Some(Total::ZERO) } else { it.open }),
+            );
             open.sort();
             Some(BTreeSet::from_iter(open.get(..quorum)?).into_iter().map(|it| it.sum).sum::<i128>())
         };
         let beyond_held = open_among(fresh.iter().filter(|it| has_certified(it)).collect());
         let beyond_agreed = fresh.iter().filter_map(|one| {
             let open = open_among(fresh.iter().filter(|it| it.certified == one.certified).collect())?;
-            Some((one.certified.sum + open.max(one.open.sum) - doubt.held).max(0))
+            Some(one.certified.sum + open.max(one.open?.sum) - doubt.held).filter(|&beyond| beyond >= 0)
         });
+        let known = views.iter().map(|(it, _)| it.at_most().unwrap_or(it.certified).sum);
         Finding {
-            floor: nth_greatest(VOUCHERS, views.iter().map(|(it, _)| it.certified)).unwrap_or_default(),
-            complete_at: nth_greatest(quorum, whole.iter().filter_map(|&&(_, at)| at)),
+            floor,
+            complete_at: nth_greatest(quorum, whole.iter().filter_map(|&(_, at)| at)),
             unseen: beyond_agreed.chain(beyond_held).min(),
             is_short: short.len() >= VOUCHERS,
+            is_accounted_for: nth_greatest(VOUCHERS, known) >= Some(doubt.held),
         }
     }
 }

@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use core::ops::Deref;
 
 use harrow_base::Time;
+use harrow_base::bits::Malformed;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
 use serde::{Deserialize, Serialize};
@@ -93,8 +94,7 @@ impl Archived {
 pub(super) struct Base {
     cut: Cut,
     total: Total,
-    /// False on a disk from before totals had digests, since the ward may have closed its books on some of the takings
-    /// without theirs. The first total of the same sum then sets the digest.
+    /// False on a disk of a release up to 0.4, until a check has [shown](Takings::set_digest) how the ward's differs.
     has_digest: bool,
 }
 
@@ -212,39 +212,75 @@ impl Takings {
         seq < self.base.cut.at(payer)
     }
 
-    /// Says whether that has changed the total, so that the views are to be judged again.
-    pub fn raise_floor(&mut self, writes: &mut Writes, &Finding { floor, unseen, .. }: &Finding) -> bool {
+    /// What the member is known to have been paid, and the till does not hold.
+    pub fn forgotten(&self) -> i128 {
+        self.at_least() - self.total.sum
+    }
+
+    /// The total without the takings that have come since this moment.
+    pub(super) fn total_before(&self, moment: Time) -> Total {
+        self.total
+            - self
+                .held
+                .values()
+                .filter(|it| it.taking.received_at >= moment && !self.is_below_cut(it))
+                .map(Held::total)
+                .sum()
+    }
+
+    fn is_below_cut(&self, held: &Held) -> bool {
+        self.is_in_base(held.taking.payer, held.taking.seq)
+    }
+
+    /// Releases up to 0.4 left out of a ward's cut any payer whom their charter lacked. So a base that one of them took
+    /// from the ward may count payments that also count singly, and it proves nothing until it has been fetched again.
+    pub fn may_count_twice(&self) -> bool {
+        !self.base.has_digest && self.base.total.sum > self.archive.values().map(|it| it.sum).sum()
+    }
+
+    /// Whether the till may hold these payments, and lacks the digest by which it could tell.
+    pub fn cannot_compare(&self, total: Total) -> bool {
+        !self.base.has_digest && !self.may_count_twice() && total.sum <= self.total.sum
+    }
+
+    /// The ward's digest of the payments held is known to be so much more than the till's.
+    pub(crate) fn set_digest(&mut self, writes: &mut Writes, difference: u64) {
+        self.base.total += Total { sum: 0, digest: difference };
+        (self.total, self.base.has_digest) = (self.total_over(&self.base), true);
+        self.save_base(writes);
+    }
+
+    pub(crate) fn raise_floor(&mut self, writes: &mut Writes, &Finding { floor, unseen, .. }: &Finding) {
         // An earlier version worked its floor out from stamps, and may have been misled.
         let is_refuted = unseen.is_some_and(|unseen| self.floor > floor.sum.max(self.total.sum + unseen));
         if floor.sum > self.at_least() || is_refuted {
-            self.floor = floor.sum;
-            FLOORS.put(writes, &(self.payee, self.ward), &self.floor);
+            self.set_floor(writes, floor.sum);
         }
-        let sets_digest = !self.base.has_digest && floor.sum == self.total.sum;
-        if sets_digest {
-            self.base.total += floor - core::mem::replace(&mut self.total, floor);
-            self.base.has_digest = true;
-            self.save_base(writes);
-        }
-        sets_digest
     }
 
-    /// Takes the ward's base in place of its own, if `cut` is the paper's and covers all that its own does.
+    fn set_floor(&mut self, writes: &mut Writes, floor: i128) {
+        self.floor = floor;
+        FLOORS.put(writes, &(self.payee, self.ward), &floor);
+    }
+
+    /// Takes the ward's base in place of its own, if `cut` is the paper's and covers all that its own does. Fails if the
+    /// charter lacks one of the cut's accounts.
     pub fn bring_forward(
         &mut self,
         cx: &mut Context,
         paper: Verified<&Endorsed<BroughtForward>>,
         cut: &[u8],
-    ) {
+    ) -> Result<(), Malformed> {
         let BroughtForward { member, total, cut: manifest } = paper.body;
         if (member, paper.ward, manifest) == (self.payee, self.ward, Manifest::of(cut))
-            && let Ok(cut) = Cut::from_bytes(cut, self.ward, cx.charter)
+            && let cut = Cut::from_bytes(cut, self.ward, cx.charter)?
             && self.base.cut.0.iter().all(|(&payer, &seq)| seq <= cut.at(payer))
         {
             self.base = Base { cut, total, has_digest: true };
             self.total = self.total_over(&self.base);
             self.save_base(cx.writes);
         }
+        Ok(())
     }
 
     /// The payment, if this very certificate is held for it. That spares verifying it again.

@@ -64,7 +64,7 @@ impl WitnessCore {
         let lines = distinct(payees).map(|it| (it, self.books.paid_by(self.ward, it)));
         let skipped = if is_explained { 0 } else { (page as usize).saturating_mul(RunningTotals::LINES_MAX) };
         let lines = lines.filter(|(_, total)| total.sum > 0).skip(skipped).take(RunningTotals::LINES_MAX);
-        let ceiling = challenge.map(|challenge| Ceiling { challenge, certified, open: Vec::new() });
+        let ceiling = challenge.map(|challenge| Ceiling { challenge, certified, open: Default::default() });
         let totals = RunningTotals { to, lines: lines.collect(), ceiling };
         (challenge.is_some() || !totals.lines.is_empty()).then(|| Endorsed::unsigned(self.ward, totals))
     }
@@ -75,7 +75,7 @@ impl WitnessCore {
         let is_true = lines.iter().all(|&(member, total)| self.books.paid_by(self.ward, member) == total)
             && ceiling.as_ref().is_none_or(|ceiling| {
                 ceiling.certified == self.books.paid_between(self.ward, *to, context.charter)
-                    && self.open_payments(*to, context.charter).iter().all(|it| ceiling.open.contains(it))
+                    && self.open_payments(*to, context.charter).iter().all(|it| ceiling.open.covers(it))
             });
         self.endorse(context, totals, is_true)
     }
@@ -86,15 +86,22 @@ impl WitnessCore {
         open.filter(|(payee, total)| total.sum > 0 && charter.member(*payee).ward == to).collect()
     }
 
-    pub fn draft_brought_forward(&self, member: MemberId, charter: &Charter) -> Endorsed<BroughtForward> {
+    /// `None` while the charter lacks an account that the books have.
+    pub fn draft_brought_forward(
+        &self,
+        member: MemberId,
+        charter: &Charter,
+    ) -> Option<Endorsed<BroughtForward>> {
         let (cut, total) = self.books.brought_forward(Some(member));
-        let cut = cut.to_bytes(self.ward, charter);
-        Endorsed::unsigned(self.ward, BroughtForward { member, total, cut: Manifest::of(&cut) })
+        let cut = cut.to_bytes(self.ward, charter)?;
+        Some(Endorsed::unsigned(self.ward, BroughtForward { member, total, cut: Manifest::of(&cut) }))
     }
 
     /// Adds this seat's signature if it would have drafted the same, and says whether it did.
     pub fn sign_brought_forward(&self, context: &Context, paper: &mut Endorsed<BroughtForward>) -> bool {
-        let is_true = paper.body == self.draft_brought_forward(paper.body.member, context.charter).body;
+        let is_true = self
+            .draft_brought_forward(paper.body.member, context.charter)
+            .is_some_and(|it| it.body == paper.body);
         self.endorse(context, paper, is_true)
     }
 

@@ -7,20 +7,20 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Start, Time};
-use harrow_charter::{Charter, MemberId, WardId};
+use harrow_charter::{Charter, WardId};
 use rand::Rng;
 
 use super::WitnessCore;
 use crate::Context;
 use crate::papers::{
-    AgeSecs, Ceiling, Challenge, Check, Credited, Endorsed, Nonce, RunningTotals, Total, View,
+    AgeSecs, Ceiling, Challenge, Check, Credited, Endorsed, Nonce, OpenPayments, RunningTotals, View,
 };
 
 /// An answer to any of the last so many challenges counts, since it may have stood in a queue.
 const CHALLENGES_KEPT: usize = 32;
 
 struct Drawn {
-    token: u16,
+    token: u32,
     at: Time,
     /// The handsets' questions that the challenge was drawn for.
     nonces: Vec<Nonce>,
@@ -29,7 +29,7 @@ struct Drawn {
 /// One other ward's totals here lack nothing that was final at this moment, but for these open payments.
 struct Complete {
     at: Time,
-    open: Vec<(MemberId, Total)>,
+    open: OpenPayments,
 }
 
 pub struct Freshness {
@@ -44,7 +44,8 @@ impl Freshness {
     /// At the founding nobody has been paid.
     pub fn new(context: &Context, start: Start) -> Self {
         let wards = (0..context.charter.wards.len()).map(WardId::at).filter(|_| start == Start::Founding);
-        let complete = wards.map(|ward| (ward, Complete { at: context.now, open: Vec::new() })).collect();
+        let complete =
+            wards.map(|ward| (ward, Complete { at: context.now, open: OpenPayments::default() })).collect();
         Self { drawn: VecDeque::new(), unreached: BTreeMap::new(), complete }
     }
 }
@@ -52,7 +53,7 @@ impl Freshness {
 impl WitnessCore {
     /// Adds this seat's part. Totals that answer the challenge will be later than the questions with these nonces.
     pub fn add_to_challenge(&mut self, context: &mut Context, challenge: &mut Challenge, nonces: &[Nonce]) {
-        let (drawn, token) = (&mut self.freshness.drawn, context.dice.random_range(1..=u16::MAX));
+        let (drawn, token) = (&mut self.freshness.drawn, context.dice.random_range(1..=u32::MAX));
         drawn.drain(..drawn.len().saturating_sub(CHALLENGES_KEPT - 1));
         drawn.push_back(Drawn { token, at: context.now, nonces: nonces.into() });
         challenge.0[self.seat] = token;
@@ -97,11 +98,15 @@ impl WitnessCore {
     /// disk in peace.
     pub fn add_view(&self, context: &Context, check: &mut Check) -> bool {
         let (member, charter) = (check.member, context.charter);
-        let own_open = Vec::from_iter(self.open_payments(self.ward, charter));
+        let own_open =
+            self.open_payments(self.ward, charter).into_iter().filter(|(payee, _)| *payee == member);
+        let own_open = own_open.map(|(_, total)| total).sum();
         let credited = |ward| {
-            let stated = self.freshness.complete.get(&ward).map_or(&[][..], |it| &it.open);
-            let open = if ward == self.ward { &own_open } else { stated };
-            let open = open.iter().filter(|(payee, _)| *payee == member).map(|&(_, total)| total).sum();
+            let open = match self.freshness.complete.get(&ward) {
+                _ if ward == self.ward => Some(own_open),
+                Some(stated) => stated.open.to(member),
+                None => Credited::default().open,
+            };
             Credited { certified: self.books.paid_by(ward, member), open }
         };
         let credited = Vec::from_iter((0..charter.wards.len()).map(WardId::at).map(credited));

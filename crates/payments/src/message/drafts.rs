@@ -8,8 +8,8 @@ use harrow_ledger::{wire_fields, wire_variants};
 
 use super::address::AddressWire;
 use crate::papers::{
-    BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, Reference, RunningTotals,
-    Seats, Stamp, Total, Voucher, Wire,
+    BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, OpenPayments, Reference,
+    RunningTotals, Seats, Stamp, Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
@@ -77,7 +77,7 @@ pub enum Draft {
     Voucher(Endorsed<Voucher>),
     Check(Check),
     /// With the open payments for which seats have declined to sign.
-    Totals((Endorsed<RunningTotals>, Vec<(MemberId, Total)>)),
+    Totals((Endorsed<RunningTotals>, OpenPayments)),
     /// With the nonces of the checks that wait for the totals.
     Challenge((Challenge, Vec<Nonce>)),
     BroughtForward(Endorsed<BroughtForward>),

@@ -16,7 +16,7 @@ pub fn notifying_seats(member: MemberId) -> impl Iterator<Item = Seat> {
 /// What a member is to confirm: these takings, and their latest return to the exchange. One who was brought back and does
 /// not know it would otherwise never ask.
 pub fn news_for(member: MemberId, takings: &[Total], charter: &Charter) -> Total {
-    let digest = charter.returns().remove(&member).unwrap_or(0) as u16;
+    let digest = charter.returns().remove(&member).unwrap_or(0).into();
     takings.iter().copied().chain([Total { sum: 0, digest }]).sum()
 }
 

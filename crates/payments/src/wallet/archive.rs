@@ -38,7 +38,7 @@ impl Drawer {
 
         let newest = old.iter().map(|held| age(held)).min();
         let old: Vec<_> = old.into_iter().map(|held| (held.taking.payer, held.taking.seq)).collect();
-        if newest.is_some_and(|age| self.complete_at.is_none_or(|at| turn.now.since(at) >= age)) {
+        if newest.is_some_and(|age| self.evidence.complete_at().is_none_or(|at| turn.now.since(at) >= age)) {
             return Err(NeedsCheck);
         }
         self.tidied_at = Some(turn.now);

@@ -26,6 +26,10 @@ pub struct Backfill {
     /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
     query: Query,
     silences: u32,
+    /// A cut has come that names an account which the charter lacks.
+    wants_amendment: bool,
+    /// A base has lowered the total, so what checks have shown of the old one no longer holds.
+    has_recounted: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a till has one for each ward")]
@@ -47,7 +51,23 @@ impl Step {
 impl Backfill {
     pub fn new(now: Time) -> Self {
         let (wanted, query) = (BTreeSet::new(), Query::at(now));
-        Self { wanted, step: Step::Done, goal: None, query, silences: 0 }
+        Self {
+            wanted,
+            step: Step::Done,
+            goal: None,
+            query,
+            silences: 0,
+            wants_amendment: false,
+            has_recounted: false,
+        }
+    }
+
+    pub fn take_want_of_amendment(&mut self) -> bool {
+        core::mem::take(&mut self.wants_amendment)
+    }
+
+    pub fn take_recount(&mut self) -> bool {
+        core::mem::take(&mut self.has_recounted)
     }
 
     pub fn is_running(&self) -> bool {
@@ -83,14 +103,14 @@ impl Backfill {
 
 impl Drawer {
     fn holds(&self, total: Total) -> bool {
-        self.held.subsets().has_all_but_run(total)
+        !self.held.may_count_twice() && self.held.subsets().has_all_but_run(total)
     }
 
     /// Fetches whatever the till lacks of a total that a witness has named. Says whether it lacks nothing.
     pub fn make_up(&mut self, now: Time, total: Total) -> bool {
         let is_held = self.holds(total);
         self.proven = total.sum.min(self.at_least());
-        if !is_held {
+        if !is_held && !self.held.cannot_compare(total) {
             self.backfill.begin();
         } else if !self.backfill.is_running() && total == self.held.total() && self.forgotten() == 0 {
             self.backfill = Backfill::new(now);
@@ -168,7 +188,12 @@ impl Drawer {
         if download.is_whole() {
             // After a false page, the wait runs out and another seat is asked.
             let Some(cut) = download.finish() else { return true };
-            self.held.bring_forward(&mut turn.context(), paper.as_ref(), &cut);
+            let before = self.held.total().sum;
+            if self.held.bring_forward(&mut turn.context(), paper.as_ref(), &cut).is_err() {
+                self.backfill.wants_amendment = true;
+                return true;
+            }
+            self.backfill.has_recounted |= self.held.total().sum < before;
             self.backfill.step = Step::Done;
         }
         self.backfill.go_on(turn.now);

@@ -20,7 +20,7 @@ use crate::parameters::queries::BUSY_POLL;
 use crate::query::{Query, ask};
 use crate::turn::Turn;
 
-/// How far the balance is borne out, from best to worst.
+/// How the last check went, from best to worst. It paces the next, and proves nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Checked,
@@ -96,7 +96,7 @@ impl Till {
     pub fn forget_ceilings(&mut self, now: Time) {
         let pending =
             self.checker.pending.filter(|_| !self.is_guest).map(|(demand, query)| (demand, query.anew(now)));
-        self.drawers.iter_mut().for_each(|drawer| drawer.doubt(now));
+        self.drawers.iter_mut().for_each(|drawer| drawer.evidence.doubt(now, &drawer.held));
         self.checker =
             Checker { pending, ended_at: self.checker.ended_at, ..Checker::new(now, self.checker.standing) };
     }
@@ -120,9 +120,8 @@ impl Till {
         self.drawers.iter().all(|drawer| drawer.unseen() == Some(0))
     }
 
-    /// New takings can outgrow a floor that stands for forgotten ones, and the sum then lacks those.
-    pub fn is_checked(&self) -> bool {
-        self.checker.standing == Standing::Checked && self.drawers.iter().all(Drawer::is_exact)
+    pub fn is_borne_out(&self) -> bool {
+        self.drawers.iter().all(|drawer| drawer.evidence.exact_at(&drawer.held).is_some())
     }
 
     /// It is not asked again while the last answer is still being made good, unless a payment waits.
@@ -210,15 +209,17 @@ impl Till {
 
     /// Holds the views against the takings, after either has changed. Says whether the check has ended.
     pub(super) fn review_check(&mut self, turn: &mut Turn) -> bool {
+        if self.drawers.iter_mut().any(|drawer| drawer.backfill.take_recount()) {
+            self.doubt(turn.now);
+        }
         let Some((demand, _)) = self.checker.pending.filter(|_| self.checker.views.count() >= QUORUM) else {
             return !self.checker.is_pending();
         };
         let (mut is_borne_out, mut is_short) = (true, false);
         for drawer in &mut self.drawers {
-            let finding = drawer.judge(turn, &self.checker.views);
+            let finding = drawer.evidence.judge(&mut turn.context(), &mut drawer.held, &self.checker.views);
             is_borne_out &= finding.complete_at.is_some() && drawer.forgotten() == 0;
-            if finding.is_short && (finding.complete_at.is_none() || drawer.forgotten() > 0) && !self.is_guest
-            {
+            if finding.is_short && !self.is_guest {
                 is_short |= !drawer.is_exact() && !drawer.awaits_backfill() || drawer.unseen() == Some(0);
                 drawer.backfill.begin();
             }

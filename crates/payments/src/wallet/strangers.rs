@@ -58,7 +58,9 @@ fn keep(kept: &mut VecDeque<(Address, Certificate)>, heard: &Heard) {
 impl Wallet {
     /// Whether a payment or a witness has just suggested that the charter lacks an amendment.
     pub fn take_want_of_amendment(&mut self) -> bool {
-        core::mem::take(&mut self.strangers.is_news)
+        let drawers = self.purses.iter_mut().flat_map(|purse| &mut purse.till.drawers);
+        let is_news = core::mem::take(&mut self.strangers.is_news);
+        drawers.fold(is_news, |is_wanted, drawer| drawer.backfill.take_want_of_amendment() | is_wanted)
     }
 
     /// The charter has changed. Those that still cannot be taken go back to waiting.

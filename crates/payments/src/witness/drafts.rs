@@ -10,7 +10,7 @@ use harrow_charter::{Address, SEATS, Urgency};
 use super::Witness;
 use super::lobby::Aside;
 use crate::message::{AskTotals, Asker, Draft, Message, Request, Route, Try};
-use crate::papers::{Ceiling, Endorsed, Manifest, Record, Reference, Seat, Seats, Wire, page_of};
+use crate::papers::{Endorsed, Manifest, OpenPayments, Record, Reference, Seat, Seats, Wire, page_of};
 use crate::parameters::checkpoints::UNANIMOUS_TRIES;
 use crate::parameters::drafts::{DUPLICATE_WINDOW, REDRAFTS_MAX, REMEMBERED_MAX};
 use crate::turn::Turn;
@@ -54,7 +54,7 @@ impl Witness {
                 Some(Draft::Voucher(self.core.draft_voucher(member, turn.charter)))
             }
             Request::BroughtForward(member) => {
-                Some(Draft::BroughtForward(self.core.draft_brought_forward(member, turn.charter)))
+                self.core.draft_brought_forward(member, turn.charter).map(Draft::BroughtForward)
             }
             Request::Check(ask) => return self.hear_ask_check(turn, ask, route),
             Request::Listing(ask) => return self.list_payments(turn, ask, route),
@@ -78,7 +78,7 @@ impl Witness {
                 {
                     self.begin_draft(
                         turn,
-                        Draft::Totals((totals, Vec::new())),
+                        Draft::Totals((totals, OpenPayments::default())),
                         Route::new(Asker(from), attempt),
                     );
                 }
@@ -93,7 +93,7 @@ impl Witness {
 
     fn give_page_of_cut(&self, turn: &mut Turn, to: Address, name: Reference, page: u32) {
         let cut = self.core.books().brought_forward(None).0.to_bytes(self.ward, turn.charter);
-        if Manifest::of(&cut).name() == name {
+        if let Some(cut) = cut.filter(|it| Manifest::of(it).name() == name) {
             turn.send(
                 to,
                 Urgency::Text,
@@ -138,9 +138,7 @@ impl Witness {
                 has_signed && check.is_unanimous()
             }
             Draft::Totals((totals, open)) => {
-                let own = self.core.open_payments(totals.body.to, turn.charter);
-                open.extend(Vec::from_iter(own.into_iter().filter(|it| !open.contains(it))));
-                open.truncate(Ceiling::OPEN_MAX);
+                open.extend(self.core.open_payments(totals.body.to, turn.charter));
                 self.core.sign_totals(&turn.context(), totals)
             }
             Draft::Challenge((challenge, nonces)) => {

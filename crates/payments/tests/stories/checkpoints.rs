@@ -14,7 +14,7 @@ use crate::closing_the_books::{DAY_S, WEEK_S, assert_can_spend, closed, held, pu
 use crate::exchange::*;
 use crate::kinds::{drafts_checkpoint, is_page};
 
-fn sign(exchange: &Exchange, checkpoint: &mut Checkpoint, witnesses: &[Address]) {
+pub fn sign(exchange: &Exchange, checkpoint: &mut Checkpoint, witnesses: &[Address]) {
     for (seat, &relay) in exchange.charter.witnesses(ANN).iter().enumerate() {
         if witnesses.contains(&Address::Relay(relay)) {
             checkpoint.sign(seat, &relay_secret(relay), &exchange.charter);
@@ -27,7 +27,7 @@ pub fn put_dated_closing(exchange: &mut Exchange, witnesses: &[Address], midnigh
     let accounts =
         Vec::from_iter(totals.accounts.iter().map(|(payer, it)| (payer, it.next, it.spent, it.heeded)));
     let (paid, digests): (BTreeMap<_, _>, BTreeMap<_, _>) =
-        totals.paid.iter().map(|(&payee, it)| ((payee, it.sum), (payee, it.digest))).unzip();
+        totals.paid.iter().map(|(&payee, it)| ((payee, it.sum), (payee, it.digest as u16))).unzip();
     let bytes = postcard::to_allocvec(&(accounts, paid, [0u8; 3], digests)).unwrap();
     let ward = exchange.charter.member(ANN).ward;
     let mut closing = Checkpoint::of(ward, Height::Midnight(midnight), &bytes);

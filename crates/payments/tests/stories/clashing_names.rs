@@ -79,7 +79,7 @@ fn a_sum_that_a_witness_can_read_can_be_read_again_once_it_has_passed_it_on() {
         to.flag(true);
         to.number(u32::MAX.into(), 0);
         to.number(low, 12);
-        to.fixed(0, 16);
+        to.fixed(0, u64::BITS);
         let read = Total::from_bytes(&to.finish(), &charter);
         assert_eq!(read.is_ok(), low < 1 << 60);
         assert_eq!(read.and_then(|it| Total::from_bytes(&it.to_bytes(&charter), &charter)), read);

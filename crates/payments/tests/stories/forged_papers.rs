@@ -5,8 +5,8 @@ use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{
-    Batch, Certificate, Clearance, Endorsed, Endorsement, Grounds, Mark, Opening, Order, Phase, Record,
-    Reports, SignedOrder, Stamp, Submission, Tally, Voucher,
+    Batch, Certificate, Clearance, Endorsed, Endorsement, Grounds, Mark, OpenPayments, Opening, Order, Phase,
+    Record, Reports, SignedOrder, Stamp, Submission, Tally, Voucher,
 };
 use harrow_ledger::rules::Report;
 use harrow_payments::message::{Message, Nonce, Spare, Step, Trip};
@@ -210,7 +210,9 @@ fn totals_allow_for_a_certificate_that_none_of_their_signers_has_seen() {
         _ => None,
     });
     let open = Vec::from_iter(order(ANN, 0, VENDOR, 500).credit());
-    assert_eq!(ceiling.map(|it| (it.certified.sum, it.open)), Some((0, open)));
+    let mut listed = OpenPayments::default();
+    listed.extend(open);
+    assert_eq!(ceiling.map(|it| (it.certified.sum, it.open)), Some((0, listed)));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod absent_payees;
 mod audits;
 mod bypasses;
 mod cheats;
+mod checked_balances;
 mod checkpoints;
 mod claims;
 mod clashing_names;

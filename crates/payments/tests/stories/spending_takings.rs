@@ -517,7 +517,7 @@ fn ask_among_liars(liars: &[usize], seconds: u64, alter: fn(&mut RunningTotals))
             if liars.contains(&to) {
                 let seat = seats.iter().position(|&relay| Address::Relay(relay) == to).unwrap();
                 alter(&mut totals.body);
-                *open = totals.body.ceiling.iter().flat_map(|it| it.open.clone()).collect();
+                *open = totals.body.ceiling.as_ref().map(|it| it.open.clone()).unwrap_or_default();
                 *totals = Endorsed::unsigned(totals.ward, totals.body.clone());
                 totals.sign(seat, &relay_secret(seats[seat]), &exchange.charter);
                 route.visited = Seats::default().with(seat);
@@ -529,13 +529,16 @@ fn ask_among_liars(liars: &[usize], seconds: u64, alter: fn(&mut RunningTotals))
 }
 
 fn nothing_paid(ask: AskTotals) -> RunningTotals {
-    let ceiling =
-        ask.challenge.map(|challenge| Ceiling { challenge, certified: Total::ZERO, open: Vec::new() });
+    let ceiling = ask.challenge.map(|challenge| Ceiling {
+        challenge,
+        certified: Total::ZERO,
+        open: Default::default(),
+    });
     RunningTotals { to: ask.to, lines: Vec::new(), ceiling }
 }
 
 fn invent_an_open_payment(totals: &mut RunningTotals) {
-    totals.ceiling.iter_mut().for_each(|it| it.open = vec![(VENDOR, Total::of(ANN, 9, amount(5000)))]);
+    totals.ceiling.iter_mut().for_each(|it| it.open.extend([(VENDOR, Total::of(ANN, 9, amount(5000)))]));
 }
 
 #[test]
@@ -578,7 +581,7 @@ fn ask_past_a_forger(liar: usize, is_jammed: bool, seconds: u64) -> Exchange {
                 invent_an_open_payment(&mut totals.body);
                 let route =
                     Route { asker: Asker(asker), attempt, visited: Seats::default().others(), redrafts: 3 };
-                let draft = Draft::Totals((totals, Vec::new()));
+                let draft = Draft::Totals((totals, Default::default()));
                 exchange.say(on_the_way[0], on_the_way[1], Message::Sign { ward, draft, route });
             }
             exchange.say(asker, to, question);
@@ -647,7 +650,7 @@ fn two_liars_and_two_witnesses_that_lag_do_not_pass_a_forgotten_taking_off_as_ab
                 exchange.say(
                     liars[0],
                     witnesses[5],
-                    Message::Sign { ward, draft: Draft::Totals((totals, Vec::new())), route },
+                    Message::Sign { ward, draft: Draft::Totals((totals, Default::default())), route },
                 );
             }
         }

@@ -7,7 +7,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Amount, MemberId, WardId};
 use serde::Deserialize;
 
-use crate::papers::total::{emit_sum, parse_sum};
+use crate::papers::total::{SHORT_DIGEST_BITS, emit_sum, parse_sum};
 use crate::papers::{AccountState, Claimed, Stamp, Total, Totals};
 use crate::rules::Seq;
 
@@ -44,8 +44,13 @@ impl Totals {
         });
         emit_by_member(&self.paid, &mut to, |total, to| {
             emit_sum(total.sum, to);
-            to.fixed(total.digest.into(), u16::BITS);
+            to.fixed(total.digest, SHORT_DIGEST_BITS);
         });
+        // Releases up to 0.4 ended here.
+        let high_bits = self.paid.values().map(|total| total.digest >> SHORT_DIGEST_BITS);
+        if high_bits.clone().any(|bits| bits != 0) {
+            high_bits.for_each(|bits| to.fixed(bits, u64::BITS - SHORT_DIGEST_BITS));
+        }
         to.finish()
     }
 
@@ -61,9 +66,14 @@ impl Totals {
         let claims = parse_by_member(&mut from, |from| {
             Ok(Claimed { round: from.small(1)?, is_guests: from.flag()? })
         })?;
-        let paid = parse_by_member(&mut from, |from| {
-            Ok(Total { sum: parse_sum(from)?, digest: from.fixed(u16::BITS)? as u16 })
+        let mut paid = parse_by_member(&mut from, |from| {
+            Ok(Total { sum: parse_sum(from)?, digest: from.fixed(SHORT_DIGEST_BITS)? })
         })?;
+        if from.clone().finish().is_err() {
+            for total in paid.values_mut() {
+                total.digest |= from.fixed(u64::BITS - SHORT_DIGEST_BITS)? << SHORT_DIGEST_BITS;
+            }
+        }
         from.finish().map(|()| Self { accounts, claims, paid, proven: BTreeMap::new() })
     }
 
@@ -73,7 +83,8 @@ impl Totals {
         let account = |(member, (next, spent, heeded))| {
             (member, AccountState { next, spent, unreceipted_from: next, guest_was_last: false, heeded })
         };
-        let total = |(payee, sum)| (payee, Total { sum, digest: digests.get(&payee).copied().unwrap_or(0) });
+        let total =
+            |(payee, sum)| (payee, Total { sum, digest: digests.get(&payee).map_or(0, |&it| it.into()) });
         let (accounts, paid) = (accounts.into_iter().map(account), paid.into_iter().map(total));
         Ok(Self { accounts: accounts.collect(), claims: BTreeMap::new(), paid: paid.collect(), proven })
     }

@@ -46,7 +46,7 @@ impl Books {
         figures_of(record).is_some_and(|(from, lines)| {
             lines.iter().all(|&(member, line)| {
                 self.credits.get(&(member, from)).is_none_or(|known| match record {
-                    Record::Totals(_) => line.exact < known.exact,
+                    Record::Totals(_) => line.exact.sum < known.exact.sum,
                     _ => line.floor < known.floor || line.floor <= known.exact.sum,
                 })
             })
@@ -67,7 +67,8 @@ impl Books {
             lines.into_iter().filter(|(member, _)| charter.member(*member).ward == self.ward)
         {
             let known = self.credits.entry((member, from)).or_default();
-            let raised = Credit { floor: known.floor.max(line.floor), exact: known.exact.max(line.exact) };
+            let raised =
+                Credit { floor: known.floor.max(line.floor), exact: known.exact.updated_by(line.exact) };
             if core::mem::replace(known, raised) != raised {
                 CREDITS.put(writes, &(self.ward, member, from), &raised);
             }

@@ -5,6 +5,7 @@
 
 use harrow_base::Time;
 use harrow_charter::{Address, Urgency};
+use harrow_ledger::balance::{AccountEvidence, checked_at};
 
 use super::Purse;
 use super::shared_fence::has_large_market;
@@ -17,8 +18,7 @@ use crate::wallet::checker::{Demand, Standing};
 
 #[derive(Default)]
 pub(super) struct AccountCheck {
-    /// No other device had got further with the account at this moment.
-    current_at: Time,
+    evidence: AccountEvidence,
     /// When the device last signed at its open number.
     pub signed_at: Time,
     /// When a handset that may have a rival next asks.
@@ -28,13 +28,14 @@ pub(super) struct AccountCheck {
 impl AccountCheck {
     /// An order that no other device can have signed is settled.
     pub fn note_own_order(&mut self) {
-        self.current_at = self.current_at.max(self.signed_at);
+        self.evidence.note_own_order(self.signed_at);
     }
 }
 
 impl Purse {
     /// For the member's own handset, after a start.
     pub(super) fn begin_check(&mut self, turn: &Turn) {
+        self.account_check.evidence.doubt(turn.now);
         let members = &turn.charter.ward(self.ward).members;
         let limits: i128 = members.iter().map(|&it| i128::from(turn.charter.member(it).credit_limit)).sum();
         let is_low =
@@ -50,24 +51,26 @@ impl Purse {
         }
     }
 
-    /// Takings go to the member's own handset, so a guest's balance never is.
     pub fn is_checked(&self) -> bool {
-        !self.is_guest && !self.payer.is_blank() && !self.payer.is_retired() && !self.is_in_doubt()
+        self.checked_at().is_some()
     }
 
     /// Answers are tagged for the account's present key, so a retired one is never checked, and never waits to be.
     pub(super) fn is_in_doubt(&self) -> bool {
-        self.fence_at.is_some() || !self.is_guest && !self.payer.is_retired() && !self.till.is_checked()
+        self.fence_at.is_some() || self.is_checking()
     }
 
     /// The balance has every payment, in or out, that was final by this reading of the handset's clock.
+    /// Takings go to the member's own handset, so a guest's balance is never checked.
     pub(in crate::wallet) fn checked_at(&self) -> Option<Time> {
-        let takings_at = self.till.drawers.iter().map(|drawer| drawer.exact_at()).min()??;
-        self.is_checked().then_some(takings_at.min(self.account_check.current_at.max(self.till.started_at)))
+        let wards = self.till.drawers.iter().map(|drawer| (&drawer.held, &drawer.evidence));
+        checked_at(&self.payer, &self.account_check.evidence, wards)
+            .filter(|_| !self.is_guest && self.fence_at.is_none())
     }
 
     pub(in crate::wallet) fn ask_recheck(&mut self, now: Time) {
         if !self.is_guest && !self.payer.is_retired() {
+            self.account_check.evidence.doubt(now);
             self.till.doubt(now);
         }
     }
@@ -91,18 +94,16 @@ impl Purse {
             return;
         }
         let (views, next) = (&self.till.checker.views, self.payer.account().next);
-        let (beyond, is_unfenced) = (next + self.payer.chain().count() as u32, self.payer.is_unfenced());
-        if let Some(at) = views.unused_at(next) {
-            self.account_check.current_at = self.account_check.current_at.max(at);
-        } else if is_unfenced
-            && self.account_check.current_at < self.till.started_at
-            && self.till.is_checked()
-        {
-            // Even an order at the number that this device has signed at may be a forgotten payment.
+        self.account_check.evidence.hear(views, &self.payer);
+        if views.count_using(next + self.payer.chain().count() as u32) >= VOUCHERS {
             self.fence_at = Some(turn.now);
         }
-        if views.count_using(beyond) >= VOUCHERS {
-            self.fence_at = Some(turn.now);
+    }
+
+    /// The till stops asking once its takings are borne out. If the account's numbers are not by then, it takes a claim.
+    fn fence_if_unconfirmed(&mut self, now: Time) {
+        if self.till.is_borne_out() && self.account_check.evidence.current_at(&self.payer).is_none() {
+            self.fence_at = Some(self.fence_at.map_or(now, |at| at.min(now)));
         }
     }
 
@@ -120,6 +121,9 @@ impl Purse {
 
     /// The witnesses cannot tell two handsets with one key apart, so one that may have a rival asks now and then.
     pub(super) fn tend_rival_check(&mut self, turn: &mut Turn) {
+        if self.is_checking() {
+            self.fence_if_unconfirmed(turn.now);
+        }
         let due = &mut self.account_check.rival_check_at;
         if !self.payer.may_have_rival() || self.payer.is_retired() || self.is_guest {
             return *due = None;
@@ -133,6 +137,7 @@ impl Purse {
             checker.recheck(turn.now, Demand::Any);
         } else if turn.now.since(checker.ended_at) >= interval * RIVAL_INTERVALS_MAX {
             checker.standing = checker.standing.max(Standing::Unchecked);
+            self.till.drawers.iter_mut().for_each(|drawer| drawer.evidence.dispute());
         }
     }
 }
