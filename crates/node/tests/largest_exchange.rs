@@ -127,7 +127,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
     let attempt = Try { number: u16::MAX, is_urgent: true };
     let last_relay = Address::Relay(RelayId::at(charter.relays.len() - 1));
     let route = Route { asker: Asker(last_relay), attempt, visited: seats, redrafts: 3 };
-    let takings = Total { sum: total, digest: u16::MAX };
+    let takings = Total { sum: total, digest: u64::MAX };
     let height = Height::Count { numbers: 1 << 52, rounds: 1 << 36 };
     let checkpoint = Checkpoint::of(ward, height, &[0; 1 << 20]);
     let holding = Holding {

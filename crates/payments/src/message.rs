@@ -17,7 +17,9 @@ use harrow_ledger::witness::{ArchiveQuery, Excerpt, Lacks, Question};
 
 use self::address::AddressWire;
 pub use self::address::is_device;
-pub use self::drafts::{AskCheck, AskListing, AskTotals, Asker, Draft, Listing, Request, Route, Try};
+pub use self::drafts::{
+    AskCheck, AskListing, AskTotals, Asker, BasePage, Draft, Listing, Request, Route, Try,
+};
 pub use self::market::{Load, Paid, Queue, RollCall, Spare, Ticket};
 pub use self::notice::{news_for, noted_tag, notifying_seats};
 pub use self::touring::{Step, Trip, Want};

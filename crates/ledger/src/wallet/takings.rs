@@ -96,6 +96,8 @@ pub(super) struct Base {
     total: Total,
     /// False on a disk of a release up to 0.4, until a check has [shown](Takings::set_digest) how the ward's differs.
     has_digest: bool,
+    /// The last that the ward signed, with the bytes of its cut. The member's witnesses can add later certificates to it.
+    signed: Option<(Endorsed<BroughtForward>, Vec<u8>)>,
 }
 
 /// What a certified payment to the member is to their takings.
@@ -166,6 +168,7 @@ impl Takings {
             cut: Cut(self.archive.iter().map(|(&payer, it)| (payer, it.before)).collect()),
             total: Total { sum: self.archive.values().map(|it| it.sum).sum(), digest: 0 },
             has_digest: self.held.is_empty(),
+            signed: None,
         }
     }
 
@@ -263,23 +266,57 @@ impl Takings {
         FLOORS.put(writes, &(self.payee, self.ward), &floor);
     }
 
-    /// Takes the ward's base in place of its own, if `cut` is the paper's and covers all that its own does. Fails if the
-    /// charter lacks one of the cut's accounts.
+    pub fn signed_base(&self) -> Option<&(Endorsed<BroughtForward>, Vec<u8>)> {
+        self.base.signed.as_ref()
+    }
+
+    /// Whether the base has payments that the till has no paper for.
+    pub fn is_base_unsigned(&self) -> bool {
+        self.base.total.sum > self.signed_base().map_or(0, |(paper, _)| paper.body.total.sum)
+    }
+
+    /// Keeps the paper as evidence, if it is for these takings and `cut` is its own. Says whether it is.
+    pub fn keep_signed_base(
+        &mut self,
+        writes: &mut Writes,
+        paper: Verified<&Endorsed<BroughtForward>>,
+        cut: &[u8],
+    ) -> bool {
+        let is_own =
+            (paper.body.member, paper.ward, paper.body.cut) == (self.payee, self.ward, Manifest::of(cut));
+        if is_own {
+            self.base.signed = Some((paper.cloned().into_inner(), cut.into()));
+            self.save_base(writes);
+        }
+        is_own
+    }
+
+    /// The same, and takes the ward's base in place of its own. Fails if the charter lacks one of the cut's accounts.
+    ///
+    /// A bypass stops the ward's cut for good, so the till's own may be further on. The payments in between count by the
+    /// floor until they have been fetched again, and stay [archived](Self::has_archived) so that none passes for new.
     pub fn bring_forward(
         &mut self,
         cx: &mut Context,
         paper: Verified<&Endorsed<BroughtForward>>,
-        cut: &[u8],
+        bytes: &[u8],
     ) -> Result<(), Malformed> {
-        let BroughtForward { member, total, cut: manifest } = paper.body;
-        if (member, paper.ward, manifest) == (self.payee, self.ward, Manifest::of(cut))
-            && let cut = Cut::from_bytes(cut, self.ward, cx.charter)?
-            && self.base.cut.0.iter().all(|(&payer, &seq)| seq <= cut.at(payer))
-        {
-            self.base = Base { cut, total, has_digest: true };
-            self.total = self.total_over(&self.base);
-            self.save_base(cx.writes);
+        let cut = Cut::from_bytes(bytes, self.ward, cx.charter)?;
+        if !self.keep_signed_base(cx.writes, paper, bytes) {
+            return Ok(());
         }
+        let proven = if self.may_count_twice() { self.floor } else { self.at_least() };
+        for (payer, before) in core::mem::replace(&mut self.base.cut, cut).0 {
+            if before > self.base.cut.at(payer) {
+                let archived = self.archive.entry(payer).or_default();
+                archived.before = archived.before.max(before);
+                ARCHIVES.put(cx.writes, &(self.payee, payer), archived);
+                self.set_floor(cx.writes, proven);
+            }
+        }
+        (self.base.total, self.base.has_digest) = (paper.body.total, true);
+        self.total = self.total_over(&self.base);
+        self.save_base(cx.writes);
         Ok(())
     }
 
@@ -303,7 +340,7 @@ impl Takings {
             // Only a ward that has lost its records certifies a second order. That one is not stored, so it gets no receipt.
             let is_another = self.counted(payer, seq, cx.charter).is_some_and(|first| *first != order);
             (!is_another).then_some(Arrival::Held(Counted(order)))
-        } else if self.has_archived(payer, seq) {
+        } else if self.has_archived(payer, seq) && self.is_in_base(payer, seq) {
             Some(Arrival::Archived(Counted(order)))
         } else {
             let seats = cx.charter.witnesses(payer);
@@ -315,7 +352,7 @@ impl Takings {
     }
 
     /// For a taking that these takings have judged new.
-    pub fn store(&mut self, cx: &mut Context, new: NewTaking, labels: Labels) -> Counted {
+    pub fn store(&mut self, cx: &mut Context, new: NewTaking, mut labels: Labels) -> Counted {
         let NewTaking { order, taking, stamp } = new;
         assert_eq!(taking.payee, self.payee, "a taking is stored by those that judged it");
         if self.held.is_empty() {
@@ -323,8 +360,15 @@ impl Takings {
         }
         let is_in_base = self.is_in_base(order.payer, order.seq);
         if let Entry::Vacant(place) = self.held.entry((order.payer, order.seq)) {
+            if let Some(archived) = self.archive.get_mut(&order.payer).filter(|it| it.covers(order.seq)) {
+                archived.sum = (archived.sum - order.amount()).max(0);
+                ARCHIVES.put(cx.writes, &(self.payee, order.payer), archived);
+                let (arrived, received_on) = (Tick::default(), stamp.time());
+                labels = Labels { arrived, received_on, is_recovered: true, may_be_refunded: true };
+            } else {
+                cx.notices.push(Notice::Received(taking.clone()));
+            }
             let Labels { arrived, received_on, is_recovered, may_be_refunded } = labels;
-            cx.notices.push(Notice::Received(taking.clone()));
             let stored =
                 place.insert(Held { taking, stamp, arrived, received_on, is_recovered, may_be_refunded });
             stored.save(cx.writes);

@@ -8,8 +8,8 @@ use harrow_charter::{Charter, MemberId, WardId};
 use super::WitnessCore;
 use crate::Context;
 use crate::papers::{
-    Attestation, BroughtForward, Ceiling, Challenge, Endorsed, Endorsement, Manifest, Order, RunningTotals,
-    Total, Voucher,
+    Attestation, BroughtForward, Ceiling, Challenge, Cut, Endorsed, Endorsement, Manifest, Order,
+    RunningTotals, Total, Verified, Voucher,
 };
 
 /// What a lying witness adds to a member's takings.
@@ -103,6 +103,24 @@ impl WitnessCore {
             .draft_brought_forward(paper.body.member, context.charter)
             .is_some_and(|it| it.body == paper.body);
         self.endorse(context, paper, is_true)
+    }
+
+    /// Adds up what another ward has brought forward for a member of this one, and the later certificates that are held.
+    /// Says whether that proves more than was known.
+    pub fn learn_base(
+        &mut self,
+        context: &mut Context,
+        paper: Verified<&Endorsed<BroughtForward>>,
+        cut: &[u8],
+    ) -> bool {
+        let (BroughtForward { member, total, cut: manifest }, charter) =
+            (paper.body.clone(), context.charter);
+        paper.ward != self.ward
+            && charter.member(member).ward == self.ward
+            && manifest == Manifest::of(cut)
+            && Cut::from_bytes(cut, paper.ward, charter).is_ok_and(|cut| {
+                self.books.credit_base((member, paper.ward), (total.sum, &cut), charter, context.writes)
+            })
     }
 
     /// Signatures that do not verify are discarded.

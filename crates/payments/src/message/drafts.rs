@@ -6,10 +6,11 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Address, Charter, MemberId, QUORUM, RelayId, SEATS, Urgency, WardId};
 use harrow_ledger::{wire_fields, wire_variants};
 
+use super::Message;
 use super::address::AddressWire;
 use crate::papers::{
-    BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, OpenPayments, Reference,
-    RunningTotals, Seats, Stamp, Total, Voucher, Wire,
+    BroughtForward, Certificate, Challenge, Check, Checkpoint, Endorsed, Nonce, OpenPayments, PAGE_BYTES,
+    Reference, RunningTotals, Seats, Stamp, Total, Voucher, Wire,
 };
 use crate::rules::Seq;
 
@@ -25,8 +26,33 @@ pub enum Request {
     BroughtForward(MemberId),
     /// Of the bytes whose manifest has this name.
     Page((Reference, u32)),
+    /// To the member's own ward: add this to the later certificates that you have been shown. It has no answer.
+    Credit(BasePage),
 }
-wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page });
+wire_variants!(Request { 0 Check, 1 Voucher, 2 Reissue, 3 Totals, 4 Listing, 5 BroughtForward, 6 Page, 7 Credit });
+
+/// What another ward has brought forward for a member, with one page of its cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BasePage {
+    pub paper: Endorsed<BroughtForward>,
+    pub page: u32,
+    pub bytes: Vec<u8>,
+}
+wire_fields!(BasePage { paper, page, bytes });
+
+impl BasePage {
+    /// The messages that show a ward the whole cut.
+    pub fn messages(
+        ward: WardId,
+        paper: &Endorsed<BroughtForward>,
+        cut: &[u8],
+    ) -> impl Iterator<Item = Message> {
+        (0..).zip(cut.chunks(PAGE_BYTES)).map(move |(page, bytes)| {
+            let request = Request::Credit(Self { paper: paper.clone(), page, bytes: bytes.into() });
+            Message::Ask { ward, request, attempt: Try { number: 0, is_urgent: true } }
+        })
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AskCheck {

@@ -20,6 +20,13 @@ const KEPT_MIN: usize = 200;
 pub struct NeedsCheck;
 
 impl Drawer {
+    /// The member's witnesses add a new taking to archived ones only on the paying ward's word, and that may be down by then.
+    pub fn have_base_signed(&mut self, turn: &Turn) {
+        if self.held.is_base_unsigned() && self.held.ward() != turn.charter.member(self.held.payee()).ward {
+            self.backfill.fetch_signed_base();
+        }
+    }
+
     /// Does nothing more than once a day.
     pub fn archive_old(&mut self, turn: &mut Turn, links: &mut Links) -> Result<(), NeedsCheck> {
         let spare = self.held.len().saturating_sub(KEPT_MIN);
@@ -38,12 +45,14 @@ impl Drawer {
 
         let newest = old.iter().map(|held| age(held)).min();
         let old: Vec<_> = old.into_iter().map(|held| (held.taking.payer, held.taking.seq)).collect();
-        if newest.is_some_and(|age| self.evidence.complete_at().is_none_or(|at| turn.now.since(at) >= age)) {
+        let complete_at = self.evidence.complete_at().filter(|_| self.forgotten() == 0);
+        if newest.is_some_and(|age| complete_at.is_none_or(|at| turn.now.since(at) >= age)) {
             return Err(NeedsCheck);
         }
         self.tidied_at = Some(turn.now);
         self.held.archive(turn.writes(), &old);
         old.into_iter().for_each(|(payer, seq)| links.remove(turn.writes(), payer, seq));
+        self.have_base_signed(turn);
         Ok(())
     }
 }

@@ -21,7 +21,7 @@ pub struct Backfill {
     /// These are fetched before the next step is taken.
     wanted: BTreeSet<(MemberId, Seq)>,
     step: Step,
-    /// What the ward's payments come to, by the last listing.
+    /// What the ward's payments come to, by the last listing. With none, a base is fetched only for its signatures.
     goal: Option<Total>,
     /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
     query: Query,
@@ -79,8 +79,16 @@ impl Backfill {
     }
 
     pub fn begin(&mut self) {
-        if matches!(self.step, Step::Done) {
+        let is_for_signatures = self.goal.is_none() && matches!(self.step, Step::Base | Step::Cut(..));
+        if is_for_signatures || matches!(self.step, Step::Done) {
             (self.step, self.goal, self.silences) = (Step::FIRST, None, 0);
+        }
+    }
+
+    /// For a till that lacks no payment, and has archived some.
+    pub fn fetch_signed_base(&mut self) {
+        if !self.is_running() {
+            (self.step, self.goal, self.silences) = (Step::Base, None, 0);
         }
     }
 
@@ -171,7 +179,13 @@ impl Drawer {
         if matches!(self.backfill.step, Step::Base)
             && let Some(paper) = paper.verify(turn.charter, turn.verifier)
         {
-            self.backfill.step = match self.holds(paper.body.total) {
+            let adds_nothing = match self.backfill.goal {
+                Some(_) => self.holds(paper.body.total),
+                None => {
+                    paper.body.total.sum <= self.held.signed_base().map_or(0, |(it, _)| it.body.total.sum)
+                }
+            };
+            self.backfill.step = match adds_nothing {
                 true => Step::Done,
                 false => Step::Cut(paper.cloned(), Download::new(paper.body.cut)),
             };
@@ -189,7 +203,9 @@ impl Drawer {
             // After a false page, the wait runs out and another seat is asked.
             let Some(cut) = download.finish() else { return true };
             let before = self.held.total().sum;
-            if self.held.bring_forward(&mut turn.context(), paper.as_ref(), &cut).is_err() {
+            if self.backfill.goal.is_none() {
+                self.held.keep_signed_base(turn.writes(), paper.as_ref(), &cut);
+            } else if self.held.bring_forward(&mut turn.context(), paper.as_ref(), &cut).is_err() {
                 self.backfill.wants_amendment = true;
                 return true;
             }

@@ -236,7 +236,10 @@ impl Till {
             if self.is_guest { is_exact } else { is_borne_out && (is_exact || demand == Demand::Any) };
         if has_ended {
             (self.checker.pending, self.checker.ended_at) = (None, turn.now);
-            self.drawers.iter_mut().for_each(|drawer| _ = drawer.archive_old(turn, &mut self.links));
+            for drawer in &mut self.drawers {
+                _ = drawer.archive_old(turn, &mut self.links);
+                drawer.have_base_signed(turn);
+            }
         } else {
             self.checker.want(demand, turn.now);
         }

@@ -1,5 +1,6 @@
 //! Spending takings. A member's witnesses know what their own ward has paid the member, and what other wards' totals
 //! said when they were last polled. Anything later is shown to them when a payment needs it, by certificates or a voucher.
+//! If the paying ward is down and the till lacks its old certificates, the base that the ward signed stands in for those.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -12,8 +13,8 @@ use harrow_ledger::wallet::Held;
 use super::drawer::Drawer;
 use super::till::Till;
 use super::vouchers::Vouchers;
-use crate::message::Message;
-use crate::papers::{Certificate, Endorsed, Record, Stamp, Voucher};
+use crate::message::{BasePage, Message};
+use crate::papers::{Certificate, Cut, Endorsed, Record, Stamp, Voucher};
 use crate::parameters::evidence::*;
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -28,18 +29,37 @@ struct Shown {
     oldest: Option<Stamp>,
 }
 
+enum Proof {
+    Certificate(Certificate),
+    Voucher(Endorsed<Voucher>),
+    Base,
+}
+
 impl Shown {
     fn total(&self) -> i128 {
         self.certified.max(self.stated)
     }
 
-    /// What one more record can raise this to at best, and that record.
+    /// What the drawer's signed base proves with the later certificates that have been shown, and with all of them.
+    fn with_base(&self, drawer: &Drawer, turn: &Turn) -> Option<(i128, i128)> {
+        let (paper, cut) = drawer.held.signed_base()?;
+        let (base, cut) = (paper.body.total.sum, Cut::from_bytes(cut, paper.ward, turn.charter).ok()?);
+        let later = drawer.held.iter().filter(|((payer, seq), _)| *seq >= cut.at(*payer));
+        Some(later.fold((base, base), |(shown, all), (payment, held)| {
+            let amount = i128::from(held.taking.amount);
+            (shown + if self.payments.contains(payment) { amount } else { 0 }, all + amount)
+        }))
+    }
+
+    /// What one more paper can raise this to at best, and that paper. The base is long, so it is used only with a `goal`,
+    /// and comes after the certificates that it takes to reach that.
     fn best_step(
         &self,
         drawer: &Drawer,
         voucher: Option<&Endorsed<Voucher>>,
+        goal: Option<i128>,
         turn: &Turn,
-    ) -> Option<(Self, Record)> {
+    ) -> Option<(Self, Proof)> {
         // One certificate may hold several payments to the member.
         let mut unshown: BTreeMap<&[u8], Vec<&Held>> = BTreeMap::new();
         for (_, held) in drawer.held.iter().filter(|(payment, _)| !self.payments.contains(payment)) {
@@ -54,17 +74,20 @@ impl Shown {
                 after.payments.extend(takings.iter().map(|held| (held.taking.payer, held.taking.seq)));
                 after.oldest = Some(after.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
                 after.certified += worth(takings);
-                Some((after, Record::Certificate(certificate)))
+                Some((after, Proof::Certificate(certificate)))
             });
         let by_voucher = voucher.map(|voucher| {
             let stated = voucher.body.sum_for(drawer.held.payee());
-            (Self { stated, ..self.clone() }, Record::Voucher(voucher.clone()))
+            (Self { stated, ..self.clone() }, Proof::Voucher(voucher.clone()))
         });
         // A certificate adds nothing until those shown exceed what is stated, but it is a step towards that.
-        let by_certificate = by_certificate
-            .filter(|_| self.certified + unshown.values().map(|it| worth(it)).sum::<i128>() > self.total());
+        let (stated, at_best) = goal.and_then(|_| self.with_base(drawer, turn)).unwrap_or_default();
+        let certified = self.certified + unshown.values().map(|it| worth(it)).sum::<i128>();
+        let by_certificate = by_certificate.filter(|_| certified.max(at_best) > self.total());
+        let by_base = (stated > self.total() && goal.is_some_and(|goal| stated >= goal.min(at_best)))
+            .then(|| (Self { stated, ..self.clone() }, Proof::Base));
         let by_voucher = by_voucher.filter(|(after, _)| after.total() > self.total());
-        by_certificate.into_iter().chain(by_voucher).max_by_key(|(after, _)| after.total())
+        by_base.into_iter().chain(by_certificate).chain(by_voucher).max_by_key(|(after, _)| after.total())
     }
 }
 
@@ -114,15 +137,17 @@ impl Evidence {
         while total(&shown) < needed && certificates <= CERTIFICATES_MAX {
             let step = |ward: WardId| {
                 let now = shown.get(&ward).cloned().unwrap_or_default();
+                let is_down = self.vouchers.tries(ward) >= VAIN_TRIES;
+                let goal = is_down.then(|| now.total() + needed - total(&shown));
                 let (after, record) =
-                    now.best_step(&till.drawers[ward.index()], self.vouchers.best(ward), turn)?;
+                    now.best_step(&till.drawers[ward.index()], self.vouchers.best(ward), goal, turn)?;
                 Some((after.total() - now.total(), ward, after, record))
             };
             let Some((_, ward, after, record)) = others().filter_map(step).max_by_key(|(gain, ..)| *gain)
             else {
                 break;
             };
-            certificates += usize::from(matches!(record, Record::Certificate(_)));
+            certificates += usize::from(!matches!(record, Proof::Voucher(_)));
             shown.insert(ward, after.clone());
             steps.push((ward, after, record));
         }
@@ -154,7 +179,11 @@ impl Evidence {
         }
         for (ward, after, record) in steps {
             self.shown.insert(ward, after);
-            self.show(turn, home, record);
+            match record {
+                Proof::Certificate(it) => self.show(turn, home, Record::Certificate(it)),
+                Proof::Voucher(it) => self.show(turn, home, Record::Voucher(it)),
+                Proof::Base => self.show_base(turn, home, &till.drawers[ward.index()]),
+            }
         }
         is_whole
     }
@@ -177,9 +206,19 @@ impl Evidence {
     }
 
     fn show(&self, turn: &mut Turn, home: WardId, record: Record) {
+        self.send(turn, home, &Message::Show { record });
+    }
+
+    fn show_base(&self, turn: &mut Turn, home: WardId, drawer: &Drawer) {
+        if let Some((paper, cut)) = drawer.held.signed_base() {
+            BasePage::messages(home, paper, cut).for_each(|it| self.send(turn, home, &it));
+        }
+    }
+
+    fn send(&self, turn: &mut Turn, home: WardId, message: &Message) {
         // A seat passes on only what is news to it, so the nearest may keep it from those that missed it.
         let to = self.doubter.map_or(Address::Ward(home), Address::Relay);
-        turn.send(to, Urgency::Payment, &Message::Show { record });
+        turn.send(to, Urgency::Payment, message);
     }
 
     /// The one witness that saw the fifth vote for a payment within the ward may have died since. Had its payer

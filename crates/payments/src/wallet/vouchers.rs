@@ -31,6 +31,10 @@ impl Vouchers {
         query.tries()
     }
 
+    pub fn tries(&self, ward: WardId) -> u16 {
+        self.asked.get(&ward).map_or(0, |(_, query)| query.tries())
+    }
+
     /// Once no payment waits, a question that has been sent is not repeated. Its answer is still taken.
     pub fn stop_asking(&mut self) {
         self.asked.retain(|_, (_, query)| query.tries() == 0);

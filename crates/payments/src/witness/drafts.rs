@@ -59,12 +59,12 @@ impl Witness {
             Request::Check(ask) => return self.hear_ask_check(turn, ask, route),
             Request::Listing(ask) => return self.list_payments(turn, ask, route),
             Request::Page((name, page)) => return self.give_page_of_cut(turn, from, name, page),
-            Request::Totals(_) => None,
+            Request::Totals(_) | Request::Credit(_) => None,
         };
         draft.into_iter().for_each(|draft| self.begin_draft(turn, draft, route));
     }
 
-    /// From a relay that may sit in another ward. Says whether it was a message between wards.
+    /// Says whether it was a message between wards, by way of a relay or of a member.
     pub(super) fn hear_other_ward(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
         let sits_in = |ward| turn.charter.ward(ward).seats.map(Address::Relay).contains(&from);
         match *message {
@@ -85,6 +85,11 @@ impl Witness {
             }
             Message::Show { record: Record::Totals(ref totals) } if sits_in(totals.ward) => {
                 self.hear_totals(turn, totals)
+            }
+            Message::Ask { request: Request::Credit(ref base), .. } => {
+                if self.seat_of(from).is_some() || self.allowances.draw(turn.now, from) {
+                    self.hear_base(turn, from, base);
+                }
             }
             _ => return false,
         }

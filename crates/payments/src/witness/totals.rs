@@ -5,14 +5,15 @@
 //! they also learn how recent the totals are. It is made when a member's check needs that, and serves all who ask later.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency, WardId};
+use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
 use rand::seq::IteratorRandom;
 
 use super::{Witness, ask_payee};
-use crate::message::{AskTotals, Asker, Draft, Message, Request, Route, Try};
-use crate::papers::{Challenge, DAY, Endorsed, Record, RunningTotals};
+use crate::message::{AskTotals, Asker, BasePage, Draft, Message, Request, Route, Try};
+use crate::papers::{Challenge, DAY, Endorsed, PAGE_BYTES, Record, RunningTotals};
 use crate::parameters::queries::BUSY_POLL;
 use crate::parameters::totals::*;
 use crate::query::Query;
@@ -32,6 +33,8 @@ pub struct Totals {
     /// A market changes totals faster than five seats can sign them, and needs the airtime. Nothing is asked before this.
     market_until: Time,
     pulls: BTreeMap<WardId, Pull>,
+    /// The pages that have come of the cut that each member is showing. They may overtake each other.
+    cuts: BTreeMap<(MemberId, WardId), BTreeMap<u32, Vec<u8>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -209,6 +212,36 @@ impl Witness {
                 if attempt.number == 0 { relays.min_by_key(metres) } else { relays.choose(turn.dice) };
             let to = Address::Relay(relay.expect("five seats take part"));
             turn.send(to, Urgency::Payment, &Message::Ask { ward, request: Request::Totals(ask), attempt });
+        }
+    }
+
+    /// Once the cut is whole, a base that proves more than was known is passed on, unless it came from a peer.
+    pub(super) fn hear_base(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        BasePage { paper, page, bytes }: &BasePage,
+    ) {
+        let (source, count) =
+            ((paper.body.member, paper.ward), (paper.body.cut.length as usize).div_ceil(PAGE_BYTES));
+        let is_wanted = (*page as usize) < count && turn.charter.member(paper.body.member).ward == self.ward;
+        let Some(paper) = is_wanted.then(|| paper.verify(turn.charter, turn.verifier)).flatten() else {
+            return;
+        };
+        let mut pages = self.totals.cuts.remove(&source).unwrap_or_default();
+        pages.insert(*page, bytes.clone());
+        if pages.len() < count {
+            self.totals.cuts.insert(source, pages);
+            return;
+        }
+        let cut = Vec::from_iter(pages.into_values().flatten());
+        if self.core.learn_base(&mut turn.context(), paper, &cut) {
+            if self.seat_of(from).is_none() {
+                let seats = Address::Seats(self.ward);
+                BasePage::messages(self.ward, &paper, &cut)
+                    .for_each(|it| turn.send(seats, Urgency::Payment, &it));
+            }
+            self.resume_tours(turn);
         }
     }
 

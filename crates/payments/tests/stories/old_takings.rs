@@ -11,14 +11,14 @@ use crate::exchange::*;
 const DAY_S: u64 = 86_400;
 const TAKINGS_TABLE: u8 = 0x23;
 
-fn sell(exchange: &mut Exchange, sales: usize) {
+pub fn sell(exchange: &mut Exchange, sales: usize) {
     for _ in 0..sales {
         exchange.pay(ANN, VENDOR, 1);
         exchange.wait_s(300);
     }
 }
 
-fn certificates_held(exchange: &Exchange) -> usize {
+pub fn certificates_held(exchange: &Exchange) -> usize {
     exchange.disks[&handset(VENDOR)].keys().filter(|key| key[0] == TAKINGS_TABLE).count()
 }
 

@@ -8,7 +8,8 @@ use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use super::Books;
-use crate::papers::{Order, Record, Total};
+use crate::papers::{Cut, Order, Record, Total};
+use crate::rules::Seq;
 
 /// By this ward, its member and the ward that paid them.
 pub const CREDITS: Table<(WardId, MemberId, WardId), Credit> = Table::new(0x19);
@@ -54,10 +55,37 @@ impl Books {
     }
 
     /// Keeps all that a member has proven of another ward's payments, before some of the evidence is dropped.
-    pub(super) fn save_floor(&mut self, source @ (member, from): (MemberId, WardId), writes: &mut Writes) {
+    pub(super) fn save_floor(&mut self, source: (MemberId, WardId), writes: &mut Writes) {
+        self.raise_floor(source, self.takings.get(&source).map_or(0, |it| it.sum), writes);
+    }
+
+    /// Another ward has paid the member `base` below this cut, and so its certificates from the cut on add to that. Says
+    /// whether that proves more than was known.
+    pub(in crate::witness) fn credit_base(
+        &mut self,
+        source @ (member, from): (MemberId, WardId),
+        (base, cut): (i128, &Cut),
+        charter: &Charter,
+        writes: &mut Writes,
+    ) -> bool {
+        let from_cut = |&payer: &MemberId| self.settled.range((payer, cut.at(payer))..=(payer, Seq::MAX));
+        let later =
+            charter.ward(from).members.iter().flat_map(from_cut).filter_map(|(_, (order, _))| order.credit());
+        let later: i128 = later.filter(|(payee, _)| *payee == member).map(|(_, total)| total.sum).sum();
+        self.raise_floor(source, base + later, writes)
+    }
+
+    fn raise_floor(
+        &mut self,
+        source @ (member, from): (MemberId, WardId),
+        floor: i128,
+        writes: &mut Writes,
+    ) -> bool {
         let credit = self.credits.entry(source).or_default();
-        credit.floor = credit.floor.max(self.takings.get(&source).map_or(0, |it| it.sum));
+        let is_higher = floor > credit.floor;
+        credit.floor = credit.floor.max(floor);
         CREDITS.put(writes, &(self.ward, member, from), credit);
+        is_higher
     }
 
     /// Takes the figures of a voucher or of running totals. Credits only grow, so papers may come in any order.

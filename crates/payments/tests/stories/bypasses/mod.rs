@@ -44,7 +44,7 @@ fn submit_chain(exchange: &mut Exchange, orders: &[Order], seats: &[usize]) {
 }
 
 /// Ben's 300 has four votes. Dan's 200 has three, and a certificate if two of the four have lied.
-fn deadlock(exchange: &mut Exchange) -> Certificate {
+pub fn deadlock(exchange: &mut Exchange) -> Certificate {
     half_steal(exchange, &[(BEN, 300)], FOUR);
     half_steal(exchange, &[(DAN, 200)], THREE);
     signed_by(exchange, order(ANN, 0, DAN, 200), 5)

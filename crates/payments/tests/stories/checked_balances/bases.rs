@@ -10,10 +10,14 @@ use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::{Certificate, Deed, Order, Stamp, Submission, Wire};
 use harrow_payments::message::Message;
 
-use super::short_digests::restart_with_old_bases;
+use super::open_payments::admit;
+use super::short_digests::{CREDITS, restart_with_old_bases};
 use super::{checked_balance, show};
+use crate::bypasses::deadlock;
+use crate::clogging::pay_after;
 use crate::closing_the_books::{DAY_S, WEEK_S, trade};
 use crate::exchange::*;
+use crate::old_takings::{certificates_held, sell};
 use crate::stewards_word::{self, amend};
 
 const EVES_WORDS: Words = Words([10; 32]);
@@ -95,4 +99,48 @@ fn a_base_whose_cut_an_earlier_release_cut_short_is_fetched_again() {
         show(&mut exchange, BEN, &paid);
         assert_eq!(checked_balance(&mut exchange, BEN), Some(800));
     }
+}
+
+#[test]
+fn a_till_that_has_archived_past_a_bypass_takes_the_wards_base() {
+    let (mut exchange, _) = pay_after(|exchange| _ = deadlock(exchange));
+    exchange.heal();
+    sell(&mut exchange, 220);
+    exchange.wait_s(41 * DAY_S);
+    sell(&mut exchange, 1);
+    assert_eq!(certificates_held(&exchange), 200);
+    let backup = exchange.copy_disk(VENDOR);
+    trade(&mut exchange, CAT, VENDOR);
+    exchange.wait_s(WEEK_S);
+
+    exchange.restart_from(handset(VENDOR), backup);
+    exchange.notices.clear();
+    for _ in 0..3600 {
+        assert!(exchange.balance(VENDOR) >= 221);
+        assert!(checked_balance(&mut exchange, VENDOR).is_none_or(|it| it == 521));
+        exchange.wait_s(1);
+    }
+    exchange.pay(CAT, VENDOR, 9);
+    exchange.wait_s(60);
+    assert_eq!(checked_balance(&mut exchange, VENDOR), Some(530));
+    assert!(exchange.takings(VENDOR).iter().all(|it| it.payer == CAT), "an archived taking passed for new");
+}
+
+#[test]
+fn a_wiped_witness_that_is_sent_totals_before_the_amendments_skips_no_newcomers_takings() {
+    let mut exchange = stewards_word::exchange();
+    let (founding, witness) = (exchange.charter.clone(), exchange.witnesses(VENDOR)[0]);
+    let (newcomer, _) = admit(&mut exchange, VENDOR);
+    exchange.pay(ANN, newcomer, 70);
+    exchange.pay(BEN, VENDOR, 5);
+    exchange.wait_s(DAY_S);
+    let credits = |exchange: &Exchange| CREDITS.load::<Vec<_>>(&exchange.disks[&witness]).unwrap();
+    let before = credits(&exchange);
+    keep_behind(&mut exchange, witness, &founding);
+    exchange.restart_from(witness, Disk::new());
+    exchange.wait_s(6 * 3600);
+    exchange.heal();
+    exchange.adopt(exchange.charter.clone(), &[]);
+    exchange.wait_s(DAY_S);
+    assert_eq!((before.len(), credits(&exchange)), (2, before));
 }

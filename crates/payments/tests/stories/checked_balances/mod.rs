@@ -3,6 +3,7 @@
 mod bases;
 mod open_payments;
 mod short_digests;
+mod spending;
 
 use harrow_charter::MemberId;
 use harrow_ledger::papers::{Certificate, Record};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use harrow_base::disk::{Disk, Table};
 use harrow_charter::{MemberId, QUORUM, WardId};
-use harrow_ledger::papers::{ClosedBooks, Total};
+use harrow_ledger::papers::{BroughtForward, ClosedBooks, Endorsed, Total};
 use harrow_payments::message::Message;
 
 use super::checked_balance;
@@ -13,10 +13,10 @@ use crate::closing_the_books::{DAY_S, WEEK_S, assert_can_spend, closed, put_row,
 use crate::exchange::*;
 use crate::kinds::{answers_check, is_notice, is_page};
 
-/// The cut, the total, and whether that has a digest.
-type Base = (BTreeMap<MemberId, u32>, Total, bool);
+/// The cut, the total, whether that has a digest, and the signed paper.
+type Base = (BTreeMap<MemberId, u32>, Total, bool, Option<(Endorsed<BroughtForward>, Vec<u8>)>);
 const BASES: Table<(MemberId, WardId), Base> = Table::new(0x46);
-const CREDITS: Table<(WardId, MemberId, WardId), (i128, Total)> = Table::new(0x19);
+pub const CREDITS: Table<(WardId, MemberId, WardId), (i128, Total)> = Table::new(0x19);
 
 fn shortened(total: Total) -> Total {
     Total { digest: total.digest & 0xffff, ..total }
@@ -28,9 +28,9 @@ pub fn restart_with_old_bases(
     member: MemberId,
     alter: impl Fn(&mut BTreeMap<MemberId, u32>),
 ) {
-    for (key, (mut cut, total, _)) in BASES.load::<Vec<_>>(&exchange.copy_disk(member)).unwrap() {
+    for (key, (mut cut, total, ..)) in BASES.load::<Vec<_>>(&exchange.copy_disk(member)).unwrap() {
         alter(&mut cut);
-        put_row(exchange, handset(member), BASES, &key, &(cut, shortened(total), false));
+        put_row(exchange, handset(member), BASES, &key, &(cut, shortened(total), false, None));
     }
 }
 
