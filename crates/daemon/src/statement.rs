@@ -65,16 +65,19 @@ pub enum Kind {
     /// An earlier day may have counted it.
     EarlierTaking,
     RefundGiven,
+    /// Among a till's lines: another handset's refund of an earlier taking.
+    EarlierRefund,
     RefundReceived,
     Payment,
 }
 
 impl Statement {
     /// Oldest first. Whatever has not been paid has a column of its own, so that no sum can take it for paid.
-    /// So has a lapsed payment, which may well have been.
-    pub fn to_csv(&self, clock: &Clock, zone: &TimeZone) -> String {
-        let sums = |amount: i128, moved, state| {
+    /// So has a lapsed payment, which may well have been. Among a till's lines that one also has what the day does not count.
+    pub fn to_csv(&self, clock: &Clock, zone: &TimeZone, is_tills: bool) -> String {
+        let sums = |amount: i128, moved, state, kind| {
             let column = match state {
+                _ if is_tills && matches!(kind, Kind::EarlierTaking | Kind::EarlierRefund) => 3,
                 _ if moved => usize::from(amount < 0),
                 State::Lapsed => 3,
                 _ => 2,
@@ -88,7 +91,7 @@ impl Statement {
         let undated = undated.into_iter().filter(|it| it.1 != 0).map(|(note, sum)| {
             (
                 ["", "", note, "completed"].map(String::from),
-                sums(sum, true, State::Completed),
+                sums(sum, true, State::Completed, Kind::Payment),
                 None,
                 None,
                 None,
@@ -103,7 +106,7 @@ impl Statement {
             let words = [time, inert(&line.with), inert(&line.note), state];
             (
                 words,
-                sums(line.amount, line.moved, line.state),
+                sums(line.amount, line.moved, line.state, line.kind),
                 local,
                 Some(line.kind),
                 line.sale,

@@ -106,8 +106,11 @@ fn a_statement_keeps_the_order_of_payments_in_and_of_payments_out_after_the_cloc
 
 fn export(line: Line) -> String {
     let clock = Clock { start_unix_s: 0, start_reading_s: 0.0, speed: 1.0, slowdown: None };
-    Statement { lines: vec![line], count: 1, opening: 0, unlisted: 0 }
-        .to_csv(&clock, &TimeZone::get("Asia/Tokyo").unwrap())
+    Statement { lines: vec![line], count: 1, opening: 0, unlisted: 0 }.to_csv(
+        &clock,
+        &TimeZone::get("Asia/Tokyo").unwrap(),
+        false,
+    )
 }
 
 #[test]

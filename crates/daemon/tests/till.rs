@@ -58,7 +58,7 @@ fn pair(sales: Vec<Sale>, takings: Vec<Taking>, links: Vec<LinkedOrder>) -> Till
         taking,
     };
     let takings = Vec::from_iter(takings.into_iter().map(held));
-    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), |_, _| true)
+    Till::pair(sales, &Vec::from_iter(&takings), links.iter().collect(), Vec::new(), |_, _| true)
 }
 
 /// It comes with the certificate.

@@ -1,8 +1,8 @@
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use harrow_daemon::api::forms::{
     Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleState, ServerTotal, Till,
 };
-use harrow_daemon::{Client, money};
+use harrow_daemon::{Client, ClientError, Visit, money};
 
 use super::handset::{Handset, Request, json, lines, with_query};
 use super::paying::payment;
@@ -44,14 +44,23 @@ pub enum Command {
     },
     /// Show the day's total, and its sales
     Till {
-        /// An earlier day, like 2027-03-21
+        /// The days that were ended on a date, like 2027-03-21
         #[arg(long)]
         date: Option<String>,
+        /// One day, by the id that this command shows
+        #[arg(long, value_name = "ID", conflicts_with = "date")]
+        day: Option<u64>,
         #[command(flatten)]
         handset: Handset,
     },
     /// Show the day's total and its sales, and begin a new day
-    EndDay(Handset),
+    EndDay {
+        /// The day to end. If it has ended already, it is only shown
+        #[arg(long, value_name = "ID")]
+        day: Option<u64>,
+        #[command(flatten)]
+        handset: Handset,
+    },
     /// Pay a taking back. Its refunds can add up to its sum
     Refund {
         #[command(flatten)]
@@ -93,14 +102,24 @@ pub async fn run(command: Command) -> Result<()> {
             ];
             handset.get(&with_query("/v1/code", price), code).await
         }
-        Command::Till { date, handset } => {
-            handset
-                .get(&with_query("/v1/till", [("date", date.clone())]), |it| {
-                    till(date.as_deref().unwrap_or("today"), it)
-                })
-                .await
+        Command::Till { date, day, handset } => {
+            let path =
+                with_query("/v1/till", [("date", date.clone()), ("day", day.map(|id| id.to_string()))]);
+            let name = date.or(day.map(|id| format!("day {id}")));
+            handset.get(&path, |it| till(name.as_deref().unwrap_or("today"), it)).await
         }
-        Command::EndDay(handset) => handset.post("/v1/till/end-day", &(), |it| till("today", it)).await,
+        Command::EndDay { day, handset } => {
+            let end = async |visit: &Visit| {
+                let today: Till = visit.get("/v1/till?limit=0").await?;
+                let day =
+                    day.or(today.days.last().map(|open| open.id)).context("the till has no open day")?;
+                visit.post(&format!("/v1/till/end-day?day={day}"), &()).await.map_err(|error| match error {
+                    ClientError::Refused { status: 400..500, .. } => error.into(),
+                    _ => anyhow!("{error}. The day may have ended: try again with --day {day}, which cannot end another"),
+                })
+            };
+            handset.report(&handset.visit(end).await?, |it| till("today", it))
+        }
         Command::Refund { taking: Taking { payer, seq, handset }, amount, id } => {
             // A refund of all that is left is safe to repeat without an id.
             let form = NewRefund { payer, seq, amount, id: id.or(amount.map(|_| Client::fresh_id())) };
@@ -144,7 +163,7 @@ fn sale(sale: &Sale) -> String {
             format!("an earlier payment by {customer}, recovered (number {seq})")
         }
         (SaleState::Paid, _) if sale.made_s.is_some() => {
-            format!("paid earlier today by {customer} (number {seq})")
+            format!("paid earlier by {customer} (number {seq})")
         }
         (SaleState::Paid, _) => format!("paid by {customer} (number {seq})"),
         (SaleState::Cancelled, _) => "cancelled, not paid".into(),
@@ -161,6 +180,8 @@ fn remarks(sale: &Sale) -> String {
     let price = sale.price.map_or(String::new(), |price| format!(" of {}", money::show(price)));
     let remarks = [
         is_odd.then(|| format!(", {} has come for this sale{price}", money::show(come))),
+        (come > 0 && sale.owed > 0).then(|| format!(", {} is owed", money::show(sale.owed))),
+        (sale.over > 0).then(|| format!(", {} over its price", money::show(sale.over))),
         (is_payment && sale.was_cancelled).then(|| ", after the sale was cancelled or had lapsed".into()),
         (refunded > 0).then(|| format!(", {} refunded", money::show(refunded))),
         (asked > refunded).then(|| format!(", a refund of {} not confirmed", money::show(asked - refunded))),
@@ -170,22 +191,41 @@ fn remarks(sale: &Sale) -> String {
 
 fn till(
     day: &str,
-    Till { count, total, refunded, by_server, may_be_incomplete, waiting, paid, .. }: &Till,
+    Till {
+        days, count, total, refunded, earlier, by_server, may_be_incomplete, waiting, paid, refunds, ..
+    }: &Till,
 ) -> String {
     let (sales, total, refunded) =
         ([&waiting[..], paid].concat(), money::show(*total), money::show(*refunded));
     let doubt = if *may_be_incomplete {
-        "\nthis may be short: the handset may lack some of today's payments or refunds"
+        "\nthis may be short: the handset may lack some of the day's payments or refunds"
     } else {
         ""
     };
-    let served = |it: &ServerTotal| {
-        Some(format!("\n{}: {} from {} payments", it.server.as_ref()?, money::show(it.total), it.count))
+    let sums = |count, total: i128, refunded: i128| {
+        let less = (refunded > 0).then(|| format!(", {} refunded", money::show(refunded)));
+        format!("{} from {count} payments{}", money::show(total), less.unwrap_or_default())
     };
-    let servers = String::from_iter(by_server.iter().filter_map(served));
+    let given_back = refunds.iter().map(|it| {
+        let name = it.for_sale.map_or("no sale".into(), |number| format!("sale {number}"));
+        let (sum, what) = (
+            money::show(-i128::from(it.amount)),
+            if it.recovered { "an earlier refund" } else { "given back" },
+        );
+        format!("\n{sum:>10}  {name}: {what} to {} (number {})", it.customer, it.seq)
+    });
+    let served = |it: &ServerTotal| {
+        Some(format!("\n{}: {}", it.server.as_ref()?, sums(it.count, it.total, it.refunded)))
+    };
+    let parts = (days.iter().filter(|_| days.len() > 1))
+        .map(|it| format!("\nday {}: {}", it.id, sums(it.count, it.total, it.refunded)));
+    let earlier =
+        (*earlier != 0).then(|| format!("\nearlier payments, not counted: {}", money::show(*earlier)));
+    let more = given_back.chain(by_server.iter().filter_map(served)).chain(parts).chain(earlier);
     format!(
-        "{}{servers}\n{day}: {total} from {count} payments, {refunded} refunded{doubt}",
-        lines(&sales, sale)
+        "{}{}\n{day}: {total} from {count} payments, {refunded} refunded{doubt}",
+        lines(&sales, sale),
+        String::from_iter(more)
     )
 }
 

@@ -11,11 +11,12 @@ use axum::{Json, Router};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::papers::Order;
+use harrow_node::pairing::{Booking, Entry, Source};
 use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::forms::State;
-use super::till::{Listing, day_of, load_till};
+use super::till::{Listing, Period, load_till};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::statement::{Kind, Line, Statement, newest_first};
@@ -120,8 +121,8 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     Ok(waits.get(waits.len().saturating_sub(1) / 2).map(|wait| wait.as_secs_f64()))
 }
 
-/// The payments that another device made, or a handset that this one has replaced, each with its payee.
-fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Line)> {
+/// The payments that another device made, or a handset that this one has replaced, each with its payee and number.
+fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, Line)> {
     let (charter, today) = (turn.node.charter(), turn.node.date(turn.now));
     let line = |(order, date): (Order, Time)| {
         let (payee, amount) = order.payment().filter(|_| order.is_listed(charter))?;
@@ -138,7 +139,7 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Line)> {
             id: None,
             seq: None,
         };
-        Some((payee, line))
+        Some((payee, Source::Past(order.seq), line))
     };
     turn.node.past_payments(member).into_iter().filter_map(line).collect()
 }
@@ -158,30 +159,42 @@ fn draw_up(
     listing: &Listing,
     span_s: Option<Range<f64>>,
 ) -> Result<Statement, Problem> {
-    let day = listing.today.then(|| day_of(turn, own)).transpose()?;
+    let is_tills = listing.is_tills();
+    let period = is_tills.then(|| Period::new(turn, own, listing, span_s.as_ref(), false)).transpose()?;
+    let span_s = span_s.filter(|_| !is_tills);
+    let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
     let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));
-    takings.retain(|held| held.taking.payee == own && day.is_none_or(|day| held.arrived >= day.first_tick));
-    if let Some(day) = day {
-        past.clear();
-        payments.drain(..day.payments_before.min(payments.len()));
+    takings.retain(|held| held.taking.payee == own);
+    if let Some(Period { trade, .. }) = &period {
+        let line_of = |source| trade.get(&refunds.get(&source).filter(|it| it.ticks.moved.is_some())?.entry);
+        takings.retain(|held| trade.contains_key(&Entry::of(&held.taking)));
+        payments.retain(|payment| line_of(Source::Request(payment.request)).is_some());
+        past.retain(|(_, source, _)| line_of(*source).is_some());
+        for (_, source, line) in &mut past {
+            if line_of(*source).is_some_and(|it| it.booking == Booking::Earlier) {
+                line.kind = Kind::EarlierRefund;
+            }
+        }
     }
     let taken: i128 = takings.iter().map(|held| i128::from(held.taking.amount)).sum();
     let spent = sum(payments.iter().filter(|payment| is_spent(payment)))
-        - past.iter().map(|(_, line)| line.amount).sum::<i128>();
+        - past.iter().map(|(.., line)| line.amount).sum::<i128>();
 
     let mut finds = listing.finder(charter);
     let mut is_wanted =
         |with, at_s: f64| span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s)) && finds(with);
     takings.retain(|held| is_wanted(held.taking.payer, held.taking.received_at.as_secs_f64()));
     payments.retain(|payment| is_wanted(payment.purchase.payee, payment.keyed_at.as_secs_f64()));
-    past.retain(|(with, line)| is_wanted(*with, line.at_s));
+    past.retain(|(with, _, line)| is_wanted(*with, line.at_s));
     let (count, limit) = (takings.len() + payments.len() + past.len(), listing.limit.unwrap_or(usize::MAX));
 
     let newest =
         BTreeSet::from_iter(takings.iter().rev().take(limit).map(|it| (it.taking.payer, it.taking.seq)));
     let is_newest = |taking: &Taking| newest.contains(&(taking.payer, taking.seq));
-    let till = load_till(turn, own, |held| is_newest(&held.taking))?;
+    let refunded = BTreeSet::from_iter(refunds.values().map(|it| (it.entry.customer, it.entry.seq)));
+    let is_refunded = |taking: &Taking| refunded.contains(&(taking.payer, taking.seq));
+    let till = load_till(turn, own, |held| is_newest(&held.taking) || is_refunded(&held.taking))?;
     let (servers, name) =
         (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.to_owned());
     let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
@@ -206,7 +219,17 @@ fn draw_up(
         id: None,
         seq: Some(paid.taking.seq),
     });
-    let paid_out = payments.into_iter().map(|payment| Line {
+    let sales =
+        BTreeMap::from_iter(till.paid.iter().map(|it| ((it.taking.payer, it.taking.seq), it.for_sale)));
+    let name_sale = |source, line: Line| {
+        let sale = refunds
+            .get(&source)
+            .filter(|_| is_tills)
+            .and_then(|it| *sales.get(&(it.entry.customer, it.entry.seq))?);
+        let server = sale.and_then(|number| servers.get(&number).copied().cloned());
+        Line { sale: line.sale.or(sale.map(|number| number.0)), server, ..line }
+    };
+    let line_of = |payment: Payment| Line {
         at_s: payment.keyed_at.as_secs_f64(),
         with: name(payment.purchase.payee),
         amount: -i128::from(payment.purchase.amount),
@@ -218,21 +241,26 @@ fn draw_up(
         note: payment.purchase.note,
         id: Some(payment.request.0),
         seq: None,
-    });
-    let paid_out = newest_first(past.into_iter().map(|(_, line)| line), paid_out).into_iter().rev();
+    };
+    let paid_out = payments.into_iter().map(|it| name_sale(Source::Request(it.request), line_of(it)));
+    let past = past.into_iter().map(|(_, source, line)| name_sale(source, line));
+    let paid_out = newest_first(past, paid_out).into_iter().rev();
     let mut lines = newest_first(paid_in, paid_out);
     lines.truncate(limit);
-    let is_whole = !listing.today && span_s.is_none() && listing.search.is_empty() && lines.len() == count;
-    let opening = if is_whole { charter.opening_balance(own) } else { 0 };
-    let unlisted =
-        turn.node.balance(own).filter(|_| is_whole).map_or(0, |balance| balance - opening - taken + spent);
+    let is_whole = span_s.is_none() && listing.search.is_empty() && lines.len() == count;
+    let opening = if is_whole && !is_tills { charter.opening_balance(own) } else { 0 };
+    let due = match period.map(|period| period.sums()) {
+        Some(sums) => Some(sums.total - sums.refunded + sums.earlier),
+        None => turn.node.balance(own),
+    };
+    let unlisted = due.filter(|_| is_whole).map_or(0, |due| due - opening - taken + spent);
     Ok(Statement { lines, count, opening, unlisted })
 }
 
 async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {
     let listing = listing?;
-    let zone = listing.zone()?;
-    Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone))
+    let (zone, is_tills) = (listing.zone()?, listing.is_tills());
+    Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone, is_tills))
 }
 
 pub(super) fn payments_of(handset: &Handset, member: MemberId) -> Vec<Payment> {

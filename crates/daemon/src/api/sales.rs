@@ -17,7 +17,7 @@ use serde::Deserialize;
 use super::forms::{self, NewSale, SaleForms};
 use super::handset::{amount, taken};
 use super::texts::key_in_text;
-use super::till::{key_is_gone, load_sales, till_of};
+use super::till::{key_is_gone, load_sales, sells_only, till_of};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::{Client, money};
@@ -63,6 +63,7 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             None => {
                 let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
                 let number = free_number(sales.iter(), || opening.number(Client::fresh_id() as u16));
+                turn.node.note_sale(seller, number);
                 let opened_on = turn.node.known_date(turn.now);
                 let sale = Sale::new(id, number, seller, amount, opening, turn.now);
                 Sale { customer, note, opened_on, server, ..sale }
@@ -112,6 +113,7 @@ fn open(turn: Turn<Handset>, sales: &[Sale], sale: &Sale) -> Result<(), Problem>
 
 async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: bool) -> Reply<forms::Sale> {
     let (id, sees, charter) = (RequestId(id?.0), caller.sees(), caller.charter());
+    let sells_only = sells_only(&caller);
     let ask = move |turn: Turn<Handset>| {
         let sales = load_sales(&turn)?;
         let sale = sales.iter().find(|sale| sale.id == id && sees(sale.seller));
@@ -126,7 +128,7 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
         };
         let &Sale { seller, number, .. } = sale.ok_or_else(unknown)?;
         let till = till_of(&turn, seller, sales, |_, sale| sale == Some(number))?;
-        let forms = SaleForms::new(&charter, &till, turn.node);
+        let forms = SaleForms::new(&charter, &till, turn.node, sells_only);
         if let Some(paid) = till.paid.iter().find(|paid| paid.sale.as_ref().is_some_and(|sale| sale.id == id))
         {
             let form = forms.paid(turn.node, paid);
@@ -157,11 +159,11 @@ struct Price {
 
 /// The link opens the payer's own pages, since every handset has the same address on its own Wi-Fi.
 async fn code(caller: Caller, price: Result<Query<Price>, QueryRejection>) -> Reply<forms::Code> {
-    let Query(Price { member, amount, note, sale }) = price?;
+    let Query(Price { member, amount: sum, note, sale }) = price?;
     let payee = Some(caller.name(caller.own("member", member.as_deref())?));
     let values = [
         ("payee", payee),
-        ("amount", amount.map(money::show)),
+        ("amount", sum.map(amount).transpose()?.map(money::show)),
         ("note", note),
         ("sale", sale.map(|sale| sale.to_string())),
     ];

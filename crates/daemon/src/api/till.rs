@@ -1,24 +1,27 @@
 //! A stallholder's till: the day's trade, and ending that day.
 
-use std::collections::BTreeMap;
+mod period;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use harrow_base::Time;
 use harrow_base::disk::Writes;
 use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::Held;
-use harrow_node::pairing::{Paid, SALES, Sale, TABLE, Till};
-use harrow_node::{Day, Handset, Payment, SaleNumber, Taking, Tick};
+use harrow_node::pairing::{Booking, DayLine, SALES, Sale, Sums, TABLE, Till};
+use harrow_node::{Handset, SaleNumber};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 
-use super::account::{is_spent, payments_of, sum};
+pub(super) use self::period::Period;
+use self::period::{reading_s, refund_times};
 use super::forms::{self, SaleForms, ServerTotal};
 use super::{Caller, Household, Problem, Reply};
 use crate::Clock;
@@ -33,9 +36,12 @@ pub(super) struct Listing {
     pub since_s: Option<f64>,
     /// For the till alone, in place of `since_s`.
     pub since_tick: Option<u64>,
-    /// For the statement alone: only the lines of the till's day.
-    pub today: bool,
-    /// Only the lines of this calendar day.
+    /// For the statement alone: only the lines that the till lists.
+    #[serde(alias = "today")]
+    pub till: bool,
+    /// The id of one of the till's days.
+    pub day: Option<u64>,
+    /// Only the lines of this calendar day, or the till's days of that date.
     pub date: Option<String>,
     /// The name of the time zone for that, and for an export's local times.
     pub zone: Option<String>,
@@ -44,6 +50,10 @@ pub(super) struct Listing {
 }
 
 impl Listing {
+    pub fn is_tills(&self) -> bool {
+        self.till || self.day.is_some()
+    }
+
     pub fn zone(&self) -> Result<TimeZone, Problem> {
         let zone = self.zone.as_deref().map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
         zone.map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))
@@ -51,6 +61,9 @@ impl Listing {
 
     /// The readings of the handset's clock that `date` or `since_s` asks for.
     pub fn span_s(&self, clock: &Clock) -> Result<Option<Range<f64>>, Problem> {
+        if self.since_s.is_some_and(|since_s| !since_s.is_finite()) {
+            return Err(Problem::invalid("since_s: give a number of seconds"));
+        }
         let Some(date) = &self.date else { return Ok(self.since_s.map(|since_s| since_s..f64::INFINITY)) };
         let zone = self.zone()?;
         let start_s = |date: Date| {
@@ -113,90 +126,89 @@ pub(super) fn till_of(
     Ok(till)
 }
 
-pub(super) fn day_of(turn: &mut Turn<Handset>, member: MemberId) -> Result<Day, Problem> {
-    turn.node.day(member, turn.now).ok_or_else(|| key_is_gone("member"))
-}
-
 pub(super) fn key_is_gone(field: &str) -> Problem {
     Problem::invalid(format!("{field}: this handset no longer holds that member's key: restart it"))
 }
 
-/// What the handset's clock read at a date by radio.
-fn reading_s(handset: &Handset, now: Time, date: Time) -> f64 {
-    (now.as_secs_f64() + date.as_secs_f64() - handset.date(now).as_secs_f64()).max(0.0)
-}
-
-/// If it `ends_day`, the answer is the day that has ended, and no taking can fall between the two.
+/// If it `ends_day`, the answer is the day that has ended, and no taking can fall between the two. One that names a day
+/// which has ended already ends no other.
 async fn till(
     caller: Caller,
     listing: Result<Query<Listing>, QueryRejection>,
     ends_day: bool,
 ) -> Reply<forms::Till> {
     let Query(listing) = listing?;
-    let own = caller.own("member", listing.member.as_deref())?;
+    let (own, sells_only) = (caller.own("member", listing.member.as_deref())?, sells_only(&caller));
     let span_s = listing.span_s(&caller.clock)?;
+    if ends_day && (span_s.is_some() || listing.since_tick.is_some()) {
+        return Err(Problem::invalid("a day ends whole: leave out date, since_s and since_tick"));
+    } else if sells_only && (listing.date.is_some() || listing.day.is_some()) {
+        let sentence = "this phone is paired only to sell: ask the stallholder about other days";
+        return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
+    }
     let ask = move |mut turn: Turn<Handset>| {
-        let trade = list_trade(&mut turn, own, &listing, span_s)?;
-        if ends_day {
+        let period = Period::new(&mut turn, own, &listing, span_s.as_ref(), sells_only)?;
+        let mut trade = list_trade(&turn, own, &listing, &period, sells_only)?;
+        if ends_day && period.has_open_day() {
             turn.node.end_day(own, turn.now);
+            trade.days.iter_mut().for_each(|day| day.ended = true);
         }
         Ok(trade)
     };
     caller.handle.ask(ask).await?.map(Json)
 }
 
+/// Such a phone sees only the open day, and no payer's note.
+pub(super) fn sells_only(caller: &Caller) -> bool {
+    caller.phone.as_ref().is_some_and(|phone| phone.sells_for.is_some())
+}
+
 fn list_trade(
-    turn: &mut Turn<Handset>,
+    turn: &Turn<Handset>,
     own: MemberId,
     listing: &Listing,
-    span_s: Option<Range<f64>>,
+    period: &Period,
+    sells_only: bool,
 ) -> Result<forms::Till, Problem> {
-    let day = day_of(turn, own)?;
-    let is_in_period = |taking: &Taking, arrived: Tick| match (listing.since_tick, &span_s) {
-        (None, Some(span_s)) => span_s.contains(&taking.received_at.as_secs_f64()),
-        (since_tick, _) => arrived >= since_tick.map_or(day.first_tick, Tick),
-    };
-    let till = load_till(turn, own, |held| is_in_period(&held.taking, held.arrived))?;
-    let (node, charter) = (&*turn.node, turn.node.charter());
-    let is_listed = |paid: &&Paid| is_in_period(&paid.taking, paid.arrived);
-    let (trade, others): (Vec<_>, Vec<_>) =
-        till.paid.iter().rev().filter(is_listed).partition(|paid| paid.is_trade());
-    let counted = || trade.iter().filter(|paid| !paid.is_recovered);
+    let named = BTreeSet::from_iter(period.trade.keys().map(|entry| (entry.customer, entry.seq)));
+    let till = load_till(turn, own, |held| named.contains(&(held.taking.payer, held.taking.seq)))?;
+    let takings = BTreeMap::from_iter(till.paid.iter().map(|it| ((it.taking.payer, it.taking.seq), it)));
+    let taking_of = |line: &DayLine| takings.get(&(line.entry.customer, line.entry.seq)).copied();
+    let (node, charter, times) = (&*turn.node, turn.node.charter(), refund_times(turn, own));
+    let forms = SaleForms::new(charter, &till, node, sells_only);
+    let server_of = |line: &DayLine| taking_of(line).and_then(|paid| forms.server_of(paid));
+    let sale_of = |line: &DayLine| taking_of(line).and_then(|paid| paid.for_sale).map(|number| number.0);
 
-    let payments = payments_of(node, own);
-    let is_counted = |payment: &&Payment| {
-        let is_in_time =
-            span_s.as_ref().is_none_or(|span_s| span_s.contains(&payment.keyed_at.as_secs_f64()));
-        payment.purchase.paid_for.refund_of().is_some() && is_spent(payment) && is_in_time
-    };
-    let skipped = if span_s.is_some() { 0 } else { day.payments_before };
-
-    let forms = SaleForms::new(charter, &till, node);
-    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open());
-    let mut finds = listing.finder(charter);
-    let found = trade.iter().filter(|paid| finds(paid.taking.payer));
-    let mut by_server = BTreeMap::new();
-    for paid in counted() {
-        let server = forms.server_of(paid);
-        let entry = by_server.entry(server).or_insert_with(|| ServerTotal {
-            server: server.cloned(),
-            count: 0,
-            total: 0,
-        });
-        (entry.count, entry.total) = (entry.count + 1, entry.total + i128::from(paid.taking.amount));
+    let lines = period.days.iter().flat_map(|day| &day.lines).filter(|it| it.booking != Booking::NotTrade);
+    let mut by_server = BTreeMap::<_, Vec<_>>::new();
+    for line in lines.clone().filter(|line| line.booking == Booking::Counted) {
+        by_server.entry(server_of(line)).or_default().push(line.sums());
     }
+    let served = |(server, sums): (Option<&String>, Vec<Sums>)| {
+        let Sums { count, total, refunded, .. } = sums.into_iter().sum();
+        ServerTotal { server: server.cloned(), count, total, refunded }
+    };
+    let (mut finds, number) = (listing.finder(charter), listing.search.trim().parse().ok());
+    let found =
+        lines.rev().filter(|line| finds(line.entry.customer) || number.is_some() && number == sale_of(line));
+    let (refunds, paid): (Vec<_>, Vec<_>) = found.partition(|line| line.entry.refund.is_some());
+    let refund = |line| forms.refund(line, taking_of(line), times.get(&line.entry).copied());
+    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open() && period.has_open_day());
+    let (Sums { count, total, refunded, earlier, not_trade }, limit) =
+        (period.sums(), listing.limit.unwrap_or(usize::MAX));
     Ok(forms::Till {
-        by_server: by_server.into_values().collect(),
-        since_s: span_s
-            .as_ref()
-            .map_or_else(|| reading_s(node, turn.now, day.began_on), |span_s| span_s.start),
+        days: period.days.iter().map(|day| SaleForms::day(day, reading_s(turn, day.began_on))).collect(),
+        by_server: by_server.into_iter().map(served).collect(),
+        since_s: period.since_s,
         next_tick: node.next_tick(own).map_or(0, |tick| tick.0),
-        count: counted().count(),
-        total: counted().map(|paid| i128::from(paid.taking.amount)).sum(),
-        refunded: sum(payments.iter().skip(skipped).filter(is_counted)),
-        may_be_incomplete: node.may_be_incomplete(own, day),
-        not_trade: others.iter().filter(|paid| !paid.is_recovered).count(),
+        count,
+        total,
+        refunded,
+        earlier,
+        may_be_incomplete: period.may_be_incomplete,
+        not_trade,
         waiting: waiting.map(|unpaid| forms.unpaid(unpaid)).collect(),
-        paid: found.take(listing.limit.unwrap_or(usize::MAX)).map(|paid| forms.paid(node, paid)).collect(),
+        paid: paid.into_iter().filter_map(taking_of).take(limit).map(|paid| forms.paid(node, paid)).collect(),
+        refunds: refunds.into_iter().take(limit).map(refund).collect(),
     })
 }

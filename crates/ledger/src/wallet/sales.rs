@@ -1,10 +1,13 @@
-//! Which payments count towards a sale.
+//! Which payments count towards a sale, and when they have paid it.
 //!
 //! A payer with altered firmware can link any order of theirs to any sale, and no till can know that it is the only one
 //! with its key. Only the certified order is unique. So every sale has a random number, and is paid only by orders that
 //! bear that number as their *tag*.
 
+use alloc::vec::Vec;
+
 use harrow_base::Time;
+use harrow_charter::Amount;
 use serde::{Deserialize, Serialize};
 
 use super::Tick;
@@ -50,6 +53,18 @@ pub struct Tender<'a> {
     pub stamp: Stamp,
     /// Its date, if it may be an old one that the handset had forgotten.
     pub recovered_from: Option<Time>,
+    /// Those that have moved money or still may, each with the tick at which it was asked for.
+    pub refunds: Vec<(Tick, Amount)>,
+}
+
+impl Tender<'_> {
+    /// Whether a sum that comes at this tick pays the price, with what the stall still holds of the `earlier` parts.
+    /// A refund after that is a return of goods, and leaves nothing owing.
+    pub fn makes_up(price: Amount, earlier: &[Self], sum: i128, at: Tick) -> bool {
+        let refunds = earlier.iter().flat_map(|it| &it.refunds).filter(|(asked, _)| *asked < at);
+        let given_back: i128 = refunds.map(|&(_, amount)| i128::from(amount)).sum();
+        earlier.iter().map(|it| it.order.amount()).sum::<i128>() - given_back + sum >= price.into()
+    }
 }
 
 impl SaleOpening {

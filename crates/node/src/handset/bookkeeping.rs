@@ -1,24 +1,30 @@
 //! The till's day and the age of a balance. The wallet's methods of the same names say more.
 
+use alloc::vec::Vec;
+
 use harrow_base::Time;
 use harrow_charter::MemberId;
 use harrow_payments::wallet::midnight_before;
 
 use super::Handset;
-use crate::Day;
-use crate::pairing::Run;
+use crate::SaleNumber;
+use crate::pairing::{DayBook, GivenBack, Run};
 
 impl Handset {
-    pub fn day(&mut self, member: MemberId, now: Time) -> Option<Day> {
-        self.chassis.with_turn(now, |turn| self.wallet.day(turn, member))
+    pub fn day_book(&mut self, member: MemberId, now: Time) -> Option<DayBook> {
+        self.chassis.with_turn(now, |turn| self.wallet.day_book(turn, member))
     }
 
     pub fn end_day(&mut self, member: MemberId, now: Time) {
         self.chassis.with_turn(now, |turn| self.wallet.end_day(turn, member));
     }
 
-    pub fn may_be_incomplete(&self, member: MemberId, day: Day) -> bool {
-        self.wallet.may_be_incomplete(member, day)
+    pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
+        self.wallet.note_sale(seller, number);
+    }
+
+    pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {
+        self.wallet.given_back(member)
     }
 
     pub fn run(&self, member: MemberId) -> Option<Run> {

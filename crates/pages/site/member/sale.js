@@ -64,13 +64,13 @@ export async function ask({ id, amount, customer }) {
 }
 
 /** Whatever makes a sale other than one payment of its price. */
-function remarks({ amount, state, customer, payments, refunded, was_cancelled }) {
+function remarks({ amount, state, customer, payments, refunded, owed, over, was_cancelled }) {
   const [come, isSettled] = [sumOf(payments), SETTLED.includes(state)];
   const line = (made) => personRow(receiptLink(made.customer, made.seq), made.customer,
     made.refunded > 0 && `${money(made.refunded)} refunded`, h("span.sum", {}, money(made.amount)));
   return [
-    come > amount && h("p.note", {}, `${money(come)} has come for this sale, which is ${money(come - amount)} over its price.`),
-    come > 0 && come < amount && h("p.note.waiting", {}, `Only ${money(come)} has come, so ${money(amount - come)} is not paid.`),
+    over > 0 && h("p.note", {}, `${money(amount + over)} has come for this sale, which is ${money(over)} over its price.`),
+    owed > 0 && owed < amount && h("p.note.waiting", {}, `Only ${money(amount - owed)} has come, so ${money(owed)} is not paid.`),
     (payments.length > 1 || (come > 0 && come !== amount)) && h("ul.rows", { "aria-label": "Payments for this sale" }, payments.map(line)),
     refunded > 0 && h("p.note", {}, `${money(refunded)} refunded to `, theirs(customer), "."),
     isSettled && was_cancelled && h("p.note.waiting", {}, "The payment came after the sale was cancelled or had lapsed."),
@@ -80,17 +80,22 @@ function remarks({ amount, state, customer, payments, refunded, was_cancelled })
 
 export async function sale({ id }) {
   const { amount, note, number, server } = await get(`/v1/sales/${id}`);
-  const picture = await drawCode({ amount, note, sale: number });
+  let [picture, asked] = [null, null];
   const [sign, notes, choices] = [h("div", { role: "status" }), h("div.stack"), h("div.stack")];
   const figure = () => h("p.figure", {}, money(amount));
   const draw = ({ state, customer, order_from, may_be_paid, payments }) => {
-    const who = (word) => h("p", {}, `${word} `, h("strong", {}, theirs(customer)));
+    const kept = payments.filter((made) => made.refunded < made.amount);
+    const payers = new Set((kept.length ? kept : payments).map((made) => made.customer));
+    const who = (word) => h("p", {}, `${word} `, [...payers].map((payer, place) => [place > 0 && " and ", h("strong", {}, theirs(payer))]));
+    const short = amount - payments.reduce((sum, made) => sum + made.amount - made.refunded, 0);
     if (SETTLED.includes(state) && payments.every((made) => made.refunded === made.amount)) return verdict("quiet", "Refunded", figure(), who("to"));
+    if (SETTLED.includes(state) && short > 0) return verdict("quiet", "Paid", figure(), who("by"), h("p", {}, `${money(short)} of it has been given back.`));
     if (state === "paid") return verdict("good", "Paid", figure(), who("by"));
     if (state === "received") return verdict("quiet", "Received", figure(), who("from"), h("p", {}, ONLY_RECEIVED));
     if (may_be_paid) {
       // At a busy stall with one price this comes within seconds, while the customer is still scanning.
       return verdict("waiting", "Cannot tell if it is paid", figure(), state === "waiting" && !order_from && picture,
+        state === "cancelled" && h("p", {}, h("strong", {}, "This sale is cancelled.")),
         h("p", {}, "Before you ask again, look for this customer among today’s payments, or ask to see the payment on their handset."));
     }
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
@@ -115,6 +120,7 @@ export async function sale({ id }) {
       h("small.centred", {}, `Sale ${number}`, server && [", rung up on ", theirs(server)])],
     async refresh() {
       const now = await get(`/v1/sales/${id}`);
+      if (now.owed !== asked) [picture, asked] = [await drawCode({ amount: now.owed, note, sale: number }), now.owed];
       show(sign, now, draw);
       show(notes, now, remarks);
       notes.hidden = !notes.childElementCount;

@@ -50,30 +50,29 @@ function keypad() {
     h("button", { name: "how", value: "radio" }, "Ask by radio")));
 }
 
-const MAY_BE_INCOMPLETE = "This total may be short: the handset may have no record of some of today’s payments or refunds. Your balance has them all once it is checked.";
+const MAY_BE_INCOMPLETE = "This total may be short: the handset may have no record of some of the day’s payments or refunds. Your balance has them all once it is checked.";
 
-function waitingSale({ id, number, server, amount, customer, order_from, may_be_paid, payments, at_s }) {
+function waitingSale({ id, number, server, amount, customer, order_from, may_be_paid, owed, at_s }) {
   const who = order_from ?? customer;
   return h("li", {}, h("a", { href: link("sale", { id }) }, h("span.sum", {}, money(amount)), h("small", {}, who ? theirs(who) : time(at_s)),
-    h("small", {}, `No. ${number}`, server && [" · ", theirs(server)]),
+    h("small.whole", {}, `No. ${number}`), server && h("small", {}, theirs(server)),
     (order_from || may_be_paid) && h("small.ordered", {}, may_be_paid ? "May be paid" : "Order in hand"),
-    payments.length > 0 && h("small.ordered", {}, `Only ${money(sumOf(payments))} paid`)));
+    owed < amount && h("small.ordered", {}, `Only ${money(amount - owed)} paid`)));
 }
 
 function standing({ amount, state, refunds, refunded, recovered, made_s }) {
   if (refunds.some((made) => made.state === "lapsed")) return ["quiet", "Refund too old to trace"];
   if (sumOf(refunds) > refunded) return ["waiting", `Refund of ${money(sumOf(refunds) - refunded)} pending`];
-  if (refunds.length) return ["quiet", refunded === amount ? "Refunded" : `${money(refunded)} refunded`];
+  if (refunded > 0) return ["quiet", refunded === amount ? "Refunded" : `${money(refunded)} refunded`];
   if (recovered) return ["quiet", "Earlier payment"];
   if (state === "received") return ["quiet", "Received"];
-  return made_s == null ? ["good", "Paid"] : ["quiet", "Paid earlier today"];
+  return made_s == null ? ["good", "Paid"] : ["quiet", "Paid earlier"];
 }
 
-function purpose({ id, amount, price, for_sale, payments }) {
+function purpose({ id, for_sale, payments, over }) {
   if (for_sale == null) return " · no sale";
-  if (payments.length > 1) return ` · one of ${payments.length} payments for sale ${for_sale}`;
-  if (id == null) return ` · part of sale ${for_sale}`;
-  return amount > price && ` · ${money(amount - price)} over the price`;
+  const share = payments.length > 1 ? `one of ${payments.length} payments for ` : id == null ? "part of " : "";
+  return [` · ${share}sale ${for_sale}`, over > 0 && [" · ", h("strong", {}, `${money(over)} over the price`)]];
 }
 
 function paidSale(paid) {
@@ -82,44 +81,59 @@ function paidSale(paid) {
     h("span.sum", {}, money(amount)), badge(...standing(paid)));
 }
 
-const drawServers = (totals) => totals.some(({ server }) => server) && totals.map(({ server, count, total }) =>
-  h("p.spread", {}, h("small", {}, theirs(server ?? "Other"), ` · ${plural(count, "payment")}`), h("small", {}, money(total))));
+const givenBack = ({ customer, seq, amount, for_sale, at_s, recovered }) =>
+  personRow(receiptLink(customer, seq), customer, [at_s != null && time(at_s), for_sale != null && ` · sale ${for_sale}`],
+    h("span.sum", {}, money(-amount)), badge("quiet", recovered ? "Given back earlier" : "Given back"));
 
-/** With a `date` it shows that day's trade, and sells nothing. */
-export function till({ date }) {
-  const [dayName, period, servers] = [date ?? "Today", date ? { date, zone: ZONE } : {}, h("div")];
+const tally = ({ count, refunded }) => [` · ${plural(count, "payment")}`, refunded > 0 && `, less ${money(refunded)} refunded`];
+
+const drawServers = (totals) => totals.some(({ server }) => server) && totals.map((sums) =>
+  h("p.spread", {}, h("small", {}, theirs(sums.server ?? "Other"), tally(sums)), h("small", {}, money(sums.total - sums.refunded))));
+
+const drawDays = (days) => days.length > 1 && days.map((day) =>
+  h("a.card.row", { href: link("till", { day: day.id }) }, h("span.grow", {}, `The day from ${day.began}`, tally(day)), money(day.total - day.refunded)));
+
+/** With a `date`, or the id of a `day`, it shows that trade and sells nothing. */
+export function till({ date, day: dayId }) {
+  const period = dayId ? { day: dayId } : date && { date, zone: ZONE };
+  const [dayName, servers, parts, uncounted] = [dayId ? "That day" : date ?? "Today", h("div"), h("div.stack"), h("small")];
+  const refunds = h("ul.rows.paid", { "aria-label": "Refunds" });
   const [total, waitingHeading] = [h("p.spread"), h("h2")];
   const waiting = h("ul.tickets", { "aria-label": "Not paid yet" });
   const unpaid = h("section.stack", {}, waitingHeading, waiting);
-  const paid = h("ul.rows.paid", { "aria-label": "Paid", "data-empty": date ? "No payments that day." : "No payments today." });
+  const paid = h("ul.rows.paid", { "aria-label": "Paid" });
   let search = "";
   let last = null;
+  // It is kept after a try that had no answer, so that the next cannot end the day after.
+  let dayToEnd = null;
   const oninput = (event) => {
     search = event.target.value;
     wake();
   };
   const finder = field("Find an earlier customer", { type: "search", oninput });
   const drawTotal = ([count, sum, refunded]) => [
-    h("span", {}, h("strong", {}, dayName), h("small", {}, ` · ${plural(count, "payment")}`, refunded > 0 && `, less ${money(refunded)} refunded`)),
+    h("span", {}, h("strong", {}, dayName), h("small", {}, tally({ count, refunded }))),
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    !me.sellsOnly && action("Export", () => exportStatement("takings.csv", date ? period : { today: true }), ".plain"),
+    !me.sellsOnly && action("Export", () => exportStatement("takings.csv", { ...period, till: true }), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
   const [doubt, since] = [h("p.note.waiting"), h("p")];
   const endDay = async () => {
-    await post("/v1/till/end-day?limit=0");
+    dayToEnd ??= last.days[0].id;
+    await post(`/v1/till/end-day?limit=0&day=${dayToEnd}`);
+    dayToEnd = null;
     ending.open = false;
     wake();
   };
-  const ending = h("details", {}, h("summary", {}, "End the day"), since, action("Begin a new day", endDay, ".danger"));
+  const ending = h("details", { ontoggle: () => (dayToEnd = null) }, h("summary", {}, "End the day"), since, action("Begin a new day", endDay, ".danger"));
   const earlier = h("details", {}, h("summary", {}, "Another day"),
     form((typed) => go("till", typed), field("Date", { name: "date", type: "date", value: date }), h("button.plain", {}, "Show that day")));
-  const trade = h("section.stack", { "aria-label": dayName }, total, servers, doubt, finder, paid, chores, !me.sellsOnly && [!date && ending, earlier]);
+  const trade = h("section.stack", { "aria-label": dayName }, total, parts, servers, uncounted, doubt, finder, paid, refunds, chores, !me.sellsOnly && [!period && ending, earlier]);
   return {
     title: "Till",
-    back: date && link("till"),
-    body: date ? trade : h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), trade),
+    back: period && link("till"),
+    body: period ? trade : h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), trade),
     async refresh() {
       const day = await get("/v1/till", { limit: PAID_SHOWN, search, ...period });
       const newest = day.paid.find(({ recovered }) => !recovered);
@@ -127,11 +141,16 @@ export function till({ date }) {
       last = day;
       show(total, [day.count, day.total, day.refunded], drawTotal);
       show(servers, day.by_server, drawServers);
+      show(parts, day.days.map((it) => ({ ...it, began: time(it.since_s), since_s: null })), drawDays);
+      show(uncounted, day.earlier, (sum) => `${money(sum)} of earlier payments is in your balance, and not in this total.`);
       show(doubt, day.may_be_incomplete, (isInDoubt) => isInDoubt && MAY_BE_INCOMPLETE);
       show(since, time(day.since_s), (began) => `This day began at ${began}. A new day starts from nothing. This one’s payments stay under “Another day”.`);
       show(waitingHeading, day.waiting.length, (count) => `${count} not paid yet`);
       unpaid.hidden = !day.waiting.length;
-      finder.hidden = day.count <= PAID_SHOWN;
+      finder.hidden = day.count <= PAID_SHOWN && !search;
+      [parts.hidden, uncounted.hidden, refunds.hidden] = [day.days.length < 2, !day.earlier, !day.refunds.length];
+      paid.dataset.empty = search ? "No payment has that customer or sale." : period ? "No payments that day." : "No payments today.";
+      showEach(refunds, day.refunds, givenBack);
       showEach(waiting, day.waiting, waitingSale);
       showEach(paid, day.paid, paidSale);
     },

@@ -1,10 +1,13 @@
 //! What a member asks of the wallet about their till's day, and about the age of their balance.
 
+use alloc::vec::Vec;
+
 use harrow_base::Time;
 use harrow_charter::MemberId;
 
-use super::pairing::Run;
-use super::{Day, Purse, Wallet};
+use super::pairing::{DayBook, GivenBack, Run};
+use super::{Purse, Wallet};
+use crate::papers::SaleNumber;
 use crate::turn::Turn;
 
 impl Wallet {
@@ -17,8 +20,8 @@ impl Wallet {
     }
 
     /// `None` for another handset's member.
-    pub fn day(&mut self, turn: &mut Turn, member: MemberId) -> Option<Day> {
-        self.purse_of_mut(member).map(|purse| purse.day(turn))
+    pub fn day_book(&mut self, turn: &mut Turn, member: MemberId) -> Option<DayBook> {
+        self.purse_of_mut(member).map(|purse| purse.day_book(turn))
     }
 
     pub fn end_day(&mut self, turn: &mut Turn, member: MemberId) {
@@ -30,9 +33,14 @@ impl Wallet {
         self.purses.iter_mut().for_each(|purse| purse.tend_day(turn));
     }
 
-    /// Whether the day may have takings or refunds that this handset has no record of.
-    pub fn may_be_incomplete(&self, member: MemberId, day: Day) -> bool {
-        self.purse_of(member).is_some_and(|purse| purse.may_be_incomplete(day))
+    /// A sale with this number has been saved, so a payment for it counts in the day whatever its stamp says.
+    pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
+        self.purse_of_mut(seller).into_iter().for_each(|purse| purse.note_sale(number));
+    }
+
+    /// The member's refunds, whichever device made them.
+    pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {
+        self.purse_of(member).map(Purse::given_back).unwrap_or_default()
     }
 
     pub fn run(&self, member: MemberId) -> Option<Run> {

@@ -14,6 +14,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
 
+pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
 use crate::papers::{Certificate, Memo, Order, SaleNumber};
@@ -141,12 +142,14 @@ pub struct Paid {
     pub sale: Option<Sale>,
     /// The sale that it was made for, even if it was too little or the sale was paid already.
     pub for_sale: Option<SaleNumber>,
+    /// The price of that sale.
+    pub price: Option<Amount>,
     /// Only its stamp says that it is newer than that sale, so the till must not call the sale paid.
     pub is_only_received: bool,
     /// It gives back the member's own payment at this number.
     pub refund_of: Option<Seq>,
     pub payers_note: String,
-    /// It is for no sale, and may be an old payment that the handset had forgotten and an earlier day has counted.
+    /// It may be an old payment that the handset had forgotten and an earlier day has counted.
     pub is_recovered: bool,
     /// The date on its certificate, if it is for no sale and was made before the handset started.
     pub made_on: Option<Time>,
@@ -202,6 +205,8 @@ fn implied_link(held: &Held, sales: &BTreeMap<SaleNumber, &Sale>, charter: &Char
 pub struct Till {
     pub paid: Vec<Paid>,
     pub unpaid: Vec<Unpaid>,
+    /// Of all the member's takings, listed or not.
+    pub refunds: Vec<GivenBack>,
 }
 
 impl Till {
@@ -233,12 +238,12 @@ impl Till {
         let untold = takings.iter().filter(|held| link_of(&held.taking).is_none());
         let implied = Vec::from_iter(untold.filter_map(|held| implied_link(held, &by_number, charter)));
         let links = own.into_iter().flat_map(|purse| purse.till.links.iter()).chain(&implied).collect();
-        let mut till = Self::pair(sales, &takings, links, is_wanted);
+        let mut till = Self::pair(sales, &takings, links, wallet.given_back(seller), is_wanted);
 
-        for paid in till.paid.iter_mut().filter(|paid| paid.is_recovered) {
-            let held = wallet.held(&paid.taking);
-            paid.made_on = held.and_then(recovered_from).filter(|&date| date > Time::ZERO);
-            paid.is_recovered = !own.zip(held).is_some_and(|(purse, held)| purse.counts_late_taking(held));
+        for paid in &mut till.paid {
+            let Some((purse, held)) = own.zip(wallet.held(&paid.taking)) else { continue };
+            paid.made_on = recovered_from(held).filter(|&date| date > Time::ZERO && paid.for_sale.is_none());
+            paid.is_recovered = purse.booking_of(held, charter) == Booking::Earlier;
         }
 
         // An earlier release dropped the sale from the link of an order whose random mark looked like a tag.
@@ -272,6 +277,7 @@ impl Till {
         sales: Vec<Sale>,
         takings: &[&Held],
         mut links: Vec<&LinkedOrder>,
+        refunds: Vec<GivenBack>,
         is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
     ) -> Self {
         let mut accounts = Vec::from_iter(sales.iter().map(|_| Account::default()));
@@ -279,7 +285,7 @@ impl Till {
         let places: BTreeMap<_, _> =
             takings.iter().enumerate().map(|(place, it)| ((it.taking.payer, it.taking.seq), place)).collect();
         // Of two who pay one sale, it stays with the first whose payment the till could tie to it.
-        links.sort_by_cached_key(|it| {
+        let tied_at = |it: &LinkedOrder| {
             let sale = it.sale().and_then(|number| numbers.get(&number)).map(|&at| &sales[at]);
             let certified = it.certified.unwrap_or(it.heard);
             if sale.is_some_and(|sale| sale.needs_no_link(&it.order)) {
@@ -287,7 +293,12 @@ impl Till {
             } else {
                 certified.max(it.heard)
             }
-        });
+        };
+        links.sort_by_cached_key(|it| tied_at(it));
+        let mut refunds_of = BTreeMap::<_, Vec<_>>::new();
+        for GivenBack { entry, ticks, .. } in &refunds {
+            refunds_of.entry((entry.customer, entry.seq)).or_default().push((ticks.asked, entry.amount));
+        }
         // The taking that paid an older sale than this may have been dropped.
         let latest = LinkedOrder::latest_for_sales(links.iter().copied());
         let whole_from = latest.get(SALES_KEPT - 1).and_then(|it| it.certified);
@@ -307,18 +318,21 @@ impl Till {
             let Some(at) = named else { continue };
             let (sale, account) = (&sales[at], &mut accounts[at]);
             let (order, recovered_from) = (&linked.order, recovered_from(held));
-            let tender = Tender { order, certified, stamp: held.stamp, recovered_from };
+            let refunds = refunds_of.remove(&(order.payer, order.seq)).unwrap_or_default();
+            let tender = Tender { order, certified, stamp: held.stamp, recovered_from, refunds };
             if sale.opening.accepts(sale.number, &tender) {
-                let was_paid = account.covers(sale);
-                *account.sum.get_or_insert(0) += linked.order.amount();
-                (tie.sale, tie.settles) = (Some(at), !was_paid && account.covers(sale));
+                let makes_up =
+                    || Tender::makes_up(sale.amount, &account.parts, order.amount(), tied_at(linked));
+                (tie.sale, tie.settles) = (Some(at), !account.is_paid && makes_up());
+                account.is_paid |= tie.settles;
+                account.parts.push(tender);
             } else {
                 account.may_be_paid |= sale.opening.may_accept(&tender);
             }
         }
         // An order that would leave some of the price unpaid must not look like one that settles it.
         for (at, order) in in_hand {
-            if accounts[at].sum.unwrap_or(0) + order.amount() >= sales[at].amount.into() {
+            if Tender::makes_up(sales[at].amount, &accounts[at].parts, order.amount(), Tick(u64::MAX)) {
                 accounts[at].order_from = Some(order.payer);
             }
         }
@@ -326,7 +340,7 @@ impl Till {
         let mut unpaid = Vec::new();
         for &at in numbers.values() {
             let (sale, account) = (&sales[at], &mut accounts[at]);
-            if !account.covers(sale) && whole_from <= Some(sale.opening.tick) {
+            if !account.is_paid && whole_from <= Some(sale.opening.tick) {
                 let Account { order_from, may_be_paid, .. } = *account;
                 unpaid.push(Unpaid { sale: sale.clone(), order_from, may_be_paid });
                 account.is_listed = true;
@@ -339,25 +353,20 @@ impl Till {
         }
         let is_listed = |tie: &Tie| tie.is_wanted || tie.sale.is_some_and(|at| accounts[at].is_listed);
         let listed = ties.iter().zip(takings).filter(|(tie, _)| is_listed(tie));
-        Self { paid: listed.map(|(tie, held)| tie.describe(held, &sales)).collect(), unpaid }
+        Self { paid: listed.map(|(tie, held)| tie.describe(held, &sales)).collect(), unpaid, refunds }
     }
 }
 
 /// What the pairing has found of one sale.
 #[derive(Default)]
-struct Account {
-    /// What has come, if any payment was made for it.
-    sum: Option<i128>,
+struct Account<'a> {
+    /// The payments that were made for it.
+    parts: Vec<Tender<'a>>,
+    is_paid: bool,
     order_from: Option<MemberId>,
     may_be_paid: bool,
     /// Its takings are to be listed.
     is_listed: bool,
-}
-
-impl Account {
-    fn covers(&self, sale: &Sale) -> bool {
-        self.sum >= Some(sale.amount.into())
-    }
 }
 
 /// What the pairing has found of one taking.
@@ -379,6 +388,7 @@ impl Tie<'_> {
             arrived: held.arrived,
             sale: sale.filter(|_| self.settles).cloned(),
             for_sale: sale.map(|sale| sale.number),
+            price: sale.map(|sale| sale.amount),
             is_only_received: sale.is_some_and(|sale| sale.opening.goes_by_stamps()),
             refund_of: memo.and_then(|memo| memo.paid_for.refund_of()),
             payers_note: memo.map(|memo| memo.note.clone()).unwrap_or_default(),

@@ -90,6 +90,11 @@ impl Till {
         self.drawers.iter().find_map(|drawer| drawer.held.get(&(payer, seq)))
     }
 
+    /// Numbers an event of the till's.
+    pub fn tick(&mut self, turn: &mut Turn) -> Tick {
+        self.ticker.tick(turn)
+    }
+
     pub fn next_tick(&self) -> Tick {
         self.ticker.next
     }

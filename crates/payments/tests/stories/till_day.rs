@@ -1,8 +1,10 @@
 //! What a till counts as today's trade. Ben keeps it.
 
+mod books;
+
 use harrow_base::Duration;
 use harrow_charter::MemberId;
-use harrow_payments::wallet::pairing::{Paid, Till};
+use harrow_payments::wallet::pairing::DayBook;
 use harrow_payments::wallet::{PaidFor, add_takings, mark_as_restored};
 
 use crate::exchange::*;
@@ -22,15 +24,14 @@ fn take(exchange: &mut Exchange, payer: MemberId, sum: u64) {
     exchange.wait_s(120);
 }
 
+fn day_book(exchange: &mut Exchange) -> DayBook {
+    exchange.with_wallet(BEN, |wallet, turn| wallet.day_book(turn, BEN)).unwrap()
+}
+
 /// The day's total, and whether the till says that it may be short.
 fn today(exchange: &mut Exchange) -> (u64, bool) {
-    let (day, charter) =
-        (exchange.with_wallet(BEN, |wallet, turn| wallet.day(turn, BEN)).unwrap(), exchange.charter.clone());
-    let wallet = exchange.wallet(BEN);
-    let counts =
-        |it: &Paid| it.is_trade() && !it.is_recovered && wallet.arrival(&it.taking).0 >= day.first_tick;
-    let paid = Till::of(wallet, BEN, Vec::new(), &charter).paid.into_iter().filter(counts);
-    (paid.map(|it| it.taking.amount.hundredths()).sum(), wallet.may_be_incomplete(BEN, day))
+    let day = day_book(exchange).open;
+    (day.sums().total as u64, day.may_be_incomplete)
 }
 
 #[test]

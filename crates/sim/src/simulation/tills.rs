@@ -48,6 +48,7 @@ impl<W: Watcher> Simulation<'_, W> {
         let Some(Machine::Handset(handset)) = station.running() else { return };
         let Some(opening) = handset.open_sale(seller, opened_at) else { return };
         let number = free_number(sales.iter(), || opening.number(self.dice.random()));
+        handset.note_sale(seller, number);
         let sale = Sale::new(id, number, seller, amount, opening, opened_at);
         let mut writes = Writes::default();
         SALES.put(&mut writes, &id, &sale);

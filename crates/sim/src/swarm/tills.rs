@@ -106,7 +106,7 @@ impl Tills {
     pub fn look(&mut self, simulation: &Simulation<impl Watcher>) {
         self.looked_at = simulation.now();
         let sellers = BTreeSet::from_iter(simulation.trade().sales.values().map(|sale| sale.seller));
-        for Till { paid, unpaid } in sellers.into_iter().filter_map(|seller| simulation.till(seller)) {
+        for Till { paid, unpaid, .. } in sellers.into_iter().filter_map(|seller| simulation.till(seller)) {
             let paid = (paid.iter())
                 .filter_map(|it| Some((it.sale.as_ref()?.id, Shown::PaidBy(it.taking.payer, it.taking.seq))));
             let unpaid = unpaid

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use harrow_charter::Charter;
-use harrow_node::pairing::{self, Paid, Unpaid};
-use harrow_node::{Handset, Refunds, SaleNumber};
+use harrow_charter::{Charter, MemberId};
+use harrow_node::pairing::{self, Booking, DayLine, GivenBack, Paid, Sums, Unpaid};
+use harrow_node::{Day, Handset, Refunds, SaleNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{Payment, Taking, name};
-use crate::api::account::{is_spent, sum};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -73,6 +72,12 @@ pub struct Sale {
     pub for_sale: Option<u16>,
     /// All that were made for that sale, oldest first.
     pub payments: Vec<SalePayment>,
+    /// What is still to pay of a sale that is not paid.
+    #[serde(default)]
+    pub owed: u64,
+    /// How much more than its price the stall holds of that sale.
+    #[serde(default)]
+    pub over: u64,
     /// It was cancelled or had lapsed, whether or not it has been paid since.
     pub was_cancelled: bool,
     /// The name of the phone that rang the sale up.
@@ -88,7 +93,7 @@ pub struct Sale {
     /// It is not shown as paid, but the till cannot tell that it was not.
     #[serde(default)]
     pub may_be_paid: bool,
-    /// It was made before the handset started and pays no sale, so it may be an old payment that was forgotten.
+    /// It may be an old payment, which a day that the handset has forgotten has counted.
     pub recovered: bool,
     /// When it was made, if that was before the handset started and it is for no sale.
     pub made_s: Option<f64>,
@@ -105,27 +110,49 @@ pub struct Refunding {
     pub refunds: Vec<Payment>,
     /// The latest of them.
     pub refund: Option<Payment>,
-    /// The sum of those whose money has moved.
+    /// The sum of those whose money has moved, and of any that another handset made.
     pub refunded: u64,
     /// What none of them covers.
     pub refundable: u64,
 }
 
-impl Refunding {
-    fn new(charter: &Charter, refunds: &Refunds, paid: &Paid) -> Self {
-        let made = refunds.of(&paid.taking);
-        let forms = Vec::from_iter(made.iter().map(|refund| Payment::new(charter, refund.clone())));
-        Self {
-            refund: forms.last().cloned(),
-            refunds: forms,
-            refunded: moved_by(made),
-            refundable: if paid.is_trade() { refunds.left_of(&paid.taking).hundredths() } else { 0 },
-        }
-    }
+/// The refunds of one member's takings.
+struct TillRefunds {
+    requests: Refunds,
+    /// What has been asked for and what has moved, by the taking's payer and number.
+    sums: BTreeMap<(MemberId, u32), (u64, u64)>,
 }
 
-fn moved_by(refunds: &[harrow_node::Payment]) -> u64 {
-    sum(refunds.iter().filter(|refund| is_spent(refund))) as u64
+impl TillRefunds {
+    fn new(handset: &Handset, given_back: &[GivenBack]) -> Self {
+        let mut sums = BTreeMap::new();
+        for GivenBack { entry, ticks, .. } in given_back {
+            let (asked, moved) = sums.entry((entry.customer, entry.seq)).or_insert((0, 0));
+            *asked += entry.amount.hundredths();
+            *moved += ticks.moved.map_or(0, |_| entry.amount.hundredths());
+        }
+        Self { requests: Refunds::among(handset.payments()), sums }
+    }
+
+    fn sums_of(&self, Paid { taking, .. }: &Paid) -> (u64, u64) {
+        self.sums.get(&(taking.payer, taking.seq)).copied().unwrap_or_default()
+    }
+
+    /// What the stall holds of the taking, and is not giving back.
+    fn left_of(&self, paid: &Paid) -> u64 {
+        paid.taking.amount.hundredths().saturating_sub(self.sums_of(paid).0)
+    }
+
+    fn form(&self, charter: &Charter, paid: &Paid) -> Refunding {
+        let made = self.requests.of(&paid.taking);
+        let forms = Vec::from_iter(made.iter().map(|refund| Payment::new(charter, refund.clone())));
+        Refunding {
+            refund: forms.last().cloned(),
+            refunds: forms,
+            refunded: self.sums_of(paid).1,
+            refundable: if paid.is_trade() { self.left_of(paid) } else { 0 },
+        }
+    }
 }
 
 fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
@@ -139,30 +166,75 @@ pub struct SaleForms<'a> {
     /// The payments that were made for a sale, sorted by its number.
     by_sale: Vec<(SaleNumber, &'a Paid)>,
     servers: BTreeMap<SaleNumber, &'a String>,
-    refunds: Refunds,
+    refunds: TillRefunds,
+    hides_payers_notes: bool,
 }
 
 impl<'a> SaleForms<'a> {
-    pub fn new(charter: &'a Charter, till: &'a pairing::Till, handset: &Handset) -> Self {
+    pub fn new(
+        charter: &'a Charter,
+        till: &'a pairing::Till,
+        handset: &Handset,
+        hides_payers_notes: bool,
+    ) -> Self {
         let mut by_sale = Vec::from_iter(till.paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))));
         by_sale.sort_by_key(|(number, _)| *number);
         let servers = till.servers().collect();
-        Self { charter, by_sale, servers, refunds: Refunds::among(handset.payments()) }
+        Self {
+            charter,
+            by_sale,
+            servers,
+            refunds: TillRefunds::new(handset, &till.refunds),
+            hides_payers_notes,
+        }
     }
 
     pub fn server_of(&self, paid: &Paid) -> Option<&'a String> {
         self.servers.get(&paid.for_sale?).copied()
     }
 
+    fn takings_for(&self, sale: SaleNumber) -> impl Iterator<Item = &Paid> {
+        let from = self.by_sale[self.by_sale.partition_point(|(number, _)| *number < sale)..].iter();
+        from.take_while(move |(number, _)| *number == sale).map(|&(_, paid)| paid)
+    }
+
+    fn held_of(&self, sale: SaleNumber) -> u64 {
+        self.takings_for(sale).map(|paid| self.refunds.left_of(paid)).sum()
+    }
+
     fn payments_for(&self, sale: SaleNumber) -> Vec<SalePayment> {
-        let form = |Paid { taking, .. }: &Paid| SalePayment {
+        let form = |paid @ Paid { taking, .. }: &Paid| SalePayment {
             customer: name(self.charter, taking.payer),
             seq: taking.seq,
             amount: taking.amount.hundredths(),
-            refunded: moved_by(self.refunds.of(taking)),
+            refunded: self.refunds.sums_of(paid).1,
         };
-        let from = self.by_sale[self.by_sale.partition_point(|(number, _)| *number < sale)..].iter();
-        from.take_while(|(number, _)| *number == sale).map(|(_, paid)| form(paid)).collect()
+        self.takings_for(sale).map(form).collect()
+    }
+
+    pub fn day(day: &Day, since_s: f64) -> TillDay {
+        let Sums { count, total, refunded, .. } = day.sums();
+        TillDay {
+            id: day.began_on.as_micros(),
+            since_s,
+            ended: day.ended_on.is_some(),
+            count,
+            total,
+            refunded,
+        }
+    }
+
+    /// `paid` is the taking that it gives back, if the till holds that.
+    pub fn refund(&self, line: &DayLine, paid: Option<&Paid>, at_s: Option<f64>) -> TillRefund {
+        TillRefund {
+            customer: name(self.charter, line.entry.customer),
+            seq: line.entry.seq,
+            amount: line.entry.amount.hundredths(),
+            for_sale: paid.and_then(|paid| paid.for_sale).map(|number| number.0),
+            server: paid.and_then(|paid| self.server_of(paid)).cloned(),
+            at_s,
+            recovered: line.booking == Booking::Earlier,
+        }
     }
 
     pub fn unpaid(&self, Unpaid { sale, order_from, may_be_paid }: &Unpaid) -> Sale {
@@ -173,6 +245,8 @@ impl<'a> SaleForms<'a> {
             price: Some(sale.amount.hundredths()),
             for_sale: None,
             payments: self.payments_for(sale.number),
+            owed: sale.amount.hundredths().saturating_sub(self.held_of(sale.number)),
+            over: 0,
             was_cancelled: !sale.is_open(),
             server: sale.server.clone(),
             customer: sale.customer.map(|customer| name(self.charter, customer)),
@@ -197,10 +271,19 @@ impl<'a> SaleForms<'a> {
             price: sale.map(|sale| sale.amount.hundredths()),
             for_sale: paid.for_sale.map(|number| number.0),
             payments: paid.for_sale.map(|number| self.payments_for(number)).unwrap_or_default(),
+            owed: 0,
+            over: paid
+                .for_sale
+                .zip(paid.price)
+                .map_or(0, |(it, price)| self.held_of(it).saturating_sub(price.hundredths())),
             was_cancelled: sale.is_some_and(|sale| !sale.is_open()),
             server: self.server_of(paid).cloned(),
             customer: Some(name(self.charter, taking.payer)),
-            note: paid.note(),
+            note: if self.hides_payers_notes {
+                sale.map(|it| it.note.clone()).unwrap_or_default()
+            } else {
+                paid.note()
+            },
             at_s: taking.received_at.as_secs_f64(),
             state: if paid.is_only_received { SaleState::Received } else { SaleState::Paid },
             order_from: None,
@@ -208,7 +291,7 @@ impl<'a> SaleForms<'a> {
             recovered: paid.is_recovered,
             made_s: made_s(handset, paid),
             seq: Some(taking.seq),
-            refunding: Refunding::new(self.charter, &self.refunds, paid),
+            refunding: self.refunds.form(self.charter, paid),
         }
     }
 }
@@ -219,11 +302,40 @@ pub struct ServerTotal {
     pub server: Option<String>,
     pub count: usize,
     pub total: i128,
+    #[serde(default)]
+    pub refunded: i128,
 }
 
-/// The day's trade. Both lists are newest first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TillDay {
+    /// What `day` takes.
+    pub id: u64,
+    pub since_s: f64,
+    pub ended: bool,
+    pub count: usize,
+    pub total: i128,
+    pub refunded: i128,
+}
+
+/// A refund whose money has moved, of the customer's payment at `seq`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TillRefund {
+    pub customer: String,
+    pub seq: u32,
+    pub amount: u64,
+    pub for_sale: Option<u16>,
+    pub server: Option<String>,
+    pub at_s: Option<f64>,
+    /// Another handset made it, of a payment that no day here counts.
+    pub recovered: bool,
+}
+
+/// The trade of some days. Its sales, payments and refunds are newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Till {
+    /// Oldest first.
+    #[serde(default)]
+    pub days: Vec<TillDay>,
     pub since_s: f64,
     /// As `since_tick`, it lists what has come after this answer, whatever the clock does.
     #[serde(default)]
@@ -231,6 +343,9 @@ pub struct Till {
     pub count: usize,
     pub total: i128,
     pub refunded: i128,
+    /// What the lines that are `recovered` come to. It is in neither of those sums.
+    #[serde(default)]
+    pub earlier: i128,
     pub by_server: Vec<ServerTotal>,
     /// The handset may have no record of some of the day's takings or refunds.
     pub may_be_incomplete: bool,
@@ -238,6 +353,8 @@ pub struct Till {
     pub not_trade: usize,
     pub waiting: Vec<Sale>,
     pub paid: Vec<Sale>,
+    #[serde(default)]
+    pub refunds: Vec<TillRefund>,
 }
 
 /// A QR code, with `#` for each dark square.
@@ -272,7 +389,8 @@ pub struct Receipt {
 impl Receipt {
     pub fn new(handset: &Handset, paid: Paid) -> Self {
         let charter = handset.charter();
-        let refunding = Refunding::new(charter, &Refunds::among(handset.payments()), &paid);
+        let refunding =
+            TillRefunds::new(handset, &handset.given_back(paid.taking.payee)).form(charter, &paid);
         Self {
             exchange: charter.name.clone(),
             recovered: paid.is_recovered,

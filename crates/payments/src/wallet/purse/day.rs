@@ -1,50 +1,120 @@
-//! The till's day: a saved range of its own events, which a date only labels.
+//! A till's days. One begins when the relays give another date, or when the stallholder ends the last by hand.
 //!
-//! A day begins when the relays give another date, or when the stallholder ends the last by hand. A taking stays in the
-//! day in which it came, so no wrong clock or date can have it counted in two that follow each other.
+//! A taking or a refund belongs to the day that was open when the till learned that its money had moved. A date only labels
+//! a day, so no wrong clock can have anything counted twice.
 
-use alloc::collections::BTreeMap;
+mod book;
+mod lines;
+
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::{Held, Tick};
 use serde::{Deserialize, Serialize};
 
+use self::book::Book;
+pub use self::book::{Booking, Day, DayLine, Entry, Sums};
+use self::lines::REFUND_TICKS;
+pub use self::lines::{GivenBack, RefundTicks, Source};
 use super::Purse;
-use crate::papers::DAY;
+use crate::papers::{DAY, SaleNumber};
 use crate::turn::Turn;
 use crate::wallet::drawer::Drawer;
+use crate::wallet::pairing::SALES;
 use crate::wallet::today::{DATES_KEPT, STAMP_LEAD_MAX};
 
 /// The current day comes last. Those before it are taken up again if the date is corrected to theirs.
-pub(super) const DAYS: Table<MemberId, Vec<Day>> = Table::new(0x44);
+const DAYS: Table<MemberId, Vec<DayStart>> = Table::new(0x44);
+/// The date on which a till last found that it may have forgotten some days. It has had every one since.
+const WHOLE_FROM: Table<MemberId, Time> = Table::new(0x63);
+
+/// All of a till's days.
+pub struct DayBook {
+    /// Oldest first.
+    pub ended: Vec<Day>,
+    pub open: Day,
+    /// Days before this date may be missing.
+    pub whole_from: Option<Time>,
+}
 
 /// Where a day begins. It runs up to the present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Day {
+struct DayStart {
     /// The date by radio: midnight, or when the day before was ended by hand.
-    pub began_on: Time,
-    /// Its takings have this tick or a later one.
-    pub first_tick: Tick,
+    began_on: Time,
+    /// Its lines have this tick or a later one.
+    first_tick: Tick,
     /// How many payments the member had keyed in before it.
-    pub payments_before: usize,
+    payments_before: usize,
     /// What [`Purse::unaccounted`] was then.
     unaccounted: i128,
 }
 
 pub(super) struct Days {
-    recent: Vec<Day>,
+    recent: Vec<DayStart>,
     /// The handset's clock and the date by radio, when the date was last known.
     last_dated: Option<(Time, Time)>,
+    book: Book,
+    whole_from: Option<Time>,
+    refunds: BTreeMap<Source, RefundTicks>,
+    /// How many payments there were when they were last searched for refunds.
+    payments_noted: Option<usize>,
+    /// The numbers of the member's sales.
+    sales: BTreeSet<SaleNumber>,
 }
 
 impl Days {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
-        let recent = DAYS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
-        Ok(Self { recent, last_dated: None })
+        let refunds = REFUND_TICKS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == member);
+        let sales = SALES.load::<Vec<_>>(disk)?.into_iter().filter(|(_, sale)| sale.seller == member);
+        Ok(Self {
+            recent: load_recent(member, disk)?,
+            last_dated: None,
+            book: Book::load(member, disk)?,
+            whole_from: WHOLE_FROM.load::<BTreeMap<_, _>>(disk)?.remove(&member),
+            refunds: refunds.map(|((_, source), ticks)| (source, ticks)).collect(),
+            payments_noted: None,
+            sales: sales.map(|(_, sale)| sale.number).collect(),
+        })
     }
+
+    fn free_name(&self, date: Time) -> Time {
+        self.book.free_name(date, &Vec::from_iter(self.recent.iter().map(|day| day.began_on)))
+    }
+}
+
+fn load_recent(member: MemberId, disk: &Disk) -> Result<Vec<DayStart>, Damaged> {
+    Ok(DAYS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
+}
+
+/// Gives a backup the days of the disk that it is to replace. Of the two open days, the one that began later goes on.
+/// `carried` are the takings that only the disk held, each with its new tick. The backup's own come before `next`.
+pub(super) fn carry_days(
+    member: MemberId,
+    [backup, disk]: [&Disk; 2],
+    (next, carried): (Tick, &[(Held, Tick)]),
+    writes: &mut Writes,
+) -> Result<(), Damaged> {
+    // The takings of a damaged disk are worth keeping without its days.
+    let (mut book, current) =
+        (Book::load(member, backup)?, load_recent(member, disk).unwrap_or_default().pop());
+    Book::load(member, disk).into_iter().for_each(|later| book.merge(writes, later));
+    let own = load_recent(member, backup)?.pop();
+    let began_on =
+        current.map(|it| it.began_on).or(carried.last().map(|(it, _)| midnight_before(it.received_on)));
+    let Some(began_on) = began_on else { return Ok(()) };
+    let start = own.filter(|own| own.began_on >= began_on).unwrap_or_else(|| {
+        let is_earlier =
+            |held: &Held| current.map_or(held.received_on < began_on, |it| held.arrived < it.first_tick);
+        let last_earlier = carried.iter().rfind(|(held, _)| is_earlier(held));
+        let first_tick = last_earlier.map_or(next, |(_, tick)| Tick(tick.0 + 1));
+        DayStart { began_on, first_tick, payments_before: usize::MAX, unaccounted: 0 }
+    });
+    DAYS.put(writes, &member, &[DayStart { began_on: book.free_name(start.began_on, &[]), ..start }].into());
+    Ok(())
 }
 
 pub fn midnight_before(date: Time) -> Time {
@@ -52,18 +122,34 @@ pub fn midnight_before(date: Time) -> Time {
 }
 
 impl Purse {
-    pub(in crate::wallet) fn day(&mut self, turn: &mut Turn) -> Day {
+    pub(in crate::wallet) fn day_book(&mut self, turn: &mut Turn) -> DayBook {
         self.tend_day(turn);
-        self.days.recent.last().copied().unwrap_or_else(|| self.day_by_dates(turn))
+        let (start, whole_from) = (self.current_day(turn), self.days.whole_from);
+        let open = self.day_of(start, self.open_lines(turn.charter, |tick, date| !start.follows(tick, date)));
+        // These are saved once a relay has given the date.
+        let unsaved = self
+            .days_by_dates(turn, start)
+            .into_iter()
+            .map(|day| Day { ended_on: Some(start.began_on), ..day });
+        let mut ended = Vec::from_iter(self.days.book.days().cloned().chain(unsaved));
+        ended.sort_by_key(|day| day.began_on);
+        DayBook { ended, open, whole_from }
     }
 
     pub(in crate::wallet) fn end_day(&mut self, turn: &mut Turn) {
+        let open = self.day_book(turn).open;
+        self.file_day(turn, open);
         self.days.recent.clear();
         self.begin_day(turn, self.day_from_now(turn.date()));
     }
 
-    /// It must run before a taking is stored or a payment keyed in.
+    pub(in crate::wallet) fn note_sale(&mut self, number: SaleNumber) {
+        self.days.sales.insert(number);
+    }
+
+    /// It must run before a taking is stored or a payment keyed in, and after a refund has moved.
     pub(in crate::wallet) fn tend_day(&mut self, turn: &mut Turn) {
+        self.note_refunds(turn);
         let is_unused = self.days.recent.is_empty()
             && self.till.next_tick() == Tick::default()
             && self.till.drawers.iter().all(|drawer| drawer.at_least() == 0);
@@ -72,7 +158,14 @@ impl Purse {
         }
         let date = turn.date();
         let expected = self.days.last_dated.replace((turn.now, date)).map(|(at, on)| on + turn.now.since(at));
-        let is_of_date = |day: &Day| midnight_before(day.began_on) == midnight_before(date);
+        let has_just_lost_days = self.till.is_known_stale && expected.is_none();
+        if has_just_lost_days || self.days.whole_from.is_none() && self.may_lack_days() {
+            WHOLE_FROM.put(turn.writes(), &self.member, self.days.whole_from.insert(date));
+        }
+        if let Some(&current) = self.days.recent.last().filter(|_| expected.is_none()) {
+            self.file_by_dates(turn, current);
+        }
+        let is_of_date = |day: &DayStart| midnight_before(day.began_on) == midnight_before(date);
         let current = match self.days.recent.last() {
             None => return self.begin_day(turn, self.day_by_dates(turn)),
             Some(current) if is_of_date(current) => return,
@@ -84,33 +177,94 @@ impl Purse {
             self.days.recent = [current].into();
         }
         let new = self.day_from_now(midnight_before(date));
+        let is_taken_up = self.days.recent.iter().any(is_of_date);
         let day = match self.days.recent.iter().position(is_of_date) {
             Some(place) => self.days.recent.remove(place),
             None if expected.is_some() => new,
             // What has happened between the start and the first date belongs to that date.
-            None => Day {
+            None => DayStart {
                 first_tick: self.till.first_tick(),
                 payments_before: self.payer.payments().count_at_start(),
                 ..new
             }
             .not_before(current),
         };
+        let undone = self.days.recent.iter().filter(|it| is_taken_up && it.first_tick >= day.first_tick);
+        undone.chain([&day]).for_each(|it| self.days.book.reopen(turn.writes(), it.began_on));
+        let lines = self.open_lines(turn.charter, |tick, date| day.follows(tick, date));
+        if !lines.is_empty() {
+            self.file_day(turn, self.day_of(current, lines));
+        }
         self.begin_day(turn, day);
     }
 
-    fn begin_day(&mut self, turn: &mut Turn, day: Day) {
+    fn begin_day(&mut self, turn: &mut Turn, day: DayStart) {
         self.days.recent.push(day);
         self.days.recent.drain(..self.days.recent.len().saturating_sub(DATES_KEPT));
         DAYS.put(turn.writes(), &self.member, &self.days.recent);
+        self.file_by_dates(turn, day);
+        let is_archived = |it: &DayLine| {
+            it.entry.refund.is_none() && self.till.held(it.entry.customer, it.entry.seq).is_none()
+        };
+        self.days.book.drop_lines(turn.writes(), is_archived);
     }
 
-    fn day_from_now(&self, began_on: Time) -> Day {
+    fn current_day(&self, turn: &Turn) -> DayStart {
+        self.days.recent.last().copied().unwrap_or_else(|| self.day_by_dates(turn))
+    }
+
+    fn day_of(&self, start: DayStart, lines: Vec<(DayLine, Time)>) -> Day {
+        let dates = lines.iter().filter(|(line, _)| line.booking != Booking::NotTrade).map(|&(_, date)| date);
+        let first = dates.filter(|&date| midnight_before(date) == midnight_before(start.began_on)).min();
+        Day {
+            began_on: start.began_on,
+            dated_on: first.unwrap_or(start.began_on),
+            ended_on: None,
+            may_be_incomplete: self.till.is_known_stale && !self.is_checked()
+                || self.unaccounted() > start.unaccounted,
+            lines: lines.into_iter().map(|(line, _)| line).collect(),
+            dropped: Sums::default(),
+        }
+    }
+
+    fn file_day(&mut self, turn: &mut Turn, day: Day) {
+        let ended_on = Some(turn.date());
+        self.days.book.add(turn.writes(), Day { ended_on, ..day });
+    }
+
+    fn file_by_dates(&mut self, turn: &mut Turn, current: DayStart) {
+        self.days_by_dates(turn, current).into_iter().for_each(|day| self.file_day(turn, day));
+    }
+
+    /// A day for each date of what came before this one and is in none, as after an upgrade or in a backup's open day.
+    fn days_by_dates(&self, turn: &Turn, current: DayStart) -> Vec<Day> {
+        let mut by_date = BTreeMap::<_, Vec<_>>::new();
+        for line in self.open_lines(turn.charter, |tick, date| current.follows(tick, date)) {
+            by_date.entry(midnight_before(line.1)).or_default().push(line);
+        }
+        let day = |(midnight, lines)| {
+            let start = DayStart { began_on: self.days.free_name(midnight), unaccounted: 0, ..current };
+            self.day_of(start, lines)
+        };
+        by_date.into_iter().map(day).collect()
+    }
+
+    fn day_from_now(&self, date: Time) -> DayStart {
         let (first_tick, payments_before) = (self.till.next_tick(), self.payer.payments().count());
-        Day { began_on, first_tick, payments_before, unaccounted: self.unaccounted() }
+        DayStart {
+            began_on: self.days.free_name(date),
+            first_tick,
+            payments_before,
+            unaccounted: self.unaccounted(),
+        }
     }
 
-    /// For a disk with no saved day: it is new, or upgraded, or has been merged with a backup.
-    fn day_by_dates(&self, turn: &Turn) -> Day {
+    fn may_lack_days(&self) -> bool {
+        self.till.is_known_stale || self.payer.may_have_rival()
+    }
+
+    /// For a disk with no saved day: it is new, or upgraded.
+    fn day_by_dates(&self, turn: &Turn) -> DayStart {
         let began_on = midnight_before(turn.date());
         let takings = self.till.drawers.iter().flat_map(|drawer| drawer.held.values());
         let todays = takings.filter(|held| midnight_before(held.received_on) == began_on);
@@ -120,7 +274,7 @@ impl Purse {
             payments.iter().map(|(_, it)| it.keyed_on.unwrap_or_else(|| turn.carrier.date(it.keyed_at)));
         let payments_before =
             dates.position(|date| midnight_before(date) == began_on).unwrap_or(payments.len());
-        Day { began_on, first_tick, payments_before, unaccounted: 0 }
+        DayStart { began_on: self.days.free_name(began_on), first_tick, payments_before, unaccounted: 0 }
     }
 
     /// The takings that the balance counts and the till does not hold, and those whose refunds it may have forgotten.
@@ -131,24 +285,14 @@ impl Purse {
         };
         self.till.drawers.iter().map(of_drawer).sum()
     }
-
-    /// Whether the day may have takings or refunds that this handset has no record of.
-    pub(in crate::wallet) fn may_be_incomplete(&self, day: Day) -> bool {
-        self.till.is_known_stale && !self.is_checked() || self.unaccounted() > day.unaccounted
-    }
-
-    /// For a taking that was made before the start, and that the till may have held once already. It counts if it was made
-    /// on the date on which it came, since no earlier day can have had it, unless a forgotten refund may have undone it.
-    pub(in crate::wallet) fn counts_late_taking(&self, held: &Held) -> bool {
-        let made_that_day = midnight_before(held.received_on)..=held.received_on + STAMP_LEAD_MAX;
-        let may_be_undone = held.may_be_refunded
-            || self.may_have_refunded(held.taking.payer, held.taking.seq)
-            || self.till.is_known_stale && self.payer.is_unfenced();
-        made_that_day.contains(&held.stamp.time()) && !may_be_undone
-    }
 }
 
-impl Day {
+impl DayStart {
+    /// Whether it began after a line with this tick and date. One that has no place among the ticks goes by its date.
+    fn follows(self, tick: Tick, date: Time) -> bool {
+        if tick == Tick::default() { date < self.began_on } else { tick < self.first_tick }
+    }
+
     /// The day before may have been begun by hand since the start.
     fn not_before(self, earlier: Self) -> Self {
         Self {

@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::wallet::restoring::{self, TABLES_BY_REQUEST};
 use harrow_ledger::wallet::{Labels, Taking, Tick};
 
-use super::day::DAYS;
+use super::day::carry_days;
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
 use crate::wallet::sales::TICKS;
@@ -51,14 +51,14 @@ pub fn inherit(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
 pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
     let (known, mut links) = (restoring::takings(backup)?, LINKS.load::<BTreeMap<_, _>>(disk)?);
     let (mut writes, mut ticks) = (Writes::default(), TICKS.load::<BTreeMap<_, Tick>>(backup)?);
+    let (own_ticks, mut arrivals) = (ticks.clone(), BTreeMap::<_, Vec<_>>::new());
     let carried = restoring::carry_takings(backup, disk, |held| {
         let Taking { payee, payer, seq, .. } = held.taking;
         let (key, next) = ((payee, payer, seq), ticks.entry(payee).or_default());
         let arrived = held.arrived.max(*next);
         *next = Tick(arrived.0 + 1);
         TICKS.put(&mut writes, &payee, next);
-        // The backup's ranges of ticks say nothing of another disk's takings.
-        DAYS.remove(&mut writes, &payee);
+        arrivals.entry(payee).or_default().push((held.clone(), arrived));
         match links.remove(&key) {
             Some(linked) => LINKS.put(
                 &mut writes,
@@ -85,6 +85,11 @@ pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
         *next = Tick(heard.0 + 1);
         TICKS.put(&mut writes, &payee, next);
         LINKS.put(&mut writes, &key, &LinkedOrder { heard, certified, ..linked });
+    }
+    for member in BTreeSet::from_iter(ticks.into_keys().chain(TICKS.rows(disk).flatten().map(|(it, _)| it))) {
+        let (next, arrivals) =
+            (own_ticks.get(&member).copied(), arrivals.remove(&member).unwrap_or_default());
+        carry_days(member, [backup, disk], (next.unwrap_or_default(), &arrivals), &mut writes)?;
     }
     carried.apply_to(backup);
     writes.apply_to(backup);

@@ -1,0 +1,102 @@
+//! The lines of a till that a listing asks for. The till's page, its export and the command line all show these.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use axum::http::StatusCode;
+use harrow_base::Time;
+use harrow_charter::MemberId;
+use harrow_node::pairing::{Booking, DayBook, DayLine, Entry, GivenBack, Source, Sums};
+use harrow_node::{Day, Handset, Tick};
+
+use super::{Listing, key_is_gone};
+use crate::api::Problem;
+use crate::driver::Turn;
+
+pub struct Period {
+    /// Oldest first, each with only the lines that were asked for.
+    pub days: Vec<Day>,
+    /// The takings and refunds among those lines.
+    pub trade: BTreeMap<Entry, DayLine>,
+    pub since_s: f64,
+    pub may_be_incomplete: bool,
+}
+
+impl Period {
+    pub fn new(
+        turn: &mut Turn<Handset>,
+        own: MemberId,
+        listing: &Listing,
+        span_s: Option<&Range<f64>>,
+        hides_ended_days: bool,
+    ) -> Result<Self, Problem> {
+        let DayBook { ended: mut days, open, whole_from } =
+            turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
+        if hides_ended_days {
+            days.clear();
+        }
+        let keep = |mut days: Vec<Day>, is_wanted: &dyn Fn(&DayLine) -> bool| {
+            days.push(open.clone());
+            days.retain_mut(|day| {
+                day.lines.retain(is_wanted);
+                day.dropped = Sums::default();
+                !day.lines.is_empty() || day.ended_on.is_none()
+            });
+            days
+        };
+        if let Some(id) = listing.day {
+            let sentence = format!("day: the till has no day with the id {id}: look at the till again");
+            let day = days.into_iter().chain([open]).find(|day| day.began_on.as_micros() == id);
+            days = vec![day.ok_or(Problem(StatusCode::NOT_FOUND, sentence))?];
+        } else if let Some(tick) = listing.since_tick {
+            days = keep(days, &|line| line.tick >= Tick(tick));
+        } else if let Some(span_s) = span_s.filter(|_| listing.date.is_some()) {
+            let is_of_date = |day: &Day| span_s.contains(&day.dated_on.as_secs_f64());
+            days.retain(is_of_date);
+            days.extend((days.is_empty() && is_of_date(&open)).then_some(open));
+        } else if let Some(span_s) = span_s {
+            let takings = turn.node.held_takings().into_iter().filter(|it| it.taking.payee == own);
+            let mut times = refund_times(turn, own);
+            times.extend(takings.map(|it| (Entry::of(&it.taking), it.taking.received_at.as_secs_f64())));
+            days = keep(days, &|line| times.get(&line.entry).is_some_and(|at_s| span_s.contains(at_s)));
+        } else {
+            days = vec![open];
+        }
+        let may_lack_days = span_s.zip(whole_from).is_some_and(|(it, from)| it.start < from.as_secs_f64());
+        let lines = days.iter().flat_map(|day| &day.lines).filter(|it| it.booking != Booking::NotTrade);
+        let began_s = days.first().map(|day| reading_s(turn, day.began_on));
+        Ok(Self {
+            trade: lines.map(|line| (line.entry, *line)).collect(),
+            since_s: span_s.map(|span_s| span_s.start).or(began_s).unwrap_or_default(),
+            may_be_incomplete: days.is_empty() && may_lack_days || days.iter().any(|it| it.may_be_incomplete),
+            days,
+        })
+    }
+
+    pub fn sums(&self) -> Sums {
+        self.days.iter().map(Day::sums).sum()
+    }
+
+    pub fn has_open_day(&self) -> bool {
+        self.days.last().is_some_and(|day| day.ended_on.is_none())
+    }
+}
+
+/// What the handset's clock read at a date by radio.
+pub fn reading_s(turn: &Turn<Handset>, date: Time) -> f64 {
+    (turn.now.as_secs_f64() + date.as_secs_f64() - turn.node.date(turn.now).as_secs_f64()).max(0.0)
+}
+
+/// The time that the statement gives each.
+pub fn refund_times(turn: &Turn<Handset>, own: MemberId) -> BTreeMap<Entry, f64> {
+    let keyed =
+        turn.node.payments().into_iter().map(|it| (Source::Request(it.request), it.keyed_at.as_secs_f64()));
+    let past = turn
+        .node
+        .past_payments(own)
+        .into_iter()
+        .map(|(it, date)| (Source::Past(it.seq), reading_s(turn, date)));
+    let times = BTreeMap::from_iter(keyed.chain(past));
+    let timed = |GivenBack { source, entry, .. }| Some((entry, *times.get(&source)?));
+    turn.node.given_back(own).into_iter().filter_map(timed).collect()
+}

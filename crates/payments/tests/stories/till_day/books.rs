@@ -1,0 +1,187 @@
+//! The days of a till add up, and stay as they ended, whatever befalls it.
+
+use std::collections::BTreeSet;
+
+use harrow_base::Dice;
+use harrow_base::disk::Disk;
+use harrow_charter::Address;
+use harrow_payments::wallet::pairing::Sums;
+use harrow_payments::wallet::{Day, PaidFor, has_own_past, inherit};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{DAY_S, day_book, take, today};
+use crate::exchange::*;
+
+/// Ben has paid before, so his disk is not taken for a blank one.
+fn stall() -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.pay(BEN, CAT, 1);
+    exchange.settle();
+    exchange
+}
+
+fn end_day(exchange: &mut Exchange) {
+    exchange.with_wallet(BEN, |wallet, turn| wallet.end_day(turn, BEN));
+}
+
+fn nets(exchange: &mut Exchange) -> Vec<i128> {
+    let book = day_book(exchange);
+    book.ended.iter().chain([&book.open]).map(Day::sums).map(|it| it.total - it.refunded).collect()
+}
+
+fn add_backup(exchange: &mut Exchange, backup: Disk) {
+    let mut backup = noticed(backup);
+    inherit(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
+    exchange.restart_from(handset(BEN), backup);
+}
+
+#[test]
+fn a_refund_that_is_pending_as_the_day_ends_is_in_the_next() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 1000);
+    exchange.key_in(handset(BEN), purchase(BEN, ANN, 400, PaidFor::Refund(0))).unwrap();
+    end_day(&mut exchange);
+    exchange.settle();
+    assert_eq!(nets(&mut exchange), [1000, -400]);
+}
+
+#[test]
+fn a_backup_that_is_added_late_reopens_no_day() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 1000);
+    end_day(&mut exchange);
+    let backup = exchange.copy_disk(BEN);
+    exchange.settle_from(BEN, Disk::new());
+    take(&mut exchange, CAT, 7);
+    end_day(&mut exchange);
+    take(&mut exchange, ANN, 30);
+    add_backup(&mut exchange, backup);
+    exchange.settle();
+    assert_eq!(nets(&mut exchange), [1000, 7, 30]);
+}
+
+#[test]
+fn a_payment_that_was_made_last_night_while_the_till_was_off_counts_today() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 100);
+    exchange.switch_off(handset(BEN));
+    take(&mut exchange, CAT, 20);
+    exchange.wait_s(DAY_S);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(nets(&mut exchange), [100, 20]);
+}
+
+#[test]
+fn a_refund_that_was_made_since_the_backup_is_taken_off_the_restored_day() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 1000);
+    let backup = exchange.copy_disk(BEN);
+    exchange.key_in(handset(BEN), purchase(BEN, ANN, 400, PaidFor::Refund(0))).unwrap();
+    exchange.settle();
+    exchange.settle_from(BEN, noticed(backup));
+    assert_eq!((nets(&mut exchange), today(&mut exchange)), (vec![600], (1000, false)));
+}
+
+/// Customers pay a sale in parts, some of which are given back.
+fn sell(exchange: &mut Exchange, dice: &mut Dice, random: u16) {
+    exchange.settle();
+    let opening = exchange.open_sale(BEN).0;
+    let (sale, mut held, mut is_paid) = ((opening, opening.number(random)), 0, false);
+    for _ in 0..dice.random_range(1..4) {
+        let (customer, sum) = (*[ANN, CAT].choose(dice).unwrap(), *[4, 6, 10].choose(dice).unwrap());
+        exchange.key_in(handset(customer), purchase(customer, BEN, sum, PaidFor::Sale(sale.1))).unwrap();
+        exchange.settle();
+        held += sum;
+        is_paid |= held >= 10;
+        let paid_for = PaidFor::Refund(exchange.wallet(BEN).takings().pop().unwrap().seq);
+        if dice.random() && exchange.key_in(handset(BEN), purchase(BEN, customer, 4, paid_for)).is_ok() {
+            held -= 4;
+        }
+        let is_shown_paid = exchange.verdict_on(BEN, sale, 10) == Some(true);
+        assert_eq!(is_shown_paid, is_paid, "the stall holds {held}");
+    }
+}
+
+fn play(seed: u64) {
+    let (mut exchange, mut dice) = (stall(), Dice::seed_from_u64(seed));
+    let (mut ended, mut has_lost_days, opening) = (Vec::<Day>::new(), false, exchange.balance(BEN));
+    let mut backup = (exchange.copy_disk(BEN), Vec::new());
+    for step in 0..40 {
+        match dice.random_range(0..16) {
+            0..3 => sell(&mut exchange, &mut dice, step),
+            3..5 => take(&mut exchange, CAT, 9),
+            5..8 => {
+                let Some(taking) = exchange.wallet(BEN).takings().choose(&mut dice).cloned() else {
+                    continue;
+                };
+                _ = exchange
+                    .key_in(handset(BEN), purchase(BEN, taking.payer, 2, PaidFor::Refund(taking.seq)));
+            }
+            8..10 => end_day(&mut exchange),
+            10 => exchange.lose(|from, to, _| from == handset(BEN) && matches!(to, Address::Relay(_))),
+            11 => {
+                exchange.switch_off(handset(BEN));
+                take(&mut exchange, ANN, 5);
+                exchange.wait_s(dice.random_range(0..DAY_S));
+                exchange.switch_on(handset(BEN));
+            }
+            12 => backup = (exchange.copy_disk(BEN), ended.clone()),
+            13 if seed.is_multiple_of(2) => {
+                let restored = if dice.random() {
+                    (noticed(backup.0.clone()), backup.1.clone())
+                } else {
+                    Default::default()
+                };
+                exchange.restart_from(handset(BEN), restored.0);
+                (ended, has_lost_days) = (restored.1, true);
+            }
+            14 if has_lost_days && has_own_past(&exchange.copy_disk(BEN)) == Ok(false) => {
+                add_backup(&mut exchange, backup.0.clone());
+                // What both disks have counted goes back to the day that had it first.
+                let listed =
+                    BTreeSet::from_iter(backup.1.iter().flat_map(|day| &day.lines).map(|it| it.entry));
+                ended.iter_mut().for_each(|day| day.lines.retain(|line| !listed.contains(&line.entry)));
+                ended.retain(|day| !day.lines.is_empty());
+                ended.extend(backup.1.clone());
+            }
+            _ => exchange.wait_s(dice.random_range(0..DAY_S / 2)),
+        }
+        let book = day_book(&mut exchange);
+        let figures = |day: &Day| (day.ended_on, day.dated_on, Sums { earlier: 0, ..day.sums() });
+        for day in &ended {
+            assert!(
+                book.ended.iter().any(|it| figures(it) == figures(day)),
+                "step {step} has changed {day:?}"
+            );
+        }
+        let entries =
+            Vec::from_iter(book.ended.iter().chain([&book.open]).flat_map(|it| &it.lines).map(|it| it.entry));
+        assert_eq!(BTreeSet::from_iter(&entries).len(), entries.len(), "a line is in two days");
+        ended = book.ended;
+    }
+    exchange.settle();
+    exchange.wait_s(DAY_S);
+    let book = day_book(&mut exchange);
+    let Sums { total, refunded, earlier, .. } = book.ended.iter().chain([&book.open]).map(Day::sums).sum();
+    assert!(has_lost_days || earlier == 0, "a till that has forgotten nothing leaves {earlier} uncounted");
+    let takings: i128 = exchange.wallet(BEN).takings().iter().map(|it| i128::from(it.amount)).sum();
+    let ever_taken =
+        BTreeSet::from_iter(exchange.takings(BEN).iter().map(|it| (it.payer, it.seq, it.amount)));
+    let forgotten = ever_taken.iter().map(|it| i128::from(it.2)).sum::<i128>() - takings;
+    assert!(has_lost_days || forgotten == 0);
+    assert_eq!(
+        total - refunded + earlier + forgotten,
+        exchange.balance(BEN) - opening,
+        "the days do not add up"
+    );
+}
+
+#[test]
+fn every_payment_and_refund_is_in_one_day_and_an_ended_day_never_changes() {
+    for seed in 0..48 {
+        println!("seed {seed}");
+        play(seed);
+    }
+}
