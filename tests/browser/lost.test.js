@@ -1,4 +1,4 @@
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { enterWords, expect, follow, heading, inspect, preparePayment, press, problem, saved, tab, test } from "./valley.js";
 
 test("a handset is lost in the middle of a payment, and a blank one ends it and pays again", async ({ valley }) => {
@@ -99,25 +99,70 @@ test("a steward's backup brings back the desk, and the words alone do once the k
   await limits(702);
 });
 
-test("a lost handset comes back, and its member says which of its pending payments are still owed", async ({ valley }) => {
+/** Restarts Ada's handset, on this disk if one is given or on none if that is `null`. Returns the disk that it had. */
+async function restart(valley, disk) {
   const { name, folder } = await valley.handset("Ada");
   const database = `${folder}/node.redb`;
-  /** Restarts the handset, on this disk if one is given, and returns the disk that it had. */
-  const restart = async (disk) => {
-    await valley.mischief({ do: "kill", node: name });
-    const former = readFileSync(database);
-    if (disk) writeFileSync(database, disk);
-    await valley.mischief({ do: "start", node: name });
-    await expect.poll(() => valley.api("Ada", "/v1/payments").then(({ status }) => status, () => null)).toBe(200);
-    return former;
-  };
-  const spare = await restart();
+  await valley.mischief({ do: "kill", node: name });
+  const former = readFileSync(database);
+  if (disk) writeFileSync(database, disk);
+  if (disk === null) rmSync(database);
+  await valley.mischief({ do: "start", node: name });
+  await expect.poll(() => valley.api("Ada", "/v1/payments").then(({ status }) => status, () => null)).toBe(200);
+  return former;
+}
+
+test("a command's id is paid once, on an old disk and on a blank one", async ({ valley }) => {
+  const old = await restart(valley);
+  const pay = (id) => valley.cli("Ada", ["pay", "Edith", "5", "--id", id, "--wait"]);
+  await pay("1");
+  for (const disk of [old, null]) {
+    await restart(valley, disk);
+    expect(await pay("1")).toContain("completed");
+  }
+  expect((await valley.api("Edith", "/v1/takings")).body).toHaveLength(1);
+  await pay("2");
+  expect((await valley.api("Edith", "/v1/takings")).body).toHaveLength(2);
+});
+
+test("a payment that an old disk has forgotten is shown as paid, and is not offered again unremarked", async ({ valley }) => {
+  const { body: sale } = await valley.api("Bruno", "/v1/sales", { id: 1, amount: 4000, customer: "Ada" });
+  await expect.poll(async () => (await valley.api("Ada", "/v1/inbox")).body).toHaveLength(1);
+  const old = await restart(valley);
+  await valley.cli("Ada", ["pay", "Bruno", "40", "--sale", `${sale.number}`, "--wait"]);
+  await restart(valley, old);
+  await expect.poll(() => valley.cli("Ada", ["statement"])).toContain("Bruno: completed");
+  const chat = await valley.open("Ada", "chat?name=Bruno");
+  await expect(chat.locator(".bubble")).toContainText("Paid");
+  await expect(chat.getByRole("link", { name: "Pay 40.00" })).toBeHidden();
+  const code = await valley.open("Ada", `pay?payee=Bruno&amount=40&sale=${sale.number}`);
+  await expect(code.getByText("If you go on, you pay again")).toBeVisible();
+});
+
+test("a text whose answer is lost is written once, after a reload and on an old disk", async ({ valley }) => {
+  const old = await restart(valley);
+  const ada = await valley.open("Ada", "chat?name=Bruno");
+  await ada.route("**/v1/texts", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await ada.getByRole("textbox").fill("Eggs?");
+  const first = ada.waitForRequest("**/v1/texts");
+  await press(ada, "Send");
+  await expect(problem(ada)).toContainText("safe to try again");
+  await ada.reload();
+  await press(ada, "Send");
+  await expect(ada.getByRole("textbox")).toHaveValue("");
+  expect((await valley.api("Ada", "/v1/texts")).body).toHaveLength(1);
+  await restart(valley, old);
+  expect((await valley.api("Ada", "/v1/texts", (await first).postDataJSON())).status).toBe(409);
+});
+
+test("a lost handset comes back, and its member says which of its pending payments are still owed", async ({ valley }) => {
+  const spare = await restart(valley);
   await valley.mischief({ do: "cut", villages: ["Harrow"] });
   for (const [id, payee] of [[1, "Edith"], [2, "Bruno"]]) await valley.api("Ada", "/v1/payments", { id, payee, amount: 700 });
-  const lost = await restart(spare);
+  const lost = await restart(valley, spare);
   await valley.mischief({ do: "heal" });
   await valley.cli("Ada", ["pay", "Edith", "7", "--wait"]);
-  await restart(lost);
+  await restart(valley, lost);
 
   const ada = await valley.open("Ada");
   await follow(ada, /7.00 to Bruno is held/);

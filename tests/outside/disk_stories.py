@@ -124,7 +124,7 @@ def texts_from_a_blank_handset_and_then_an_old_image(valley, ann, bob):
 
 @story
 def payment_is_repeated_on_an_older_disk(valley, ann):
-    """The client names the start that it saw, as the pages and `harrow pay` do."""
+    """The client names the start that it saw, as the pages do."""
     copy, start = ann.copy_disk(), ann.insist("GET", "/v1/status").get("start")
     more = {} if start is None else {"start": start}
     id = ann.pay("bob", 1000, **more)
@@ -133,6 +133,19 @@ def payment_is_repeated_on_an_older_disk(valley, ann):
         lose_disk()
         status, _ = ann.call("POST", "/v1/payments", {"id": id, "payee": "bob", "amount": 1000, **more}, {"Harrow-Session": ann.session("ann")})
         valley.expect("A9", "a repeat that the disk cannot know", status, 409)
+
+
+@story
+def payment_is_repeated_with_no_start(valley, ann, bob):
+    copy, id = ann.copy_disk(), ann.pay("bob", 1000)
+    ends(valley, ann, id, "completed")
+    for amount in range(1, 5):
+        pays(valley, ann, "cat", amount)
+    for lose_disk in lambda: puts_back(ann, copy), ann.recover:
+        lose_disk()
+        valley.stage("it has caught up", ann.is_checked)
+        ends(valley, ann, ann.pay("bob", 1000, id=id), "completed")
+    valley.expect("A9", "the payments for one id", len(bob.listed("takings")), 1)
 
 
 @story

@@ -14,14 +14,16 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
     let name = |member| charter.member(member).name.to_owned();
     match request.clone() {
         Request::Text(RequestId(id), Text { sender, recipient, body }) => {
-            let text = NewText { id, sender: Some(name(sender)), recipient: name(recipient), body };
+            let text =
+                NewText { id, sender: Some(name(sender)), recipient: name(recipient), body, start: None };
             client.text(&text).await.map(drop)
         }
         Request::Pay(RequestId(id), purchase) => {
             let (payer, payee) = (Some(name(purchase.payer)), name(purchase.payee));
             let (amount, sale) = (purchase.amount.hundredths(), purchase.sale().map(|sale| sale.0));
+            let start = Some(client.status().await?.start);
             client
-                .pay(&NewPayment { id, payer, payee, amount, note: purchase.note, sale, start: None })
+                .pay(&NewPayment { id, payer, payee, amount, note: purchase.note, sale, start })
                 .await
                 .map(drop)
         }

@@ -54,8 +54,13 @@ async fn buy(live: &Live) -> Result<(), ClientError> {
 
 async fn chat(live: &Live) -> Result<(), ClientError> {
     let ([sender, recipient], [body]) = (pick(&REGULARS), pick(&CHAT));
-    let text =
-        NewText { id: Client::fresh_id(), sender: None, recipient: recipient.into(), body: body.into() };
+    let text = NewText {
+        id: Client::fresh_id(),
+        sender: None,
+        recipient: recipient.into(),
+        body: body.into(),
+        start: None,
+    };
     handset(live, sender).text(&text).await.map(drop)
 }
 

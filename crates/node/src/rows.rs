@@ -157,7 +157,7 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
     let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
     let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
     if takes_money {
-        wallet::inherit(&mut backup, disk)?;
+        add_takings(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
     }
     harrow_steward::drop_rivals(&mut backup, disk)?;

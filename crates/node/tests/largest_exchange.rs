@@ -172,7 +172,15 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Lacking { payer, seq },
         Message::WantReceipt { payer, seq, payee: payer },
         Message::AskHistory {
-            query: HistoryQuery { member, from: seq, until: Some(seq), all_until: u32::MAX, ids: vec![tag] },
+            query: HistoryQuery {
+                member,
+                from: seq,
+                until: Some(seq),
+                all_until: u32::MAX,
+                ids: vec![tag],
+                alike: vec![(member, 500)],
+                wants_all_alike: true,
+            },
             attempt,
         },
         Message::History {

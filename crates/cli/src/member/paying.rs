@@ -140,11 +140,12 @@ pub async fn run(command: Command) -> Result<()> {
 
 /// Whatever fails once the handset may have taken the payment, the error says how to repeat it safely.
 async fn pay(handset: &Handset, mut form: NewPayment, wait: bool) -> Result<Payment> {
-    let mut may_be_taken = form.start.is_some();
+    let (mut may_be_taken, mut first_start) = (form.start.is_some(), form.start);
     let work = async |visit: &Visit| {
-        if form.start.is_none() {
-            form.start = Some(visit.get::<Status>("/v1/status").await?.start);
-        }
+        let start = visit.get::<Status>("/v1/status").await?.start;
+        first_start.get_or_insert(start);
+        // To name the present start would vouch that the id is new, and it may have been typed in again.
+        form.start.take_if(|it| *it == start);
         let made = visit.post("/v1/payments", &form).await;
         may_be_taken = match made {
             // Its sentence says what to do, and another try would get the same.
@@ -155,7 +156,7 @@ async fn pay(handset: &Handset, mut form: NewPayment, wait: bool) -> Result<Paym
         if wait && made.is_ok() { outcome(visit, form.id).await } else { Ok(made?) }
     };
     let made = handset.visit(work).await;
-    made.map_err(|error| match (form.id, form.start) {
+    made.map_err(|error| match (form.id, first_start) {
         (id, Some(start)) if may_be_taken => anyhow!(
             "{error}. The payment may be made all the same, so do not make a new one: \
              try again with --id {id} --start {start}, which cannot pay twice"

@@ -91,7 +91,11 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Text { recipient, body, request } => {
             request
-                .post("/v1/texts", &NewText { id: request.id, sender: None, recipient, body }, outgoing)
+                .post(
+                    "/v1/texts",
+                    &NewText { id: request.id, sender: None, recipient, body, start: None },
+                    outgoing,
+                )
                 .await
         }
         Command::Inbox(listing) => listing.handset.list(&listing.path("inbox"), incoming).await,

@@ -40,6 +40,9 @@ pub struct NewText {
     pub sender: Option<String>,
     pub recipient: String,
     pub body: String,
+    /// The status's `start` from before the first try. With it, a repeat is not sent again even on another disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +56,7 @@ pub struct NewPayment {
     pub note: String,
     /// The number of the sale at the payee's till that it pays.
     pub sale: Option<u16>,
-    /// The status's `start` from before the first try. With it, a repeat cannot pay twice even on another disk.
+    /// The status's `start` from before the first try. Without it the order must bear the id, which takes more airtime.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start: Option<u64>,
 }

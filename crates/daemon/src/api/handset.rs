@@ -13,6 +13,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
+use harrow_ledger::wallet::Novelty;
 use harrow_node::{Handset, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms};
 use serde::Deserialize;
 
@@ -143,14 +144,15 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
         }
         steward::check_still_named(turn.node, "payee", &form.payee, payee)
     };
+    let novelty = if form.start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
     let first_check = check.clone();
     caller.handle.ask(move |turn| first_check(&turn)).await??;
-    let unkeyed = caller.unkeyed.add(id, &purchase);
+    let unkeyed = caller.unkeyed.add(id, &purchase, novelty);
     let terms = steward::await_terms(&caller, id, &purchase).await?;
     let ask = move |turn: Turn<Handset>| {
         drop(unkeyed);
         check(&turn)?;
-        key_in_payment(turn, id, purchase, terms)
+        key_in_payment(turn, id, purchase, terms, novelty)
     };
     let payment = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
@@ -165,9 +167,10 @@ pub(super) fn key_in_payment(
     id: RequestId,
     purchase: Purchase,
     terms: Terms,
+    novelty: Novelty,
 ) -> Result<Payment, Problem> {
     if payment(turn.node, id).is_none() {
-        let made = turn.node.pay(turn.now, id, purchase.clone(), terms);
+        let made = turn.node.pay_as(turn.now, id, purchase.clone(), terms, novelty);
         made.map_err(|error| Problem::invalid(error.to_string()))?;
     }
     payment(turn.node, id).filter(|payment| payment.purchase == purchase).ok_or_else(|| taken(id))

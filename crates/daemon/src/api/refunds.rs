@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
+use harrow_ledger::wallet::Novelty;
 use harrow_node::pairing::Paid;
 use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
 use serde::Deserialize;
@@ -84,13 +85,18 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
             Plan::Repeat(payment) => (payment, true),
             Plan::New(purchase) => {
                 let id = given_id.unwrap_or_else(|| RequestId(Client::fresh_id()));
+                let _unkeyed = given_id.map(|id| caller.unkeyed.add(id, &purchase, Novelty::MayBeRepeat));
                 let terms = super::steward::await_terms(&caller, id, &purchase).await?;
                 // Another refund may have been keyed in meanwhile.
                 let ask =
                     move |turn: Turn<Handset>| match plan(&taking, given_id, wanted, turn.node.payments())? {
-                        Plan::Repeat(payment) => Ok((payment, true)),
+                        Plan::Repeat(payment) => {
+                            let is_another = payment.request != id;
+                            Ok((payment, is_another))
+                        }
                         Plan::New(purchase) => {
-                            key_in_payment(turn, id, purchase, terms).map(|payment| (payment, false))
+                            key_in_payment(turn, id, purchase, terms, Novelty::MayBeRepeat)
+                                .map(|payment| (payment, false))
                         }
                     };
                 caller.handle.ask(ask).await??

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use axum::extract::rejection::JsonRejection;
+use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::RequestId;
@@ -19,6 +20,9 @@ use crate::driver::Turn;
 
 /// Room for the ids of a million texts.
 const MOVE_BYTES_MAX: usize = 21 << 20;
+
+const CANNOT_TELL: &str = "the handset has restarted since this text was first tried, and cannot tell whether it was \
+    sent: if you send it as a new one, they may get it twice";
 
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
@@ -55,6 +59,9 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     await_admission(&caller, text.recipient).await?;
     let ask = move |turn: Turn<Handset>| {
         check_still_named(turn.node, "recipient", &form.recipient, text.recipient)?;
+        if form.start.is_some_and(|start| start != turn.start) && turn.node.written(id, &text).is_none() {
+            return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
+        }
         key_in_text(turn, id, text)
     };
     let entry = caller.handle.ask(ask).await??;

@@ -22,15 +22,34 @@ pub struct HistoryQuery {
     pub all_until: Seq,
     /// Those of the device's pending requests.
     pub ids: Vec<Nonce>,
+    /// Payments of these sums to these payees are wanted, unless they [name their requests](Order::names_its_request).
+    pub alike: Vec<(MemberId, i128)>,
+    /// Even if they do.
+    pub wants_all_alike: bool,
 }
-wire_fields!(HistoryQuery { member, from, until, all_until, ids });
+wire_fields!(HistoryQuery { member, from, until, all_until, ids, alike, wants_all_alike });
 
 impl HistoryQuery {
-    /// Whether the device must see this order: it may end one of its requests, or it is a refund, which must not be repeated.
+    /// To the head of the account, seeking nothing in particular.
+    pub fn new(member: MemberId, from: Seq) -> Self {
+        Self {
+            member,
+            from,
+            until: None,
+            all_until: 0,
+            ids: Vec::new(),
+            alike: Vec::new(),
+            wants_all_alike: false,
+        }
+    }
+
+    /// Whether the device must see this order: it may end or repeat one of its requests, or it is a refund, which must not be repeated.
     pub fn seeks(&self, order: &Order) -> bool {
         order.seq < self.all_until
             || order.paid_for.refund_of().is_some()
             || order.mark.is_some_and(|mark| self.ids.iter().any(|id| mark.names(id.0)))
+            || order.payment().is_some_and(|(payee, sum)| self.alike.contains(&(payee, sum.into())))
+                && (self.wants_all_alike || !order.names_its_request())
     }
 }
 

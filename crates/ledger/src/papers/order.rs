@@ -53,7 +53,7 @@ pub enum Reason {
     Fence,
 }
 
-/// A random id, which tells an order from one for the same sum that stands for another request.
+/// An id, which tells an order from one for the same sum that stands for another request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mark {
     pub random: u32,
@@ -73,6 +73,9 @@ impl Mark {
     pub const TAKEOVER: u32 = 1 << 31;
     /// Flipped in the void that records a request's lapse. The other 30 bits name the request.
     pub const LAPSE: u32 = 1 << 30;
+
+    /// In a payment, that bit is set if the rest was worked out from the client's id for the request, and is clear if it was drawn.
+    pub const DERIVED: u32 = Self::LAPSE;
 
     /// Whether it stands for the request that drew this id.
     pub fn names(self, drawn: u32) -> bool {
@@ -144,6 +147,11 @@ impl Order {
     pub fn is_listed(&self, charter: &Charter) -> bool {
         let payee = self.payment().map_or(self.payer, |(payee, _)| payee);
         self.payer.max(payee).index() < charter.members.len()
+    }
+
+    /// For a payment: whether any device can tell which request it stands for, given the client's id.
+    pub fn names_its_request(&self) -> bool {
+        self.mark.is_some_and(|mark| !mark.is_legacy && mark.random & Mark::DERIVED != 0)
     }
 
     pub fn is_from_guest(&self) -> bool {

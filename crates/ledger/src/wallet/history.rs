@@ -15,8 +15,10 @@ pub(super) enum Gap {
     None,
     /// A release that kept no history closed them, so they hold only that release's requests.
     Legacy,
-    /// Fewer than three witnesses in reach still hold them.
+    /// Five witnesses lack them, so no three can ever agree on them.
     Lost,
+    /// Fewer than three of the witnesses who have answered hold them, but the others may.
+    OutOfReach,
 }
 
 /// A page that three witnesses have given.
@@ -106,7 +108,7 @@ impl HistoryReader {
     }
 
     /// For when no more answers are to be had: asks only for what three of those who have answered say that they hold.
-    /// It gives numbers up for lost only if three of five lack them, which is more than can be lying.
+    /// It passes numbers over only if three of five lack them, which is more than can be lying.
     pub fn narrow(&mut self) {
         let mut ends = Vec::from_iter(self.answers.values().filter_map(|it| Some(it.page.as_ref()?.until)));
         let mut starts = Vec::from_iter(self.answers.values().map(|it| it.held_from));
@@ -120,7 +122,8 @@ impl HistoryReader {
             && lackers >= VOUCHERS
             && let Some(&start) = starts.iter().skip(VOUCHERS - 1).find(|&&it| it > self.query.from)
         {
-            self.pass_over(start, Gap::Lost);
+            let is_lost = starts.iter().filter(|&&it| it >= start).count() >= QUORUM;
+            self.pass_over(start, if is_lost { Gap::Lost } else { Gap::OutOfReach });
         }
     }
 

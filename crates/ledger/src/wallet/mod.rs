@@ -30,7 +30,7 @@ pub use self::payer::{
 };
 pub use self::payments::{Keyed, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
-pub use self::purchase::{Outcome, Purchase};
+pub use self::purchase::{Novelty, Outcome, Purchase};
 pub use self::receipts::Counted;
 pub use self::sales::{Memory, SaleOpening, Tender};
 pub use self::subsets::Subsets;

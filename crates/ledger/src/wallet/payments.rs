@@ -8,8 +8,10 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::{Binding, Context, Notice, Outcome, Purchase};
+use super::payer::Trace;
+use super::{Binding, Context, Epoch, Notice, Outcome, Purchase};
 use crate::papers::{Deed, Mark, Order, Reason};
+use crate::rules::Seq;
 
 pub(super) const PAYMENTS: Table<RequestId, Keyed> = Table::new(0x20);
 /// The request of each member's that last went out of turn.
@@ -35,12 +37,14 @@ pub enum Stage {
     Held,
     /// It goes back in line once nothing is signed, since the signed orders stand for the first in line.
     Rejoining,
+    /// Out of line while the device looks for its order among numbers that it has skipped.
+    Tracing(Trace),
 }
 
 impl Stage {
     /// Pending, and out of line.
     fn is_aside(self) -> bool {
-        matches!(self, Self::Lapsing | Self::Held | Self::Rejoining)
+        matches!(self, Self::Lapsing | Self::Held | Self::Rejoining | Self::Tracing(_))
     }
 }
 
@@ -67,7 +71,23 @@ impl Keyed {
 
     /// Whether the order pays just what was asked, or pays nothing.
     pub(super) fn fits(&self, order: &Order) -> bool {
-        order.payment().is_none_or(|sum| sum == (self.purchase.payee, self.purchase.amount))
+        order.payment().is_none_or(|sum| sum == self.purchase.payment())
+    }
+
+    /// Whether this order of this epoch stands for it.
+    pub(super) fn is_ended_by(&self, order: &Order, epoch: Epoch) -> bool {
+        let is_bound = || order.payment().is_some() && self.binding == Binding::Slot(epoch, order.seq);
+        self.fits(order) && order.mark.map_or_else(is_bound, |mark| mark.names(self.mark))
+    }
+
+    /// Its order may lack its id only before this number.
+    pub(super) fn bound_until(&self) -> Seq {
+        if let Binding::Slot(_, seq) = self.binding { seq.saturating_add(1) } else { 0 }
+    }
+
+    /// Whether it may have been keyed in on another disk first, which then gave it the same mark.
+    pub(super) fn may_be_repeat(&self, request: RequestId) -> bool {
+        self.mark & Mark::DERIVED != 0 && Mark::new(self.mark).names(self.purchase.mark(request))
     }
 
     /// Whether it may yet be signed.
@@ -241,6 +261,10 @@ impl Payments {
 
     pub fn count(&self) -> usize {
         self.all.len()
+    }
+
+    pub fn count_unended(&self) -> usize {
+        self.line.len() + self.aside.len()
     }
 
     pub fn count_at_start(&self) -> usize {

@@ -2,10 +2,11 @@
 
 use alloc::string::String;
 
+use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::papers::{Memo, PaidFor, SaleNumber};
+use crate::papers::{Mark, Memo, PaidFor, SaleNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purchase {
@@ -21,6 +22,14 @@ impl Purchase {
     /// As [`Order::payment`](crate::papers::Order::payment) gives it.
     pub fn payment(&self) -> (MemberId, Amount) {
         (self.payee, self.amount)
+    }
+
+    /// The mark that every device gives this request. Certified orders bear it, so the way to work it out must never change.
+    pub(super) fn mark(&self, request: RequestId) -> u32 {
+        let fields = (request, self.payer, self.payee, self.amount, &self.note, self.paid_for);
+        let bytes = postcard::to_allocvec(&fields).expect("a request is plain data");
+        let [a, b, c, d, ..] = blake3::derive_key("harrow 2027 mark", &bytes);
+        u32::from_be_bytes([a, b, c, d]) & !Mark::TAKEOVER | Mark::DERIVED
     }
 
     pub fn sale(&self) -> Option<SaleNumber> {
@@ -39,4 +48,13 @@ pub enum Outcome {
     Completed,
     Refused,
     Released,
+}
+
+/// What is known of a request that is not on the disk, which may be an old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Novelty {
+    /// It was first tried since the device started.
+    New,
+    /// Its id may have been given to another disk.
+    MayBeRepeat,
 }

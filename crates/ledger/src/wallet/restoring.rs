@@ -7,7 +7,7 @@ use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
 
 use super::Epoch;
-use super::payer::{ACCOUNTS, Account, IDLE_FENCES, Rivals};
+use super::payer::{ACCOUNTS, Account, Rivals};
 use super::payments::{Keyed, OVERTAKEN, PAYMENTS, Payments, Stage};
 use super::takings::{ARCHIVES, Held, Labels, TAKINGS};
 use crate::rules::Seq;
@@ -63,17 +63,6 @@ fn may_hide_refunds(member: MemberId, account: &Account, disk: &Disk) -> Result<
 /// It counts the members whose keys are not on the handset, too.
 pub fn has_own_past(disk: &Disk) -> Result<bool, Damaged> {
     Ok(!payers(disk)?.is_empty() || !ARCHIVES.load::<Vec<_>>(disk)?.is_empty())
-}
-
-/// Has a backup take the fences of the disk that it replaces for its own, unless a payment was keyed in there.
-pub fn carry_fences(disk: &Disk, writes: &mut Writes) -> Result<(), Damaged> {
-    let payers = payers(disk)?;
-    for (number @ (member, _), mark) in IDLE_FENCES.load::<Vec<_>>(disk)? {
-        if !payers.contains(&member) {
-            IDLE_FENCES.put(writes, &number, &mark);
-        }
-    }
-    Ok(())
 }
 
 /// The payer of each request on the disk.

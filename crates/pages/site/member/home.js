@@ -11,7 +11,7 @@ const LATEST_LINES = 6;
 const PAGE_LINES = 50;
 
 function line({ at_s, with: name, amount, state, moved, note, id, seq }) {
-  const href = id == null ? link("receipt", { payer: name, seq }) : link("payment", { id });
+  const href = id != null ? link("payment", { id }) : seq != null ? link("receipt", { payer: name, seq }) : null;
   const sum = h(`span.sum.${state}`, {}, amount > 0 ? "+" : "", money(amount));
   return personRow(href, name, [time(at_s), note && [" · ", theirs(note)]], sum, moved && state === "pending" ? badge("waiting", "Pending, signed") : stateBadge(state));
 }

@@ -7,6 +7,7 @@ import { duration, money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
+import { paymentsTo } from "./paid.js";
 
 const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
@@ -60,10 +61,10 @@ export async function confirm(values) {
   const { id, payee, amount, note } = order;
   const { room, now_s, checked, frozen } = me.account;
   // The handset lists a payment only once it has taken it, which can wait for a relay's answer.
-  const sent = unanswered("/v1/payments").filter((it) => it.id !== id).map((it) => ({ ...it, state: "pending" }));
-  const earlier = (await get("/v1/payments", { payee })).reverse();
+  const sent = unanswered("/v1/payments").filter((it) => it.id !== id && it.payee === payee).map((it) => ({ ...it, state: "pending" }));
+  const earlier = (await paymentsTo(payee)).reverse();
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
-  const twin = [...sent, ...earlier].find((made) => made.payee === payee && made.amount === amount &&
+  const twin = [...sent, ...earlier].find((made) => made.amount === amount &&
     (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
 
   const wait = h("p.note.waiting", { hidden: true }, "Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.");

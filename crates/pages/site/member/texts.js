@@ -8,6 +8,7 @@ import { money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, personRow, stateBadge, time } from "./me.js";
+import { paymentsTo } from "./paid.js";
 import { unreadTexts } from "./unread.js";
 
 const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,5})\)$/s;
@@ -100,7 +101,7 @@ function markRequests(conversation, payments) {
   for (const text of conversation.filter(isRequest)) {
     const [, price, note, sale] = text.body.match(REQUEST);
     const amount = readMoney(price);
-    const answers = (made) => made.payee === text.name && made.amount === amount && made.sale === Number(sale);
+    const answers = (made) => made.amount === amount && made.sale === Number(sale);
     const place = unclaimed.findIndex(answers);
     const isCancelled = heard.has(`Cancelled: do not pay ${price} (sale ${sale})`);
     text.request = { amount, note, sale, isCancelled, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
@@ -117,15 +118,24 @@ function bubble({ name, body, at_s, progress, request }) {
     h("small", {}, time(at_s), progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]));
 }
 
+/** The status with which a handset says that it may have forgotten the first try. */
+const CANNOT_TELL = 409;
+
 function composer(name) {
   const key = JSON.stringify(["text", me.name, name]);
-  // A try that went unanswered may have been taken, so the same words go again under the same id.
-  let draft = {};
+  // A try that went unanswered may have been taken, so the same words go again under the same id, even after a reload.
+  const tryKey = `try of ${key}`;
   const send = async ({ body }, element) => {
     if (!body.trim()) return;
-    if (draft.body !== body) draft = { id: freshId(), recipient: name, body };
-    await post("/v1/texts", draft);
-    draft = {};
+    const last = JSON.parse(sessionStorage.getItem(tryKey));
+    const text = last?.body === body ? last : { id: freshId(), recipient: name, body, start: (await get("/v1/status")).start };
+    sessionStorage.setItem(tryKey, JSON.stringify(text));
+    await post("/v1/texts", text).catch((refusal) => {
+      // The member has been told, so another tap is a new text.
+      if (refusal.status === CANNOT_TELL) sessionStorage.removeItem(tryKey);
+      throw refusal;
+    });
+    sessionStorage.removeItem(tryKey);
     if (element.elements.body.value === body) {
       element.reset();
       dropDraft(key);
@@ -162,7 +172,7 @@ export function chat({ name = "", archived }) {
       if (!archived) showUnread(name);
       const { last, next } = shown;
       const { all, hasOlder } = await next();
-      if (all.some(isRequest)) markRequests(all, await get("/v1/payments", { payee: name }));
+      if (all.some(isRequest)) markRequests(all, await paymentsTo(name));
       showEach(log, all.slice(-last), bubble);
       older.hidden = !hasOlder;
     },

@@ -1,7 +1,7 @@
 //! What a member asks of their wallet, and what it shows them.
 
 use harrow_base::{RequestId, Time};
-pub use harrow_ledger::wallet::{Notice, Outcome, Purchase, Taking};
+pub use harrow_ledger::wallet::{Notice, Novelty, Outcome, Purchase, Taking};
 use serde::{Deserialize, Serialize};
 
 use crate::papers::NOTE_BYTES_MAX;
@@ -48,7 +48,7 @@ pub enum Waiting {
     Market,
     /// The wards' word on what the member has been paid.
     Funds,
-    /// Five votes.
+    /// Five votes, or three witnesses' word on whether it has been paid before.
     Witnesses,
     /// The witnesses' reports, to finish or release it.
     Unlocking,

@@ -47,13 +47,15 @@ pub use harrow_ledger::wallet::{Memory, SaleOpening, Tick, open_account};
 
 use self::bustle::Bustle;
 use self::clerk::Clerk;
-pub use self::client::{Notice, Obstacle, Outcome, PayError, Payment, Purchase, Taking, Terms, Waiting};
+pub use self::client::{
+    Notice, Novelty, Obstacle, Outcome, PayError, Payment, Purchase, Taking, Terms, Waiting,
+};
 use self::gossip::Gossip;
 pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
 pub use self::purse::refunds::Refunds;
-pub use self::purse::restoring::{add_takings, inherit, mark_as_restored, owners};
+pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
 pub use self::sales::SALES_KEPT;
 use self::strangers::Strangers;
 use self::today::Today;
@@ -130,12 +132,24 @@ impl Wallet {
         self.purses.iter_mut().for_each(|purse| purse.till.today = Today::new(since));
     }
 
+    /// For a request that is known to be new.
     pub fn pay(
         &mut self,
         turn: &mut Turn,
         request: RequestId,
         purchase: Purchase,
         terms: Terms,
+    ) -> Result<(), PayError> {
+        self.pay_as(turn, request, purchase, terms, Novelty::New)
+    }
+
+    pub fn pay_as(
+        &mut self,
+        turn: &mut Turn,
+        request: RequestId,
+        purchase: Purchase,
+        terms: Terms,
+        novelty: Novelty,
     ) -> Result<(), PayError> {
         if let Some(earlier) = self.purses.iter().find_map(|purse| purse.payer.payments().get(request)) {
             return if earlier.purchase == purchase { Ok(()) } else { Err(PayError::NumberReused) };
@@ -150,7 +164,7 @@ impl Wallet {
         } else if purchase.note.len() > NOTE_BYTES_MAX {
             return Err(PayError::NoteTooLong);
         }
-        purse.pay(turn, request, purchase, terms)?;
+        purse.pay(turn, request, purchase, terms, novelty)?;
         self.handle_timeout(turn);
         Ok(())
     }
@@ -376,6 +390,12 @@ impl Wallet {
     /// radio, which may be right only to the day.
     pub fn past_payments(&self, member: MemberId) -> Vec<(Order, Time)> {
         self.purse_of(member).into_iter().flat_map(|purse| purse.payer.past_payments()).copied().collect()
+    }
+
+    /// Whether the payee of the member's payment at this number has yet to say that they hold its certificate.
+    pub fn awaits_receipt(&self, member: MemberId, seq: u32) -> bool {
+        let payer = self.purse_of(member).map(|purse| &purse.payer);
+        payer.is_some_and(|it| it.deliveries().contains_key(&seq) || it.found_paid().contains_key(&seq))
     }
 
     /// Oldest first.

@@ -57,10 +57,15 @@ fn three_witnesses_that_hold_the_history_are_enough_whichever_others_have_lost_i
     }
 }
 
+/// With only three losses, the two that are dead may yet bear out the two that hold it.
 #[test]
 fn with_fewer_an_old_request_lapses_and_a_new_one_is_paid_though_two_witnesses_are_dead() {
-    for (lost, dead) in [(&[0, 1, 2, 3, 4][..], &[][..]), (&[0, 1, 2], &[5, 6]), (&[2, 3, 4, 5, 6], &[0, 6])]
-    {
+    for (lost, dead, waiting) in [
+        (&[0, 1, 2, 3, 4][..], &[][..], Waiting::Lapsed),
+        (&[0, 1, 2, 3, 4], &[5, 6], Waiting::Lapsed),
+        (&[0, 1, 2], &[5, 6], Waiting::Witnesses),
+        (&[2, 3, 4, 5, 6], &[0, 6], Waiting::Witnesses),
+    ] {
         let (mut exchange, _, backup) = backup_older_than_the_books();
         forget(&mut exchange, lost, false);
         kill(&mut exchange, dead);
@@ -69,9 +74,47 @@ fn with_fewer_an_old_request_lapses_and_a_new_one_is_paid_though_two_witnesses_a
         exchange.wait_s(900);
         assert_eq!(
             (exchange.outcome(new), exchange.payments(ANN)[0].waiting),
-            (Some(Completed), Some(Waiting::Lapsed))
+            (Some(Completed), Some(waiting))
         );
         assert_eq!([ANN, CAT].map(|it| exchange.balance(it)), [-807, 500]);
+
+        revive(&mut exchange, dead);
+        assert_eq!(exchange.payments(ANN)[0].waiting, (lost.len() == 5).then_some(Waiting::Lapsed));
+        assert_eq!([ANN, CAT].map(|it| exchange.balance(it)), [-807, 500]);
+    }
+}
+
+fn revive(exchange: &mut Exchange, seats: &[usize]) {
+    seats.iter().for_each(|&seat| exchange.switch_on(exchange.witnesses(ANN)[seat]));
+    exchange.settle();
+}
+
+#[test]
+fn an_old_request_learns_its_outcome_once_the_witnesses_that_hold_its_history_are_back() {
+    for (was_made, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut exchange = Exchange::new();
+        let before = exchange.copy_disk(ANN);
+        exchange.lose(move |_, _, _| !was_made);
+        let request = exchange.pay(ANN, CAT, 500);
+        let backup = exchange.copy_disk(ANN);
+        if !was_made {
+            exchange.wait_s(1);
+            exchange.settle_from(ANN, before);
+        }
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        exchange.notices.clear();
+        forget(&mut exchange, &[0, 1, 2], false);
+        kill(&mut exchange, &[5, 6]);
+        exchange.restart_from(handset(ANN), backup);
+        exchange.wait_s(86_400);
+        if restarts {
+            exchange.switch_on(handset(ANN));
+        }
+        revive(&mut exchange, &[5, 6]);
+        exchange.answer(handset(ANN), &[request][was_made.into()..], &[]);
+        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+        assert_eq!(exchange.wallet(ANN).past_payments(ANN).len(), 30);
     }
 }
 

@@ -65,7 +65,7 @@ fn votes(core: &mut WitnessCore, context: &mut Context, submission: &Verified<Su
 fn what_it_signs(of: MemberId, start: Start) -> [bool; 4] {
     let (charter, scratch) = (&charter(), &mut Scratch::new());
     let context = &mut context(charter, scratch);
-    let query = HistoryQuery { member: ANN, from: 0, until: None, all_until: 0, ids: Vec::new() };
+    let query = HistoryQuery::new(ANN, 0);
     let mut checkpoint = ClosedBooks::unsigned(charter.member(ANN).ward, Totals::default()).checkpoint;
 
     let mut core = first_witness(context, of, &Disk::new(), start);

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
 use harrow_base::{RequestId, Time};
+use harrow_ledger::wallet::Novelty;
 use harrow_node::{Handset, Purchase, Terms};
 
 use super::RELEASE_LOOK_GAP;
@@ -29,17 +30,17 @@ pub(in crate::api) async fn await_terms(
     }
 }
 
-type Request = (RequestId, Purchase);
+type Request = (RequestId, Purchase, Novelty);
 
 /// The payments that are waiting. One that is saved while pending can be refused only with a certificate, and one that is not
-/// saved may not be shown. So each is saved early only if a client asks for a list that it belongs in.
+/// saved may not be shown. So each is saved early only if a client asks for a list, or to release a payment.
 #[derive(Clone, Default)]
 pub struct Unkeyed(Arc<Mutex<Vec<Weak<Request>>>>);
 
 impl Unkeyed {
     /// The payment counts as waiting until the result is dropped.
-    pub(in crate::api) fn add(&self, id: RequestId, purchase: &Purchase) -> Arc<Request> {
-        let (request, mut waiting) = (Arc::new((id, purchase.clone())), hold(&self.0));
+    pub(in crate::api) fn add(&self, id: RequestId, purchase: &Purchase, novelty: Novelty) -> Arc<Request> {
+        let (request, mut waiting) = (Arc::new((id, purchase.clone(), novelty)), hold(&self.0));
         waiting.retain(|it| it.strong_count() > 0);
         waiting.push(Arc::downgrade(&request));
         request
@@ -48,7 +49,7 @@ impl Unkeyed {
     pub(in crate::api) fn key_in(&self, node: &mut Handset, now: Time) {
         for request in hold(&self.0).drain(..).filter_map(|it| it.upgrade()) {
             // The client that made it is given any error, when its own wait ends.
-            _ = node.pay(now, request.0, request.1.clone(), Terms::MayBeOld);
+            _ = node.pay_as(now, request.0, request.1.clone(), Terms::MayBeOld, request.2);
         }
     }
 }

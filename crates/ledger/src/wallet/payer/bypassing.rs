@@ -8,7 +8,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::MemberId;
+use harrow_charter::{Charter, MemberId};
 
 use super::holding::Elsewhere;
 use super::{Account, Payer};
@@ -66,18 +66,19 @@ impl Payer {
     /// For an order that this device does not know. One that was chained to an undecided order is finished even if that
     /// loses its number, and the history then gives it the wrong epoch. So in an account that can have been bypassed, an
     /// order with no id may stand for any request with its number, payee and sum.
-    pub(super) fn lapse_look_alikes(&mut self, cx: &mut Context, order: &Order) {
-        if order.mark.is_some()
-            || order.payment().is_none()
-            || Bypass::allowance(self.member, cx.charter) == 0
-        {
-            return;
-        }
-        let may_be_there = |keyed: &Keyed| match keyed.binding {
+    pub(super) fn may_stand_for(&self, order: &Order, keyed: &Keyed, charter: &Charter) -> bool {
+        let may_be_there = match keyed.binding {
             Binding::Slot(_, seq) => seq == order.seq,
             binding => binding == Binding::LegacyTurn,
         };
-        let alike = self.payments.open().filter(|(_, keyed)| may_be_there(keyed) && keyed.fits(order));
+        may_be_there
+            && order.mark.is_none()
+            && order.payment() == Some(keyed.purchase.payment())
+            && Bypass::allowance(self.member, charter) > 0
+    }
+
+    pub(super) fn lapse_look_alikes(&mut self, cx: &mut Context, order: &Order) {
+        let alike = self.payments.open().filter(|(_, keyed)| self.may_stand_for(order, keyed, cx.charter));
         for request in Vec::from_iter(alike.map(|(request, _)| request)) {
             self.payments.move_to(cx, request, Stage::Lapsing);
         }

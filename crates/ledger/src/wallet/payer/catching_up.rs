@@ -20,7 +20,7 @@ use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Stage};
 pub(super) const FOUND: Table<(MemberId, Seq), Option<RequestId>> = Table::new(0x49);
 
 /// With more requests pending, the device asks for every order.
-const IDS_MAX: usize = 16;
+pub(super) const IDS_MAX: usize = 16;
 /// Beyond this age even a request of the present run is not carried over lost history.
 const YOUNG: Duration = Duration::from_secs(86_400);
 
@@ -39,19 +39,25 @@ impl Payer {
     /// The query that would take the device to the head of the account.
     pub fn catch_up(&mut self) -> &mut HistoryReader {
         let may_lack_id = |(_, keyed): (_, &Keyed)| match keyed.binding {
-            Binding::Slot(_, seq) => seq.saturating_add(1),
             Binding::LegacyTurn if self.account.epoch == Epoch::First => Seq::MAX,
-            _ => 0,
+            _ => keyed.bound_until(),
         };
-        // A page lists only the first takeover that is not sought, and one of these must not hide a rival's.
-        let fences = self.idle_fences.range(self.account.next..).map(|(_, &mark)| mark);
-        let sought = self.payments.unended().map(|(_, it)| it.mark).chain(fences);
-        let (ids, all_until) = match Vec::from_iter(sought.map(Nonce)) {
-            ids if ids.len() > IDS_MAX => (Vec::new(), Seq::MAX),
-            ids => (ids, self.payments.unended().map(may_lack_id).max().unwrap_or(0)),
-        };
-        let query =
-            HistoryQuery { member: self.member, from: self.account.next, until: None, all_until, ids };
+        let sought = self.payments.unended().map(|(_, it)| it.mark);
+        let mut query = HistoryQuery::new(self.member, self.account.next);
+        match Vec::from_iter(sought.map(Nonce)) {
+            ids if ids.len() > IDS_MAX => query.all_until = Seq::MAX,
+            ids => {
+                query.ids = ids;
+                query.all_until = self.payments.unended().map(may_lack_id).max().unwrap_or(0);
+                // What would hold even a request that has just been made must not be skipped.
+                query.wants_all_alike = !self.is_unfenced;
+                let minds_alike = |&(request, it): &(_, &Keyed)| {
+                    it.stage != Stage::Held && (!self.is_unfenced || self.may_be_repeat(request, it))
+                };
+                let alike = self.payments.open().filter(minds_alike);
+                query.alike = alike.map(|(_, it)| (it.purchase.payee, it.purchase.amount.into())).collect();
+            }
+        }
         HistoryReader::of(&mut self.reader, query)
     }
 
@@ -66,22 +72,14 @@ impl Payer {
             may_hide_refunds: gap != Gap::None,
             has_more: has_more && page.until > self.account.next,
         };
-        let doubtful = self
-            .payments
-            .open()
-            .enumerate()
-            .filter(|&(place, (_, keyed))| self.may_have_ended_in(gap, place, keyed, cx));
-        for request in Vec::from_iter(doubtful.map(|(_, (request, _))| request)) {
-            self.payments.move_to(cx, request, Stage::Lapsing);
-        }
+        self.mind_gap(cx, gap, first);
         self.skip_to(cx, first, &mut news);
         for (place, &order) in page.orders.iter().enumerate() {
             self.skip_to(cx, order.seq, &mut news);
             let settled = self.pass(cx, order, None, super::past::date_of(cx, ages.get(place)));
             if order.payment().is_some() && (settled.request.is_some() || order.seq >= page.unreceipted_from)
             {
-                FOUND.put(cx.writes, &(self.member, order.seq), &settled.request);
-                self.found.insert(order.seq, settled.request);
+                self.note_found(cx, order.seq, settled.request);
             }
             news.settled.push(settled);
         }
@@ -92,6 +90,26 @@ impl Payer {
         (self.account.spent, self.is_blank, self.reader) = (page.spent, false, None);
         self.save(cx);
         Some(news)
+    }
+
+    /// The numbers before this one are to be skipped with no witness's word on what they hold.
+    fn mind_gap(&mut self, cx: &mut Context, gap: Gap, until: Seq) {
+        let open = Vec::from_iter(self.payments.open().map(|(request, keyed)| (request, keyed.clone())));
+        for (place, (request, keyed)) in open.into_iter().enumerate() {
+            if self.may_have_ended_in(gap, place, &keyed, cx) {
+                // A request that is known only by its turn cannot be told once that has passed.
+                let may_be_found = gap == Gap::OutOfReach && keyed.binding != Binding::LegacyTurn;
+                let stage = if may_be_found { self.traced_until(&keyed, until) } else { Stage::Lapsing };
+                self.payments.move_to(cx, request, stage);
+            } else if gap == Gap::OutOfReach && self.may_be_repeat(request, &keyed) {
+                self.hold(cx, request);
+            }
+        }
+    }
+
+    pub(super) fn note_found(&mut self, cx: &mut Context, seq: Seq, request: Option<RequestId>) {
+        FOUND.put(cx.writes, &(self.member, seq), &request);
+        self.found.insert(seq, request);
     }
 
     /// The payments that the history has shown, and whose certificates the device needs in order to get their receipts: those
@@ -118,7 +136,7 @@ impl Payer {
         match gap {
             Gap::None => false,
             Gap::Legacy => matches!(keyed.binding, Binding::LegacyTurn | Binding::LegacyId),
-            Gap::Lost => !is_unsigned || cx.now.since(keyed.keyed_at) > YOUNG,
+            Gap::OutOfReach | Gap::Lost => !is_unsigned || cx.now.since(keyed.keyed_at) > YOUNG,
         }
     }
 

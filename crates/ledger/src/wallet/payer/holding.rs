@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, RequestId, Time};
 
 use super::Payer;
+use super::tracing::may_be_first_try;
 use crate::papers::Order;
 use crate::wallet::{Context, Keyed, Stage};
 
@@ -38,6 +39,11 @@ impl Payer {
         let asked_at = self.confirmed.get(&request).copied().or(keyed_at);
         match (sign, asked_at.map(|at| cx.now.since(at)).filter(|&waited| waited < ATTENDED)) {
             (Elsewhere::Skipped, waited) => waited.is_none(),
+            (Elsewhere::Order(order, _), _)
+                if may_be_first_try(order, &keyed.purchase) && self.may_be_repeat(request, keyed) =>
+            {
+                true
+            }
             // Only the very same payment, and not if it is just the past that the device is catching up with.
             (Elsewhere::Order(order, date), Some(waited)) => {
                 let span = if self.is_unfenced { waited } else { ATTENDED };
@@ -52,8 +58,17 @@ impl Payer {
         }
     }
 
+    /// Whether a client may have repeated it, and the member has not said otherwise.
+    pub(super) fn may_be_repeat(&self, request: RequestId, keyed: &Keyed) -> bool {
+        keyed.may_be_repeat(request) && !self.confirmed.contains_key(&request)
+    }
+
     /// Takes a request out of line until the member [confirms](Self::confirm) or releases it.
     pub fn hold(&mut self, cx: &mut Context, request: RequestId) {
+        if let Some(Stage::Tracing(mut trace)) = self.payments.get(request).map(|it| it.stage) {
+            trace.is_doubtful = true;
+            return self.payments.move_to(cx, request, Stage::Tracing(trace));
+        }
         let may_be_paid =
             |it: &Keyed| matches!(it.stage, Stage::InLine | Stage::Rejoining) && !it.wants_release;
         if !self.payments.get(request).is_some_and(may_be_paid) {

@@ -12,6 +12,7 @@
 //!   id. So a backup that brings the request back also finds out what became of it.
 //!
 //! Where the member may have made a request again on another device, this one asks them (`holding.rs`).
+//! A client's repeat of a request that the disk has lost is found in the history (`tracing.rs`).
 
 mod bypassing;
 mod catching_up;
@@ -23,6 +24,7 @@ mod rounds;
 mod settling;
 mod signing;
 mod terms;
+mod tracing;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -35,12 +37,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::catching_up::CaughtUp;
 use self::past::{Past, own_rows};
-pub(super) use self::rivals::{IDLE_FENCES, Rivals};
+pub(super) use self::rivals::Rivals;
 pub use self::rounds::Need;
 use self::rounds::Phase;
 pub use self::settling::Settled;
 pub use self::signing::Verdict;
 pub use self::terms::{Inquiry, TakingsBounds};
+pub(super) use self::tracing::Trace;
 use super::payments::{Payments, Stage};
 use super::receipts::ReceiptTags;
 use super::{Binding, Context, Deliveries, Epoch, HistoryReader, Outcome, Purchase, Receipted};
@@ -106,6 +109,8 @@ pub struct Payer {
     past: Past,
     /// While it is catching up.
     reader: Option<HistoryReader>,
+    /// While it is tracing requests.
+    tracer: Option<HistoryReader>,
     /// How the signed order is being put to the witnesses. `None` until that begins.
     phase: Option<Phase>,
     /// The latest that this device has met.
@@ -128,8 +133,6 @@ pub struct Payer {
     bound_until: Seq,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
-    /// See [`IDLE_FENCES`].
-    idle_fences: BTreeMap<Seq, u32>,
     /// The account has been moved to a key that this device does not have.
     is_retired: bool,
     #[cfg(feature = "lying")]
@@ -174,6 +177,7 @@ impl Payer {
             found: own_rows(member, catching_up::FOUND.load(disk)?),
             past: Past::load(member, disk)?,
             reader: None,
+            tracer: None,
             phase: None,
             bypass,
             heeded: terms::load_heeded(member, disk)?,
@@ -185,7 +189,6 @@ impl Payer {
             held: (!is_restart).then_some(Epoch::First),
             bound_until: 0,
             fence_mark: None,
-            idle_fences: own_rows(member, IDLE_FENCES.load(disk)?),
             is_retired: false,
             #[cfg(feature = "lying")]
             skips_claims: false,
@@ -216,19 +219,34 @@ impl Payer {
         takings: TakingsBounds,
         awaits_fence: bool,
     ) {
-        assert!(
-            purchase.payer == self.member && self.payments.get(request).is_none(),
-            "a request is keyed in once"
-        );
-        let is_refused = self.is_surely_refused(purchase.payee, purchase.amount.into(), takings, cx.charter)
-            && self.seek_terms_for(self.payments.count(), cx.charter);
+        let is_refused = self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.draw_mark(cx);
         let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
-        self.payments.key_in(cx, request, purchase, mark, binding);
+        self.take(cx, request, purchase, mark, binding);
         // This refusal is saved with the request itself, so no backup can hold one without the other.
         if is_refused {
             self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));
         }
+    }
+
+    fn take(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        purchase: Purchase,
+        mark: u32,
+        binding: Binding,
+    ) {
+        assert!(
+            purchase.payer == self.member && self.payments.get(request).is_none(),
+            "a request is keyed in once"
+        );
+        self.payments.key_in(cx, request, purchase, mark, binding);
+    }
+
+    fn refuses_at_once(&mut self, purchase: &Purchase, takings: TakingsBounds, charter: &Charter) -> bool {
+        self.is_surely_refused(purchase.payee, purchase.amount.into(), takings, charter)
+            && self.seek_terms_for(self.payments.count(), charter)
     }
 
     /// Notes the wish to cancel a request. Says whether the open number now has to be unlocked afresh.

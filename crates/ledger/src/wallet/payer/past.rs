@@ -14,9 +14,10 @@ use harrow_charter::MemberId;
 use super::Payer;
 use crate::papers::{DAY, HistoryAnswer, HistoryQuery, Nonce, Order, PaidFor};
 use crate::rules::Seq;
+use crate::wallet::history::Gap;
 use crate::wallet::{Context, HistoryReader};
 
-/// With the date on which each was certified, which may be right only to the day.
+/// The refusals and releases too, which a repeated request may find. Each has the date on which it was certified, which may be right only to the day.
 const PAST: Table<(MemberId, Seq), (Order, Time)> = Table::new(0x47);
 /// The stretches that were skipped and have not been read since, each by its end.
 const UNLISTED: Table<(MemberId, Seq), Seq> = Table::new(0x48);
@@ -44,9 +45,39 @@ impl Past {
     }
 
     pub fn note(&mut self, cx: &mut Context, order: Order, date: Time) {
-        if order.payment().is_some() {
+        if order.is_for_request() {
             PAST.put(cx.writes, &(self.member, order.seq), &(order, date));
             self.payments.insert(order.seq, (order, date));
+        }
+    }
+
+    pub fn orders(&self) -> impl Iterator<Item = &Order> {
+        self.payments.values().map(|(order, _)| order)
+    }
+
+    /// The first number that is unlisted, and the one after the last.
+    pub fn unlisted_span(&self) -> Option<(Seq, Seq)> {
+        Some((*self.unlisted.first_key_value()?.1, *self.unlisted.last_key_value()?.0))
+    }
+
+    fn unlisted_around(&self, seq: Seq) -> Option<Range<Seq>> {
+        self.unlisted.iter().map(|(&end, &start)| start..end).find(|it| it.contains(&seq))
+    }
+
+    /// Whether a payment at this number stands for no request on the disk.
+    pub fn is_foreign(&self, seq: Seq) -> bool {
+        self.payments.contains_key(&seq) || self.unlisted_around(seq).is_some()
+    }
+
+    /// The order at this number has turned out to stand for one.
+    pub fn forget(&mut self, cx: &mut Context, seq: Seq) {
+        PAST.remove(cx.writes, &(self.member, seq));
+        self.payments.remove(&seq);
+        if let Some(Range { start, end }) = self.unlisted_around(seq) {
+            self.note_unlisted(cx, seq + 1..end);
+            if start < seq {
+                self.note_unlisted(cx, start..seq);
+            }
         }
     }
 
@@ -65,7 +96,7 @@ impl Past {
 impl Payer {
     /// Oldest first, each with its date. A payee may be one whom the charter does not list yet.
     pub fn past_payments(&self) -> impl Iterator<Item = &(Order, Time)> {
-        self.past.payments.values()
+        self.past.payments.values().filter(|(order, _)| order.payment().is_some())
     }
 
     /// Whether one of those gave back some of this member's payment at this number.
@@ -80,7 +111,7 @@ impl Payer {
     pub fn list_past(&mut self) -> Option<&mut HistoryReader> {
         let (&until, &from) = self.past.unlisted.last_key_value()?;
         let query =
-            HistoryQuery { member: self.member, from, until: Some(until), all_until: until, ids: Vec::new() };
+            HistoryQuery { until: Some(until), all_until: until, ..HistoryQuery::new(self.member, from) };
         Some(HistoryReader::of(&mut self.past.reader, query))
     }
 
@@ -91,6 +122,10 @@ impl Payer {
         let Some(agreed) = heard else { return false };
         for (place, &order) in agreed.page.orders.iter().enumerate() {
             self.past.note(cx, order, date_of(cx, agreed.ages.get(place)));
+        }
+        if agreed.gap == Gap::OutOfReach {
+            self.past.reader = None;
+            return false;
         }
         // A page that ends where it begins has met a bypassed number.
         self.past.note_unlisted(cx, agreed.page.until.max(agreed.first.saturating_add(1))..end);

@@ -10,13 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use crate::papers::{Mark, Order};
-use crate::rules::Seq;
 use crate::wallet::{Context, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
-/// The ids of the fences that were signed on a disk with no request of its own, by their numbers. A backup that takes the place
-/// of that disk is given them. Nothing was paid again there, so they hold none of the backup's requests.
-pub(in crate::wallet) const IDLE_FENCES: Table<(MemberId, Seq), u32> = Table::new(0x4d);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(in crate::wallet) struct Rivals {
@@ -43,16 +39,16 @@ impl Rivals {
 
 impl Payer {
     pub(super) fn draw_mark(&self, cx: &mut Context) -> u32 {
-        let random: u32 = cx.dice.random();
-        if self.is_behind() { random | Mark::TAKEOVER } else { random & !Mark::TAKEOVER }
+        self.flag_takeover(cx.dice.random::<u32>() & !Mark::DERIVED)
+    }
+
+    pub(super) fn flag_takeover(&self, mark: u32) -> u32 {
+        if self.is_behind() { mark | Mark::TAKEOVER } else { mark & !Mark::TAKEOVER }
     }
 
     /// The id of an order at the open number that stands for no request.
     pub(super) fn draw_fence_mark(&mut self, cx: &mut Context) -> u32 {
         let mark = self.draw_mark(cx);
-        if self.payments.count() == 0 {
-            IDLE_FENCES.put(cx.writes, &(self.member, self.account.next), &mark);
-        }
         *self.fence_mark.insert(mark)
     }
 

@@ -40,15 +40,20 @@ impl Payer {
         certificate: Option<&Certificate>,
         date: Time,
     ) -> Settled {
-        let known = self.request_for(&order).map(|(request, keyed)| (request, self.payments.is_fresh(keyed)));
+        let keeps_epoch = [self.account.signed, self.wish()].contains(&Some(order));
+        // A repeated request has the mark that it had in a forgotten life.
+        let is_of_this_run = |request, keyed: &Keyed| {
+            self.payments.is_fresh(keyed)
+                && (keeps_epoch && self.held.is_some() || !keyed.may_be_repeat(request))
+        };
+        let known =
+            self.request_for(&order).map(|(request, keyed)| (request, is_of_this_run(request, keyed)));
         let request = known.map(|(request, _)| request);
-        let is_idle_fence = order.mark.is_some_and(|it| self.idle_fences.get(&order.seq) == Some(&it.random));
         let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
-            && (self.account.signed == Some(order) || is_idle_fence);
+            && self.account.signed == Some(order);
         let bears_fence_mark = order.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
         let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
         let is_foreign = known.is_none() && !is_own_fence;
-        let keeps_epoch = [self.account.signed, self.wish()].contains(&Some(order));
 
         self.note_heeded(cx, &order);
         if is_foreign {
@@ -99,17 +104,13 @@ impl Payer {
 
     /// The request that a certified order stands for, if it is one that this device knows.
     pub(super) fn request_for(&self, order: &Order) -> Option<(RequestId, &Keyed)> {
-        let mut pending = self.payments.unended();
-        if let Some(mark) = order.mark {
-            return pending.find(|(_, it)| mark.names(it.mark) && it.fits(order));
-        }
         let epoch = self.account.epoch.after(order);
-        let bound = pending.find(|(_, it)| it.binding == Binding::Slot(epoch, order.seq));
+        let named = self.payments.unended().find(|(_, it)| it.is_ended_by(order, epoch));
         // An earlier release left the id out only if it had signed the order before, and then took requests in turn.
-        let is_in_turn = epoch == Epoch::First && !self.account.last_was_foreign;
+        let is_in_turn = order.mark.is_none() && epoch == Epoch::First && !self.account.last_was_foreign;
         let in_turn =
             || self.payments.oldest_open().filter(|(_, it)| is_in_turn && it.binding == Binding::LegacyTurn);
-        bound.or_else(in_turn).filter(|(_, it)| order.payment().is_some() && it.fits(order))
+        named.or_else(|| in_turn().filter(|(_, it)| order.payment().is_some() && it.fits(order)))
     }
 
     /// Owes a payment's certificate to its payee.

@@ -22,6 +22,8 @@ use crate::wallet::bustle::Bustle;
 pub(super) struct HistoryQueries {
     /// For the numbers between the device's open one and the account's.
     catching_up: Option<Query>,
+    /// For the orders of pending requests, among the numbers that it has skipped.
+    tracing: Option<Query>,
     /// For the payments that it has skipped.
     listing: Option<Query>,
     /// For the certificates of the payments that it has found there and must see receipted.
@@ -31,7 +33,9 @@ pub(super) struct HistoryQueries {
 
 impl HistoryQueries {
     pub fn due(&self) -> Option<Time> {
-        let queries = earliest([self.catching_up, self.listing, self.certificates].map(|it| Some(it?.due)));
+        let queries = earliest(
+            [self.catching_up, self.tracing, self.listing, self.certificates].map(|it| Some(it?.due)),
+        );
         earliest([queries, self.recount_at])
     }
 
@@ -82,7 +86,8 @@ impl Purse {
 
     pub(super) fn tend_history(&mut self, turn: &mut Turn) {
         self.recount(turn);
-        let HistoryQueries { catching_up, listing, .. } = &mut self.history;
+        let HistoryQueries { catching_up, tracing, listing, .. } = &mut self.history;
+        let (last_trace, is_trace_urgent) = (tracing.take(), self.payer.is_trace_urgent());
         // Answers are tagged for the account's present key.
         if self.payer.is_retired() {
             (*catching_up, *listing) = (None, None);
@@ -90,6 +95,17 @@ impl Purse {
             let reader = self.payer.catch_up();
             if reader.take_change() {
                 query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
+            }
+            query.poll(turn).inspect(|&attempt| ask(turn, reader, attempt));
+            *listing = None;
+        } else if let Some(reader) = self.payer.trace() {
+            let last = last_trace.filter(|it| it.is_urgent() == is_trace_urgent);
+            let query = tracing.insert(last.unwrap_or(Query::at(turn.now.max(self.listens_until))));
+            if is_trace_urgent {
+                query.hurry(query.due);
+                if reader.take_change() {
+                    query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
+                }
             }
             query.poll(turn).inspect(|&attempt| ask(turn, reader, attempt));
             *listing = None;
@@ -131,7 +147,9 @@ impl Purse {
 
     pub(super) fn hear_history(&mut self, turn: &mut Turn, answer: &HistoryAnswer, tag: Nonce) {
         let was_current = self.is_current();
-        if self.history.catching_up.is_none() {
+        if self.history.catching_up.is_none() && self.payer.is_tracing() {
+            self.history.tracing.take_if(|_| self.payer.hear_trace(&mut turn.context(), answer, tag));
+        } else if self.history.catching_up.is_none() {
             self.history.listing.take_if(|_| self.payer.hear_past(&mut turn.context(), answer, tag));
         } else if let Some(CaughtUp { settled, has_skipped, may_hide_refunds, has_more }) =
             self.payer.hear_history(&mut turn.context(), answer, tag)

@@ -29,7 +29,7 @@ use super::admission::Hold;
 use super::attempt::{Attempt, ask_nearby};
 use super::bustle::Bustle;
 use super::clerk::Handover;
-use super::client::{Obstacle, Outcome, PayError, Payment, Purchase, Terms, Waiting};
+use super::client::{Novelty, Obstacle, Outcome, PayError, Payment, Purchase, Terms, Waiting};
 use super::deliveries::Deliveries;
 use super::evidence::Evidence;
 use super::till::Till;
@@ -159,9 +159,13 @@ impl Purse {
         request: RequestId,
         purchase: Purchase,
         terms: Terms,
+        novelty: Novelty,
     ) -> Result<(), PayError> {
-        if self.payer.payments().line().len() >= LINE_MAX {
+        let is_repeat = self.payer.first_try(request, &purchase).is_some();
+        if self.payer.payments().count_unended() >= LINE_MAX {
             return Err(PayError::TooManyPending);
+        } else if is_repeat {
+            // It moves no more money, so the bounds on refunds do not concern it.
         } else if self.may_refund_twice(&purchase) {
             return Err(PayError::MayBeRefunded);
         } else if self.refunds_too_much(&purchase) {
@@ -175,13 +179,12 @@ impl Purse {
         if terms == Terms::Current {
             self.payer.inquiry.vouch_for(self.payer.payments().count());
         }
-        self.payer.key_in(
-            &mut turn.context(),
-            request,
-            purchase,
-            self.till.bounds(),
-            self.fence_at.is_some(),
-        );
+        let (takings, is_current) = (self.till.bounds(), self.is_current());
+        if novelty == Novelty::New && !is_repeat {
+            self.payer.key_in(&mut turn.context(), request, purchase, takings, self.fence_at.is_some());
+        } else {
+            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings, is_current);
+        }
         self.note_obstacle(turn, request);
         Ok(())
     }
@@ -251,6 +254,7 @@ impl Purse {
         is_idle
             && self.payer.deliveries().is_empty()
             && self.payer.found_paid().is_empty()
+            && !self.payer.is_tracing()
             && !self.is_in_doubt()
     }
 
@@ -375,6 +379,7 @@ impl Purse {
                 Stage::PayeeLeft => (None, Some(Waiting::PayeeLeft)),
                 Stage::Certified => (None, Some(Waiting::Receipt)),
                 Stage::Held => (None, Some(Waiting::Confirmation)),
+                Stage::Tracing(_) => (None, Some(Waiting::Witnesses)),
                 Stage::Rejoining => (None, Some(Waiting::InLine)),
                 Stage::InLine if first != Some(request) => (None, Some(Waiting::InLine)),
                 Stage::InLine if self.is_deadlocked() => (None, Some(Waiting::Steward)),

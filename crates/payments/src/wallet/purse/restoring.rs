@@ -38,14 +38,6 @@ pub fn owners(rows: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
     Ok(owners)
 }
 
-/// Gives a backup all that must outlast the wallet that it is to replace.
-pub fn inherit(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
-    let mut writes = Writes::default();
-    restoring::carry_fences(disk, &mut writes)?;
-    writes.apply_to(backup);
-    add_takings(backup, disk)
-}
-
 /// Gives a backup the takings of the disk that it is to replace, as if they had come after all its own, and the
 /// links that its own lack. Their payers have had receipts, and will not send them again.
 pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {

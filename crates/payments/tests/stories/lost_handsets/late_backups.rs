@@ -4,7 +4,7 @@ use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
-use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, inherit, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, add_takings, has_own_past, mark_as_restored};
 
 use crate::exchange::*;
 
@@ -75,11 +75,9 @@ fn a_sale_in_a_late_backup_is_paid_though_the_blank_handsets_clock_was_behind() 
 
 /// In the last case a third handset takes over from the blank one, and she pays Ben from that.
 #[test]
-fn a_payment_in_a_backup_that_is_added_after_a_blank_recovery_is_made_unless_another_handset_has_taken_over()
-{
+fn a_payment_in_a_backup_that_is_added_after_a_blank_recovery_is_held() {
     for (has_epoch, has_rival) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut exchange = Exchange::in_use();
-        exchange.is_held_wanted = Some(false);
         if !has_epoch {
             exchange.switch_on(handset(ANN));
         }
@@ -94,8 +92,12 @@ fn a_payment_in_a_backup_that_is_added_after_a_blank_recovery_is_made_unless_ano
             exchange.pay(ANN, BEN, 800);
             exchange.settle();
         }
-        mark_as_restored(&mut backup).and_then(|()| inherit(&mut backup, &blank)).unwrap();
+        mark_as_restored(&mut backup).and_then(|()| add_takings(&mut backup, &blank)).unwrap();
         exchange.settle_from(ANN, backup);
+        assert_eq!(exchange.balance(BEN), if has_rival { 800 } else { 0 }, "it was paid unasked");
+        let asked = [request];
+        let (unwanted, wanted) = asked.split_at(has_rival.into());
+        exchange.answer(handset(ANN), wanted, unwanted);
         let outcome = if has_rival { Released } else { Completed };
         assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(outcome), 800));
     }

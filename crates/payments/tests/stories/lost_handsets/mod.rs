@@ -4,6 +4,7 @@ mod balances;
 mod guests;
 mod late_backups;
 mod recovery;
+mod repeats;
 mod takeovers;
 
 use harrow_base::disk::Disk;

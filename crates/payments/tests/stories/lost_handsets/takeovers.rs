@@ -316,7 +316,7 @@ fn a_new_payment_on_a_handset_that_was_replaced_outlives_a_restart() {
 
 #[test]
 fn a_payment_is_held_though_its_second_try_lies_among_numbers_that_are_skipped() {
-    for (is_still_on, lost_s) in [(false, 20), (true, 900)] {
+    for (is_still_on, lost_s) in [(false, 20), (true, 20), (true, 900)] {
         let mut exchange = Exchange::in_use();
         exchange.mute(handset(ANN));
         let request = exchange.pay(ANN, BEN, 800);

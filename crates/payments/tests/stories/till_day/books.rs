@@ -6,7 +6,7 @@ use harrow_base::Dice;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 use harrow_payments::wallet::pairing::Sums;
-use harrow_payments::wallet::{Day, PaidFor, has_own_past, inherit};
+use harrow_payments::wallet::{Day, PaidFor, add_takings, has_own_past};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -32,7 +32,7 @@ fn nets(exchange: &mut Exchange) -> Vec<i128> {
 
 fn add_backup(exchange: &mut Exchange, backup: Disk) {
     let mut backup = noticed(backup);
-    inherit(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
+    add_takings(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
     exchange.restart_from(handset(BEN), backup);
 }
 

@@ -1,0 +1,18 @@
+// @ts-check
+// What the member has already paid someone.
+
+import { get } from "../shared/api.js";
+
+/** @typedef {{ id: number | null, amount: number, sale: number | null, state: string, keyed_s: number }} Made */
+
+/**
+ * Oldest first, beginning with those that another handset made, or a disk that this one has replaced.
+ * @param {string} payee
+ * @returns {Promise<Made[]>}
+ */
+export async function paymentsTo(payee) {
+  /** @type {{ lines: (Omit<Made, "keyed_s"> & { with: string, at_s: number })[] }} */
+  const { lines } = await get("/v1/statement", { search: payee });
+  const elsewhere = lines.filter((it) => it.with === payee && it.id == null && it.amount < 0);
+  return [...elsewhere.reverse().map((it) => ({ ...it, amount: -it.amount, keyed_s: it.at_s })), ...await get("/v1/payments", { payee })];
+}

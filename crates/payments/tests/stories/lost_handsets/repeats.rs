@@ -1,0 +1,154 @@
+//! A client repeats a request's id on a disk that does not know it.
+
+use harrow_base::RequestId;
+use harrow_base::disk::Disk;
+use harrow_payments::wallet::Outcome::{self, Completed, Released};
+use harrow_payments::wallet::{Novelty, PaidFor, Purchase, Terms};
+use itertools::iproduct;
+
+use crate::closing_the_books::{WEEK_S, trade};
+use crate::dead_witnesses::kill;
+use crate::exchange::*;
+use crate::history::forget;
+
+const ID: RequestId = RequestId(1 << 40);
+const OTHER_ID: RequestId = RequestId(1 << 41);
+
+fn send(exchange: &mut Exchange, id: RequestId, purchase: Purchase) {
+    let payer = purchase.payer;
+    exchange
+        .with_wallet(payer, |wallet, turn| {
+            wallet.pay_as(turn, id, purchase, Terms::Current, Novelty::MayBeRepeat)
+        })
+        .unwrap();
+}
+
+fn pay_cat(exchange: &mut Exchange, id: RequestId, sum: u64) {
+    send(exchange, id, purchase(ANN, CAT, sum, PaidFor::Anything));
+}
+
+/// By Ann's present disk.
+fn listed(exchange: &mut Exchange, id: RequestId) -> Option<Outcome> {
+    exchange.payments(ANN).iter().find(|it| it.request == id).unwrap().outcome
+}
+
+/// After the first try, with or without more trade, Ann goes back to an old disk or a blank one. The next try comes at once,
+/// or after that has caught up, or after it has listed its past.
+fn after_each_loss(first_try: impl Fn(&mut Exchange), next_try: impl Fn(&mut Exchange)) {
+    for (is_buried, is_blank, wait_s) in iproduct!([false, true], [false, true], [0, 200, 4 * 3600]) {
+        println!("buried: {is_buried}, blank: {is_blank}, after {wait_s} s");
+        let mut exchange = Exchange::in_use();
+        let backup = if is_blank { Disk::new() } else { exchange.copy_disk(ANN) };
+        if is_buried {
+            trade(&mut exchange, ANN, BEN);
+        }
+        first_try(&mut exchange);
+        exchange.settle();
+        if is_buried {
+            trade(&mut exchange, ANN, BEN);
+            exchange.wait_s(WEEK_S);
+        }
+        exchange.restart_from(handset(ANN), backup);
+        if wait_s > 0 {
+            exchange.wait_s(wait_s);
+        }
+        next_try(&mut exchange);
+    }
+}
+
+#[test]
+fn a_repeated_id_is_paid_once_and_a_new_one_for_the_same_purchase_is_paid_unasked() {
+    after_each_loss(
+        |exchange| pay_cat(exchange, ID, 100),
+        |exchange| {
+            [ID, OTHER_ID].into_iter().for_each(|id| pay_cat(exchange, id, 100));
+            exchange.settle();
+            assert_eq!([ID, OTHER_ID].map(|id| listed(exchange, id)), [Some(Completed); 2]);
+            assert_eq!(exchange.balance(CAT), 200);
+            let past = exchange.wallet(ANN).past_payments(ANN);
+            assert!(past.iter().all(|(order, _)| order.amount() != 100), "the statement has it twice");
+        },
+    );
+}
+
+#[test]
+fn a_repeat_is_neither_refused_for_the_funds_that_it_has_spent_nor_released() {
+    let sum = |exchange: &Exchange| exchange.charter.credit_limit(ANN).hundredths() / 2 + 1;
+    after_each_loss(
+        |exchange| pay_cat(exchange, ID, sum(exchange)),
+        |exchange| {
+            pay_cat(exchange, ID, sum(exchange));
+            exchange.release(ANN, ID);
+            exchange.switch_on(handset(ANN));
+            exchange.settle();
+            assert_eq!(
+                (listed(exchange, ID), exchange.balance(CAT)),
+                (Some(Completed), sum(exchange).into())
+            );
+        },
+    );
+}
+
+#[test]
+fn a_repeat_of_a_payment_that_was_released_is_not_paid() {
+    let first_try = |exchange: &mut Exchange| {
+        exchange.mute(handset(ANN));
+        pay_cat(exchange, ID, 100);
+        exchange.wait_s(1);
+        exchange.release(ANN, ID);
+    };
+    after_each_loss(first_try, |exchange| {
+        pay_cat(exchange, ID, 100);
+        exchange.settle();
+        assert_eq!((listed(exchange, ID), exchange.balance(CAT)), (Some(Released), 0));
+    });
+}
+
+#[test]
+fn the_member_is_asked_if_the_same_was_paid_by_an_order_that_names_no_id() {
+    after_each_loss(
+        |exchange| _ = exchange.pay(ANN, CAT, 100),
+        |exchange| {
+            pay_cat(exchange, ID, 100);
+            pay_cat(exchange, OTHER_ID, 1);
+            exchange.settle();
+            assert_eq!(exchange.balance(CAT), 101);
+            exchange.answer(handset(ANN), &[ID], &[]);
+            assert_eq!(exchange.balance(CAT), 201);
+        },
+    );
+}
+
+#[test]
+fn and_if_the_witnesses_that_hold_the_history_are_out_of_reach() {
+    for wait_s in [0, 4 * 3600] {
+        let mut exchange = Exchange::new();
+        pay_cat(&mut exchange, ID, 100);
+        trade(&mut exchange, ANN, BEN);
+        exchange.wait_s(WEEK_S);
+        forget(&mut exchange, &[0, 1, 2], false);
+        kill(&mut exchange, &[5, 6]);
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_s(wait_s);
+        pay_cat(&mut exchange, ID, 100);
+        exchange.wait_s(900);
+        assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![ID], 100));
+    }
+}
+
+#[test]
+fn a_repeated_refund_is_shown_as_made_and_is_made_once() {
+    for wait_s in [0, 3600] {
+        let mut exchange = Exchange::in_use();
+        exchange.pay(BEN, ANN, 900);
+        exchange.wait_s(300);
+        let (backup, refund) = (exchange.copy_disk(ANN), purchase(ANN, BEN, 200, PaidFor::Refund(0)));
+        send(&mut exchange, ID, refund.clone());
+        exchange.settle();
+        exchange.restart_from(handset(ANN), backup);
+        exchange.wait_s(wait_s);
+        send(&mut exchange, ID, refund);
+        exchange.settle();
+        assert_eq!((listed(&mut exchange, ID), exchange.balance(BEN)), (Some(Completed), -700));
+    }
+}
