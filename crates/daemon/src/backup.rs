@@ -3,6 +3,7 @@
 //! Each member's texts, and the steward's keys, are sealed with that member's seed, and the rest with all the seeds together.
 //! So one member can keep the file for all and cannot read the others' part of it,
 //! and nobody's texts depend on a housemate's words.
+//! A checksum ends the file, so that a damaged part is not taken for that of a housemate who is away.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,13 +15,14 @@ use harrow_node::rows;
 use serde::Deserialize;
 
 use crate::desk_files::DeskFiles;
-use crate::folder::entropy;
+use crate::folder::{Folder, entropy};
 use crate::format::{self, FORMAT, FormatError};
 
 /// The rows' format follows it, in decimal, and then a new line.
 const HEADING: &str = "harrow backup in parts ";
 /// That of an earlier version's backup, which has one part and names no exchange.
 const OLD_HEADING: &str = "harrow backup ";
+const FIRST_FORMAT_WITH_CHECKSUM: u32 = 15;
 const NONCE_BYTES: usize = 24;
 const TAG_BYTES: usize = 16;
 const CHUNK_BYTES: usize = 16 << 10;
@@ -53,6 +55,7 @@ struct Parts<'a> {
     exchange: [u8; 16],
     members: Vec<&'a mut [u8]>,
     rest: &'a mut [u8],
+    has_more: bool,
 }
 
 impl<'a> Parts<'a> {
@@ -64,6 +67,7 @@ impl<'a> Parts<'a> {
             exchange,
             members: (0..count).map(|_| take_part()).collect::<Option<_>>()?,
             rest: take_part()?,
+            has_more: !body.is_empty(),
         })
     }
 }
@@ -121,8 +125,11 @@ impl Sealer {
         let members = self.members.into_iter().map(|(seed, _, part)| (part, cipher(&exchange, [&seed])));
         let parts = Vec::from_iter(members.chain([rest]));
         let lengths = parts.iter().map(|(part, _)| part.sealed_length());
-        file.reserve_exact(lengths.map(|length| count_bytes(length).len() + length).sum());
+        file.reserve_exact(
+            lengths.map(|length| count_bytes(length).len() + length).sum::<usize>() + blake3::OUT_LEN,
+        );
         parts.into_iter().for_each(|(part, cipher)| part.seal(&cipher, &mut file));
+        file.extend(*blake3::hash(&file).as_bytes());
         file
     }
 }
@@ -183,20 +190,24 @@ impl Part {
     }
 }
 
-/// Whether it begins as a backup of any version does.
-pub fn is_backup(file: &[u8]) -> bool {
-    file.starts_with(OLD_HEADING.as_bytes())
+/// Whether the keys in this folder open all of the file, as they do the handset's own backups.
+pub fn is_own(file: &[u8], folder: &Folder) -> bool {
+    let (Ok(charter), Ok(keys)) = (folder.charter(), folder.keys()) else { return false };
+    let seeds = keys.by_member(&charter).into_iter().map(|(member, seed)| (member, vec![seed]));
+    open(file.into(), charter.id, &seeds.collect()).is_ok_and(|opened| opened.is_whole)
 }
 
 /// The file is decrypted where it lies.
 pub fn open(mut file: Vec<u8>, exchange: [u8; 16], seeds: &Seeds) -> Result<Opened, BackupError> {
     let heading = read_heading(&file, HEADING);
     let (found, length) = heading.or(read_heading(&file, OLD_HEADING)).ok_or(BackupError::NotABackup)?;
+    let has_checksum =
+        file.split_last_chunk().is_some_and(|(all, &sum)| blake3::hash(all) == blake3::Hash::from(sum));
     let body = &mut file[length..];
     if found > FORMAT {
         return Err(BackupError::Format(FormatError::Newer(found)));
     } else if heading.is_some() {
-        return open_parts(body, found, exchange, seeds);
+        return open_parts(body, found, has_checksum, exchange, seeds);
     }
     let open = |makers: Makers| Some((open_part(body, &cipher(&[], makers.values()))?, makers));
     let (rows, makers) = households(seeds).into_iter().find_map(open).ok_or(BackupError::NotOurs)?;
@@ -207,11 +218,14 @@ pub fn open(mut file: Vec<u8>, exchange: [u8; 16], seeds: &Seeds) -> Result<Open
 fn open_parts(
     body: &mut [u8],
     format: u32,
+    has_checksum: bool,
     exchange: [u8; 16],
     seeds: &Seeds,
 ) -> Result<Opened, BackupError> {
     let mut parts = Parts::parse(body).ok_or(BackupError::NotOurs)?;
-    if parts.exchange != exchange {
+    if !has_checksum && (parts.has_more || format >= FIRST_FORMAT_WITH_CHECKSUM) {
+        return Err(BackupError::NotOurs);
+    } else if parts.exchange != exchange {
         return Err(BackupError::Foreign);
     }
     let open = |part: &mut &mut [u8]| {
@@ -227,7 +241,10 @@ fn open_parts(
         rows.extend(part);
     }
     let is_whole = makers.len() == parts.members.len();
-    if makers.is_empty() {
+    // If the rest opens, every maker's seed is here, and a part that did not open is damaged.
+    let opens_rest = |all: &Makers| open_part(parts.rest, &cipher(&exchange, all.values())).is_some();
+    let could_be_all = |all: &&Makers| all.len() == parts.members.len();
+    if makers.is_empty() || !is_whole && households(seeds).iter().filter(could_be_all).any(opens_rest) {
         return Err(BackupError::NotOurs);
     } else if is_whole {
         let rest = open_part(parts.rest, &cipher(&exchange, makers.values())).ok_or(BackupError::NotOurs)?;

@@ -8,7 +8,8 @@ use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Folder, expected};
+use crate::Folder;
+use crate::expected::{self, Expected};
 
 /// Only in backups, where it is sealed with the seed of the member who works the desk.
 const FILES: Table<MemberId, DeskFiles> = Table::new(0x6e);
@@ -50,10 +51,30 @@ impl DeskFiles {
     /// Adds to what the folder has, and takes nothing from it.
     pub fn add_to(&self, folder: &Folder) -> Result<()> {
         self.seeds.iter().try_for_each(|seed| folder.add_steward_key(seed))?;
-        let list: Vec<_> = serde_json::from_slice(&self.expected).unwrap_or_default();
-        if !list.is_empty() && expected::read(folder).is_ok_and(|own| own.is_empty()) {
-            expected::write(folder, &list)?;
+        let mut list: Vec<Expected> = serde_json::from_slice(&self.expected).unwrap_or_default();
+        let own = expected::read(folder).unwrap_or_default();
+        list.retain(|person| own.iter().all(|it| it.name != person.name));
+        if !list.is_empty() {
+            expected::write(folder, &[list, own].concat())?;
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_backup_adds_to_the_list_of_those_who_have_yet_to_join() {
+    let place = tempfile::tempdir().unwrap();
+    let folder = Folder::at(place.path());
+    let person = |name: &str, limit| Expected {
+        name: name.into(),
+        home: "Mill".into(),
+        limit,
+        balance: 0,
+        vacancy: None,
+    };
+    expected::write(&folder, &[person("Ann", 1), person("Bo", 1)]).unwrap();
+    let backup = DeskFiles::read(&folder).unwrap();
+    expected::write(&folder, &[person("Bo", 2)]).unwrap();
+    backup.add_to(&folder).unwrap();
+    assert_eq!(expected::read(&folder).unwrap(), [person("Ann", 1), person("Bo", 2)]);
 }

@@ -28,6 +28,7 @@ mod retired_keys;
 mod run;
 mod server;
 pub mod settings;
+mod small_files;
 pub mod statement;
 mod store;
 pub mod timekeeper;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Folder, entropy, write_durably};
 
-const FILE: &str = "phones.json";
+pub(crate) const FILE: &str = "phones.json";
 /// A large household, with a tablet at the stall.
 pub const PHONES_MAX: usize = 16;
 /// 128 bits keep a code's picture coarse enough for a cheap camera.

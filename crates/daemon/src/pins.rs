@@ -20,7 +20,7 @@ use crate::FileError;
 use crate::folder::entropy;
 use crate::{Folder, write_durably};
 
-const FILE: &str = "pins.json";
+pub(crate) const FILE: &str = "pins.json";
 const DIGITS: RangeInclusive<usize> = 4..=12;
 /// The leanest of OWASP's equally strong settings, since a handset has little memory.
 const HASH_MEMORY_KIB: u32 = 7 << 10;

@@ -16,7 +16,7 @@ use crate::backup::{BackupError, Opened};
 use crate::desk_files::DeskFiles;
 use crate::{Folder, Store, StoreError, run};
 
-const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts. \
+const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts and a steward's audits. \
     Restore it again once everyone who shared the handset has entered their recovery words.";
 const HAS_OWN_PAYMENTS: &str =
     "This handset has payments or sales of its own, so it has kept those and not the backup's.";
@@ -89,7 +89,7 @@ fn did_not_seal(member: MemberId, charter: &Charter) -> String {
         format!("{name} had left and did not seal the backup, so their own texts and payments were left out.")
     } else {
         format!(
-            "The backup has texts or payments of {name}, who did not seal it. Those were left out, and so were any payments and sales with them: have {name} restore it."
+            "The backup has texts, payments or audits of {name}, who did not seal it. Those were left out, and so were any payments and sales with them: have {name} restore it."
         )
     }
 }
@@ -119,7 +119,8 @@ impl Restored {
             .map(|words| folder.note_loss(words))
             .transpose()
             .map_err(StoreError::from)?;
-        store.change_to(&self.rows)?;
+        // A blank handset serves no feed, so nobody is following it.
+        if folder.is_blank()? { store.change_to(&self.rows) } else { store.change_lists_to(&self.rows) }?;
         Ok(if self.left_out.is_none() { folder.forget_loss() } else { Ok(()) }.map_err(StoreError::from)?)
     }
 }

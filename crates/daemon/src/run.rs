@@ -197,7 +197,9 @@ fn await_keys(folder: &Folder, settings: &Settings, charter: &Arc<Charter>, serv
 }
 
 fn read(folder: &Folder) -> Result<(Settings, Arc<Charter>)> {
-    let (settings, charter) = (folder.settings()?, folder.charter()?);
+    let settings = folder.settings()?;
+    crate::small_files::mend(folder, settings.handset.is_some())?;
+    let charter = folder.charter()?;
     settings.check(&charter.band).with_context(|| format!("{}: settings.toml", folder.path().display()))?;
     // A rehearsal starts its nodes a little before its clock.
     if settings.plan.region != Region::Simulated && Clock::unix_now().as_secs() < settings.clock.start_unix_s

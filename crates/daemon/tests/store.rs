@@ -268,3 +268,49 @@ fn a_file_whose_links_lead_to_one_page_again_and_again_is_not_read_for_ever() {
         assert!(!Remains::of(&file).is_whole);
     }
 }
+
+/// Both commit slots are in it.
+#[test]
+fn a_ruined_first_sector_loses_no_row() {
+    let (mut file, rows) = file_in_use();
+    file[..512].fill(0);
+    let remains = Remains::of(&file);
+    assert!(remains.rows == rows && remains.feed.len() == 30 && remains.broken.is_empty());
+    assert!(!remains.is_whole && !remains.is_latest, "nothing shows that there was no later commit");
+}
+
+#[test]
+fn a_database_that_is_in_use_is_not_written_to_by_a_second_opening() {
+    use std::os::unix::fs::FileExt;
+    let scratch = tempfile::NamedTempFile::new().unwrap();
+    let mut store = Store::open(scratch.path()).unwrap();
+    promise(&mut store, 1).unwrap();
+    // Between a commit's two phases, the slot that is not the primary is the later one.
+    let mut file = std::fs::read(scratch.path()).unwrap();
+    file[9] ^= 1;
+    scratch.as_file().write_all_at(&file[..10], 0).unwrap();
+    assert!(matches!(Store::open(scratch.path()), Err(StoreError::InUse)));
+    assert!(std::fs::read(scratch.path()).unwrap() == file);
+}
+
+#[test]
+fn deleting_one_of_several_texts_that_are_alike_blanks_only_its_notice() {
+    let (sender, recipient) = (harrow_charter::MemberId(0), harrow_charter::MemberId(1));
+    let text = harrow_node::Text { sender, recipient, body: "ring me".into() };
+    let mut store = Store::open_on(Drive::default()).unwrap();
+    store.save(&Writes::default(), Time::ZERO, &vec![Notice::Stored(text.clone()); 3]).unwrap();
+    let entry = |number| harrow_node::InboxEntry {
+        number,
+        text: text.clone(),
+        stored_at: Time::ZERO,
+        folder: harrow_node::TextFolder::Current,
+    };
+    let have_bodies = || {
+        let notices = store.notices_after(0, 3).unwrap().into_iter();
+        Vec::from_iter(notices.map(|it| it.notice == Notice::Stored(text.clone())))
+    };
+    store.blank_texts(&[entry(1)], &[entry(0), entry(2)]).unwrap();
+    assert_eq!(have_bodies(), [true, false, true]);
+    store.blank_texts(&[entry(2)], &[entry(0)]).unwrap();
+    assert_eq!(have_bodies(), [true, false, false]);
+}

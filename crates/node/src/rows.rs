@@ -27,7 +27,12 @@ const OVERTAKEN: u8 = 0x2b;
 enum Unit {
     /// The wallet, and the till's sales.
     Money,
+    /// What a desk has heard from the relays, and can hear again.
     Desk,
+    /// A desk's audits, and its members' last trades. Each row stands alone.
+    Audits,
+    /// A desk's notices, and the relays that have yet to note them.
+    Issued,
     /// They have rules of their own.
     Texts,
     /// The steward's notices, the log of amendments, and the mark on those that are withheld.
@@ -39,7 +44,9 @@ impl Unit {
         match table {
             0x30..=0x3f => Self::Texts,
             AMENDMENTS | 0x71 | WITHHELD => Self::Signed,
-            0x72.. => Self::Desk,
+            0x72 | 0x7c => Self::Issued,
+            0x85 | 0x86 => Self::Audits,
+            0x73.. => Self::Desk,
             _ => Self::Money,
         }
     }
@@ -59,7 +66,9 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
         disk.retain(|key, _| !Unit::Money.holds(key));
         disk.extend(blank);
     }
-    disk.retain(|key, _| !(Unit::Desk.holds(key) && is_broken(Unit::Desk)));
+    for unit in [Unit::Desk, Unit::Issued].into_iter().filter(|&unit| is_broken(unit)) {
+        disk.retain(|key, _| !unit.holds(key));
+    }
     if broken.contains(&WITHHELD) && disk.keys().any(|key| key.starts_with(&[AMENDMENTS])) {
         harrow_steward::doubt_withheld(disk)?;
     }
@@ -110,13 +119,17 @@ pub fn keep_vouched(
     charter: &Charter,
     verifier: &dyn Verifier,
 ) -> Result<BTreeSet<MemberId>, Damaged> {
-    let (writers, others) = (&post::owners(backup)? - speaks, &payers(backup)? - speaks);
+    let (mut writers, others) = (&post::owners(backup)? - speaks, &payers(backup)? - speaks);
     let mut sieves = Vec::from_iter(speaks.iter().map(|&own| post::Sieve::new(own)));
     // A housemate can restore the whole wallet for themselves, but only while the handset has no payments.
     let waits = charter.residents(charter.member(holder).handset).any(|own| others.contains(&own));
     try_retain(backup, |key, value| match key.first().map(|&table| Unit::of(table)) {
         Some(Unit::Money) => Ok(!waits && payers_in_row(key, value).is_ok_and(|it| it.is_subset(speaks))),
         Some(Unit::Desk) => Ok(speaks.contains(&holder)),
+        Some(Unit::Audits | Unit::Issued) => {
+            writers.extend(Some(holder).filter(|it| !speaks.contains(it)));
+            Ok(speaks.contains(&holder))
+        }
         Some(Unit::Signed) => Ok(true),
         Some(Unit::Texts) => {
             sieves.iter_mut().try_fold(false, |is_kept, it| Ok(it.picks(key, value)? | is_kept))
@@ -160,6 +173,7 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
         add_takings(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
     }
+    harrow_steward::desk::add_records(disk, &backup)?;
     harrow_steward::drop_rivals(&mut backup, disk)?;
     // A disk that has every amendment of the backup knows better which of them are still withheld.
     if backup.keys().all(|key| key.first() != Some(&AMENDMENTS) || disk.contains_key(key)) {

@@ -92,7 +92,8 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Backup { file, handset } => {
             let sealed = handset.visit(async |visit| visit.download("/v1/backup").await).await?;
-            save(&file, &sealed, "a backup", backup::is_backup)?;
+            let is_own = |old: &[u8]| backup::is_own(old, &handset.door().folder);
+            save(&file, &sealed, "a backup that this handset's keys open", is_own)?;
             handset.report(&json!({ "file": file }), |_| format!("the backup is in {}", file.display()))
         }
         Command::Recover { backup, first, alone, charter, handset } => {

@@ -183,7 +183,7 @@ async fn prove_move(blank: Shared, form: Result<Json<Proof>, JsonRejection>) -> 
 async fn take_charter(blank: Shared, file: Result<Bytes, BytesRejection>) -> Reply<Door> {
     let (file, mut blank) = (file?, hold(&blank));
     let cure = |error| Problem::invalid(format!("charter: {error}"));
-    let amended = blank.folder.amend_charter(&file).map_err(cure)?;
+    let amended = blank.folder.keep_charter(blank.folder.charter_with(&file).map_err(cure)?)?;
     blank.adopt(amended);
     Ok(Json(blank.door()))
 }

@@ -92,7 +92,7 @@ async fn enter(
         let listed =
             news.try_fold(filed, |filed, it| filed.amended(it, &Pairings)).map_err(anyhow::Error::msg)?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
-        home.folder.amend_charter(&listed.to_file())?;
+        home.folder.keep_charter(home.folder.charter_with(&listed.to_file())?)?;
         home.folder.add_key(&name, seed)?;
         home.handle.restart_after(|_, _| ()).await?;
     }
@@ -131,7 +131,7 @@ async fn take_charter(State(home): State<Arc<Household>>, file: Result<Bytes, By
             )));
         }
     }
-    let amended = home.folder.amend_charter(&file).map_err(invalid)?;
+    let amended = home.folder.keep_charter(home.folder.charter_with(&file).map_err(invalid)?)?;
     if !held.amendments().starts_with(amended.amendments()) {
         home.handle.restart_after(|_, _| ()).await?;
     }

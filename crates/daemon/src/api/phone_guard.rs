@@ -131,16 +131,16 @@ async fn pair(
     Ok(([(header::SET_COOKIE, cookie(&key))], Json(())))
 }
 
-/// The words must make one of the keys that this very handset holds.
+/// The words must make one of the keys that this very handset holds, even a retired one.
 fn check_words(folder: &Folder, typed: &str) -> Result<(), Problem> {
     if folder.is_blank()? {
         let sentence = "words: this handset is blank, so it knows nobody's words yet: scan the pairing code on its card, \
                         or ask whoever set it up for a new card";
         return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
     }
-    let holder = words::holder(&read_words(typed)?, &folder.charter()?);
-    if let Some((_, seed)) = holder
-        && folder.keys()?.seeds().any(|own| own == seed)
+    let (typed, charter) = (read_words(typed)?, folder.charter()?);
+    if let Some((member, _)) = words::holder(&typed, &charter)
+        && folder.keys()?.seeds().any(|own| words::seeds(&typed, member, &charter).contains(&own))
     {
         return Ok(());
     }

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use harrow_base::disk::Disk;
 use twox_hash::XxHash3_128;
 
-pub const HEADER_BYTES: usize = 320;
 /// The byte of the header that names the primary slot, which is the one with the latest commit.
 const FLAGS: usize = 9;
 const TWO_PHASE_FLAG: u8 = 4;
@@ -22,6 +21,8 @@ const NOTICE_KEY_BYTES: usize = 8;
 const MENDED_BYTES_MAX: usize = 16 * PAGE_BYTES;
 /// Each level of a tree at least doubles it.
 const DEPTH_MAX: usize = 32;
+/// A count of commits, and an optional time of birth.
+const ANCHOR_BYTES: usize = 8 + 17;
 
 /// What is left of a database.
 #[derive(Default)]
@@ -35,33 +36,47 @@ pub struct Remains {
     pub is_latest: bool,
     /// Nothing of the latest commit is missing.
     pub is_whole: bool,
+    /// `None` only if nothing is left.
     pub format: Option<u32>,
     pub exchange: Option<[u8; 16]>,
+    /// The anchor's count.
+    commits: Option<u128>,
 }
 
 impl Remains {
-    /// Of the latest commit or, if none of its rows can be reached, of the one before.
+    /// Of the latest commit or, if none of its rows can be reached, of the one before. Failing that too, of the best
+    /// commit that a search of the file finds.
     pub fn of(file: &[u8]) -> Self {
         let (mut reader, primary) =
             (Reader { file, mendable: MENDED_BYTES_MAX, readable: 0, depth: 0 }, primary(file));
-        let mut read =
-            |slot: usize| reader.commit(SLOTS[slot]).filter(|it| it.is_whole || !it.rows.is_empty());
-        read(primary)
-            .or_else(|| Some(Self { is_latest: false, is_whole: false, ..read(1 - primary)? }))
-            .unwrap_or_default()
+        let mut read = |slot: usize| reader.slot(SLOTS[slot]).filter(|it| it.is_whole || !it.rows.is_empty());
+        // A commit in one phase may have been cut short, and then the one before has more.
+        let may_be_cut = file.get(FLAGS).is_some_and(|flags| flags & TWO_PHASE_FLAG == 0);
+        let count = |it: &Self| it.rows.iter().count();
+        let earlier = match (read(primary), read(1 - primary)) {
+            (Some(latest), Some(earlier))
+                if may_be_cut && !latest.is_whole && count(&earlier) > count(&latest) =>
+            {
+                earlier
+            }
+            (Some(latest), _) => return latest,
+            (None, earlier) => earlier.or_else(|| reader.search()).unwrap_or_default(),
+        };
+        Self { is_latest: false, is_whole: false, ..earlier }
     }
 }
 
 /// No checksum covers the bit that names the primary slot, and after a two-phase commit redb trusts that bit.
 /// If the other slot is later, this has redb take it instead, provided that all its pages are sound.
-/// Returns whether the header was changed.
-pub fn prefer_the_later_commit(header: &mut [u8]) -> bool {
+/// If not, redb may not fall back on it. It would do so unnoticed where the earliest formats committed in one phase.
+pub fn prefer_the_later_commit(header: &mut [u8]) {
     let commit = |slot: usize| number::<8>(header.get(SLOTS[slot]..).filter(|it| is_sound_slot(it))?, 104);
     let is_behind = matches!((commit(primary(header)), commit(1 - primary(header))), (Some(one), Some(other)) if one < other);
     if is_behind {
         header[FLAGS] &= !TWO_PHASE_FLAG;
+    } else if let Some(flags) = header.get_mut(FLAGS) {
+        *flags |= TWO_PHASE_FLAG;
     }
-    is_behind
 }
 
 fn primary(file: &[u8]) -> usize {
@@ -95,15 +110,33 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn commit(&mut self, offset: usize) -> Option<Remains> {
-        self.readable = self.file.len();
+    fn slot(&mut self, offset: usize) -> Option<Remains> {
+        self.readable = SLOT_BYTES;
         let slot = self.mend(offset, SLOT_BYTES, is_sound_slot)?;
-        let tables: Disk = self.entries(Link::at(&slot, 8)?, None).into_iter().flatten().collect();
+        self.commit(Link::at(&slot, 8)?)
+    }
+
+    /// Each commit writes a leaf of table definitions, which stays until its page is used again. Its checksum was in the
+    /// slot, but its links vouch for all below it. The latest commit that lacks nothing is the best.
+    fn search(&mut self) -> Option<Remains> {
+        let pages = (0..).zip(self.file.chunks_exact(PAGE_BYTES).skip(1)).filter(|(_, page)| page[0] == LEAF);
+        let commits = pages.filter_map(|(number, page)| {
+            self.commit(Link(number, XxHash3_128::oneshot(page.get(..used_bytes(page, None)?)?)))
+        });
+        commits.filter(|it| !it.rows.is_empty()).max_by_key(|it| {
+            (it.is_whole, it.commits, it.feed.last().map(|(number, _)| *number), it.rows.iter().count())
+        })
+    }
+
+    fn commit(&mut self, definitions: Link) -> Option<Remains> {
+        self.readable = self.file.len();
+        let tables: Disk = self.entries(definitions, None).into_iter().flatten().collect();
         // A table's definition says at byte 9 whether it has a root, and the link follows.
         let root = |name: &str| tables.get(name.as_bytes()).map(|it| Link::at(it, 10).filter(|_| it[9] != 0));
         let entries = root("rows")?.map_or(Vec::new(), |link| self.entries(link, None));
         // The first format has no such table.
-        let format = root("format").map_or(Some(1), |link| self.sole_value(link?).map(u32::from_le_bytes));
+        let format = root("format").map_or(Some(1), |link| format_at(link?))?;
+        let anchor = root("anchor").flatten().and_then(|link| self.sole_value::<ANCHOR_BYTES>(link));
         let exchange = root("exchange").flatten().and_then(|link| self.sole_value(link));
         let feed =
             root("feed").flatten().map_or(Vec::new(), |link| self.entries(link, Some(NOTICE_KEY_BYTES)));
@@ -123,8 +156,9 @@ impl Reader<'_> {
             is_whole: broken.is_empty() && feed.iter().all(Option::is_some),
             broken,
             feed: feed.into_iter().flatten().filter_map(numbered).collect(),
-            format,
+            format: Some(format),
             exchange,
+            commits: anchor.and_then(|it| number::<8>(&it, 0)),
         })
     }
 
@@ -198,6 +232,13 @@ impl Reader<'_> {
         }
         None
     }
+}
+
+/// The format's page holds one small number and nothing else, so the link's checksum tells it though the page be ruined.
+fn format_at(Link(_, sum): Link) -> Option<u32> {
+    // The second byte is padding, and may be anything.
+    let fits = |format: u8, padding: u8| XxHash3_128::oneshot(&[LEAF, padding, 1, 0, format, 0, 0, 0]) == sum;
+    (0..=u8::MAX).find(|&format| (0..=u8::MAX).any(|padding| fits(format, padding))).map(u32::from)
 }
 
 /// How many keys a page has.

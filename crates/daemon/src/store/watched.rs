@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use redb::{BackendError, StorageBackend};
 use twox_hash::XxHash3_128;
 
-use super::pages::PAGE_BYTES;
+use super::pages::{PAGE_BYTES, prefer_the_later_commit};
 
 #[derive(Debug)]
 pub struct Watched<B> {
@@ -38,6 +38,9 @@ impl<B: StorageBackend> StorageBackend for Watched<B> {
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let mut seen = self.seen();
         self.backend.read(offset, out)?;
+        if offset == 0 {
+            prefer_the_later_commit(out);
+        }
         if checksums(offset, out).any(|(page, sum)| *seen.entry(page).or_insert(sum) != sum) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a page has changed on the disk").into());
         }

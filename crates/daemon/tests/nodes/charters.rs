@@ -7,6 +7,7 @@ use harrow_charter::Charter;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::{Snapshot, Store, run_handset};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::support::{AMENDMENTS, claim, folder, freeze, handover, join, start, unpack, with_steward};
 
@@ -83,5 +84,49 @@ async fn no_charter_is_taken_that_would_undo_the_admission_of_someone_whom_the_h
         let answer = offer(other).await;
         assert!(answer.as_ref().is_err_and(|it| it.to_string().contains("admission of Ann")), "{answer:?}");
         assert_eq!(client.payments().await.unwrap().last().unwrap().payee, "Ann");
+    }
+}
+
+#[tokio::test]
+async fn a_sound_charter_that_cannot_be_written_is_not_called_wrong() {
+    let valley = unpack("1");
+    let charter = with_steward(&valley);
+    let in_use = start(folder(&valley, "payer"), run_handset).await;
+    let blank = crate::support::blank_payee(&valley, &charter).await;
+    for (client, path) in [(in_use, "/v1/household/charter"), (blank, "/v1/recovery/charter")] {
+        fs::create_dir(client.0.path().join("later-charter.bin.new")).unwrap();
+        let answer = client.visit().upload::<Value>(path, charter.to_file()).await;
+        assert!(matches!(answer, Err(harrow_daemon::ClientError::Refused { status: 507, .. })), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn words_pair_a_phone_though_the_charter_has_a_move_for_which_they_have_not_been_entered() {
+    use harrow_charter::stewardship::{Amendment, Change, Move};
+    let (valley, words) = (unpack("1"), harrow_charter::keys::Words([7; 32]));
+    let (ada, _, charter, _) = crate::support::shared_with_ann(&valley, &[]).await;
+    let moved = Change::Move(Move::sign(charter.named("Ann").unwrap(), 1, &words, &charter));
+    let moved = charter.amended(&Amendment::sign(moved, &crate::support::steward(), &charter), &Pairings);
+    ada.visit().upload::<Value>("/v1/household/charter", moved.unwrap().to_file()).await.unwrap();
+
+    let wifi = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, phones) =
+        (wifi.local_addr().unwrap(), harrow_daemon::phones::Phones::load(&ada.0).unwrap());
+    let pairing =
+        harrow_daemon::api::phones::Pairing { folder: ada.0, phones: phones.into(), address: Some(address) };
+    tokio::spawn(harrow_daemon::connections::serve(
+        wifi,
+        harrow_daemon::api::for_phones(axum::Router::new(), pairing.into()),
+    ));
+    for (whose, status) in [(7, 200), (8, 403)] {
+        let body = json!({ "name": "mine", "words": claim(whose)["words"] }).to_string();
+        let request = format!(
+            "POST /v1/pair HTTP/1.1\r\nHost: {address}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let (mut phone, mut answer) = (tokio::net::TcpStream::connect(address).await.unwrap(), [0; 12]);
+        phone.write_all(request.as_bytes()).await.unwrap();
+        phone.read_exact(&mut answer).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&answer), format!("HTTP/1.1 {status}"));
     }
 }

@@ -1,5 +1,6 @@
 //! Real nodes with no radio, started on the folders that releases of Harrow left in `formats/`.
 
+mod added_backups;
 mod audits;
 mod charters;
 mod exchanges;

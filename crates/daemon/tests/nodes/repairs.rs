@@ -8,14 +8,14 @@ use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Start, Time};
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Amount, Charter, MemberId};
-use harrow_daemon::{Client, ClientError, Folder, Store, run_handset};
+use harrow_daemon::{Client, ClientError, Folder, Remains, Snapshot, Store, run_handset};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Deed, Order, Record, Totals};
 use harrow_node::pairing::{SALES, Sale};
 use harrow_node::{Atlas, Boot, Handset, Owner};
 use tempfile::TempDir;
 
 use crate::support::{
-    assert_the_payees_feed_is_kept, folder, get, rows_of, start, steward, unpack, with_steward,
+    assert_the_payees_feed_is_kept, claim, folder, get, join, rows_of, start, steward, unpack, with_steward,
 };
 
 /// How many texts of each conversation came back with a backup.
@@ -201,4 +201,50 @@ async fn a_handset_whose_database_is_cut_to_nothing_says_so_and_one_that_has_non
     fs::write(new.database().with_added_extension("new"), [0; 9]).unwrap();
     fs::remove_file(new.database()).unwrap();
     assert!(!start(new, run_handset).await.0.path().join("loss").exists());
+}
+
+/// The link to that page has its checksum, which only one number fits.
+#[test]
+fn a_ruined_page_in_any_released_format_is_noticed_and_does_not_hide_the_format() {
+    for valley in crate::support::archives() {
+        for name in ["payer", "payee"] {
+            let folder = folder(&valley, name);
+            let (file, rows) = (fs::read(folder.database()).unwrap(), rows_of(&folder));
+            let format = Remains::of(&file).format;
+            for page in (0..file.len()).step_by(4096).filter(|&page| file[page] != 0) {
+                let mut ruined = Snapshot(file.clone());
+                ruined.0[page..page + 4096].fill(0);
+                let case = format!("{name} in format {format:?}, at {page}");
+                if let Ok(store) = ruined.open() {
+                    assert!(store.disk().unwrap() == rows, "{case}: rows are lost in silence");
+                } else {
+                    let remains = Remains::of(&ruined.0);
+                    assert!(remains.rows.is_empty() || remains.format == format, "{case}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_handset_starts_though_its_small_files_are_empty_and_then_only_words_open_it() {
+    let valley = unpack("14");
+    let (charter, folder) = (with_steward(&valley), folder(&valley, "payer"));
+    let charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
+    harrow_daemon::write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    for name in ["token", "phones.json", "pins.json", "later-charter.bin"] {
+        fs::write(folder.path().join(name), "").unwrap();
+    }
+    let client = Client(folder.clone());
+    let node = thread::spawn(move || run_handset(&folder));
+    while client.get::<serde_json::Value>("/v1/household").await.is_err() {
+        assert!(!node.is_finished(), "{:?}", node.join());
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let unlocked = client.get::<serde_json::Value>("/v1/account?member=Ada").await;
+    assert!(matches!(unlocked, Err(ClientError::Refused { .. })), "{unlocked:?}");
+    client.post::<serde_json::Value>("/v1/household/words", &claim(7)).await.unwrap();
+    let ann = crate::support::unlock(&client, "Ann").await;
+    let account: serde_json::Value = ann.get("/v1/account?member=Ann").await.unwrap();
+    assert!(account["loss"].as_str().unwrap().contains("pair each phone again"), "{account}");
 }

@@ -54,6 +54,23 @@ impl Archive {
     }
 }
 
+/// Gives a disk those audits of a backup that it lacks. All are then numbered in the order of their dates.
+pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<(), Damaged> {
+    let own = LAST_TRADES.load::<BTreeMap<_, _>>(disk)?;
+    for (member, at) in LAST_TRADES.load::<Vec<_>>(backup)? {
+        LAST_TRADES.insert(disk, &member, own.get(&member).map_or(&at, |own| own.max(&at)));
+    }
+    let (own, mut added) = (AUDITS.load::<BTreeMap<_, _>>(disk)?, AUDITS.load::<BTreeMap<_, _>>(backup)?);
+    added.retain(|_, audit| own.values().all(|it| it != audit));
+    let Some(first_added) = added.keys().next() else { return Ok(()) };
+    let first = *own.keys().next().unwrap_or(first_added);
+    let mut all = Vec::from_iter(added.into_values().chain(own.into_values()));
+    all.sort_by_key(|audit| audit.as_of);
+    disk.take_table(AUDITS.prefix);
+    (first..).zip(all).for_each(|(number, audit)| AUDITS.insert(disk, &number, &audit));
+    Ok(())
+}
+
 /// Whether the earlier audit shows nothing that the later one does not.
 fn is_repeat(later: &Audit, earlier: &Audit) -> bool {
     (later.is_complete || !earlier.is_complete)
