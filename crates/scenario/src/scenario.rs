@@ -68,6 +68,8 @@ pub struct Scenario {
     pub charter: Arc<Charter>,
     pub nodes: Vec<Node>,
     pub events: Vec<Event>,
+    /// How many requests [`Self::stop_at`] has dropped.
+    pub requests_unplayed: usize,
     /// The `id` of each text and payment. Nodes see only the number, which is as good as random.
     pub request_names: BTreeMap<RequestId, String>,
 }
@@ -123,6 +125,7 @@ impl Scenario {
             charter,
             nodes,
             events: Vec::new(),
+            requests_unplayed: 0,
             request_names: BTreeMap::new(),
         };
         events::resolve(&draft.events, directory, &mut scenario)?;
@@ -131,6 +134,14 @@ impl Scenario {
 
     /// Ends it no later than this, and drops the events that would have come after.
     pub fn stop_at(&mut self, stop: Time) {
+        let later = self.events.iter().filter(|event| event.at > stop);
+        self.requests_unplayed +=
+            later.filter(|event| matches!(event.action, crate::Action::Request(..))).count();
+        self.give_up_at(stop);
+    }
+
+    /// The same for a run that has jammed, which is judged by what was played.
+    pub fn give_up_at(&mut self, stop: Time) {
         self.end = self.end.min(stop);
         self.events.retain(|event| event.at <= stop);
     }

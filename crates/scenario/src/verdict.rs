@@ -23,6 +23,8 @@ enum Trade {
 #[serde(rename_all = "snake_case")]
 pub enum Outlook {
     Copes,
+    /// The run was stopped before all of the trade was played.
+    Untried,
     Tight,
     Overloaded,
 }
@@ -39,6 +41,7 @@ impl Verdict {
     pub fn new(outlook: Outlook, reasons: Vec<String>) -> Self {
         let headline = match outlook {
             Outlook::Copes => "This plan can work.",
+            Outlook::Untried => "This run gives no verdict on the plan.",
             Outlook::Tight => "This plan is tight: members will be kept waiting.",
             Outlook::Overloaded => "This plan will not cope.",
         };
@@ -46,6 +49,11 @@ impl Verdict {
     }
 
     pub fn of_run(scenario: &Scenario, figures: &Figures) -> Self {
+        if let count @ 1.. = scenario.requests_unplayed {
+            let reason =
+                format!("It was stopped before {count} of its requests were made. Play it to its end.");
+            return Self::new(Outlook::Untried, vec![reason]);
+        }
         let (mut outlook, mut reasons) = (Outlook::Copes, Vec::new());
         for (trade, percent, aim_s) in AIMS {
             let (name, waits): (_, &Waits) = match trade {
@@ -67,6 +75,12 @@ impl Verdict {
                 format!("Over {}% of {name} never arrived", 100 - percent)
             };
             reasons.extend((waits.count() > 0).then(|| format!("{found}. The aim is {}.", in_words(aim_s))));
+        }
+        for (name, waits) in [("payments", &figures.payments), ("texts", &figures.texts)] {
+            if waits.never() > 0 {
+                outlook = outlook.max(Outlook::Tight);
+                reasons.push(format!("{} of {} {name} never arrived.", waits.never(), waits.count()));
+            }
         }
         let busiest = figures.relays.iter().zip(&scenario.charter.survey.sites);
         if let Some((relay, site)) = busiest.max_by(|(one, _), (other, _)| one.peak.total_cmp(&other.peak)) {

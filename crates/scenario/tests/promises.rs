@@ -4,6 +4,7 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_node::{Notice, Outcome, Taking, Text};
 use harrow_scenario::draw::Recipe;
+use harrow_scenario::verdict::{Outlook, Verdict};
 use harrow_scenario::{Figures, Record, Scenario, Seen, promises};
 
 const ANN: MemberId = MemberId(0);
@@ -91,6 +92,11 @@ impl Story {
         Record { frames: Vec::new(), history: self.history.clone() }
     }
 
+    fn verdict(&mut self) -> Verdict {
+        let record = self.record();
+        Verdict::of_run(&self.scenario, &Figures::of(&self.scenario, &record))
+    }
+
     fn broken(&mut self) -> Vec<&'static str> {
         let record = self.record();
         promises::check(&self.scenario, &record).iter().map(|breach| breach.promise).collect()
@@ -167,4 +173,23 @@ fn what_a_lost_handset_held_may_come_again_but_only_once_and_in_order() {
     story.received(90, 0, |_| {});
     story.stored(91, "first");
     assert_eq!(story.broken(), ["texts arrive in the sender's order", "a payee is shown a payment once"]);
+}
+
+#[test]
+fn a_run_is_not_passed_while_a_request_has_never_arrived() {
+    assert_eq!(Story::honest("").verdict().outlook, Outlook::Copes);
+    let verdict = Story::honest("").forget(41).forget(42).verdict();
+    assert_eq!(verdict.outlook, Outlook::Tight);
+    assert!(verdict.to_string().contains("1 of 2 texts never arrived."), "{verdict}");
+}
+
+#[test]
+fn a_run_that_stops_before_its_last_request_has_no_verdict() {
+    for (stop_s, is_judged) in [(5, false), (35, false), (50, true)] {
+        let mut story = Story::honest("");
+        story.scenario.stop_at(Time::from_secs(stop_s));
+        let expected =
+            if is_judged { "This plan can work." } else { "This run gives no verdict on the plan." };
+        assert_eq!(story.verdict().headline, expected, "at {stop_s} s");
+    }
 }

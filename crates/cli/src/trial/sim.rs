@@ -96,7 +96,7 @@ fn play(args: &Args) -> anyhow::Result<()> {
     let run = simulation.finish();
     let is_jammed = backlog.gives_up(run.ended);
     if is_jammed {
-        scenario.stop_at(run.ended);
+        scenario.give_up_at(run.ended);
     }
     let summary = Summary::write(&title(&args.scenario), &scenario, &run.record, &args.options.out)?;
     bar.finish_and_clear();
