@@ -260,3 +260,39 @@ fn noise_and_overlong_frames_are_skipped() {
     assert_eq!(FromModem::parse(&frames[0]), Some(FromModem::Radio(modulation)));
     assert_eq!(modulation.tuning(&Plan::eu868()), None);
 }
+
+#[test]
+fn a_line_that_stays_open_and_carries_nothing_is_opened_again() {
+    for command in [None, Some(Command::Sense(COMMON))] {
+        let (_folder, device, _hung, mut host) = plugged_in();
+        let mut board = Board::plug_in(&device);
+        command.into_iter().for_each(|it| host.modem.handle_command(Time::ZERO, it));
+        let mut now = Time::ZERO;
+        while now < Time::from_secs(120) {
+            host.modem.handle_timeout(now);
+            host.modem.poll_event();
+            now = now.max(host.modem.poll_timeout().unwrap());
+        }
+        assert!(!host.modem.is_answering());
+        // The word that the old line is closed.
+        host.take_signal();
+        host.set_up(&mut board);
+        assert!(host.modem.is_answering());
+    }
+}
+
+#[test]
+fn a_board_that_has_dropped_a_reply_is_asked_for_its_tuning_before_a_packet_is_labelled() {
+    let (_folder, _, mut board, mut host) = plugged_in();
+    host.modem.handle_command(Time::ZERO, Command::Listen(ROOM));
+    host.modem.handle_timeout(Time::ZERO);
+    board.expect(&[TUNE_ROOM]);
+    // TxBusy in place of the replies, and then a packet.
+    board.say(b"\xc0\x06\xf1\x07\xc0\xc0\x00early\xc0\xc0\x06\xf9\x14\xb8\xc0");
+    (0..3).for_each(|_| host.take_signal());
+    assert_eq!(host.modem.poll_event(), None);
+    board.expect(&[b"\xc0\x06\x0b\xc0"]);
+    board.say(b"\xc0\x06\x8b\x60\xe5\xae\x33\x48\xe8\x01\x00\x09\x05\xc0");
+    board.say(b"\xc0\x00late\xc0\xc0\x06\xf9\x14\xb8\xc0");
+    assert_eq!(host.next_event(), Event::Heard { bytes: b"late".into(), tuning: ROOM, snr_db: 5.0 });
+}

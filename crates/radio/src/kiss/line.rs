@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ const RETRY_WAIT: Duration = Duration::from_millis(250);
 /// The longest that a modem which has stopped reading can hold up the node.
 const WRITE_WAIT: Duration = Duration::from_millis(200);
 const CONNECT_WAIT: Duration = Duration::from_secs(2);
-/// A serial read has to end some time. Nothing rests on when.
-const SERIAL_READ_WAIT: Duration = Duration::from_secs(3600);
+/// How soon the reader lets go of a line that the driver has dropped.
+const READ_WAIT: Duration = Duration::from_secs(2);
 
 /// Where the modem is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +29,14 @@ pub enum Port {
     Tcp(String),
 }
 
+/// The writing end of an open port. Once it is dropped, the port is closed and opened again.
+pub struct Line {
+    pub(super) writer: Box<dyn Write + Send>,
+    _in_use: Arc<()>,
+}
+
 pub enum Signal {
-    Plugged(Box<dyn Write + Send>),
+    Plugged(Line),
     Said(FromModem),
     Unplugged,
 }
@@ -39,9 +46,11 @@ impl Port {
     pub(super) fn watch(self, signal: impl Fn(Signal) -> bool + Send + 'static) {
         thread::spawn(move || {
             loop {
+                let in_use = Arc::new(());
+                let user = Arc::downgrade(&in_use);
                 if let Ok((reader, writer)) = self.open()
-                    && !(signal(Signal::Plugged(writer))
-                        && read(reader, &signal)
+                    && !(signal(Signal::Plugged(Line { writer, _in_use: in_use }))
+                        && read(reader, &user, &signal)
                         && signal(Signal::Unplugged))
                 {
                     return;
@@ -56,7 +65,7 @@ impl Port {
             Self::Serial(path) => {
                 let writer = serialport::new(path, BAUD).timeout(WRITE_WAIT).open()?;
                 let mut reader = writer.try_clone()?;
-                reader.set_timeout(SERIAL_READ_WAIT)?;
+                reader.set_timeout(READ_WAIT)?;
                 Ok((Box::new(reader), Box::new(writer)))
             }
             Self::Tcp(host) => {
@@ -64,6 +73,7 @@ impl Port {
                     host.to_socket_addrs()?.map(|to| TcpStream::connect_timeout(&to, CONNECT_WAIT));
                 let stream = streams.find_map(Result::ok).ok_or(ErrorKind::ConnectionRefused)?;
                 stream.set_nodelay(true)?;
+                stream.set_read_timeout(Some(READ_WAIT))?;
                 stream.set_write_timeout(Some(WRITE_WAIT))?;
                 Ok((Box::new(stream.try_clone()?), Box::new(stream)))
             }
@@ -71,13 +81,14 @@ impl Port {
     }
 }
 
-/// Reads until the line goes dead. Returns whether anyone still listens.
-fn read(mut reader: impl Read, signal: impl Fn(Signal) -> bool) -> bool {
+/// Reads until the line goes dead or is dropped. Returns whether anyone still listens.
+fn read(mut reader: impl Read, user: &Weak<()>, signal: impl Fn(Signal) -> bool) -> bool {
     let (mut deframer, mut buffer) = (Deframer::default(), [0; 1024]);
-    loop {
+    let waits = [ErrorKind::TimedOut, ErrorKind::WouldBlock, ErrorKind::Interrupted];
+    while user.strong_count() > 0 {
         let count = match reader.read(&mut buffer) {
             Ok(count) if count > 0 => count,
-            Err(error) if matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::Interrupted) => continue,
+            Err(error) if waits.contains(&error.kind()) => continue,
             _ => return true,
         };
         let frames = buffer[..count].iter().filter_map(|&byte| deframer.push(byte));
@@ -85,4 +96,5 @@ fn read(mut reader: impl Read, signal: impl Fn(Signal) -> bool) -> bool {
             return false;
         }
     }
+    true
 }

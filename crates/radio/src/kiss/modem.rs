@@ -8,6 +8,7 @@ use harrow_base::radio::{Answer, Band, Command, Tuning};
 use harrow_base::{Duration, Time};
 
 use super::energy::NoiseFloors;
+use super::line::Line;
 use super::{FromModem, Modulation, Port, Signal, ToModem};
 use crate::{Event, Mismatch, Plan, Radio, Refusals, Region};
 
@@ -19,12 +20,19 @@ const CHECK_EVERY: Duration = Duration::from_secs(60);
 /// hide that fault, and cannot make it up.
 const PROBE_SF: u8 = 12;
 const SCAN_MIN: Duration = Duration::from_millis(50);
+/// A line that has carried no reply for this many times the patience is opened again. That may restart the board,
+/// which then has as long to come up.
+const HUNG_AFTER_PATIENCES: u32 = 15;
+/// The error `TxBusy`, which a modem also sends once it has dropped replies that the host was slow to take.
+const REPLIES_DROPPED: u8 = 0x07;
 
 pub struct Modem {
     plan: Plan,
     band: Band,
     patience: Duration,
-    line: Option<Box<dyn Write + Send>>,
+    line: Option<Line>,
+    /// When to give up the line, unless the modem says something first.
+    hung_at: Option<Time>,
     is_answering: bool,
     /// Where the node wants to listen.
     listening: Option<Tuning>,
@@ -76,6 +84,7 @@ impl Modem {
             band,
             patience,
             line: None,
+            hung_at: None,
             is_answering: false,
             listening: None,
             told: None,
@@ -121,13 +130,14 @@ impl Modem {
         }
         let mut bytes = Vec::new();
         messages.iter().chain(&message).for_each(|message| message.emit(&mut bytes));
-        if line.write_all(&bytes).is_err() {
+        self.hung_at.get_or_insert(now + self.patience * HUNG_AFTER_PATIENCES);
+        if line.writer.write_all(&bytes).is_err() {
             self.is_answering = false;
         }
     }
 
     fn handle_message(&mut self, now: Time, message: FromModem) {
-        self.is_answering = true;
+        (self.is_answering, self.hung_at) = (self.line.is_some(), None);
         match message {
             FromModem::Data(packet) => self.packet = Some(packet),
             FromModem::RxMeta { snr_quarter_db, .. } => {
@@ -160,8 +170,18 @@ impl Modem {
                 let is_loud = self.owed.as_ref().is_some_and(|owed| owed.is_loud);
                 self.answer(if busy || is_loud { Answer::Busy } else { Answer::Clear });
             }
+            FromModem::Error(REPLIES_DROPPED) => {
+                (self.tuned, self.probe.is_tuned) = (None, false);
+                if let Some(tuning) = self.told {
+                    self.say(now, tuning, Some(ToModem::GetRadio));
+                }
+            }
             FromModem::Ok | FromModem::Error(_) => {}
         }
+    }
+
+    fn drop_line(&mut self) {
+        (self.line, self.hung_at, self.is_answering) = (None, None, false);
     }
 
     fn answer(&mut self, answer: Answer) {
@@ -190,7 +210,7 @@ impl Radio for Modem {
                 }
             }
             Signal::Said(message) => self.handle_message(now, message),
-            Signal::Unplugged => (self.line, self.is_answering) = (None, false),
+            Signal::Unplugged => self.drop_line(),
         }
     }
 
@@ -217,6 +237,9 @@ impl Radio for Modem {
     }
 
     fn handle_timeout(&mut self, now: Time) {
+        if self.hung_at.is_some_and(|at| at <= now) {
+            self.drop_line();
+        }
         if let Some(owed) = self.owed.take_if(|owed| owed.give_up_at <= now) {
             (self.told, self.is_answering) = (None, false);
             if owed.is_sending {
@@ -243,7 +266,7 @@ impl Radio for Modem {
             return Some(Time::ZERO);
         }
         let idle = self.way_back().map(|_| Time::ZERO).or(self.told.map(|_| self.check_at));
-        self.owed.as_ref().map(|owed| owed.give_up_at).or(idle)
+        self.owed.as_ref().map(|owed| owed.give_up_at).or(idle).into_iter().chain(self.hung_at).min()
     }
 
     fn owes_answer(&self) -> bool {
