@@ -6,7 +6,9 @@
 //! Waits and sessions go by [`Pins::uptime_s`], since whoever can set the system clock could skip or stretch them.
 //! A restart therefore begins a wait again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -32,7 +34,8 @@ const FIRST_WAIT_S: u64 = 30;
 const WAIT_S_MAX: u64 = 86_400;
 /// A long day at a stall.
 const SESSION_S: u64 = 12 * 3600;
-const SESSIONS_PER_MEMBER_MAX: usize = 16;
+/// It only bounds memory. Each running command has a session, and one that is killed leaves it open.
+const SESSIONS_PER_MEMBER_MAX: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PinError {
@@ -61,13 +64,14 @@ struct Session {
     /// Hashes compare in constant time.
     key: blake3::Hash,
     ends_s: u64,
+    used_s: Cell<u64>,
 }
 
 pub struct Pins {
     path: PathBuf,
     loaded: Instant,
     pins: BTreeMap<MemberId, Pin>,
-    sessions: BTreeMap<MemberId, VecDeque<Session>>,
+    sessions: BTreeMap<MemberId, Vec<Session>>,
 }
 
 impl Pins {
@@ -118,18 +122,23 @@ impl Pins {
         if is_right { Ok(()) } else { Err(PinError::Wrong) }
     }
 
-    /// Returns the new session's key. Sessions end with the process.
+    /// Returns the new session's key. Sessions end with the process. With too many, the least recently used ends.
     pub fn open_session(&mut self, member: MemberId, uptime_s: u64) -> String {
         let (key, sessions) = (hex::encode(entropy()), self.sessions.entry(member).or_default());
+        sessions.sort_by_key(|session| Reverse(session.used_s.get()));
         sessions.truncate(SESSIONS_PER_MEMBER_MAX - 1);
-        sessions.push_front(Session { key: blake3::hash(key.as_bytes()), ends_s: uptime_s + SESSION_S });
+        let (ends_s, used_s) = (uptime_s + SESSION_S, uptime_s.into());
+        sessions.insert(0, Session { key: blake3::hash(key.as_bytes()), ends_s, used_s });
         key
     }
 
     pub fn holder(&self, key: &[u8], uptime_s: u64) -> Option<MemberId> {
         let key = blake3::hash(key);
-        let is_it = |session: &Session| session.key == key && uptime_s < session.ends_s;
-        self.sessions.iter().find(|(_, sessions)| sessions.iter().any(is_it)).map(|(&member, _)| member)
+        self.sessions.iter().find_map(|(&member, sessions)| {
+            let session = sessions.iter().find(|it| it.key == key && uptime_s < it.ends_s)?;
+            session.used_s.set(uptime_s);
+            Some(member)
+        })
     }
 
     pub fn end_session(&mut self, key: &[u8]) {

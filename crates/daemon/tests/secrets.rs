@@ -81,6 +81,20 @@ fn a_session_ends_on_locking_on_a_new_pin_and_with_the_day() {
 }
 
 #[test]
+fn commands_that_run_side_by_side_end_neither_the_pages_session_nor_each_others() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut pins = Pins::load(&Folder::at(scratch.path())).unwrap();
+    let keys = Vec::from_iter((0..200).map(|_| pins.open_session(CLEO, 0)));
+    assert!(keys.iter().all(|key| pins.holder(key.as_bytes(), 0) == Some(CLEO)));
+    // Killed commands leave their sessions behind, which make way before one that is in use.
+    for uptime_s in 1..3000 {
+        assert_eq!(pins.holder(keys[0].as_bytes(), uptime_s), Some(CLEO));
+        pins.open_session(CLEO, uptime_s);
+    }
+    assert_eq!(pins.holder(keys[1].as_bytes(), 3000), None);
+}
+
+#[test]
 fn recovery_words_are_those_of_bip_39_and_a_slip_is_named() {
     let written = words::of(&Words([0; 32]));
     let read = |typed: &str| words::read(typed).map(|words| words.0);
