@@ -35,6 +35,22 @@ test("a text and a payment each chime and are counted until they are seen, and t
   await expect(ada).toHaveTitle("(1) More · Harrow");
 });
 
+test("a new text is counted on a phone that read texts of the same numbers on an earlier handset", async ({ valley }) => {
+  for (const body of ["One", "Two", "Three"]) await valley.cli("Edith", ["text", "Farid", body]);
+  const earlier = await valley.open("Farid", "chat?name=Edith");
+  await expect(earlier.getByText("Three", { exact: true })).toBeVisible();
+  await expect.poll(() => earlier.evaluate(() => Number(localStorage["read by Farid"]))).toBeGreaterThan(2);
+  // All handsets have one address, so a phone brings these marks to a replacement, which numbers its texts from 0.
+  const marks = await earlier.evaluate(() => Object.entries(localStorage).filter(([key]) => key.endsWith(" by Farid")));
+  const ada = await valley.open("Ada", "more");
+  await valley.cli("Edith", ["text", "Ada", "New"]);
+  const texts = ada.locator("nav [data-view=texts]");
+  await expect(texts).toHaveAttribute("data-count", "1");
+  await ada.addInitScript((kept) => kept.forEach(([key, value]) => localStorage.setItem(key.replace("Farid", "Ada"), value)), marks);
+  await ada.reload();
+  await expect(texts).toHaveAttribute("data-count", "1");
+});
+
 test("those lately dealt with come first when paying, writing and asking", async ({ valley }) => {
   for (const words of [["pay", "Greta", "1"], ["pay", "Sam", "1"], ["text", "Ines", "Hello"]]) await valley.cli("Ada", words);
   await valley.cli("Farid", ["pay", "Ada", "1", "--wait"]);
