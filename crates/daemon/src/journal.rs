@@ -4,18 +4,24 @@ use std::fmt::Write;
 
 use harrow_charter::{Charter, MemberId};
 use harrow_steward::desk::Audit;
+use jiff::tz::TimeZone;
 
+use crate::statement::local_time;
 use crate::{Clock, money};
 
 /// What was brought forward, every payment since, and last an assertion of every balance, so that `hledger check` adds it all up afresh.
-pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock) -> String {
+pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock, zone: &TimeZone) -> String {
     let currency = &charter.stewardship.currency;
     let unit = if currency.contains(' ') { format!("\"{currency}\"") } else { currency.clone() };
     let day =
-        |reading_s| humantime::format_rfc3339_seconds(clock.date(reading_s)).to_string()[..10].to_string();
+        |reading_s| local_time(clock, zone, reading_s).map_or("9999-12-31".into(), |it| it[..10].to_string());
     let mut lines =
         format!("; {}: every certified payment\n\ncommodity 1000.00 {unit}\n", plain(&charter.name));
     let mut line = |words: String| writeln!(lines, "{words}").expect("memory takes any write");
+    line(format!(
+        "; Dates are in the time zone {}\n",
+        zone.iana_name().unwrap_or("of the steward's handset")
+    ));
     if !audit.is_complete {
         line(
             "; INCOMPLETE: too few witnesses agreed, so payments may be missing and balances wrong\n".into(),

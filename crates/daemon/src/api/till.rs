@@ -55,8 +55,7 @@ impl Listing {
     }
 
     pub fn zone(&self) -> Result<TimeZone, Problem> {
-        let zone = self.zone.as_deref().map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
-        zone.map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))
+        zone_named(self.zone.as_deref())
     }
 
     /// The readings of the handset's clock that `date` or `since_s` asks for.
@@ -211,4 +210,10 @@ fn list_trade(
         paid: paid.into_iter().filter_map(taking_of).take(limit).map(|paid| forms.paid(node, paid)).collect(),
         refunds: refunds.into_iter().take(limit).map(refund).collect(),
     })
+}
+
+/// The handset's own, unless a request names another.
+pub(super) fn zone_named(name: Option<&str>) -> Result<TimeZone, Problem> {
+    let zone = name.map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
+    zone.map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))
 }

@@ -5,6 +5,13 @@ import { action, badge, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, when } from "../shared/format.js";
 import { desk } from "./desk.js";
 
+/**
+ * The journal is dated by the phone's time zone, as statements are.
+ * @param {string} name
+ * @param {{ number?: number }} [query]
+ */
+const saveJournal = (name, query) => download(name, "/v1/steward/journal", { ...query, zone: Intl.DateTimeFormat().resolvedOptions().timeZone });
+
 const VERDICTS = {
   waiting: () => badge("quiet", "To be asked"),
   silent: () => badge("waiting", "No answer"),
@@ -41,7 +48,7 @@ function result(audit) {
   return [
     headline(audit),
     audit.findings.map((finding) => h("p.note.bad", {}, theirs(finding))),
-    audit.finished && h("div.pair", {}, action("Save for hledger", () => download("harrow.journal", "/v1/steward/journal")), begin),
+    audit.finished && h("div.pair", {}, action("Save for hledger", () => saveJournal("harrow.journal")), begin),
     h("h2", {}, "Witnesses"),
     h("ul.rows", {}, audit.witnesses.map(witnessRow)),
     audit.finished && [h("h2", {}, "Balances"), balances(audit.balances)],
@@ -52,7 +59,7 @@ const keptRow = ({ number, as_of_s, payments, complete, in_order }) =>
   h("li", {}, h("div.row", {},
     h("div.grow", {}, h("strong", {}, when(as_of_s, desk.clock)),
       h("small.wraps", {}, `${plural(payments, "payment")} · ${in_order ? "in order" : complete ? "needs a look" : "incomplete"}`)),
-    h("div.end", {}, action("Save", () => download(`harrow-${number}.journal`, "/v1/steward/journal", { number }), ".plain"))));
+    h("div.end", {}, action("Save", () => saveJournal(`harrow-${number}.journal`, { number }), ".plain"))));
 
 export function audit() {
   const [latest, kept] = [h("div.stack"), h("ul.rows", { "aria-label": "Kept audits", "data-empty": "None has finished yet." })];

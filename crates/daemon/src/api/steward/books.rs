@@ -17,6 +17,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::Steward;
+use crate::api::till::zone_named;
 use crate::api::{Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::journal::journal;
@@ -40,6 +41,7 @@ pub struct Kept {
 #[derive(Deserialize)]
 struct Choice {
     number: Option<u32>,
+    zone: Option<String>,
 }
 
 pub(super) fn routes() -> Router<Arc<Household>> {
@@ -71,7 +73,9 @@ async fn list(steward: Steward) -> Reply<Vec<Kept>> {
 
 async fn export(steward: Steward, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
     let mut audits = kept(&steward).await?;
-    let audit = match choice?.number {
+    let Query(Choice { number, zone }) = choice?;
+    let zone = zone_named(zone.as_deref())?;
+    let audit = match number {
         Some(number) => audits.remove(&number).ok_or(Problem(
             StatusCode::NOT_FOUND,
             format!("number: no audit {number} is kept: pick one from `harrow steward audits`"),
@@ -81,7 +85,7 @@ async fn export(steward: Steward, choice: Result<Query<Choice>, QueryRejection>)
             .map(|(_, audit)| audit)
             .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into())),
     };
-    Ok(journal(&audit?, &steward.0.charter(), &steward.0.clock))
+    Ok(journal(&audit?, &steward.0.charter(), &steward.0.clock, &zone))
 }
 
 /// Balances are those of the last complete audit. A cell is empty where no audit has shown its value.
