@@ -21,4 +21,17 @@ Weighed and not built:
 In `stories/checked_balances/short_digests.rs`. `a_restored_stall_that_goes_on_selling…` showed 439 for 449 before. Two more start from the disks of 0.4. `a_sum_that_a_witness_can_read…` writes a total by hand, and now writes 64 bits.
 
 ## Cost
-Six bytes more for each total that is not zero, and 14 for a challenge. A check now writes only the wards in which two views differ, so that five of them still fit a parcel.
+Six bytes more for each total that is not zero, and 14 for a challenge. A check now writes only the wards in which two views differ, so that five of them still fit a parcel. A member who has been paid from over 120 wards would now overflow one.
+
+`market-hour-warm`, one run of each in each valley, with bugs 180 to 184 mended. Every promise was kept in all six.
+
+| valley | relays' airtime, 0.4.0 and after | payments p50 | payments p99 |
+|---|---|---|---|
+| 1 | 3,962 s, 4,036 s | 56 s, 57 s | 198 s, 180 s |
+| 2 | 4,358 s, 4,490 s | 63 s, 63 s | 187 s, 169 s |
+| 3 | 4,523 s, 4,549 s | 60 s, 64 s | 202 s, 267 s |
+
+## Other short digests
+- A batch's 24-bit name can be ground (K31), but a wiped witness no longer rests on it: its peers state their locks in full (`witness/doubts.rs`), and `forgotten_votes.rs` plays two batches of one name.
+- Records in a comparison of logs have 24-bit names, salted afresh each time.
+- Tags of 32 bits are keyed, so each try takes a frame on the air.
