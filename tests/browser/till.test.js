@@ -85,17 +85,61 @@ test("of two sales at one price, the one that was scanned has its order in hand 
   expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "waiting", order_from: null });
 });
 
-test("a sale that a payment by name may have paid is not called unpaid", async ({ valley }) => {
+test("a payment by name pays no sale, and puts none in doubt", async ({ valley }) => {
   await expect.poll(async () => (await valley.api("Bruno", "/v1/account")).body.checked).toBe(true);
   await valley.api("Bruno", "/v1/sales", { id: 1, amount: 450 });
   await valley.cli("Ada", ["pay", "Bruno", "4.50", "--wait"]);
-  expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "waiting", may_be_paid: true });
-  expect(await valley.cli("Bruno", ["till"])).toContain("may have been paid");
+  expect((await valley.api("Bruno", "/v1/sales/1")).body).toMatchObject({ state: "waiting", may_be_paid: false });
+  expect(await valley.cli("Bruno", ["till"])).toContain("no sale: paid by Ada");
+});
+
+test("a sale that has come back with a backup is not called unpaid, and says when it is cancelled", async ({ valley }) => {
+  const [backup, HARROW_WORDS] = [test.info().outputPath("bruno.harrow"), await valley.words("Bruno")];
+  await valley.api("Bruno", "/v1/sales", { id: 1, amount: 450 });
+  await valley.cli("Bruno", ["backup", backup]);
+  await valley.mischief({ do: "cut", villages: ["Harrow"] });
+  await valley.mischief({ do: "lose", node: (await valley.handset("Bruno")).name });
+  await valley.cli("Bruno", ["recover", "--backup", backup], { HARROW_WORDS, HARROW_NEW_PIN: "1111" });
+  expect(await valley.cli("Bruno", ["till"], { HARROW_PIN: "1111" })).toContain("may have been paid");
   const bruno = await valley.open("Bruno", "till");
+  await bruno.getByLabel("PIN", { exact: true }).fill("1111");
+  await press(bruno, "Unlock");
+  await tab(bruno, "Till");
   await follow(bruno, "May be paid");
   await expect(heading(bruno, "Cannot tell if it is paid")).toBeVisible();
   await expect(bruno.getByRole("status").getByRole("img", { name: /code/i })).toBeVisible();
   await inspect(bruno, "sale-in-doubt");
+  await press(bruno, "Cancel this sale");
+  await expect(bruno.getByText("This sale is cancelled.")).toBeVisible();
+});
+
+test("a sale asks for what is left of it, and a part that was given back pays nothing", async ({ valley }) => {
+  const { number } = (await valley.api("Bruno", "/v1/sales", { id: 1, amount: 1000 })).body;
+  const pay = (payer, sum) => valley.cli(payer, ["pay", "Bruno", sum, "--sale", number, "--wait"]);
+  const refundLast = async () => {
+    const { customer, seq } = (await valley.api("Bruno", "/v1/sales/1")).body.payments.at(-1);
+    await expect.poll(() => valley.cli("Bruno", ["refund", customer, seq])).toContain("completed");
+  };
+  const [ada, bruno] = [await valley.open("Ada"), await valley.open("Bruno", "sale?id=1")];
+  await pay("Ada", "4.00");
+  await expect(bruno.getByText("so 6.00 is not paid")).toBeVisible();
+  await scan(bruno, ada);
+  await expect(ada.getByRole("button", { name: "Pay 6.00" })).toBeVisible();
+  await expect(ada.getByText("You have already put 4.00 towards this sale")).toBeVisible();
+  await refundLast();
+  await press(ada, "Pay 6.00");
+  await expect(bruno.getByText("so 4.00 is not paid")).toBeVisible();
+  await expect(heading(bruno, "Not paid yet")).toBeVisible();
+  await pay("Edith", "4.00");
+  await expect(bruno.getByText("by Ada and Edith")).toBeVisible();
+
+  await pay("Hugo", "10.00");
+  await follow(bruno, "Next customer");
+  const paid = bruno.getByRole("list", { name: "Paid", exact: true });
+  await expect(paid).toContainText("10.00 over the price");
+  expect(await paid.locator("small").evaluateAll((all) => all.filter((it) => it.scrollWidth > it.clientWidth).length)).toBe(0);
+  await refundLast();
+  await expect(paid).not.toContainText("over the price");
 });
 
 test("a refunded payment that a blank till recovers pays no new sale, and is not refunded again", async ({ valley }) => {
@@ -117,17 +161,17 @@ test("a refunded payment that a blank till recovers pays no new sale, and is not
   await valley.cli("Bruno", ["sell", "4.50"], { HARROW_PIN: "1111" });
   await replace("Ada", "--backup", backup);
   await expect.poll(async () => (await till()).paid).toHaveLength(1);
-  expect(await till()).toMatchObject({ total: 0, waiting: [{ amount: 450 }], paid: [{ id: null, seq, recovered: true }] });
+  await expect.poll(till).toMatchObject({ total: 450, refunded: 450, waiting: [{ amount: 450 }], paid: [{ id: null, seq, refunded: 450, refundable: 0 }] });
 
   const bruno = await valley.open("Bruno", "till");
   await bruno.getByLabel("PIN", { exact: true }).fill("1111");
   await press(bruno, "Unlock");
   await tab(bruno, "Till");
-  await expect(bruno.getByRole("list", { name: "Paid", exact: true })).toContainText("Earlier payment");
+  await expect(bruno.getByRole("list", { name: "Paid", exact: true })).toContainText("Refunded");
   await inspect(bruno, "till-recovered");
   await follow(bruno, "Ada");
-  await expect(heading(bruno, "An earlier payment")).toBeVisible();
-  await expect(bruno.getByText("This may have been refunded already")).toBeVisible();
+  await expect(bruno.getByText("4.50 was refunded from another handset")).toBeVisible();
+  await expect(bruno.getByRole("link", { name: "Refund" })).toHaveCount(0);
   await inspect(bruno, "receipt-recovered");
   await expect(valley.cli("Bruno", ["refund", "Ada", seq], { HARROW_PIN: "1111" })).rejects.toThrow("may have been this refund");
   await expect.poll(() => valley.cli("Bruno", ["balance"], { HARROW_PIN: "1111" })).toContain("Bruno: 0.00");

@@ -72,6 +72,15 @@ pub enum Kind {
 }
 
 impl Statement {
+    /// The parts of the balance that have no line, each with its name.
+    pub fn undated(&self) -> impl DoubleEndedIterator<Item = (&'static str, i128)> {
+        let parts = [
+            ("opening balance", self.opening),
+            ("payments that this handset has no record of", self.unlisted),
+        ];
+        parts.into_iter().filter(|(_, sum)| *sum != 0)
+    }
+
     /// Oldest first. Whatever has not been paid has a column of its own, so that no sum can take it for paid.
     /// So has a lapsed payment, which may well have been. Among a till's lines that one also has what the day does not count.
     pub fn to_csv(&self, clock: &Clock, zone: &TimeZone, is_tills: bool) -> String {
@@ -84,11 +93,7 @@ impl Statement {
             };
             [0, 1, 2, 3].map(|place| if place == column { money::show(amount.abs()) } else { String::new() })
         };
-        let undated = [
-            ("opening balance", self.opening),
-            ("payments that this handset has no record of", self.unlisted),
-        ];
-        let undated = undated.into_iter().filter(|it| it.1 != 0).map(|(note, sum)| {
+        let undated = self.undated().map(|(note, sum)| {
             (
                 ["", "", note, "completed"].map(String::from),
                 sums(sum, true, State::Completed, Kind::Payment),

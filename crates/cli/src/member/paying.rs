@@ -128,7 +128,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Witnesses(handset) => handset.report(&handset.visit(call_witnesses).await?, witnesses),
         Command::Statement { csv: false, since, handset } => {
             let path = with_query("/v1/statement", [("since_s", since)]);
-            handset.get(&path, |statement: &Statement| lines(&statement.lines, line)).await
+            handset.get(&path, statement).await
         }
         Command::Statement { csv: true, since, handset } => {
             let path = with_query("/v1/statement.csv", [("since_s", since)]);
@@ -136,6 +136,13 @@ pub async fn run(command: Command) -> Result<()> {
             output::print(&String::from_utf8_lossy(&csv))
         }
     }
+}
+
+/// Its lines add up to the balance.
+fn statement(statement: &Statement) -> String {
+    let undated =
+        statement.undated().rev().map(|(words, sum)| format!("\n{:>10}  {words}", money::show(sum)));
+    lines(&statement.lines, line) + &String::from_iter(undated)
 }
 
 /// Whatever fails once the handset may have taken the payment, the error says how to repeat it safely.

@@ -8,7 +8,7 @@ import { avatar } from "./me.js";
 
 const IDLE_MS = 5 * 60_000;
 /** A stallholder's hands are busy, and the till must stay in sight. */
-const WATCHED = /^#\/(till|sale|code)\b/;
+const WATCHED = /^#\/(till\??$|(sale|code|ask)\b)/;
 
 export const pinField = (label, name, more = {}, hint = null) =>
   field(label, { name, type: "password", inputmode: "numeric", maxlength: 12, ...more }, hint);
@@ -50,10 +50,14 @@ export function lockWhenIdle() {
   function check() {
     if (!sessionStorage.session) return true;
     if (isIdle() && !wasWatched) return lock() && true;
+    // Anyone may have picked up a till that was left, so from then on the page only sells.
+    if (isIdle()) sessionStorage.wasLeft = true;
+    if (sessionStorage.wasLeft && !WATCHED.test(location.hash)) return lock() && true;
     sessionStorage.wasWatched = wasWatched = WATCHED.test(location.hash);
     return false;
   }
   for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => check() || touch());
+  addEventListener("hashchange", check);
   setInterval(check, 1000);
   return check();
 }

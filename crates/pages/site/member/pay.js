@@ -8,6 +8,7 @@ import { go, link } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
 import { paymentsTo } from "./paid.js";
+import { sumOf } from "./sale.js";
 
 const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
@@ -66,6 +67,7 @@ export async function confirm(values) {
   if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
   const twin = [...sent, ...earlier].find((made) => made.amount === amount &&
     (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
+  const forSale = [...sent, ...earlier].filter((made) => sale != null && made.sale === sale && !["refused", "released"].includes(made.state));
 
   const wait = h("p.note.waiting", { hidden: true }, "Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.");
   const submit = async () => {
@@ -88,6 +90,7 @@ export async function confirm(values) {
       twin && h("p.note.waiting", {}, twin.state === "pending"
         ? "The same payment is already pending. If you go on, you pay twice."
         : `You paid them the same amount ${duration(now_s - twin.keyed_s)} ago. If you go on, you pay again.`),
+      !twin && forSale.length > 0 && h("p.note.waiting", {}, `You have already put ${money(sumOf(forSale))} towards this sale. The till shows what is left to pay.`),
       frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one."),
       checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
       form(submit, h("button.large", {}, `Pay ${money(amount)}`)),

@@ -124,6 +124,7 @@ export function till({ date, day: dayId }) {
     await post(`/v1/till/end-day?limit=0&day=${dayToEnd}`);
     dayToEnd = null;
     ending.open = false;
+    finder.querySelector("input").value = search = "";
     wake();
   };
   const ending = h("details", { ontoggle: () => (dayToEnd = null) }, h("summary", {}, "End the day"), since, action("Begin a new day", endDay, ".danger"));
