@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
 use harrow_charter::keys::Secret;
-use harrow_charter::stewardship::{Change, Move};
+use harrow_charter::stewardship::{Change, Curb, Move};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Batch, Grounds, Nonce, Opening, Order, Stamp, Submission};
 use harrow_payments::message::Message;
@@ -190,4 +191,19 @@ fn an_old_question_that_is_played_again_after_a_restart_lifts_no_freeze() {
     };
     assert!(start_and_hear(vec![reserve(&[ANN]), reserve(&[ANN, BEN])]));
     assert!(start_and_hear(vec![reserve(&[ANN])]), "the second freeze was lifted");
+}
+
+#[test]
+fn a_wiped_witness_does_not_vote_until_it_has_the_curbs_that_its_peers_hold_ahead_of_the_log() {
+    let mut exchange = exchange();
+    let [wiped, restarted, ..] = exchange.witnesses(ANN);
+    let curbed = exchange.charter.with_curbs_ahead(vec![Curb { number: 9, member: ANN, limit: None }]);
+    exchange.adopt(curbed.clone(), &[wiped, restarted]);
+    exchange.switch_on(restarted);
+    exchange.restart_from(wiped, Disk::new());
+    exchange.wait_s(3600);
+    assert_eq!([wiped, restarted].map(|it| exchange.is_awake(it)), [false, true]);
+    exchange.adopt(curbed, &[restarted]);
+    exchange.wait_s(3600);
+    assert!(exchange.is_awake(wiped));
 }

@@ -135,7 +135,14 @@ impl WitnessCore {
         // The log says nothing of what has been dropped from it, so the two must have the same checkpoint.
         (self.ward, self.books.checkpoint().map(|it| it.body.totals)).emit(&mut asked, charter);
         question.emit(&mut asked, charter);
-        // Only peers with the same amendments agree on the tag, so nobody wakes having forgotten a freeze.
+        if question.has_forgotten {
+            let members = &charter.ward(self.ward).members;
+            let curbs = charter.curbs_ahead().filter(|curb| members.binary_search(&curb.member).is_ok());
+            BTreeSet::from_iter(curbs.map(|curb| curb.number))
+                .iter()
+                .for_each(|it| it.emit(&mut asked, charter));
+        }
+        // Only peers with the same amendments, and those curbs, agree on the tag. So nobody wakes having forgotten a freeze.
         let speaker = [&[answerer as u8][..], &charter.edition().to_be_bytes()].concat();
         Nonce::tag(&key, &[speaker, asked.finish(), lacks.to_bytes(charter)].concat())
     }
