@@ -54,7 +54,8 @@ pub fn restore(
     let has_own_past = has_sales || rows::has_own_past(&rows).unwrap_or(true);
 
     let Opened { rows: mut backed_up, mut makers, is_whole, names_exchange } = backup;
-    if !names_exchange {
+    // Only a certificate shows that such a backup is of this exchange.
+    if !names_exchange && try_out(&backed_up).is_none_or(|trial| !trial.has_certificates()) {
         rows::hold_requests(&mut backed_up).map_err(|_| BackupError::NotOurs)?;
     }
     let latest = latest_charter(charter, &Pairings, [&backed_up]);

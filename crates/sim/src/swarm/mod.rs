@@ -285,7 +285,7 @@ impl Trial {
         }
         // The coin would stir every account, and so hide whatever does not settle by itself.
         let mut run = simulation.take_stock();
-        let played = tills::with_refunds(&self.scenario, &simulation.trade().refunds, &run.record);
+        let played = tills::with_refunds(&self.scenario, &simulation.trade().refunds);
         let mut storm = played.clone();
         storm.events.retain(|event| event.at < self.coin_at);
         let mut failures = judge(&storm, &run, &simulation.watcher().0);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_node::pairing::Till;
-use harrow_node::{Notice, Outcome, PaidFor, Purchase, Request};
+use harrow_node::{Notice, PaidFor, Purchase, Request};
 use harrow_scenario::fates::{Fate, Fates};
 use harrow_scenario::{Action, Event, NodeId, Record, Scenario, Seen};
 use rand::Rng;
@@ -39,20 +39,10 @@ pub fn draw(scenario: &Scenario, peace: Time, dice: &mut Dice) -> Vec<(Time, Nod
     pranks
 }
 
-/// The scenario with the refunds that were keyed in. A till that has lost a disk may release one by itself.
-pub fn with_refunds(scenario: &Scenario, refunds: &[Event], record: &Record) -> Scenario {
+/// The scenario with the refunds that were keyed in, and the releases of those that were held.
+pub fn with_refunds(scenario: &Scenario, refunds: &[Event]) -> Scenario {
     let mut played = scenario.clone();
     played.events.splice(..0, refunds.iter().cloned());
-    played.events.sort_by_key(|event| event.at);
-    let fates = Fates::of(&played, record);
-    let releases = fates.payments.iter().filter_map(|refund| match (refund.what.paid_for, refund.told) {
-        (PaidFor::Refund(_), Some((at, Outcome::Released))) if has_forgotten(scenario, refund.node, at) => {
-            Some(Event { at, action: Action::Request(refund.node, Request::Release(refund.request)) })
-        }
-        _ => None,
-    });
-    let releases = Vec::from_iter(releases);
-    played.events.extend(releases);
     played.events.sort_by_key(|event| event.at);
     played
 }
