@@ -1,5 +1,5 @@
 # 05. A lost handset came back, and made a payment that its replacement had released
-**State:** partly fixed. It is fixed where a blank or restored handset took over. Where a guest is one of the two devices, or the replacement was itself lost, a second try cannot be told from a second payment.
+**State:** fixed since by [holding the request](221-held-requests.md). What follows is how it stood before.
 ## How it showed
 A payment had two votes when its handset was lost. A blank handset voided the number, and showed a checked balance without the payment, so the member paid again.
 The old disk came back, found its number taken, and signed the request afresh at a later one.

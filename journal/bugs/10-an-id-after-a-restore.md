@@ -1,5 +1,5 @@
 # 10. A client that repeated a payment's id after a restore paid twice
-**State:** partly fixed. The pages and the command line are safe, and so is any client that sends `start`. For one that does not, no fix is possible that leaves it working.
+**State:** fixed since by [marks that are worked out from the id](222-a-repeated-id.md). What follows is how it stood before.
 
 ## How it showed
 It was found by reading. The test of bug 9 shows it: with the disk from before the first try, the same id was keyed in as a new payment.

@@ -1,5 +1,5 @@
 # 89. A payment was released unasked on a handset that had falsely been called the household's first
-**State:** impossible. It is one more route to a part that is left of [bug 5](05-old-disk-pays-again.md). No money moves, and the member is told to pay again.
+**State:** fixed since by [holding the request](221-held-requests.md). What follows is how it stood before.
 
 ## How it showed
 The account's very first order had been signed by a blank handset. Another was then set up with `harrow recover --first`. A payment was keyed in on it, and it restarted before it had heard from its ward. The payment was released.

@@ -314,34 +314,46 @@ fn a_new_payment_on_a_handset_that_was_replaced_outlives_a_restart() {
     assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
 }
 
+fn pay_again_among_many(mut exchange: Exchange, is_still_on: bool, lost_s: u64) {
+    exchange.mute(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(1);
+    let lost = exchange.pause(handset(ANN));
+    exchange.switch_on(GUEST);
+    for (payee, sum) in [[(CAT, 1); 5], [(BEN, 800), (CAT, 1), (CAT, 1), (CAT, 1), (CAT, 1)]].concat() {
+        exchange.pay_from(GUEST, ANN, payee, sum);
+        exchange.wait_s(20);
+    }
+    // Only an own handset's order says that all before it are receipted, which lets a page leave them out.
+    let its_disk = exchange.copy_disk(ANN);
+    exchange.heal();
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(400);
+    exchange.pay(ANN, DAN, 1);
+    exchange.wait_s(lost_s);
+    exchange.bring_back((lost, its_disk));
+    if !is_still_on {
+        exchange.switch_on(handset(ANN));
+    }
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+    exchange.answer(handset(ANN), &[], &[request]);
+}
+
 #[test]
 fn a_payment_is_held_though_its_second_try_lies_among_numbers_that_are_skipped() {
     for (is_still_on, lost_s) in [(false, 20), (true, 20), (true, 900)] {
-        let mut exchange = Exchange::in_use();
-        exchange.mute(handset(ANN));
-        let request = exchange.pay(ANN, BEN, 800);
-        exchange.wait_s(1);
-        let lost = exchange.pause(handset(ANN));
-        exchange.switch_on(GUEST);
-        for (payee, sum) in [[(CAT, 1); 5], [(BEN, 800), (CAT, 1), (CAT, 1), (CAT, 1), (CAT, 1)]].concat() {
-            exchange.pay_from(GUEST, ANN, payee, sum);
-            exchange.wait_s(20);
-        }
-        // Only an own handset's order says that all before it are receipted, which lets a page leave them out.
-        let its_disk = exchange.copy_disk(ANN);
-        exchange.heal();
-        exchange.restart_from(handset(ANN), Disk::new());
-        exchange.wait_s(400);
-        exchange.pay(ANN, DAN, 1);
-        exchange.wait_s(lost_s);
-        exchange.bring_back((lost, its_disk));
-        if !is_still_on {
-            exchange.switch_on(handset(ANN));
-        }
-        exchange.settle();
-        exchange.answer(handset(ANN), &[], &[request]);
-        assert_eq!(exchange.balance(BEN), 800);
+        pay_again_among_many(Exchange::in_use(), is_still_on, lost_s);
     }
+}
+
+/// It looks like an old backup on which the usual sum has just been keyed in.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn and_though_its_handset_has_only_just_started() {
+    let mut exchange = Exchange::in_use();
+    exchange.switch_on(handset(ANN));
+    pay_again_among_many(exchange, true, 20);
 }
 
 /// Ann's payment of 800 to Ben is held.

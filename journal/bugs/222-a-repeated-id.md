@@ -1,0 +1,20 @@
+# 222. A repeated id was paid again after a restore
+**State:** fixed, as far back as the witnesses' history goes. This is what was left of [bug 10](10-an-id-after-a-restore.md).
+
+## How it showed
+`harrow pay --id 1`, an old disk, and the same command paid twice. So did any client that sent no `start`.
+
+## Cause
+No id went on the air. The command read `start` afresh at each run, and so vouched that an old id was new.
+
+## Fix
+With no `start`, the mark is a hash of the id and the purchase, and is [sought in the history](../../docs/recovery.md#repeated-requests) first. The command never names the present start.
+Two rules had assumed that a new request's mark was new. Its order proved that the disk had caught up, which now takes an epoch. And it could be refused at once, though its own first try had spent the funds.
+
+Not built: refusing such requests, or holding each that looks like a forgotten payment. Those cost no airtime, but the first stops documented clients, and the second stops their regular payments after every restore.
+
+## Tests
+`lost_handsets/repeats.rs`, "a command's id is paid once…" in `lost.test.js`, and `payment_is_repeated_with_no_start` in `tests/outside`. They replace `an_id_with_no_start…`, which demanded an error from a handset with no radio. That handset now answers *pending*.
+
+## Cost
+By the format, 39 bits on the order of a payment with no `start`, or 33 if it names a sale. The pages send `start`, and pay nothing. A device that has skipped numbers, as a guest has, asks three witnesses before each such payment.
