@@ -59,6 +59,8 @@ pub enum Trouble {
     },
     /// A witness has yet to get back all the records and history that its ward keeps.
     CatchingUp,
+    /// The steward has given this relay's place to another key.
+    Replaced,
     /// The handset holds a key from before this member's account was moved.
     KeyRetired {
         name: String,
@@ -106,6 +108,7 @@ impl Trouble {
             }
             Self::NotVoting { .. } => "voting".into(),
             Self::CatchingUp => "catching up".into(),
+            Self::Replaced => "replaced".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
             Self::Deadlock { name } => ["deadlock ", name].concat(),
         }
@@ -147,6 +150,11 @@ impl fmt::Display for Trouble {
             Self::CatchingUp => write!(
                 out,
                 "This relay is catching up: it is still fetching its wards' records. Wipe no other relay of those wards."
+            ),
+            Self::Replaced => write!(
+                out,
+                "The steward has replaced this relay, so its key is retired and it witnesses for nobody. \
+                 Stop it, and start the folder that has the new keys in its place."
             ),
             Self::KeyRetired { name } => write!(
                 out,

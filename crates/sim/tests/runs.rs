@@ -68,13 +68,13 @@ fn wiped_relays_wait_for_those_that_remember_a_payment() {
     }
 }
 
-#[test]
-fn a_relay_that_cannot_wake_says_why() {
+/// Five are wiped, and start at 3,100 s.
+fn relays_that_say_why_they_cannot_wake(end_s: f64) -> usize {
     let seats = || (1..=5).map(|seat| format!("m0.w{seat}"));
     let verbs = seats().flat_map(|it| [Verb::Wipe { node: it.clone() }, Verb::On { node: it }]);
     let off = seats().map(|node| Line { t: 3000.0, verb: Verb::Off { node } });
     let mut draft = one_payment(off.chain(verbs.map(|verb| Line { t: 3100.0, verb })).collect());
-    draft.settings.end_s = 4.0 * 3600.0;
+    draft.settings.end_s = end_s;
     let scenario = Scenario::found(&draft).unwrap();
     let mut simulation = Simulation::new(&scenario, Mischief::default(), ());
     while simulation.advance() {}
@@ -82,7 +82,34 @@ fn a_relay_that_cannot_wake_says_why() {
     let troubles =
         relays.flat_map(|relay| relay.troubles(scenario.clock_at_start + scenario.end.since(Time::ZERO)));
     let said = troubles.filter(|it| it.to_string().contains("4 of the six other witnesses have lost"));
-    assert_eq!(said.count(), 5);
+    said.count()
+}
+
+#[test]
+fn a_relay_that_cannot_wake_says_why() {
+    assert_eq!(relays_that_say_why_they_cannot_wake(4.0 * 3600.0), 5);
+}
+
+#[test]
+fn it_does_not_wait_half_an_hour_to_say_so_once_it_has_heard_all_its_peers() {
+    assert!(relays_that_say_why_they_cannot_wake(3100.0 + 900.0) > 0);
+}
+
+#[test]
+fn relays_that_start_with_two_seats_dead_name_those_that_they_wait_for() {
+    let dead = [6, 7].map(|seat| Line { t: 0.0, verb: Verb::Off { node: format!("m0.w{seat}") } });
+    let mut draft = one_payment(dead.into());
+    draft.settings.end_s = 2.0 * 3600.0;
+    let scenario = Scenario::found(&draft).unwrap();
+    let mut simulation = Simulation::new(&scenario, Mischief::default(), ());
+    while simulation.advance() {}
+    let seats = scenario.charter.witnesses(scenario.charter.named("m0").unwrap());
+    let [.., sixth, seventh] = seats.map(|it| scenario.charter.relay_name(it));
+    for &seat in &seats[..5] {
+        let troubles = simulation.relay(seat.into()).unwrap().troubles(simulation.clock(seat.into()));
+        let words = format!("It waits for {sixth}, {seventh}.");
+        assert!(troubles.iter().any(|it| it.to_string().contains(&words)), "{troubles:?}");
+    }
 }
 
 #[test]

@@ -31,6 +31,7 @@ async fn a_new_relay_is_not_taken_for_a_wiped_one_after_a_first_start_that_faile
 #[tokio::test]
 async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for() {
     const OWNER: Table<(), RelayId> = Table::new(0x6f);
+    const FORGOT_UNTIL: Table<WardId, u32> = Table::new(0x05);
     const IS_WHOLE: Table<WardId, bool> = Table::new(0x15);
     let valley = unpack("1");
     let (folder, mut writes) = (folder(&valley, "relay"), Writes::default());
@@ -55,6 +56,7 @@ async fn another_relays_database_counts_only_in_the_ward_that_it_was_copied_for(
     let rows = rows_of(&folder);
     assert_eq!([0, 1].map(|ward| harrow_node::remembers(&rows, WardId(ward), false)), [true, false]);
     assert!(copied.keys().filter(|key| key[0] == LOG_TABLE).all(|key| rows.contains_key(key)));
+    assert_eq!(FORGOT_UNTIL.load::<Vec<_>>(&rows).unwrap(), [(WardId(0), u32::MAX)]);
     assert!(!folder.path().join("copied-for").exists());
 }
 

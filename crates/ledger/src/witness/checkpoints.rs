@@ -57,7 +57,7 @@ impl WitnessCore {
             && is_forgotten
             && !closed.checkpoint.is_dated()
         {
-            self.note_old_disk(context.writes);
+            self.note_forgotten_checkpoint(context.writes);
         }
         if self.signed.take_if(|it| closed.totals().follow(it.totals())).is_some() {
             SIGNED.remove(context.writes, &self.ward);

@@ -19,8 +19,10 @@ pub(crate) mod catch_up;
 mod checkpoints;
 mod checks;
 mod doubts;
+mod fence;
 mod history;
 pub(crate) mod locks;
+mod lost_numbers;
 mod lying;
 mod paper;
 mod position;
@@ -42,10 +44,12 @@ pub use self::books::{Books, Conflicts, Ending, NUMBERS_PER_QUERY, Span, Stretch
 use self::catch_up::CatchUp;
 pub use self::catch_up::{
     Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
-    doubt_seats, keep_only_ward, open_seats, trust_seat,
+    doubt_seats, keep_only_ward, open_seats, revive_seat, trust_seat,
 };
 use self::checks::Freshness;
+use self::fence::Fence;
 pub use self::locks::Locks;
+use self::lost_numbers::LostNumbers;
 pub use self::paper::Paper;
 pub use self::position::NetPosition;
 use self::refill::Refill;
@@ -64,6 +68,8 @@ pub struct WitnessCore {
     secret: Secret,
     books: Books,
     locks: Locks,
+    fence: Fence,
+    lost_numbers: LostNumbers,
     /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
     deadlocked: BTreeMap<MemberId, (Seq, Round)>,
     /// The last checkpoint that it has signed.
@@ -93,7 +99,7 @@ impl WitnessCore {
             Start::Founding => Memory::Checked,
             Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
         };
-        let catch_up = CatchUp::new(ward, memory, context.writes);
+        let catch_up = CatchUp::load(ward, memory, disk, context.writes)?;
         Ok(Self {
             ward,
             seat,
@@ -101,6 +107,8 @@ impl WitnessCore {
             secret,
             books,
             locks,
+            fence: Fence::load(ward, disk)?,
+            lost_numbers: LostNumbers::load(ward, disk)?,
             deadlocked: BTreeMap::new(),
             signed: checkpoints::load_signed(ward, disk)?,
             freshness: Freshness::new(context, start),
@@ -148,6 +156,11 @@ impl WitnessCore {
         self.books.enter(key, Record::clone(&record), context.charter, context.writes);
         if let Record::Totals(totals) = *record {
             self.note_totals(totals, context.charter);
+        }
+        if let Record::Certificate(it) = *record
+            && it.batch.ward == self.ward
+        {
+            it.certified().for_each(|(_, order)| self.lost_numbers.review(context, order.payer, &self.books));
         }
         if may_end_locks {
             self.locks.release(&self.books, context.writes);

@@ -17,12 +17,11 @@ pub struct NetPosition {
 }
 
 impl WitnessCore {
-    /// `None` while the witness is waking, or has a vote open on a payment from or to the member, or one is undecided.
+    /// `None` while the witness is waking, or may have a vote open on a payment from or to the member, or one is undecided.
     pub fn net_position(&self, member: MemberId, charter: &Charter) -> Option<NetPosition> {
         let concerns =
             |order: &&Order| order.payment().is_some_and(|(payee, _)| [order.payer, payee].contains(&member));
-        if !self.is_awake() || self.locks.voted().chain(self.books.undecided()).any(|order| concerns(&order))
-        {
+        if !self.is_awake() || self.locks.unsettled_votes(&self.books).any(|order| concerns(&order)) {
             return None;
         }
         let (paid, account) = (self.books.paid_by(self.ward, member), self.books.account(member));

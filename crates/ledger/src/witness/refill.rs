@@ -18,7 +18,7 @@ use crate::wire_fields;
 /// There is a row from the copying of a checkpoint until the seat has caught up.
 const REFILLING: Table<WardId, ()> = Table::new(0x0d);
 
-/// A ward that has lost five disks at once halts. So of this many peers, one has not been wiped with this witness.
+/// So many peers are asked at least: all that a ward has with two seats down.
 pub(super) const PEERS_MIN: usize = QUORUM - 1;
 
 pub fn is_refilling(disk: &Disk, ward: WardId) -> Result<bool, Damaged> {

@@ -1,12 +1,15 @@
 //! Casting a vote or a prevote: the gate, the lock and the signature, in one call.
 
+use alloc::collections::BTreeSet;
+
 use harrow_base::Time;
 use harrow_charter::Charter;
 
 use super::WitnessCore;
 use super::terms::Footing;
 use crate::Context;
-use crate::papers::{DAY, Objections, Phase, Submission, Tally, Verified};
+use crate::papers::{DAY, Objections, Order, Phase, Submission, Tally, Verified};
+use crate::rules::Objection;
 
 /// What came of [`WitnessCore::vote`].
 #[derive(Debug, Default)]
@@ -54,19 +57,28 @@ impl WitnessCore {
         Cast { objections, is_new_tally }
     }
 
-    /// Takes the locks, and returns what it turned down. `None` while it is waking.
+    /// Takes the locks, and returns what it turned down. `None` while it is waking, and for a batch that is fenced off.
     fn weigh(&mut self, context: &mut Context, phase: Phase, submission: &Submission) -> Option<Objections> {
-        if self.is_lying() || !self.is_awake() {
+        if self.is_lying() || !self.is_awake() || self.fence.bars(submission.batch.stamp, context.date) {
             return None;
         }
+        let orders = &submission.batch.orders;
+        let is_barred =
+            |it: &&Order| !it.is_claim() && self.lost_numbers.bars(context, it.payer, &self.books);
+        let is_open = |it: &&Order| it.seq >= self.books.account(it.payer).next;
+        let barred = BTreeSet::from_iter(orders.iter().filter(is_open).filter(is_barred));
+        let footing = |order: &Order| if barred.contains(order) { Footing::Hearsay } else { Footing::Signed };
         let (books, Context { charter, writes, .. }) = (&mut self.books, context);
-        Some(match phase {
-            Phase::Prevote => self.locks.prevote(submission, |_| Footing::Signed, books, charter, writes),
+        let mut objections = match phase {
+            Phase::Prevote => self.locks.prevote(submission, footing, books, charter, writes),
             Phase::Vote => {
-                let mut objections = self.locks.vote(submission, |_| Footing::Signed, books, charter, writes);
+                let mut objections = self.locks.vote(submission, footing, books, charter, writes);
                 objections.extend(self.locks.back_claims(submission, books, charter, writes));
                 objections
             }
-        })
+        };
+        let places = (0..).zip(orders).filter(|(_, order)| barred.contains(order));
+        objections.extend(places.map(|(place, _)| (place, Objection::Behind)));
+        Some(objections)
     }
 }

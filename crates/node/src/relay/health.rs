@@ -70,10 +70,11 @@ impl Relay {
         let waking = self.witnesses.iter().find_map(|witness| {
             let (sources, charter) = (witness.overdue_waking(now)?, self.chassis.atlas.charter());
             let name = |seat: usize| charter.relay_name(charter.ward(witness.ward()).seats[seat]).into();
-            let awaited = witness.core().unheard().iter().map(name).collect();
+            let awaited = witness.awaited().map(name).collect();
             Some(Trouble::NotVoting { awaited, forgetful: sources.heard - sources.sound })
         });
         let others = [
+            (self.chassis.atlas.charter().relay(self.id).key != self.key).then_some(Trouble::Replaced),
             waking.clone(),
             (waking.is_none() && self.witnesses.iter().any(|it| it.core().is_missing_records()))
                 .then_some(Trouble::CatchingUp),

@@ -205,7 +205,7 @@ impl Witness {
             Message::Show { record } if self.learn(turn, record.clone()) => {
                 turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
             }
-            Message::Show { record: Record::Certificate(it) } => self.name_a_gap(turn, from, &it),
+            Message::Show { record: Record::Certificate(it) } => self.hear_shown_again(turn, from, &it),
             _ => {}
         }
     }

@@ -72,20 +72,27 @@ impl Witness {
         }
     }
 
-    /// A payer shows its last certificate again, so the numbers before it may be lost to the whole ward, as when it has gone
-    /// on from one survivor's disk. Their payees hold them, and only the payer knows who those are.
-    pub(super) fn name_a_gap(&self, turn: &mut Turn, from: Address, shown: &Certificate) {
-        let is_senders = |order: &&Order| from.handset() == Some(turn.charter.member(order.payer).handset);
-        let is_held = shown.batch.ward == self.ward
-            && self.core.books().record(&Record::Certificate(shown.clone()).key()).is_some();
-        if !is_held || !self.is_awake() || turn.is_queueing() || turn.is_any_jam_on() {
+    /// A payer shows its last certificate again, so the numbers before it may be lost to the whole ward.
+    pub(super) fn hear_shown_again(&self, turn: &mut Turn, from: Address, shown: &Certificate) {
+        if shown.batch.ward == self.ward
+            && self.core.books().record(&Record::Certificate(shown.clone()).key()).is_some()
+        {
+            self.name_a_gap(turn, from, &shown.batch.orders);
+        }
+    }
+
+    /// Tells a payer of a number that was settled and is missing, as when the ward has gone on from one survivor's disk.
+    /// Its payee holds the certificate, and the payer's handset is best placed to find that payee.
+    pub(super) fn name_a_gap(&self, turn: &mut Turn, from: Address, orders: &[Order]) {
+        if !self.is_awake() || turn.is_queueing() || turn.is_any_jam_on() {
             return;
         }
-        for Order { payer, seq: last, .. } in
-            Vec::from_iter(shown.batch.orders.iter().filter(is_senders).copied())
+        let (books, charter) = (self.core.books(), turn.charter);
+        for payer in
+            orders.iter().map(|it| it.payer).filter(|&it| from.handset() == Some(charter.member(it).handset))
         {
-            let gaps = (self.core.books().account(payer).next..last)
-                .filter(|&it| self.core.books().settled(payer, it).is_none());
+            let gaps = (books.account(payer).next..books.last_beyond_a_gap(payer).unwrap_or(0))
+                .filter(|&it| books.settled(payer, it).is_none());
             // By chance, since one that nobody holds must not hide the rest.
             if let Some(&seq) = Vec::from_iter(gaps.take(GAPS_MAX)).choose(turn.dice) {
                 return turn.send(from, Urgency::Text, &Message::Lacking { payer, seq });

@@ -57,6 +57,12 @@ impl Witness {
         if self.answer_settled(turn, &submission.batch.orders, clerk) && !self.core.is_lying() {
             return;
         }
+        let is_at_next = |it: &&Order| it.seq == self.core.books().account(it.payer).next;
+        self.name_a_gap(
+            turn,
+            clerk,
+            &Vec::from_iter(submission.batch.orders.iter().filter(is_at_next).copied()),
+        );
         self.lobby.admit(turn.now, batch);
         self.tend_lobby(turn);
     }

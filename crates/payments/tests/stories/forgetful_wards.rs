@@ -6,11 +6,12 @@ use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::Record;
-use harrow_ledger::witness::open_seats;
+use harrow_ledger::witness::{open_seats, revive_seat};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use itertools::Itertools;
 
+use crate::clogging::move_key;
 use crate::dead_witnesses::replace;
 use crate::exchange::*;
 use crate::stewards_word;
@@ -108,6 +109,14 @@ fn awake(exchange: &mut Exchange) -> usize {
     exchange.witnesses(ANN).into_iter().filter(|&witness| exchange.is_awake(witness)).count()
 }
 
+/// As the daemon takes it in.
+pub fn copy_for_revival(exchange: &Exchange, survivor: Address) -> Disk {
+    let (mut mark, mut disk) = (Writes::default(), exchange.disks[&survivor].clone());
+    revive_seat(exchange.charter.member(ANN).ward, &mut mark);
+    mark.apply_to(&mut disk);
+    disk
+}
+
 const NONE: Vec<String> = Vec::new();
 
 #[test]
@@ -160,7 +169,7 @@ fn a_halted_ward_returns_once_its_keepers_have_given_four_relays_a_survivors_dis
         exchange.switch_on(copied);
         exchange.wait_s(1800);
         assert!(!exchange.is_awake(witnesses[0]));
-        let disk = exchange.disks[&copied].clone();
+        let disk = copy_for_revival(&exchange, copied);
         witnesses[..4 - survivors].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
         if wiped + survivors < 6 {
             [copied, witnesses[0], witnesses[1]].into_iter().for_each(|it| exchange.vouch_for_disk(it));
@@ -173,13 +182,13 @@ fn a_halted_ward_returns_once_its_keepers_have_given_four_relays_a_survivors_dis
 
 /// The two survivors miss all that happens here, and the keepers go on from one of their disks. Ann then pays again.
 fn pay_after_the_survivors_have_missed(missed: impl Fn(&mut Exchange)) -> (Exchange, RequestId) {
-    let mut exchange = Exchange::new();
+    let mut exchange = stewards_word::exchange();
     let witnesses = exchange.witnesses(ANN);
     pay_each(&mut exchange, &[CAT]);
     witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
     missed(&mut exchange);
     witnesses[..5].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
-    let disk = exchange.disks[&witnesses[6]].clone();
+    let disk = copy_for_revival(&exchange, witnesses[6]);
     witnesses[3..].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
     exchange.wait_s(3600);
     let request = exchange.pay(ANN, BEN, 7);
@@ -207,7 +216,6 @@ fn such_a_ward_gets_the_payments_that_its_survivors_missed_back_from_their_payee
 #[test]
 fn and_those_that_were_paid_out_of_turn() {
     let (exchange, request) = pay_after_the_survivors_have_missed(|exchange| {
-        exchange.adopt(stewards_word::exchange().charter, &[]);
         let raise = Change::Limit { member: ANN, limit: amount(2 * LIMIT) };
         stewards_word::amend(exchange, raise, &[handset(ANN)]);
         let requests = [exchange.pay(ANN, CAT, LIMIT + 100), exchange.pay(ANN, BEN, 2)];
@@ -222,7 +230,6 @@ fn and_those_that_were_paid_out_of_turn() {
 
 /// Her own handset has kept no more than the last 16 certificates, and knows no payee of the others.
 #[test]
-#[should_panic(expected = "she cannot pay")]
 fn and_two_dozen_that_a_guest_made() {
     let (exchange, request) = pay_after_the_survivors_have_missed(|exchange| {
         exchange.switch_on(GUEST);
@@ -235,8 +242,9 @@ fn and_two_dozen_that_a_guest_made() {
 }
 
 /// While the survivor is stopped for copying, Ann shows the wiped relays a certificate that it had missed.
-/// The copies find their own votes in that, and take themselves for old disks.
-fn votes_after_copying(times: usize) -> bool {
+/// The copies find their seats' votes in that.
+#[test]
+fn a_ward_is_revived_though_a_missed_certificate_turns_up_meanwhile() {
     let mut exchange = Exchange::new();
     let witnesses = exchange.witnesses(ANN);
     witnesses[5..].iter().for_each(|&witness| exchange.switch_off(witness));
@@ -245,23 +253,10 @@ fn votes_after_copying(times: usize) -> bool {
     witnesses[..5].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
     exchange.say(handset(ANN), witnesses[0], Message::Show { record });
     exchange.wait_s(60);
-    for _ in 0..times {
-        let disk = exchange.disks[&witnesses[6]].clone();
-        witnesses[3..].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
-        exchange.wait_s(3600);
-    }
-    exchange.is_awake(witnesses[6])
-}
-
-#[test]
-#[should_panic(expected = "it stays halted")]
-fn a_ward_is_revived_though_a_missed_certificate_turns_up_meanwhile() {
-    assert!(votes_after_copying(1), "it stays halted");
-}
-
-#[test]
-fn it_is_if_the_survivors_disk_is_copied_a_second_time() {
-    assert!(votes_after_copying(2));
+    let disk = copy_for_revival(&exchange, witnesses[6]);
+    witnesses[3..].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
+    exchange.wait_s(3600);
+    assert_eq!(awake(&mut exchange), 7);
 }
 
 /// Ann's handset puts up a fence after her guest has paid.
@@ -297,13 +292,45 @@ fn and_goes_on_past_a_payment_that_nobody_holds() {
 
 /// As `docs/relay-setup.md` advises. Only the payment that nobody holds is lost.
 #[test]
-fn a_blank_handset_goes_on_past_it() {
+fn a_blank_handset_goes_on_past_it_under_a_new_key() {
     let (mut exchange, _) = pay_after_a_payee_has_lost_its_certificate_too();
+    move_key(&mut exchange, 1..=1);
     exchange.restart_from(handset(ANN), Disk::new());
     let requests = [8, 9].map(|sum| exchange.pay(ANN, BEN, sum));
     exchange.wait_s(4 * 3600);
     assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed); 2]);
     assert_eq!([ANN, BEN, CAT].map(|it| exchange.balance(it)), [-417, 217, 200]);
+}
+
+/// The ward holds her later payments, so it knows that the number was used.
+#[test]
+fn under_the_same_key_it_waits_for_a_payee_who_is_away() {
+    let (mut exchange, _) = pay_after_the_survivors_have_missed(|exchange| {
+        pay_each(exchange, &[DAN, BEN, CAT, BEN]);
+        exchange.switch_off(handset(DAN));
+    });
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, BEN, 8);
+    exchange.wait_s(48 * 3600);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.switch_on(handset(DAN));
+    exchange.wait_s(24 * 3600);
+    // It then finds that her other handset has paid Ben too, and asks her.
+    exchange.answer(handset(ANN), &[request], &[]);
+    assert_eq!((exchange.outcome(request), exchange.audit().balances[&DAN]), (Some(Completed), 100));
+}
+
+/// Nothing that is left of Ann's, or of her ward's, shows that she has paid Dan.
+#[test]
+#[should_panic(expected = "Dan's payment is lost")]
+fn and_though_her_handset_was_lost_with_the_five_disks() {
+    let (exchange, _) = pay_after_the_survivors_have_missed(|exchange| {
+        pay_each(exchange, &[DAN]);
+        exchange.switch_off(handset(DAN));
+        exchange.restart_from(handset(ANN), Disk::new());
+    });
+    let balances = exchange.audit().balances;
+    assert!(balances[&BEN] == 0 || balances[&DAN] == 100, "Dan's payment is lost");
 }
 
 /// A relay may sit in two wards, and be given the disk of a survivor that sits in only one of them.
@@ -376,22 +403,31 @@ fn they_do_if_their_daemons_notice_the_rollback() {
     assert_eq!(Story { missed: &[3, 4], forgetful: &[0, 1, 2], how, away: &[5, 6] }.play(), NONE);
 }
 
-/// Five have woken without the payment, on their keepers' false word. Either of its handsets still holds the certificate, and is the next to pay.
+/// Five have woken without the payment, on their keepers' false word. Either of its handsets still holds the certificate,
+/// and is the next to pay. They may have forgotten more, as they have Dan's.
 #[test]
-fn such_a_ward_gets_the_payment_back_from_its_payer_or_payee_if_no_rival_comes_first() {
+fn witnesses_that_are_awake_stop_voting_when_they_meet_a_vote_that_they_have_forgotten() {
     for (payer, hundredths) in [(ANN, 1), (BEN, LIMIT + 100)] {
         let mut exchange = Exchange::new();
         let (witnesses, backups) = (exchange.witnesses(ANN), exchange.disks.clone());
-        exchange.pay(ANN, BEN, 100);
-        exchange.wait_s(120);
+        for (payer, payee) in [(ANN, BEN), (DAN, VENDOR)] {
+            exchange.pay(payer, payee, 100);
+            exchange.wait_s(120);
+        }
         witnesses.iter().for_each(|&witness| exchange.switch_off(witness));
         witnesses[..5].iter().for_each(|witness| exchange.restart_from(*witness, backups[witness].clone()));
         witnesses[..3].iter().for_each(|&witness| exchange.vouch_for_disk(witness));
         exchange.wait_s(3600);
-        let request = exchange.pay(payer, CAT, hundredths);
+        assert!(exchange.is_awake(witnesses[4]));
+        exchange.pay(payer, CAT, hundredths);
         exchange.wait_s(3600);
-        assert_eq!(exchange.outcome(request), Some(Completed));
-        assert_eq!(certificates(&exchange.disks[&witnesses[0]]).unwrap().len(), 2);
+        let held = certificates(&exchange.disks[&witnesses[0]]).unwrap();
+        assert!(held.iter().any(|it| it.order_of(ANN, 0).is_some()));
+
+        exchange.restart_from(handset(DAN), Disk::new());
+        exchange.pay(DAN, CAT, 7);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.audit().findings, NONE);
     }
 }
 

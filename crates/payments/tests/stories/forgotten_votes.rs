@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use harrow_base::RequestId;
 use harrow_base::disk::Disk;
+use harrow_base::{RequestId, Start};
 use harrow_charter::{Address, MemberId, Parcel};
-use harrow_ledger::audit::{open_prevotes, open_votes};
+use harrow_ledger::audit::{certificates, open_prevotes, open_votes};
 use harrow_ledger::papers::{Batch, Clearance, Grounds, Order, Pledge, Stamp, Submission, Wire};
 use harrow_ledger::witness::Lacks;
 use harrow_payments::message::{Message, Nonce};
@@ -19,6 +19,7 @@ use crate::dead_witnesses::{certify_claim_among, half_pay, kill, replace, submit
 use crate::exchange::*;
 use crate::forged_papers::prevotes_of;
 use crate::stewards_word::{self, amend, freeze};
+use crate::witness_core::{Scratch, context, first_witness};
 
 /// Two batches of six orders, which witnesses name as wholes. Ann pays Ben in the first, and Cat in the second, whose
 /// name is the lower or the same.
@@ -141,6 +142,17 @@ fn wiped_witnesses_do_not_swear_against_a_frozen_payment_that_they_may_have_sign
     assert_eq!(exchange.outcome(request), None);
 }
 
+/// The desk would let Ben leave, and the payment could then be finished.
+#[test]
+fn nor_do_they_say_that_its_accounts_are_at_rest() {
+    let (exchange, _) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
+    let scratch = &mut Scratch::new();
+    let disk = &exchange.disks[&exchange.witnesses(ANN)[4]];
+    let core = first_witness(&mut context(&exchange.charter, scratch), ANN, disk, Start::Founding);
+    let is_at_rest = [ANN, BEN, CAT].map(|it| core.net_position(it, &exchange.charter).is_some());
+    assert_eq!(is_at_rest, [false, false, true]);
+}
+
 /// Only the two had voted, and it takes five that did not to release the payment.
 #[test]
 fn a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote() {
@@ -260,10 +272,13 @@ fn a_claim_leaves_a_wiped_witness_in_no_doubt() {
 
 /// A tour breaks off after three seats, which then lose their disks. Its last step is played again to two more, which
 /// then go down, and a rival is put to the five that are left.
-fn findings_after_unheard_votes(lose_disks: impl FnOnce(&mut Exchange)) -> Vec<String> {
+fn findings_after_unheard_votes(is_postdated: bool, lose_disks: impl FnOnce(&mut Exchange)) -> Vec<String> {
     let mut exchange = stewards_word::exchange();
     [ANN, DAN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
-    let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
+    let (witnesses, [mut first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
+    if !is_postdated {
+        first.batch.stamp = Stamp::at(exchange.now);
+    }
     submit_among(&mut exchange, &witnesses[..3], &first);
     let is_third_step = |(from, _, it): &&(Address, Address, Message)| {
         *from == witnesses[2] && matches!(it, Message::Tour { .. })
@@ -277,7 +292,9 @@ fn findings_after_unheard_votes(lose_disks: impl FnOnce(&mut Exchange)) -> Vec<S
     exchange.say(from, witnesses[3], step);
     exchange.wait_s(60);
     kill(&mut exchange, &[3, 4]);
+    let second = Submission { batch: Batch { stamp: Stamp::at(exchange.now), ..second.batch }, ..second };
     submit_among(&mut exchange, &witnesses, &second);
+    assert_eq!(certificates(&exchange.disks[&witnesses[6]]).unwrap().len(), 1, "the five must go on paying");
     exchange.audit().findings
 }
 
@@ -285,11 +302,56 @@ fn wipe(exchange: &mut Exchange, seats: &[usize]) {
     seats.iter().for_each(|&seat| exchange.restart_from(exchange.witnesses(ANN)[seat], Disk::new()));
 }
 
+#[test]
+fn three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of() {
+    for do_peers_restart in [false, true] {
+        let findings = findings_after_unheard_votes(false, |exchange| {
+            wipe(exchange, &[0, 1, 2]);
+            if do_peers_restart {
+                exchange.wait_s(300);
+                exchange.witnesses(ANN)[3..].iter().for_each(|&it| exchange.switch_on(it));
+            }
+        });
+        assert_eq!(findings, [""; 0]);
+    }
+}
+
 /// The five see just what they would if there had been no first tour. See `journal/bugs/01-forgetful-wards.md`.
 #[test]
-#[should_panic(expected = "second certificate")]
-fn three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of() {
-    assert_eq!(findings_after_unheard_votes(|exchange| wipe(exchange, &[0, 1, 2])), [""; 0]);
+#[should_panic(expected = "a number is certified twice")]
+fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {
+    let findings = findings_after_unheard_votes(true, |exchange| wipe(exchange, &[0, 1, 2]));
+    assert_eq!(findings, [""; 0], "a number is certified twice");
+}
+
+#[test]
+fn a_payment_that_was_half_done_when_three_relays_were_wiped_is_finished_under_a_new_stamp() {
+    for voters in [&[0, 1, 2][..], &[2, 3, 4]] {
+        let mut exchange = Exchange::new();
+        let request = half_pay(&mut exchange, voters);
+        wipe(&mut exchange, &[0, 1, 2]);
+        exchange.heal();
+        exchange.wait_s(1800);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+    }
+}
+
+/// Only the seat that is down has the certificate. The three would see the same if they had voted for its rival.
+#[test]
+#[should_panic(expected = "a number is certified twice")]
+fn three_restored_witnesses_keep_to_their_votes_though_a_cheat_has_split_their_peers() {
+    let mut exchange = exchange();
+    let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
+    let old = exchange.disks.clone();
+    let others = [0, 1].map(|seat| exchange.pause(witnesses[seat]));
+    submit_among(&mut exchange, &witnesses[2..], &first);
+    kill(&mut exchange, &[6]);
+    others.into_iter().for_each(|it| exchange.resume(it));
+    submit_among(&mut exchange, &witnesses[..2], &second);
+    witnesses[2..5].iter().for_each(|it| exchange.restart_from(*it, old[it].clone()));
+    exchange.wait_s(300);
+    submit_among(&mut exchange, &witnesses[..5], &second);
+    assert_eq!(exchange.audit().findings, [""; 0], "a number is certified twice");
 }
 
 /// That history, in which the ward must go on paying.
@@ -307,7 +369,7 @@ fn a_ward_pays_with_three_relays_lately_wiped_and_two_others_down() {
 /// As `docs/relay-setup.md` advises. Votes of two benches cannot be added up.
 #[test]
 fn votes_that_no_peer_heard_of_do_no_harm_if_the_steward_first_replaces_one_of_the_three() {
-    let findings = findings_after_unheard_votes(|exchange| {
+    let findings = findings_after_unheard_votes(true, |exchange| {
         replace(exchange, 2);
         wipe(exchange, &[0, 1]);
     });

@@ -121,6 +121,49 @@ fn four_wiped_witnesses_do_not_catch_up_on_each_others_word() {
     assert!(witnesses[..4].iter().all(|&it| exchange.is_awake(it) && !has_caught_up(&exchange, it)));
 }
 
+/// Five are wiped, each as soon as the last votes. The two that hold the old records answer none that is awake.
+fn wipe_five_in_haste(exchange: &mut Exchange) {
+    let witnesses = exchange.witnesses(ANN);
+    exchange.lose(move |_, to, it| {
+        matches!(it, Message::AskArchive { .. } | Message::Fetch { is_waking: false, .. })
+            || witnesses[5..].contains(&to)
+                && matches!(it, Message::Compare { question, .. } if !question.is_waking)
+    });
+    for &witness in &witnesses[..5] {
+        exchange.restart_from(witness, Disk::new());
+        exchange.wait_s(60);
+        assert!(exchange.is_awake(witness));
+    }
+}
+
+#[test]
+fn nor_do_five_that_were_wiped_in_haste_while_the_other_two_are_away() {
+    let mut exchange = with_a_payee_away();
+    exchange.wait_s(3600);
+    let witnesses = exchange.witnesses(ANN);
+    wipe_five_in_haste(&mut exchange);
+    let away = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
+    exchange.heal();
+    exchange.wait_s(DAY_S);
+    assert!(witnesses[..5].iter().all(|&it| !has_caught_up(&exchange, it)));
+    away.into_iter().for_each(|it| exchange.resume(it));
+    exchange.wait_s(DAY_S);
+    wipe(&mut exchange, &[&[5, 6]]);
+    assert_cat_gets_every_certificate(&mut exchange);
+}
+
+/// The certificates have been dropped by then, and two peers' word for an archived order could be two liars'.
+#[test]
+#[should_panic(expected = "the history is lost")]
+fn five_that_were_wiped_in_haste_get_the_history_back_from_the_other_two() {
+    let mut exchange = with_a_long_history();
+    let [wiped, .., whole] = exchange.witnesses(ANN);
+    wipe_five_in_haste(&mut exchange);
+    exchange.heal();
+    exchange.wait_s(2 * DAY_S);
+    assert!(archive(&exchange, wiped) == archive(&exchange, whole), "the history is lost");
+}
+
 #[test]
 fn history_that_only_two_in_reach_hold_is_copied_once_a_third_is_back() {
     let mut exchange = with_a_long_history();

@@ -26,7 +26,11 @@ fn audit_after(scenario: &Scenario, heard: &[(u64, Message)]) -> Audit {
 }
 
 fn audit_of_relays_with(theirs: &Charter, scenario: &Scenario, heard: &[(u64, Message)]) -> Audit {
-    let (charter, disk, start) = (&scenario.charter, &Disk::new(), Start::Founding);
+    // The records bear votes that these witnesses never cast, as after a revival.
+    let (mut mark, mut disk) = (harrow_base::disk::Writes::default(), Disk::new());
+    harrow_node::revive_seat(scenario.charter.member(BEN).ward, &mut mark);
+    mark.apply_to(&mut disk);
+    let (charter, disk, start) = (&scenario.charter, &disk, Start::Founding);
     let (dice, own) = (&mut Dice::seed_from_u64(1), Address::Handset(HandsetId(0)));
     let boot = |turn: &mut Turn, relay: RelayId| {
         let secret = Secret::from_seed(&scenario.relay_seed(relay));

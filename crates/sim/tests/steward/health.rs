@@ -110,3 +110,16 @@ fn an_audit_does_not_wait_for_a_witness_that_has_just_died() {
         assert!(audit(&simulation).unwrap().is_in_order(), "{dead:?}");
     });
 }
+
+#[test]
+fn a_replaced_relay_that_runs_on_its_retired_key_says_so() {
+    let scenario = scenario([]);
+    let [replaced, other, ..] = *scenario.charter.witnesses(BEN);
+    let simulation = play(&scenario, &[(10, replace(replaced, 1))], HOUR);
+    let says_so = |relay: RelayId| {
+        let (node, now) = (simulation.relay(relay.into()).unwrap(), simulation.clock(relay.into()));
+        let troubles = node.troubles(now);
+        troubles.iter().any(|it| it.is_own() && it.to_string().contains("its key is retired"))
+    };
+    assert_eq!([replaced, other].map(says_so), [true, false]);
+}

@@ -1,4 +1,4 @@
-//! The numbers that the archive lacks, and filing what peers have given for them.
+//! The numbers that the books lack, and filing what peers have given for those of the archive.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -44,6 +44,12 @@ impl Stretch {
 }
 
 impl Books {
+    /// The last certified number of one of the ward's accounts, if the books lack an earlier one.
+    pub fn last_beyond_a_gap(&self, payer: MemberId) -> Option<Seq> {
+        let mut later = self.settled.range((payer, self.account(payer).next)..=(payer, Seq::MAX));
+        later.next_back().map(|(&(_, seq), _)| seq)
+    }
+
     /// The next query's worth, going down by account and by number.
     pub(in crate::witness) fn gaps_below(&self, passed: Option<Span>) -> Vec<Span> {
         let below = passed.map_or((MemberId(u32::MAX), 0), |it| (it.member, it.from));

@@ -8,6 +8,7 @@ use harrow_charter::Charter;
 
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{Fingerprint, Holding, Lacks, Memory, Question, sketch};
+use crate::Context;
 use crate::papers::{Nonce, Order, Pledge, Record, Reference, Seat, Wire};
 use crate::witness::WitnessCore;
 use crate::witness::books::position;
@@ -29,7 +30,10 @@ impl Question {
 
 impl WitnessCore {
     /// A peer's question may show that it has lost its memory, so that its earlier answers count for nothing.
-    pub fn hear_question(&mut self, peer: Seat, question: &Question) {
+    pub fn hear_question(&mut self, context: &mut Context, peer: Seat, question: &Question) {
+        if question.has_forgotten {
+            self.fence.note_loss(context, peer);
+        }
         if let Some(comparison) = self.catch_up.comparisons.get_mut(&peer)
             && question.has_forgotten
             && comparison.memory < Memory::Checked
@@ -76,7 +80,8 @@ impl WitnessCore {
         let rest = records.iter().skip(RECORDS_NAMED_MAX).map(|(_, at)| *at).find(|&at| at > records[0].1);
         records.retain(|(_, at)| rest.is_none_or(|rest| *at < rest));
         let records = records.into_iter().map(|(name, _)| name).collect();
-        Some(Lacks { records, rest, memory: self.catch_up.memory, ..locks })
+        let most = if self.has_recent_records() { Memory::Checked } else { Memory::Current };
+        Some(Lacks { records, rest, memory: self.catch_up.memory.min(most), ..locks })
     }
 
     /// Names, fingerprints and pledges go in one order: a fingerprint by its first part, and a pledge by its payer.

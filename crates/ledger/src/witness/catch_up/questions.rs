@@ -21,8 +21,9 @@ pub enum Memory {
     Lost,
     /// It is waking, so its disk may be an old one.
     Unchecked,
-    /// It is waking, and its keeper has said in this run that its disk is the latest.
-    Vouched,
+    /// It has forgotten no vote, but may lack old records. Either it is waking and its keeper has vouched for its disk,
+    /// or it is awake and has yet to get the records that a copied checkpoint counts.
+    Current,
     /// It is awake.
     #[default]
     Checked,
@@ -140,7 +141,7 @@ impl Wire for Lacks {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
         let (open, (overtaken, pledges)) = Wire::parse(from, charter)?;
         let (locks_rest, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
-        let memory = [Memory::Lost, Memory::Unchecked, Memory::Vouched, Memory::Checked][memory];
+        let memory = [Memory::Lost, Memory::Unchecked, Memory::Current, Memory::Checked][memory];
         Ok(Self { records, rest, open, overtaken, pledges, locks_rest, memory })
     }
 }

@@ -73,8 +73,14 @@ impl Purse {
         let further = 1 << turn.dice.random_range(0..=FURTHER_DOUBLINGS);
         let others =
             BTreeSet::from_iter(payees.iter().take(back + further).filter(|it| !likely.contains(it)));
-        for &handset in likely.into_iter().chain(others.into_iter().choose(turn.dice)) {
-            turn.send(Address::Handset(handset), Urgency::Text, &Message::Lacking { payer, seq });
+        let known = Vec::from_iter(likely.into_iter().chain(others.into_iter().choose(turn.dice)).copied());
+        // Another device may have paid anyone, so it also asks all in earshot, and one member by chance.
+        let members = turn.charter.wards.iter().flat_map(|ward| ward.members.iter());
+        let anyone = members.filter(|&&it| it != payer && turn.charter.is_member(it)).choose(turn.dice);
+        let handsets =
+            BTreeSet::from_iter(known.into_iter().chain(anyone.map(|&it| turn.charter.member(it).handset)));
+        for to in handsets.into_iter().map(Address::Handset).chain([Address::Nearby]) {
+            turn.send(to, Urgency::Text, &Message::Lacking { payer, seq });
         }
     }
 }

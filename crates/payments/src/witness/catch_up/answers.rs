@@ -28,7 +28,7 @@ impl Witness {
         question: &Question,
     ) {
         self.hear_of_waking(turn, peer, question.is_waking);
-        self.core.hear_question(peer, question);
+        self.core.hear_question(&mut turn.context(), peer, question);
         if !question.of.contains(self.seat) || question.is_too_long() {
             return;
         }

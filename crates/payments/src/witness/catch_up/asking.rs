@@ -47,7 +47,7 @@ impl Witness {
                     && wait.silences >= SILENCES_MAX
             {
                 self.core.compare_with(Seats::default().with(peer), Salt::draw(turn.dice));
-                wait.fruitless = 0;
+                (wait.fruitless, wait.is_asked_again) = (0, asks_again);
             }
         }
         self.go_on_comparing(turn);
@@ -76,6 +76,10 @@ impl Witness {
         let (need, was_waking) = (self.core.need(silent), !self.is_awake());
         let peers = self.peers_to_go_on_with(turn, need);
         if need.lacks_sources {
+            // It has heard all six, so waiting will not help.
+            if need.among.count() == 0 {
+                self.catch_up.overdue_at = self.catch_up.overdue_at.min(Some(turn.now));
+            }
             self.await_the_waking(turn);
         } else if peers.is_empty() && self.core.finish_comparing(&mut turn.context(), silent) {
             if was_waking {

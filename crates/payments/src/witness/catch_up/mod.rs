@@ -41,10 +41,13 @@ struct Wait {
     silences: u32,
     /// Answers since then.
     fruitless: u32,
+    /// It has answered in full before, and is asked again in case it has woken.
+    is_asked_again: bool,
 }
 
 pub struct CatchUp {
-    started: Time,
+    /// When a witness that is still waking tells its keeper why.
+    overdue_at: Option<Time>,
     /// One for each of the core's comparisons.
     waits: BTreeMap<Seat, Wait>,
     /// The peer that is sending things, and their names.
@@ -64,7 +67,7 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn new(turn: &mut Turn, is_awake: bool) -> Self {
         Self {
-            started: turn.now,
+            overdue_at: (!is_awake).then_some(turn.now + TROUBLE_AFTER),
             waits: BTreeMap::new(),
             fetching: None,
             fetched: 0,
@@ -113,25 +116,36 @@ impl CatchUp {
     fn end(&mut self, turn: &mut Turn, was_waking: bool) {
         self.in_vain = if was_waking || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
         (self.waits, self.fetching, self.fetched) = (BTreeMap::new(), None, 0);
-        self.next_at = turn.after_about(ROUTINE_GAP);
+        (self.next_at, self.overdue_at) = (turn.after_about(ROUTINE_GAP), None);
     }
 }
 
 impl Witness {
     /// Whom it has caught up with so far, if it should have been awake by now.
     pub fn overdue_waking(&self, now: Time) -> Option<Sources> {
-        let is_overdue = !self.is_awake() && now.since(self.catch_up.started) > TROUBLE_AFTER;
+        let is_overdue = !self.is_awake() && self.catch_up.overdue_at.is_some_and(|at| at < now);
         is_overdue.then(|| self.core.sources())
+    }
+
+    /// The peers that it has yet to catch up with, or that have since fallen silent.
+    pub fn awaited(&self) -> impl Iterator<Item = Seat> {
+        let has_answered = |peer: &Seat| {
+            self.catch_up.waits.get(peer).is_some_and(|it| it.is_asked_again && it.silences == 0)
+        };
+        self.core.unheard().iter().filter(move |peer| !has_answered(peer))
     }
 
     fn checkpoint_name(&self) -> Option<Reference> {
         self.core.books().checkpoint().map(|it| it.body.totals.name())
     }
 
-    /// Begins afresh if the core has dropped the comparisons that were under way.
+    /// Begins afresh if the core has dropped the comparisons that were under way, or is no longer awake.
     pub(super) fn follow_comparisons(&mut self, now: Time) {
         let state = &mut self.catch_up;
-        if self.core.comparisons().is_empty() && !state.waits.is_empty() {
+        if !self.core.is_awake() {
+            state.overdue_at.get_or_insert(now + TROUBLE_AFTER);
+        }
+        if self.core.comparisons().is_empty() && (!state.waits.is_empty() || !self.core.is_awake()) {
             (state.waits, state.fetching, state.next_at) = (BTreeMap::new(), None, now);
         }
     }

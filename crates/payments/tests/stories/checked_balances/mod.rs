@@ -66,6 +66,11 @@ fn a_till_that_holds_more_than_the_ward_has_paid_it_is_not_checked() {
     exchange.wait_s(3600);
     assert_eq!(checked_balance(&mut exchange, BEN), None);
 
+    // Its signers would halt on meeting it, unless keepers have accepted that the disks are old.
+    for witness in exchange.witnesses(ANN) {
+        exchange.restart_from(witness, crate::forgetful_wards::copy_for_revival(&exchange, witness));
+    }
+    exchange.wait_s(600);
     exchange.say(GUEST, exchange.witnesses(ANN)[0], Message::Show { record: Record::Certificate(lost) });
     exchange.wait_s(86_400);
     assert_eq!(checked_balance(&mut exchange, BEN), Some(250));

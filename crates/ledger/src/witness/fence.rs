@@ -1,0 +1,41 @@
+//! Fencing off batches that may hold three forgotten votes.
+//!
+//! A vote stays valid after its voter has been wiped. Three such votes that no peer has heard of need only two more to
+//! be a certificate, while the three are free to back a rival. So their peers add no vote to a batch that is older than
+//! three losses of memory. Its orders are certified under a new stamp, which takes five new votes.
+
+use alloc::collections::BTreeMap;
+
+use harrow_base::Time;
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::{SEATS, WardId};
+
+use crate::Context;
+use crate::papers::{Seat, Stamp};
+use crate::rules::VOUCHERS;
+
+/// When each peer last said that it had lost its memory.
+type Losses = [Option<Stamp>; SEATS];
+
+const LOSSES: Table<WardId, Losses> = Table::new(0x06);
+
+pub struct Fence {
+    ward: WardId,
+    losses: Losses,
+}
+
+impl Fence {
+    pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
+        Ok(Self { ward, losses: LOSSES.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or_default() })
+    }
+
+    pub fn note_loss(&mut self, context: &mut Context, peer: Seat) {
+        self.losses[peer] = Some(Stamp::at(context.date));
+        LOSSES.put(context.writes, &self.ward, &self.losses);
+    }
+
+    /// A loss that lies ahead of the date was noted by a wrong clock, and must not bar all that is stamped until then.
+    pub fn bars(&self, stamp: Stamp, date: Time) -> bool {
+        self.losses.iter().flatten().filter(|it| (stamp..=Stamp::at(date)).contains(it)).count() >= VOUCHERS
+    }
+}
