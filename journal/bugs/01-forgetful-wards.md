@@ -1,5 +1,5 @@
 # 01. Three wiped or restored relays woke on each other's word, and a completed payment was spent again
-**State:** partly fixed. An order with five votes now outlives any number of wiped relays, whether or not its certificate was stored. Two cases are impossible to mend in a ward that must go on with two relays down: three restored relays whose fellows are away, and three wiped ones whose votes nobody heard of.
+**State:** partly fixed. Bugs [200](200-waking-peers-were-trusted.md) and [201](201-three-forgotten-votes.md) have since mended most of the two cases that this record calls impossible, and say what remains.
 
 ## How it showed
 Two seats missed a payment, three of its five signers lost their disks, and the other two were away. The three and the two woke, the payment

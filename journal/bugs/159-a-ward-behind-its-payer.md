@@ -1,5 +1,5 @@
 # 159. After a ward had gone on from a survivor's disk, a payer whose payments it had missed could never pay again
-**State:** partly fixed. A certificate comes back if the payer's handset holds it, or knows a payee who does.
+**State:** partly fixed. A certificate comes back if the payer's handset holds it, or can find a payee who does.
 
 ## How it showed
 A tester of the operator's tools found it on real processes. Two relays missed three payments, the other five lost their disks, and the keepers revived the ward as the guide says. The payer's next payment stayed pending for hours, and so did its release, though the payee held all three certificates and was in reach.
@@ -19,8 +19,8 @@ One new message, and one new row for each member of a handset. Nothing more is s
 
 ## What is left
 A certificate that no handset holds cannot come back: its payee has lost it too, or it is a void from before the upgrade or beyond the last 16. The payer cannot tell that from a payee who is away, whose completed payment a second order at that number would undo. So it waits, and shows no trouble. `and_goes_on_past_a_payment_that_nobody_holds` is expected to fail.
-Nor does a guest's payment come back if the member's own handset has skipped it, or has dropped it from its last 16, since that handset knows no payee to ask. A tester showed that on real processes with 24 payments. No fix was tried, and `and_two_dozen_that_a_guest_made` is expected to fail.
-A blank handset then pays at that number, and the later payments stand (`a_blank_handset_goes_on_past_it`). Recovered too soon, it takes the numbers of payments that could have come back, which is the loss that the guide warns of.
+A guest's payment that the member's own handset knows nothing of comes back too, since the payer also asks all in earshot, and one member by chance (`and_two_dozen_that_a_guest_made`). By chance alone that can take weeks in a large valley.
+To give a payment up takes a move to a new key: bug [205](205-a-blank-handset-after-a-revival.md).
 
 ## Review
 A tester showed on real processes that the count fell short when a payment had let a later one go first, so that its payee was never asked. The one who is asked by chance mends that, and `and_those_that_were_paid_out_of_turn` failed first.

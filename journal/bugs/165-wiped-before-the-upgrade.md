@@ -1,5 +1,5 @@
 # 165. The upgrade takes a relay that was wiped under `c985e28`, and had not caught up, for one that remembers
-**State:** open. It is a case of bug [1](01-forgetful-wards.md), and no fix is possible that lets every ward vote after its upgrade.
+**State:** fixed since, with bug [200](200-waking-peers-were-trusted.md). Such a ward waits for a sixth seat, and the test below passes.
 
 ## How it showed
 A tester of the operator's tools found it by reading, and a test showed it. Three relays are wiped just before the upgrade, two others missed a payment, and the last two are away. The ward wakes without the payment, and its number is spent again.

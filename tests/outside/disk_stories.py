@@ -63,12 +63,11 @@ def three_relays_are_put_back_at_once(valley, ann, bob):
 
 
 @story
-def three_relays_are_put_back_as_images(valley, ann):
-    """This is outside the fault envelope: it is what is left of bug 1."""
+def three_relays_are_put_back_as_images(valley, ann, bob):
     tries_to_spend_twice(valley, ann, 3, is_put_back=True)
     valley.sleep(HOUR)
     valley.audit()
-    return UNFINISHED
+    completes(valley, "R11", "the ward comes back", bob, "ann", 1000)
 
 
 @story
@@ -77,8 +76,14 @@ def ward_loses_power_and_two_relays_stay_down(valley, ann):
     relays = list(valley.relays.values())
     together(lambda relay: relay.kill(), relays)
     together(lambda relay: relay.start(), relays[1:6])
-    completes(valley, "R11", "five relays come back alone", ann, "bob", 1100)
-    relays[0].start(), relays[6].start()
+    valley.sleep(HOUR)
+    for relay in relays[1:4]:
+        (relay.folder / "not-restored").touch()
+    completes(valley, "R11", "five relays come back on their keepers' word", ann, "bob", 1100)
+    together(lambda relay: relay.kill(), relays[1:6])
+    together(lambda relay: relay.start(), relays[:6])
+    completes(valley, "R11", "six relays come back alone", ann, "bob", 1200)
+    relays[6].start()
 
 
 @story

@@ -7,10 +7,6 @@ import re
 
 # Patterns for the whole of the play's name, the promise, and the breach's text.
 KNOWN = [
-    ("three_relays_are_put_back_as_images", "M4", r"two orders at the number of .*'sum': 49[89]00.*|two takings at \('ann', \d+\)"),
-    ("three_relays_are_put_back_as_images", "M6", r"at \d+ s: sum 49[89]00, .*"),
-    ("three_relays_are_put_back_as_images", "B1", r"ann showed ann .*"),
-    ("three_relays_are_put_back_as_images", "B6", r"ann showed ann .*"),
     ("texts_from_a_blank_handset_and_then_an_old_image", "T3", r"bob stored 'first: meet me at noon' after .*"),
     ("storm.*", "T4", r".*, written between two losses of the disk, is called overtaken, and is not .*"),
 ]
