@@ -12,6 +12,7 @@ use serde::Deserialize;
 
 use super::changes::Changes;
 use super::forms::{Incoming, Outgoing};
+use super::texts::as_shown;
 use super::{Caller, Household, Reply};
 use crate::driver::Turn;
 
@@ -48,7 +49,7 @@ impl Listing {
         &self,
         post: Option<&Post>,
         list: impl Fn(&Post) -> Vec<Heading>,
-        read: fn(&Post, &Heading) -> T,
+        read: impl Fn(&Post, &Heading) -> T,
         settled: impl Fn(&T) -> Option<K>,
     ) -> Changes<T> {
         let mut headings = post.map(list).unwrap_or_default();
@@ -85,7 +86,7 @@ async fn outbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>)
         listing.follow(
             turn.node.post(),
             |post| post.sent(&picks),
-            Post::outbox_entry,
+            |post, heading| as_shown(post.outbox_entry(heading), turn.is_radio_answering),
             |it| {
                 let state = [it.delivered, it.overtaken, it.recipient_left];
                 state.contains(&true).then_some((it.request.0, it.written_after, it.on_its_way, state))

@@ -62,10 +62,16 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
         if form.start.is_some_and(|start| start != turn.start) && turn.node.written(id, &text).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
-        key_in_text(turn, id, text)
+        let is_radio_answering = turn.is_radio_answering;
+        key_in_text(turn, id, text).map(|entry| as_shown(entry, is_radio_answering))
     };
     let entry = caller.handle.ask(ask).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
+}
+
+/// The mesh takes a text whether or not there is a modem to send it by.
+pub(super) fn as_shown(entry: OutboxEntry, is_radio_answering: bool) -> OutboxEntry {
+    OutboxEntry { on_its_way: entry.on_its_way && is_radio_answering, ..entry }
 }
 
 pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {

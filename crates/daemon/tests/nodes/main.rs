@@ -13,6 +13,7 @@ mod releases;
 mod repairs;
 mod support;
 mod terms;
+mod texts;
 mod till;
 mod upgrades;
 mod withheld;
