@@ -116,6 +116,8 @@ pub mod checks {
     pub const TRIES_BEFORE_PASSING: u16 = 8;
     /// From then on, and for any check that is not urgent, the least time between tries on a market day or in a jam.
     pub const CONGESTED_GAP: Duration = Duration::from_secs(3600);
+    /// Between the checks that relays' questions begin. Those are not authenticated, and go on while a payment stays open.
+    pub const PROMPTED_GAP: Duration = Duration::from_secs(6 * 3600);
     /// Between the checks of a handset whose key may be on another too, with a share for each member of the ward.
     pub const RIVAL_INTERVAL: Duration = Duration::from_secs(1800);
     pub const RIVAL_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(15);

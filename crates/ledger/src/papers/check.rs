@@ -43,10 +43,12 @@ pub struct View {
     pub next: Seq,
     /// Whether the seat has a lock at that number.
     pub is_open: bool,
+    /// Of the seat's charter.
+    pub edition: u32,
     /// By ward.
     pub credited: Vec<Credited>,
 }
-wire_fields!(View { next, is_open, credited });
+wire_fields!(View { next, is_open, edition, credited });
 
 /// The other wards' totals lack nothing that was final so many seconds before the seat learnt of the question. `None` if
 /// the seat knows of no such moment.
@@ -90,23 +92,30 @@ impl Check {
     }
 }
 
-/// What a view has that the one before it does not: its number and lock, and each ward's payments that differ.
-type Changes = ((Seq, bool), Vec<Option<Credited>>);
+/// What a view has that the one before it does not: its number, lock and edition, and each ward's payments that differ.
+type Changes = (((Seq, bool), u32), Vec<Option<Credited>>);
 
 impl View {
     fn blank(charter: &Charter) -> Self {
-        Self { next: 0, is_open: false, credited: alloc::vec![Credited::default(); charter.wards.len()] }
+        Self {
+            next: 0,
+            is_open: false,
+            edition: 0,
+            credited: alloc::vec![Credited::default(); charter.wards.len()],
+        }
     }
 
     fn changes_from(&self, before: &Self) -> Changes {
         let credited = self.credited.iter().enumerate();
         let changed = credited.map(|(ward, &it)| (before.credited.get(ward) != Some(&it)).then_some(it));
-        ((self.next, self.is_open), changed.collect())
+        (((self.next, self.is_open), self.edition), changed.collect())
     }
 
-    fn changed_by(&self, ((next, is_open), changed): Changes) -> Result<Self, Malformed> {
+    fn changed_by(&self, (((next, is_open), edition), changed): Changes) -> Result<Self, Malformed> {
         let credited = self.credited.iter().zip(&changed).map(|(&before, it)| it.unwrap_or(before)).collect();
-        (changed.len() == self.credited.len()).then_some(Self { next, is_open, credited }).ok_or(Malformed)
+        (changed.len() == self.credited.len())
+            .then_some(Self { next, is_open, edition, credited })
+            .ok_or(Malformed)
     }
 }
 

@@ -11,6 +11,7 @@ use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Charter, QUORUM};
 use rand::Rng;
 
+use super::subsets::Subsets;
 use super::{Context, Takings};
 use crate::papers::{Check, Credited, Nonce, Seat, Total, View};
 use crate::rules::{Seq, VOUCHERS};
@@ -18,6 +19,7 @@ use crate::rules::{Seq, VOUCHERS};
 /// An answer to any of the last so many questions counts, since it may have stood in a queue.
 const QUESTIONS_KEPT: usize = 32;
 
+#[derive(Clone)]
 struct Heard {
     view: View,
     asked_at: Time,
@@ -52,6 +54,48 @@ pub struct Finding {
     pub is_short: bool,
     /// An honest seat knows of as much as the device held at the moment of doubt, so it has no surplus.
     pub is_accounted_for: bool,
+}
+
+/// What five seats have said, none of which has an amendment that the device lacks.
+#[derive(Clone, Copy)]
+pub(super) struct Testimony {
+    /// They were asked at this moment or later.
+    pub at: Time,
+    /// The most that the payments which they know of and those that the device holds can come to.
+    pub takings: Option<i128>,
+}
+
+impl Subsets {
+    fn has_all(&self, it: &Credited) -> bool {
+        it.at_most().is_some_and(|all| self.has_all_but_run(all))
+    }
+
+    fn has_open(&self, it: &Credited) -> bool {
+        it.open.is_some_and(|open| self.has_run(open)) || self.has_all(it)
+    }
+
+    fn has_certified(&self, it: &Credited) -> bool {
+        self.has_all_but_run(it.certified) || self.has_all(it)
+    }
+
+    /// The most that a quorum of these views know of and the device lacks. Any quorum knows of `counted` of what it holds.
+    fn most_unseen(&self, views: &[Credited], quorum: usize, counted: i128) -> Option<i128> {
+        // Seats may have voted for different payments, so each counts. The quorum with the least will do.
+        let least = |mut open: Vec<Total>| {
+            open.sort();
+            Some(BTreeSet::from_iter(open.get(..quorum)?).into_iter().map(|it| it.sum).sum::<i128>())
+        };
+        let lacked = |it: &Credited| if self.has_open(it) { Some(Total::ZERO) } else { it.open };
+        let beyond_held =
+            least(views.iter().filter(|it| self.has_certified(it)).filter_map(lacked).collect());
+        // An open payment that the device holds is in `counted`, so here it must be on the other side too.
+        let beyond_agreed = views.iter().filter_map(|one| {
+            let agreed = views.iter().filter(|it| it.certified == one.certified);
+            let open = least(agreed.filter_map(|it| it.open).collect())?;
+            Some(one.certified.sum + open.max(one.open?.sum) - counted).filter(|&beyond| beyond >= 0)
+        });
+        beyond_agreed.chain(beyond_held).min()
+    }
 }
 
 impl Views {
@@ -124,6 +168,28 @@ impl Views {
         differences.iter().find(is_agreed).map(|it| it.digest)
     }
 
+    /// From the latest answers. Other wards' totals count whatever their age. The device started at `start`, and cannot
+    /// tell what it held before that.
+    pub(super) fn testimony<'a>(
+        &self,
+        wards: impl Iterator<Item = &'a Takings>,
+        start: Time,
+        charter: &Charter,
+    ) -> Option<Testimony> {
+        let level = self.by_seat.iter().filter(|(_, it)| it.view.edition <= charter.edition());
+        let at = nth_greatest(QUORUM, level.clone().map(|(_, it)| it.asked_at))?;
+        let latest = level.filter(|(_, it)| it.asked_at >= at).map(|(&seat, it)| (seat, it.clone()));
+        let latest = Self { by_seat: latest.collect(), ..Self::default() };
+        let at_most = |takings: &Takings| {
+            let (views, quorum) = latest.on(takings, charter);
+            let (views, moments): (Vec<_>, Vec<_>) = views.into_iter().unzip();
+            let oldest = moments.into_iter().min().flatten().filter(|&it| it >= start);
+            let counted = oldest.map_or(0, |it| takings.total_before(it).sum);
+            Some(takings.total().sum + takings.subsets().most_unseen(&views, quorum, counted)?)
+        };
+        Some(Testimony { at, takings: wards.map(at_most).sum() })
+    }
+
     pub fn judge(&self, takings: &Takings, doubt: Doubt, charter: &Charter) -> Finding {
         let (views, quorum) = self.on(takings, charter);
         let floor = nth_greatest(VOUCHERS, views.iter().map(|(it, _)| it.certified)).unwrap_or_default();
@@ -137,33 +203,17 @@ impl Views {
             };
         }
         let held = takings.subsets();
-        let has_all = |it: &Credited| it.at_most().is_some_and(|all| held.has_all_but_run(all));
-        let has_open = |it: &Credited| it.open.is_some_and(|open| held.has_run(open)) || has_all(it);
-        let has_certified = |it: &Credited| held.has_all_but_run(it.certified) || has_all(it);
         let (whole, mut short): (Vec<_>, Vec<_>) =
-            views.iter().copied().partition(|(it, _)| has_certified(it) && has_open(it));
-        short.retain(|(it, _)| !has_open(it) || !takings.cannot_compare(it.certified));
+            views.iter().copied().partition(|(it, _)| held.has_certified(it) && held.has_open(it));
+        short.retain(|(it, _)| !held.has_open(it) || !takings.cannot_compare(it.certified));
 
         let fresh = views.iter().filter(|(_, at)| *at >= Some(doubt.at));
-        let fresh = Vec::from_iter(fresh.map(|(it, _)| it));
-        // Seats may have voted for different payments, so each counts. The quorum with the least will do.
-        let open_among = |views: Vec<&&Credited>| {
-            let mut open = Vec::from_iter(
-                views.iter().filter_map(|it| if has_open(it) { Some(Total::ZERO) } else { it.open }),
-            );
-            open.sort();
-            Some(BTreeSet::from_iter(open.get(..quorum)?).into_iter().map(|it| it.sum).sum::<i128>())
-        };
-        let beyond_held = open_among(fresh.iter().filter(|it| has_certified(it)).collect());
-        let beyond_agreed = fresh.iter().filter_map(|one| {
-            let open = open_among(fresh.iter().filter(|it| it.certified == one.certified).collect())?;
-            Some(one.certified.sum + open.max(one.open?.sum) - doubt.held).filter(|&beyond| beyond >= 0)
-        });
+        let fresh = Vec::from_iter(fresh.map(|&(it, _)| it));
         let known = views.iter().map(|(it, _)| it.at_most().unwrap_or(it.certified).sum);
         Finding {
             floor,
             complete_at: nth_greatest(quorum, whole.iter().filter_map(|&(_, at)| at)),
-            unseen: beyond_agreed.chain(beyond_held).min(),
+            unseen: held.most_unseen(&fresh, quorum, doubt.held),
             is_short: short.len() >= VOUCHERS,
             is_accounted_for: nth_greatest(VOUCHERS, known) >= Some(doubt.held),
         }

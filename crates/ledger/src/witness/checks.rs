@@ -112,10 +112,11 @@ impl WitnessCore {
         let credited = Vec::from_iter((0..charter.wards.len()).map(WardId::at).map(credited));
         let view = if self.is_lying() {
             let credited = credited.iter().map(|_| Credited::default()).collect();
-            (View { next: 0, is_open: false, credited }, Some(0))
+            (View { next: 0, is_open: false, edition: 0, credited }, Some(0))
         } else {
             let (next, is_open) = (self.books.account(member).next, self.locks.is_open(member));
-            (View { next, is_open, credited }, self.age_of_totals(context.now, check.nonce, charter))
+            let view = View { next, is_open, edition: charter.edition(), credited };
+            (view, self.age_of_totals(context.now, check.nonce, charter))
         };
         let signs = self.may_sign(charter.member(member).ward, true);
         if signs {

@@ -54,8 +54,8 @@ impl Handset {
         }
     }
 
-    /// Says by what terms a new request can be keyed in, or `None` if it is worth asking again in a moment. A refusal by terms
-    /// that are known to be current is given at once, and needs no certificate. `waited` is `None` the first time.
+    /// Says by what terms a new request can be keyed in, or `None` if it is worth asking again in a moment. A refusal that a
+    /// relay and the witnesses have borne out is given at once, and needs no certificate. `waited` is `None` the first time.
     pub fn check_terms(
         &mut self,
         now: Time,
@@ -63,8 +63,7 @@ impl Handset {
         purchase: &Purchase,
         waited: Option<Duration>,
     ) -> Option<Terms> {
-        let may_refuse = self.reader.is_some()
-            && self.chassis.with_turn(now, |turn| self.wallet.may_refuse(turn, request, purchase));
+        let may_refuse = self.chassis.with_turn(now, |turn| self.wallet.may_refuse(turn, request, purchase));
         // Another client may have had it keyed in meanwhile.
         let is_held_up = |it: &Payment| it.request == request && it.waiting == Some(Waiting::Terms);
         if !(may_refuse || waited.is_some() && self.payments().iter().any(is_held_up)) {
@@ -72,14 +71,18 @@ impl Handset {
         }
         if waited.is_none() {
             self.begin_check(now);
+            self.chassis.with_turn(now, |turn| self.wallet.announce(turn, purchase));
         }
         let spares_relays = self.press_check(now);
-        let longest = match self.is_charter_behind(now) {
+        let awaits_witnesses =
+            self.chassis.with_turn(now, |turn| self.wallet.awaits_witnesses(turn, purchase));
+        let (longest, terms) = match self.is_charter_behind(now) {
+            Some(false) if awaits_witnesses => (TERMS_WAIT, Terms::Current),
             Some(false) => return Some(Terms::Current),
-            None if !spares_relays => ANSWER_WAIT,
-            _ => TERMS_WAIT,
+            None if !spares_relays => (ANSWER_WAIT, Terms::MayBeOld),
+            _ => (TERMS_WAIT, Terms::MayBeOld),
         };
-        (waited > Some(longest)).then_some(Terms::MayBeOld)
+        (waited > Some(longest)).then_some(terms)
     }
 
     /// A market day has hundreds of refusals, and a question for each would jam it. So there the handset listens for a head.

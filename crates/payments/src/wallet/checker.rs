@@ -11,7 +11,7 @@ use rand::Rng;
 
 use super::drawer::Drawer;
 use super::till::Till;
-use crate::message::{AskCheck, Message, Request};
+use crate::message::{AskCheck, Message, Request, Try};
 use crate::papers::Check;
 use crate::parameters::checks::{
     CONGESTED_GAP, PROMPT_TRIES, SPREAD_PER_MEMBER, TRANSIT, TRIES_BEFORE_PASSING,
@@ -140,9 +140,7 @@ impl Till {
             return;
         }
         let has_dragged = self.checker.has_dragged();
-        let Checker { views, pending: Some((demand, query)), since, asked_at, asks_each_seat, .. } =
-            &mut self.checker
-        else {
+        let Checker { pending: Some((demand, query)), asked_at, .. } = &mut self.checker else {
             return;
         };
         // A ward makes no refresh during its market, and in a jam the last question is most likely in a queue.
@@ -164,6 +162,13 @@ impl Till {
         }
         let Some(attempt) = attempt else { return };
         *asked_at = Some(turn.now);
+        let demand = *demand;
+        self.ask_for_views(turn, demand, attempt);
+    }
+
+    pub(super) fn ask_for_views(&mut self, turn: &mut Turn, demand: Demand, attempt: Try) {
+        let Checker { views, since, asks_each_seat, .. } = &mut self.checker;
+        let ward = turn.charter.member(self.member).ward;
         let age_max_s = turn.now.since(*since).saturating_sub(TRANSIT).as_secs().try_into().ok();
         // A liar can spoil the tag of any answer that passes it, but not of one that a seat gives by itself.
         let is_for_one_seat = core::mem::take(asks_each_seat)
@@ -171,8 +176,8 @@ impl Till {
         let request = Request::Check(AskCheck {
             member: self.member,
             nonce: views.ask(&mut turn.context()),
-            age_max_s: age_max_s.filter(|_| *demand > Demand::Any),
-            needs_fresh: *demand > Demand::Any,
+            age_max_s: age_max_s.filter(|_| demand > Demand::Any),
+            needs_fresh: demand > Demand::Any,
             is_for_one_seat,
         });
         if is_for_one_seat {

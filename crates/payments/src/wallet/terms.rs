@@ -1,14 +1,34 @@
 //! Getting a relay's word on the terms, for which the ledger holds a refusal back, and acting on the steward's amendments.
 
-use super::Wallet;
 use super::attempt::Attempt;
+use super::bustle::Bustle;
 use super::purse::Purse;
+use super::{Purchase, Wallet};
 use crate::turn::Turn;
 
-impl Wallet {
+impl Bustle {
     /// A few frames can sound like a crowd, as when the relays of a quiet market restart. Full batches do not.
+    pub(super) fn is_at_busy_market(&self, turn: &Turn) -> bool {
+        self.is_thronged(turn) && turn.carrier.is_in_crowd() && !turn.are_relays_idle()
+    }
+}
+
+impl Wallet {
     pub fn is_at_busy_market(&self, turn: &Turn) -> bool {
-        self.bustle.is_thronged(turn) && turn.carrier.is_in_crowd() && !turn.are_relays_idle()
+        self.bustle.is_at_busy_market(turn)
+    }
+
+    /// A purchase that [may be refused](Self::may_refuse) is about to be keyed in.
+    pub fn announce(&mut self, turn: &mut Turn, purchase: &Purchase) {
+        for purse in self.purses.iter_mut().filter(|it| it.member == purchase.payer) {
+            purse.announce(turn, purchase, &self.bustle);
+        }
+    }
+
+    /// Whether the witnesses have been asked about that purchase, and have yet to answer.
+    pub fn awaits_witnesses(&mut self, turn: &mut Turn, purchase: &Purchase) -> bool {
+        let mut own = self.purses.iter_mut().filter(|it| it.member == purchase.payer);
+        own.any(|purse| purse.awaits_witnesses(turn, purchase, &self.bustle))
     }
 
     /// Whether a relay is to be asked for amendments afresh, since a request would be refused.
@@ -82,6 +102,10 @@ impl Purse {
             self.till.hurry_check(turn.now);
         } else if self.payer.refuse_if_curbed(self.till.bounds(), turn.charter) {
             self.attempt = Some(Attempt::new(turn.now));
+            // A life that an old disk has forgotten may have refused it already, for another reason.
+            if let Some((request, _)) = self.payer.payments().first_in_line().filter(|_| self.is_current()) {
+                self.note_obstacle(turn, request, 0);
+            }
         }
     }
 }

@@ -26,6 +26,7 @@ use super::today::Today;
 use super::{Heard, Memory, SaleOpening};
 use crate::message::Message;
 use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink};
+use crate::parameters::checks::PROMPTED_GAP;
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
@@ -49,6 +50,8 @@ pub struct Till {
     pub(super) today: Today,
     receipts: Receipts,
     paid_at: Option<Time>,
+    /// When a relay's question last began a check.
+    prompted_at: Option<Time>,
 }
 
 impl Till {
@@ -83,6 +86,7 @@ impl Till {
             today: Today::new(turn.now),
             receipts: Receipts::default(),
             paid_at: None,
+            prompted_at: None,
         })
     }
 
@@ -247,8 +251,16 @@ impl Till {
     }
 
     /// Shows a payer nearby, or their ward, the certificate of a payment that they made to this member.
-    pub fn hear_missed(&self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq, bustle: &Bustle) {
+    pub fn hear_missed(
+        &mut self,
+        turn: &mut Turn,
+        from: Address,
+        payer: MemberId,
+        seq: Seq,
+        bustle: &Bustle,
+    ) {
         if matches!(from, Address::Relay(_)) {
+            self.check_for_unheard(turn, payer, seq);
             return self.show_to_ward(turn, payer, seq);
         }
         // The clerk answers too, unless it is in a room.
@@ -260,6 +272,19 @@ impl Till {
         let is_payer = from == Address::Handset(turn.charter.member(payer).handset);
         if let Some(certificate) = is_payer.then(|| self.certificate(turn, payer, seq)).flatten() {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, load: None });
+        }
+    }
+
+    /// A witness asks after a payment that has long been open. If the till lacks it too, it may have five votes that nobody
+    /// has put together, and a check has the ward finish it.
+    fn check_for_unheard(&mut self, turn: &Turn, payer: MemberId, seq: Seq) {
+        if !self.is_guest
+            && self.counted(turn, payer, seq).is_none()
+            && !self.checker.is_pending()
+            && self.prompted_at.is_none_or(|at| turn.now.since(at) >= PROMPTED_GAP)
+        {
+            self.prompted_at = Some(turn.now);
+            self.checker.recheck(turn.now, Demand::Routine);
         }
     }
 

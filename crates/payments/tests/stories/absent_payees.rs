@@ -1,9 +1,14 @@
 //! A payee who was away for weeks gets each certificate from the ward, though the payers are gone.
 
+use harrow_charter::MemberId;
+use harrow_charter::stewardship::{Change, Move};
+use harrow_ledger::audit::open_votes;
+use harrow_ledger::papers::{Deed, Order, Stamp, Submission};
 use harrow_payments::message::{Listing, Message, Request};
 
 use crate::closing_the_books::{DAY_S, WEEK_S};
 use crate::exchange::*;
+use crate::stewards_word::{self, WORDS, amend};
 
 /// Cat holds one payment, and her handset is off.
 fn with_cat_owed(payments: usize) -> Exchange {
@@ -68,4 +73,58 @@ fn and_though_a_false_list_names_none_of_them() {
     exchange.heal();
     exchange.say(from, to, Message::Listed { ward, listing: Listing { payments: Vec::new(), ..listing } });
     assert_cat_gets(&mut exchange, 10);
+}
+
+/// These pay Cat 500 each in one batch, and are gone. All seven witnesses vote for it, on two sides of a cut.
+fn vote_across_a_cut(exchange: &mut Exchange, payers: &[MemberId]) {
+    let sign = |&payer: &MemberId| {
+        Order::plain(payer, 0, Deed::Pay { payee: CAT, amount: amount(500) })
+            .sign(&secret(payer), &exchange.charter)
+    };
+    let orders = Vec::from_iter(payers.iter().map(sign));
+    let submission = Submission::gather(&orders, Stamp::at(exchange.now), &exchange.charter).unwrap();
+    payers.iter().for_each(|&payer| exchange.switch_off(handset(payer)));
+    let seats = exchange.witnesses(ANN);
+    exchange.lose(move |from, to, _| from != GUEST && seats[..4].contains(&from) != seats[..4].contains(&to));
+    for seat in seats {
+        exchange.say(GUEST, seat, Message::Submit { submission: submission.clone() });
+        exchange.wait_s(60);
+    }
+    exchange.wait_s(3600);
+    assert!(seats.iter().all(|seat| open_votes(&exchange.disks[seat]).unwrap().len() == payers.len()));
+    exchange.heal();
+}
+
+#[test]
+fn votes_that_nobody_put_together_reach_a_payee_who_asks_nothing() {
+    let mut exchange = Exchange::new();
+    vote_across_a_cut(&mut exchange, &[BEN]);
+    exchange.wait_s(8 * 3600);
+    assert_eq!((exchange.balance(CAT), exchange.takings(CAT).len()), (500, 1));
+}
+
+#[test]
+#[should_panic(expected = "Ben's payment has not arrived")]
+fn and_though_another_payer_in_their_batch_has_moved_to_a_new_key() {
+    let mut exchange = stewards_word::exchange();
+    vote_across_a_cut(&mut exchange, &[ANN, BEN]);
+    let new_key = Move::sign(ANN, 1, &WORDS, &exchange.charter);
+    amend(&mut exchange, Change::Move(new_key), &[]);
+    exchange.wait_s(DAY_S);
+    assert!(exchange.takings(CAT).iter().any(|it| it.payer == BEN), "Ben's payment has not arrived");
+}
+
+#[test]
+#[should_panic(expected = "she lacks the certificate")]
+fn a_payment_of_nothing_reaches_its_payee_though_its_payer_has_gone() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(CAT));
+    exchange.pay(BEN, CAT, 0);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(BEN));
+    exchange.wait_s(DAY_S);
+    exchange.witnesses(BEN).into_iter().for_each(|seat| exchange.switch_on(seat));
+    exchange.switch_on(handset(CAT));
+    exchange.wait_s(8 * 3600);
+    assert_eq!(exchange.takings(CAT).len(), 1, "she lacks the certificate");
 }

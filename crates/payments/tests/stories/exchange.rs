@@ -231,6 +231,8 @@ pub struct Exchange {
     pub is_jammed: bool,
     /// What members say at once when asked whether a held payment is still wanted. With `None` they say nothing.
     pub is_held_wanted: Option<bool>,
+    /// Whether a witness's question about an open payment reaches its payee, who then has the ward finish it.
+    pub are_payees_asked: bool,
     pub is_market_ebbing: bool,
     /// Whether everyone is in a market square, with or without a crowd.
     pub is_in_square: bool,
@@ -297,6 +299,7 @@ impl Exchange {
             strain_at_home: 0.0,
             is_jammed: false,
             is_held_wanted: None,
+            are_payees_asked: true,
             is_market_ebbing: false,
             is_in_square: false,
             is_market_day: false,
@@ -496,9 +499,19 @@ impl Exchange {
         self.requests += 1;
         let is_current = !self.stale.contains_key(&device);
         let (request, mut answer) = (RequestId(self.requests), Ok(()));
+        // As the API does, it asks for amendments and for the witnesses' word first if the payment may be refused.
+        let (mut has_asked, mut is_waiting) = (false, false);
         self.with_machine(device, |machine, turn| {
-            // As the API does, it asks for amendments first if the payment may be refused.
-            let has_asked = is_current && machine.wallet().may_refuse(turn, request, &purchase);
+            has_asked = is_current && machine.wallet().may_refuse(turn, request, &purchase);
+            if has_asked {
+                machine.wallet().announce(turn, &purchase);
+                is_waiting = machine.wallet().awaits_witnesses(turn, &purchase);
+            }
+        });
+        if is_waiting {
+            self.wait_s(0);
+        }
+        self.with_machine(device, |machine, turn| {
             let terms = if has_asked { Terms::Current } else { Terms::MayBeOld };
             answer = machine.wallet().pay(turn, request, purchase, terms);
         });
@@ -718,6 +731,9 @@ impl Exchange {
 
     fn deliver(&mut self, from: Address, to: Address, message: &Message) {
         let is_relay = |node: Address| matches!(node, Address::Relay(_));
+        if !self.are_payees_asked && is_relay(from) && matches!(message, Message::Missed { .. }) {
+            return;
+        }
         let nodes: Vec<_> = self.running.keys().copied().filter(|&node| node != from).collect();
         let entry = |ward| {
             nodes

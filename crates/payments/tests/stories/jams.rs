@@ -174,9 +174,9 @@ fn count_seals(exchange: &Exchange) -> usize {
         .count()
 }
 
-/// Ann keys these in while the ward is out of reach. Each is within her limit, but not all together.
+/// Ann keys these in while no order reaches the ward. Each is within her limit, but not all together.
 fn queue_up(exchange: &mut Exchange, amounts: [u64; 4]) -> [harrow_base::RequestId; 4] {
-    exchange.lose(|_, _, _| true);
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }));
     amounts.map(|amount| exchange.pay(ANN, BEN, amount))
 }
 

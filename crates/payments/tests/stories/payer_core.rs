@@ -6,7 +6,8 @@ use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::Context;
 use harrow_ledger::papers::{
-    Batch, Certificate, Check, Clearance, Grounds, HistoryQuery, Objections, Order, Reports, Stamp, Tally,
+    Batch, Certificate, Check, Clearance, Credited, Grounds, HistoryQuery, Objections, Order, Reports, Stamp,
+    Tally, Total, View,
 };
 use harrow_ledger::rules::Objection;
 use harrow_ledger::wallet::{Doubt, Need, Payer, Stage, Takings, TakingsBounds, Views};
@@ -183,6 +184,28 @@ fn it_takes_five_views_to_show_that_a_till_lacks_none_of_its_own_wards_payments(
         let finding = views.judge(takings, Doubt { at: NOW, held: 0 }, charter);
         assert_eq!(finding.unseen, (seat == 4).then_some(0));
     }
+}
+
+/// The till holds 500 that one seat has only voted for, and lacks 500 that all have certified.
+#[test]
+fn an_open_taking_that_the_till_holds_hides_no_certified_one_that_it_lacks() {
+    let mut exchange = Exchange::new();
+    exchange.pay(BEN, ANN, 500);
+    exchange.wait_s(60);
+    let (charter, scratch) = (&exchange.charter, &mut Scratch::new());
+    let (mut views, ward) = (Views::default(), charter.member(ANN).ward.index());
+    let mut check = Check::new(ANN, views.ask(&mut context(charter, scratch)));
+    let [held, missed] = [BEN, CAT].map(|payer| Total::of(payer, 0, amount(500)));
+    for (seat, &relay) in charter.witnesses(ANN).iter().enumerate().take(5) {
+        let mut credited = vec![Credited::default(); 2];
+        credited[ward] =
+            Credited { certified: missed, open: Some(if seat == 0 { held } else { Total::ZERO }) };
+        let view = View { next: 0, is_open: false, edition: 0, credited };
+        check.add(seat, (view, Some(0)), &relay_secret(relay), charter);
+    }
+    assert!(views.hear(&check, &secret(ANN), charter));
+    let takings = &Takings::load(ANN, &exchange.copy_disk(ANN), charter).unwrap()[ward];
+    assert_eq!(views.judge(takings, Doubt { at: NOW, held: 500 }, charter).unseen, Some(500));
 }
 
 /// Only an account that has moved to a new key can have had a bypass, after which the history may give an order the wrong epoch.

@@ -1,9 +1,114 @@
-//! A payment remembers why it was refused, and that its release was asked for.
+//! A payment is refused only on its witnesses' word. It remembers why, and that its release was asked for.
 
-use harrow_charter::Address;
-use harrow_payments::wallet::{Obstacle, Outcome};
+use harrow_base::RequestId;
+use harrow_base::disk::Disk;
+use harrow_charter::stewardship::Change;
+use harrow_charter::{Address, MemberId};
+use harrow_payments::message::{Message, Request};
+use harrow_payments::wallet::{Obstacle, Outcome, PaidFor, Terms, Waiting};
 
+use crate::closing_the_books::DAY_S;
 use crate::exchange::*;
+use crate::stewards_word::{self, amend, freeze};
+
+/// The payee's handset keeps running, and hears nothing for so long. The payer's has died.
+fn with_a_missed_taking(payee: MemberId, deaf_s: u64) -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.lose(move |_, to, _| to == handset(payee));
+    exchange.pay(BEN, payee, 500);
+    exchange.wait_s(60);
+    exchange.switch_off(handset(BEN));
+    exchange.wait_s(deaf_s);
+    exchange.heal();
+    assert_eq!((exchange.balance(payee), exchange.audit().balances[&payee]), (0, 500));
+    exchange
+}
+
+#[test]
+fn a_payment_is_not_refused_if_a_taking_that_its_witnesses_know_of_covers_it() {
+    for (payee, limit, deaf_s) in [(ANN, LIMIT, 0), (VENDOR, 0, DAY_S)] {
+        for (more, outcome) in [(500, Outcome::Completed), (501, Outcome::Refused)] {
+            let mut exchange = with_a_missed_taking(payee, deaf_s);
+            let request = exchange.pay(payee, CAT, limit + more);
+            exchange.wait_s(900);
+            assert_eq!(exchange.outcome(request), Some(outcome), "{payee:?} paid {more} beyond the limit");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was affordable")]
+fn nor_if_the_taking_is_so_new_that_only_another_ward_knows_of_it() {
+    let mut exchange = with_a_missed_taking(VENDOR, 0);
+    let request = exchange.pay(VENDOR, CAT, 500);
+    exchange.wait_s(DAY_S);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed), "it was affordable");
+}
+
+#[test]
+fn a_payment_is_not_refused_on_the_word_of_a_relay_that_lacks_what_the_witnesses_hold() {
+    let limit = |hundredths| Change::Limit { member: ANN, limit: amount(hundredths) };
+    for (curb, easing) in [(freeze(true), freeze(false)), (limit(1), limit(500))] {
+        let (mut exchange, request) = (stewards_word::exchange(), RequestId(77));
+        amend(&mut exchange, curb, &[]);
+        exchange.wait_s(600);
+        amend(&mut exchange, easing, &[handset(ANN)]);
+        let purchase = purchase(ANN, BEN, 500, PaidFor::Anything);
+        exchange
+            .with_wallet(ANN, |wallet, turn| wallet.pay(turn, request, purchase, Terms::Current))
+            .unwrap();
+        exchange.wait_s(3600);
+        assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Terms));
+        exchange.adopt(exchange.charter.clone(), &[]);
+        exchange.settle();
+        assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+    }
+}
+
+#[test]
+fn a_refusal_takes_one_question_and_waits_while_the_witnesses_are_out_of_reach() {
+    let mut exchange = Exchange::new();
+    let first = exchange.pay(ANN, BEN, LIMIT + 1);
+    assert_eq!(exchange.outcome(first), Some(Outcome::Refused));
+    exchange.wait_s(600);
+    let said = Vec::from_iter(exchange.said.iter().filter(|(from, ..)| *from == handset(ANN)));
+    assert!(matches!(said[..], [(.., Message::Ask { request: Request::Check(_), .. })]), "{said:?}");
+
+    exchange.mute(handset(ANN));
+    let second = exchange.pay(ANN, BEN, LIMIT + 1);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(second), None);
+    exchange.settle();
+    assert_eq!(exchange.outcome(second), Some(Outcome::Refused));
+}
+
+#[test]
+fn a_restored_handset_invents_no_reason_for_a_refusal_that_it_has_forgotten() {
+    let mut exchange = stewards_word::exchange();
+    exchange.mute(handset(ANN));
+    exchange.pay(ANN, BEN, 2000);
+    exchange.wait_s(30);
+    let backup = exchange.copy_disk(ANN);
+    amend(&mut exchange, freeze(true), &[]);
+    exchange.settle();
+    assert_eq!(exchange.payments(ANN)[0].obstacle, Some(Obstacle::Frozen));
+    amend(&mut exchange, freeze(false), &[]);
+    amend(&mut exchange, Change::Limit { member: ANN, limit: amount(500) }, &[]);
+    exchange.settle();
+    exchange.settle_from(ANN, noticed(backup));
+    let payment = exchange.payments(ANN).remove(0);
+    assert_eq!((payment.outcome, payment.obstacle), (Some(Outcome::Refused), None));
+}
+
+#[test]
+fn a_blank_handset_that_hears_no_witness_does_not_blame_its_funds() {
+    let mut exchange = Exchange::in_use();
+    exchange.mute(handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.pay(ANN, BEN, 200);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.payments(ANN)[0].waiting, Some(Waiting::Witnesses));
+}
 
 #[test]
 fn a_refusal_keeps_the_sum_that_was_left_then() {

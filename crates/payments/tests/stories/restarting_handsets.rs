@@ -39,7 +39,7 @@ fn deny_all(exchange: &mut Exchange, liars: &[Address]) {
     for (seat, &relay) in
         exchange.charter.witnesses(ANN).iter().enumerate().filter(|it| liars.contains(&Address::Relay(*it.1)))
     {
-        let view = View { next: 0, is_open: false, credited: vec![Credited::default(); 2] };
+        let view = View { next: 0, is_open: false, edition: 0, credited: vec![Credited::default(); 2] };
         check.add(seat, (view, Some(0)), &relay_secret(relay), &exchange.charter);
     }
     let ward = exchange.charter.member(ANN).ward;

@@ -1,17 +1,19 @@
 //! When a device may refuse a request, and how it heeds a lowered limit.
 //!
-//! A refusal is final, and the device may have missed a higher limit, a thaw or a member's return. So it refuses a request
-//! only once a relay has said, since that request was made, that it lacks no amendment, or once the witnesses have turned the
-//! order down for a curb. Until then the request is pending.
+//! A refusal is final, and the device may have missed a taking, a higher limit, a thaw or a member's return. So it refuses a
+//! request only on what its own witnesses have said since that request was made: five know of no amendment that it lacks and
+//! of no takings that would cover the payment, or they have turned the order down for a curb. Until then the request is pending.
 
 use alloc::collections::BTreeMap;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Amount, Charter, MemberId};
 
 use super::{Payer, Phase};
 use crate::papers::{Deed, Order};
-use crate::wallet::Context;
+use crate::wallet::checks::Testimony;
+use crate::wallet::{Context, Takings, Views};
 
 /// The last amendment that each account was seen to heed, and its limit.
 const HEEDED: Table<MemberId, (u32, Amount)> = Table::new(0x2f);
@@ -27,8 +29,7 @@ pub struct TakingsBounds {
     pub at_most: Option<i128>,
 }
 
-/// Which requests a relay has confirmed the terms for. Each field is a count of requests, in the order in which they were
-/// keyed in.
+/// Which requests a relay and the witnesses have answered for. Requests are counted in the order in which they were keyed in.
 #[derive(Default)]
 pub struct Inquiry {
     /// The last of these would be refused.
@@ -37,6 +38,11 @@ pub struct Inquiry {
     pub asked: usize,
     /// and these before it was asked and answered.
     pub answered: usize,
+    /// These were made before the witnesses were asked and answered.
+    witnessed: usize,
+    testimony: Option<Testimony>,
+    /// When a client last made a request that was to be keyed in after the answers.
+    announced_at: Option<Time>,
     /// The first amendment that the member's witnesses are known to lack. They cannot vote to heed it yet.
     pub ward_lacks: Option<u32>,
 }
@@ -44,15 +50,27 @@ pub struct Inquiry {
 impl Inquiry {
     /// Whether the request at this place waits for the answer.
     pub fn holds_up(&self, place: usize) -> bool {
-        (self.answered..self.wanted).contains(&place)
+        (self.answered.min(self.witnessed)..self.wanted).contains(&place)
     }
 
     pub fn want(&mut self, place: usize) {
         self.wanted = self.wanted.max(place + 1);
     }
 
+    pub fn announce(&mut self, now: Time) {
+        self.announced_at = Some(now);
+    }
+
+    pub fn is_announcement_answered(&self) -> bool {
+        self.testimony.zip(self.announced_at).is_some_and(|(it, announced_at)| it.at >= announced_at)
+    }
+
+    /// The request at this place was announced, and a relay has since said that the charter lacks nothing.
     pub fn vouch_for(&mut self, place: usize) {
         self.answered = self.answered.max(place + 1);
+        if self.is_announcement_answered() {
+            self.witnessed = self.witnessed.max(place + 1);
+        }
     }
 }
 
@@ -70,6 +88,26 @@ impl Payer {
         self.opening_balance - self.account.spent
     }
 
+    /// `takings` has every ward's payments to the member, and the device started at `start`.
+    pub fn hear_witnesses<'a>(
+        &mut self,
+        views: &Views,
+        takings: impl Iterator<Item = &'a Takings>,
+        start: Time,
+        charter: &Charter,
+    ) {
+        let Some(testimony) = views.testimony(takings, start, charter) else { return };
+        let line = self.payments.line().map(|(_, keyed)| keyed);
+        let earlier = line.filter(|it| !self.payments.is_fresh(it) || it.keyed_at <= testimony.at);
+        self.inquiry.witnessed = earlier.map(|it| it.place + 1).fold(self.inquiry.witnessed, usize::max);
+        self.inquiry.testimony = Some(testimony);
+    }
+
+    /// The upper bound, with whatever more the witnesses last told of.
+    pub fn takings_at_most(&self, takings: TakingsBounds) -> Option<i128> {
+        Some(takings.at_most?.max(self.inquiry.testimony.map_or(Some(0), |it| it.takings)?))
+    }
+
     /// Whether this charter bars the payment, or no takings that the member can have would cover it.
     pub fn is_surely_refused(
         &self,
@@ -79,12 +117,13 @@ impl Payer {
         charter: &Charter,
     ) -> bool {
         charter.bars(self.member, payee)
-            || takings.at_most.is_some_and(|most| amount > self.credit_left(charter) + most)
+            || self.takings_at_most(takings).is_some_and(|most| amount > self.credit_left(charter) + most)
     }
 
     /// Whether the request at this place may be refused by this charter. No amendment brings a retired key back.
     pub fn knows_terms_for(&self, place: usize, charter: &Charter) -> bool {
-        charter.steward().is_none() || self.is_retired || place < self.inquiry.answered
+        let is_answered = charter.steward().is_none() || place < self.inquiry.answered;
+        self.is_retired || is_answered && place < self.inquiry.witnessed
     }
 
     /// The same, and if not it wants a relay asked.

@@ -35,6 +35,7 @@ use super::evidence::Evidence;
 use super::till::Till;
 use crate::message::{Draft, Message, Nonce};
 use crate::papers::{Bypass, Certificate, Deed, Order, Reason, Record};
+use crate::query::Query;
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
 
@@ -68,6 +69,8 @@ pub struct Purse {
     pub till: Till,
     days: day::Days,
     obstacles: BTreeMap<RequestId, Obstacle>,
+    /// While a request that would be refused waits for the witnesses.
+    refusal_query: Option<Query>,
     pub(super) evidence: Evidence,
     /// A guest has paid since the till's upper bounds were last forgotten.
     has_guest_paid: bool,
@@ -116,6 +119,7 @@ impl Purse {
             till,
             days: day::Days::load(member, disk)?,
             obstacles: refusals::load(member, disk)?,
+            refusal_query: None,
             evidence: Evidence::default(),
             payer,
             has_guest_paid: false,
@@ -177,6 +181,7 @@ impl Purse {
         }
         self.doubt_takings_if_short(turn, purchase.amount.into());
         if terms == Terms::Current {
+            self.weigh_views(turn);
             self.payer.inquiry.vouch_for(self.payer.payments().count());
         }
         let (takings, is_current) = (self.till.bounds(), self.is_current());
@@ -185,7 +190,9 @@ impl Purse {
         } else {
             self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings, is_current);
         }
-        self.note_obstacle(turn, request);
+        if self.payer.payments().get(request).is_some_and(|it| it.stage == Stage::Done(Outcome::Refused)) {
+            self.note_obstacle(turn, request, 0);
+        }
         Ok(())
     }
 
@@ -209,6 +216,7 @@ impl Purse {
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.tend_day(turn);
         self.review_hold(turn, bustle);
+        self.tend_refusals(turn, bustle);
         if self.payer.is_blank() {
             self.catch_up(turn.now.max(self.listens_until));
         } else if self.payer.is_open_number_free() && self.hold.is_none() {
@@ -235,6 +243,7 @@ impl Purse {
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.evidence.vouchers.due(),
             self.history.due(),
+            self.refusal_query.map(|it| it.due),
             self.account_check.rival_check_at,
             attempt,
             self.telling.due(),
@@ -385,7 +394,9 @@ impl Purse {
                 Stage::InLine if self.is_deadlocked() => (None, Some(Waiting::Steward)),
                 Stage::InLine if self.hold.is_some() => (None, Some(Waiting::Market)),
                 Stage::InLine if self.payer.is_unlocking() => (None, Some(Waiting::Unlocking)),
-                Stage::InLine if self.attempt.is_some() => (None, Some(Waiting::Witnesses)),
+                Stage::InLine if self.attempt.is_some() || self.payer.is_blank() => {
+                    (None, Some(Waiting::Witnesses))
+                }
                 Stage::InLine if self.payer.inquiry.holds_up(keyed.place) => (None, Some(Waiting::Terms)),
                 Stage::InLine => (None, Some(Waiting::Funds)),
             };
@@ -393,6 +404,7 @@ impl Purse {
                 outcome == Some(Outcome::Released) && self.payer.payments().overtaken.contains_key(&request);
             let (purchase, keyed_at, keyed_on) = (keyed.purchase.clone(), keyed.keyed_at, keyed.keyed_on);
             let (is_release_asked, obstacle) = (keyed.wants_release, self.obstacles.get(&request).copied());
+            let obstacle = obstacle.filter(|_| outcome == Some(Outcome::Refused));
             Payment {
                 request,
                 purchase,

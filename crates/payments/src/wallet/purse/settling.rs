@@ -4,7 +4,7 @@ use harrow_charter::{Address, Urgency};
 use harrow_ledger::wallet::Settled;
 
 use super::{FENCE_DELAY, Purse};
-use crate::papers::{Bypass, Certificate, Order, Verified};
+use crate::papers::{Bypass, Certificate, Deed, Order, Reason, Verified};
 use crate::turn::Turn;
 use crate::wallet::Heard;
 use crate::wallet::bustle::Bustle;
@@ -61,7 +61,7 @@ impl Purse {
     }
 
     /// Whether the disk is known to have lacked no order of the account, at some time since the start.
-    pub(super) fn is_current(&self) -> bool {
+    pub(in crate::wallet) fn is_current(&self) -> bool {
         !self.payer.is_unfenced() || self.is_checked()
     }
 
@@ -103,7 +103,11 @@ impl Purse {
                 (self.fence_at, self.appointment) = (None, None);
             }
         }
-        request.inspect(|&request| self.note_obstacle(turn, request));
+        // The amendment for which the witnesses turned it down may have come since.
+        let refused = request.filter(|_| is_fresh && order.deed == Deed::Void(Reason::Refused));
+        if let Some(request) = refused.filter(|it| !self.obstacles.contains_key(it)) {
+            self.note_obstacle(turn, request, 0);
+        }
         if let Some((payee, _)) = order.payment().filter(|_| is_foreign) {
             if may_hide_refund {
                 self.note_unnamed_refund(turn, Some(payee));

@@ -4,7 +4,7 @@ use harrow_base::Duration;
 use harrow_ledger::wallet::{Keyed, Verdict};
 
 use super::Purse;
-use crate::papers::SaleLink;
+use crate::papers::{Deed, Reason, SaleLink};
 use crate::turn::Turn;
 use crate::wallet::attempt::Attempt;
 use crate::wallet::bustle::Bustle;
@@ -84,7 +84,7 @@ impl Purse {
 
     /// Has the next request signed, or sends for what it waits for. Says whether it was signed.
     fn sign_request(&mut self, turn: &mut Turn) -> bool {
-        let Some((_, keyed)) = self.payer.next_to_sign() else { return false };
+        let Some((request, keyed)) = self.payer.next_to_sign() else { return false };
         let (place, memo, takings) = (keyed.place, keyed.purchase.memo(), self.till.bounds());
         match self.payer.verdict(keyed, takings, turn.charter) {
             Verdict::Pay { from_takings }
@@ -97,6 +97,9 @@ impl Purse {
             _ => {}
         }
         let Some(order) = self.payer.sign_request(&mut turn.context(), takings) else { return false };
+        if order.deed == Deed::Void(Reason::Refused) {
+            self.note_obstacle(turn, request, self.payer.signed_cost(turn.charter));
+        }
         let link = |memo| {
             SaleLink::make_chained(&order, self.payer.account().next, &memo, self.payer.key(), turn.charter)
         };

@@ -56,6 +56,7 @@ fn votes_after_takings_were_closed_on(theft: impl Fn(&mut Exchange), kept: Order
             exchange.say(GUEST, witnesses[0], Message::Show { record: Record::Certificate(taking.unwrap()) });
         }
         exchange.wait_s(600);
+        exchange.are_payees_asked = false;
         theft(&mut exchange);
         exchange.heal();
         exchange.wait_s(3 * 24 * HOUR_S);
@@ -147,6 +148,8 @@ fn an_order_that_was_chained_to_an_undecided_one_is_finished_once_the_account_co
 #[test]
 fn a_split_between_marked_orders_that_were_chained_to_a_common_first_is_bypassed() {
     let (mut exchange, request) = pay_after(|exchange| {
+        // The bypass can take so long that the member is asked whether the payment is still wanted.
+        exchange.is_held_wanted = Some(true);
         let first = order(ANN, 0, CAT, 5);
         for (payee, seats) in [(BEN, FOUR), (DAN, THREE)] {
             let mark = Some(Mark::new(payee.0));

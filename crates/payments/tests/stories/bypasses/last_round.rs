@@ -82,6 +82,7 @@ fn end_split(exchange: &mut Exchange, round: Round, voters: &[usize]) {
 }
 
 fn split_four_to_three(exchange: &mut Exchange) {
+    exchange.are_payees_asked = false;
     half_steal(exchange, &[(DAN, 200)], &[0, 1, 2, 3]);
     half_steal(exchange, &[(BEN, 300)], &[4, 5, 6]);
     exchange.heal();
