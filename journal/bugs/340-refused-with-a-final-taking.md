@@ -1,0 +1,29 @@
+# 340. An affordable payment was refused hours after the taking that covered it
+**State:** partly fixed. Found by a model, testing payments on real processes.
+
+## How it showed
+A running handset missed a taking of 5.00 from another ward. Six hours later it refused a payment of 5.00, though its own witnesses could prove the taking.
+
+## Cause
+The upper bound on takings came from the check after the start, and never aged.
+
+## Fix
+A refusal takes five views from the member's own witnesses, asked for after the request (`Views::testimony`, `Payer::knows_terms_for`). Views that tell of more begin a backfill.
+
+**Left open:** a taking from another ward that the member's own ward has yet to poll. Ruling that out takes a refresh for each refusal. Refreshes are rationed, none is made
+during a market, and none succeeds while any other ward is down, so every refusal would wait on those. That was reasoned, and not built.
+
+## Tests
+`a_payment_is_not_refused_if_a_taking_that_its_witnesses_know_of_covers_it` and `a_refusal_takes_one_question…`. `nor_if_the_taking_is_so_new…` is expected to fail.
+
+## Cost
+One question for each refusal, and a void if the answer takes over 20 s. No refusal out of the witnesses' reach, or in a rush.
+
+`market-hour-warm`, seed 1, one run each, with 64 refusals among 5,500 requests. The later build also has the longer digests of totals.
+
+| | before | after |
+|---|--:|--:|
+| relay seconds in the hour of trade | 1,171 | 1,166 |
+| in the three hours after it | 751 | 1,097 |
+| payments' p50, p99 and longest, s | 52, 171, 487 | 56, 178, 1,661 |
+| the median refusal is shown, in minutes from the opening | 37 | 92 |
