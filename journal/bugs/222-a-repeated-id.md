@@ -18,3 +18,12 @@ Not built: refusing such requests, or holding each that looks like a forgotten p
 
 ## Cost
 By the format, 39 bits on the order of a payment with no `start`, or 33 if it names a sale. The pages send `start`, and pay nothing. A device that has skipped numbers, as a guest has, asks three witnesses before each such payment.
+
+That is much for a market. One run each of the simulated `market-day` in valley 5, with the handset patched to take every request as having no `start`. Both kept every promise.
+
+| every payment | median | p99 | relay seconds for each |
+|---|--:|--:|--:|
+| With `start` | 56 s | 129 s | 0.246 |
+| With none | 251 s | 40,136 s | 0.767 |
+
+No mixture was run. If many members come to pay through programs that send no `start`, holding look-alikes is the better design.

@@ -149,7 +149,9 @@ def payment_is_repeated_with_no_start(valley, ann, bob):
     for lose_disk in lambda: puts_back(ann, copy), ann.recover:
         lose_disk()
         valley.stage("it has caught up", ann.is_checked)
-        ends(valley, ann, ann.pay("bob", 1000, id=id), "completed")
+        # The check of repeats would demand the first try's `keyed_s`, which was lost with the disk.
+        ann.aside("/v1/payments", {"id": id, "payee": "bob", "amount": 1000}, "ann")
+        ends(valley, ann, id, "completed")
     valley.expect("A9", "the payments for one id", len(bob.listed("takings")), 1)
 
 
