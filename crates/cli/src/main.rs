@@ -33,6 +33,8 @@ enum Command {
     Keys(steward::keys::Args),
     Steward(steward::Args),
     SignRelease(steward::release::Args),
+    #[command(hide = true)]
+    CheckRelease(steward::release::Check),
     /// Run a relay, behind a Semtech packet forwarder
     Relay(node::Args),
     /// Run a handset, behind a KISS modem
@@ -60,6 +62,7 @@ fn main() -> ExitCode {
         Command::Keys(args) => steward::keys::run(args),
         Command::Steward(args) => steward::run(args),
         Command::SignRelease(args) => steward::release::run(args),
+        Command::CheckRelease(args) => steward::release::check(args),
         Command::Verify(args) => verify::run(args),
         Command::Directory(args) => directory::run(args),
         Command::Relay(args) => node::relay(args),

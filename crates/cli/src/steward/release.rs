@@ -1,8 +1,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Context;
-use harrow_daemon::{FileError, Folder, release};
+use harrow_daemon::{FileError, Folder, read_charter, release, write_charter};
 
 use crate::output;
 use crate::saving::save;
@@ -23,14 +22,32 @@ pub struct Args {
 }
 
 pub fn run(Args { package, handset, out }: Args) -> anyhow::Result<()> {
-    let folder = Folder::at(handset);
-    let charter = folder.charter()?;
-    // The charter's file may be older than a handover, and then the newest key is the steward's.
-    let named = charter.steward().map(|steward| &steward.key);
-    let key = (folder.steward_keys()?.into_iter().max_by_key(|key| Some(&key.enrol().key) == named))
-        .context("that handset has no steward's key: name the folder of the steward's own")?;
     let bytes = fs::read(&package).reading(&package, "name the package that scripts/package made")?;
-    save(&out, &release::sign(&bytes, &key, &charter)?, "an upgrade file", release::is_release)?;
+    save(&out, &release::sign_on(&Folder::at(handset), &bytes)?, "an upgrade file", release::is_release)?;
     output::report(&format!("signed; members install {} under More, Upgrade\n", out.display()));
     Ok(())
+}
+
+/// Check, for the installer, that the steward has signed the package that a handset has taken
+#[derive(clap::Args)]
+pub struct Check {
+    /// The handset's folder
+    handset: PathBuf,
+    /// A copy of its charter that the handset cannot write to
+    trusted: PathBuf,
+    /// With none, that copy is made if it is missing
+    package: Option<PathBuf>,
+}
+
+pub fn check(Check { handset, trusted, package }: Check) -> anyhow::Result<()> {
+    let folder = Folder::at(handset);
+    match package {
+        Some(path) => release::check(
+            &folder,
+            &fs::read(&path).reading(&path, "check its name")?,
+            read_charter(&trusted)?,
+        ),
+        None if trusted.exists() => Ok(()),
+        None => write_charter(&trusted, &folder.charter()?),
+    }
 }

@@ -52,7 +52,10 @@ async fn take(caller: Caller, file: Result<Bytes, BytesRejection>) -> Reply<Upgr
                 "another upgrade is being installed: try again in a few minutes, or after a restart";
             return Err(Problem(StatusCode::CONFLICT, sentence.into()));
         }
-        Err(_) => write_durably(&path, package)?,
+        Err(_) => {
+            release::leave_proof(&caller.folder, &file, &caller.charter())?;
+            write_durably(&path, package)?;
+        }
     }
     standing(caller).await
 }

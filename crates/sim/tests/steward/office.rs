@@ -128,3 +128,35 @@ fn a_member_who_came_back_during_an_audit_is_not_said_to_have_left_with_a_balanc
     let audit = harrow_steward::desk::reckon(&charter, true, &[BEN], &[].into(), [].into_iter());
     assert_eq!(audit.findings, [""; 0]);
 }
+
+#[test]
+fn a_desk_that_is_told_to_proceed_signs_over_no_amendment_that_the_relays_have_said_they_hold() {
+    const LOG: u64 = 300;
+    let scenario = scenario(lose_desk(DAY));
+    let mut tasks = Vec::from_iter((1..=LOG).map(|number| (60 * number, limit(number))));
+    let at = DAY + 400;
+    tasks.extend([(at, Task::Proceed), (at + 1, limit(1000)), (2 * DAY, limit(2000))]);
+    let mut simulation = play(&scenario, &tasks, at);
+    assert!(
+        handset(&scenario, &simulation, STEWARD).charter().edition() < LOG as u32,
+        "the desk has its log back"
+    );
+    play_on(&mut simulation, 3 * DAY);
+    let charter = handset(&scenario, &simulation, STEWARD).charter();
+    assert_eq!(charter.member(BEN).credit_limit.hundredths(), 2000);
+    assert!(
+        simulation.relay(NodeId(0)).unwrap().charter().amendments() == charter.amendments(),
+        "it has forked"
+    );
+}
+
+/// A ward that is cut off is as silent as one that is dead.
+#[test]
+#[should_panic(expected = "the charter has forked")]
+fn nor_over_one_that_only_relays_beyond_a_cut_hold() {
+    let story = LostBeyondACut::new(7, 10);
+    let (mut mischief, desk) = (story.mischief(), story.scenario.handset_of(STEWARD));
+    mischief.tasks.push(Task::Proceed);
+    mischief.pranks.insert(1, (Time::from_secs(19 * HOUR), desk, Prank::Task(3)));
+    story.play(mischief);
+}

@@ -15,6 +15,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Start, Time};
 use harrow_charter::stewardship::{Amendment, Change, Curb};
 use harrow_charter::{Charter, QUORUM, RelayId, SEATS, Urgency, Ward};
+use harrow_ledger::rules::VOUCHERS;
 use harrow_payments::{Backoff, Turn};
 use serde::{Deserialize, Serialize};
 
@@ -423,7 +424,18 @@ impl Reports {
 
     /// Whether every ward, asked in this term, knows of no amendment that the desk lacks.
     pub fn is_level(&self, charter: &Charter) -> bool {
-        !self.may_lag || charter.wards.iter().all(|ward| self.vouches(ward, charter))
+        let is_level =
+            |ward| if self.may_lag { self.vouches(ward, charter) } else { !self.holds_more(ward, charter) };
+        charter.wards.iter().all(is_level)
+    }
+
+    /// Whether more seats than may lie have said, since the start, that they hold an amendment that the desk lacks.
+    /// It is not merely reserved, so it can be fetched, and not even the steward's word frees its number.
+    fn holds_more(&self, ward: &Ward, charter: &Charter) -> bool {
+        let has_answered =
+            |seat: &&RelayId| self.rounds.get(seat.index()).is_some_and(|it| it.head.is_some());
+        let reports = ward.seats.iter().filter(has_answered).filter_map(|seat| self.heard.get(seat));
+        reports.filter(|it| it.report.edition > charter.edition()).count() >= VOUCHERS
     }
 
     /// Five seats allow for one that lies or has lost its disk. Four do once the rest have been asked in vain, or the
