@@ -575,8 +575,7 @@ def no_sound_request_is_turned_down(history):
         if row.get("status") and row["status"] not in (200, 409, 507):
             is_forgotten = row["path"].endswith("/release") and history.lost_disk(row["node"], 1, row["t"])
             if row["path"].endswith("/confirm") and row["status"] == 422:
-                held = (it for it in history.payments.values() if it.sent["id"] == int(row["path"].split("/")[3]))
-                is_forgotten = any(is_doubtful_refund(history, it, row["t"]) for it in held)
+                is_forgotten = any(is_doubtful_refund(history, it, row["t"]) for it in history.named_by(row))
             if row["path"] == "/v1/refunds":
                 slot = row["sent"]["payer"], row["sent"]["seq"]
                 is_given = row["status"] == 422 and is_refunded_elsewhere(history, row["node"], slot, row["t"])
