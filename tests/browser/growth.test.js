@@ -110,8 +110,10 @@ test("a steward makes room, adds a relay and hands over, and the heir signs the 
   await expect(heir.getByRole("img", { name: "Your code" })).toBeVisible();
   await inspect(heir, "succession");
   const steward = await scanCode(heir, "Your code", desk);
+  await follow(steward, "Hand the stewardship over instead");
   await expect(steward.getByText("The steward will be Ada")).toBeVisible();
   await inspect(steward, "steward-hand-over");
+  await steward.getByLabel("Hand over for good?").selectOption("Yes");
   await press(steward, "Hand over");
   await expect(heading(steward, "Handed over")).toBeVisible();
   const limits = (name) => valley.api(name, "/v1/steward/limit", { member: "Bruno", limit: 700 }).then(({ status }) => status);

@@ -309,3 +309,14 @@ fn a_corrected_name_goes_on_meaning_its_member() {
     assert_eq!(amend(&with_ben, rename(VACANCY, "Anne", "Cy")).err(), Some(Unknown));
     assert_eq!(amend(&with_ben, rename(ANN, "Anne", "Ann")).unwrap().named("Anne"), Some(ANN));
 }
+
+#[test]
+fn the_words_bring_back_a_key_that_was_offered_under_an_earlier_steward() {
+    let charter = amend(&charter(), admit(VACANCY, "Ben", BENS.apply())).unwrap();
+    let seed = charter.next_steward_seed(VACANCY, &BENS);
+    let to_ben = Change::HandOver(Successor::sign(HandsetId(1), &Secret::from_seed(&seed), &charter));
+    let rekeyed =
+        amend(&charter, Change::HandOver(Successor::sign(HandsetId(0), &key(101), &charter))).unwrap();
+    let handed = rekeyed.amended(&Amendment::sign(to_ben, &key(101), &rekeyed), &Pairings).unwrap();
+    assert_eq!(handed.steward_seed_from(VACANCY, &BENS), Some(seed));
+}

@@ -15,6 +15,7 @@ mod household;
 pub mod locks;
 pub mod lodger;
 mod muting;
+pub mod names;
 mod phone_guard;
 pub mod phones;
 mod problem;

@@ -152,6 +152,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         members: household.into(),
         past_seeds: Default::default(),
         offered_seed: Default::default(),
+        naming: Default::default(),
         unkeyed: Default::default(),
         is_guest: own.guest,
         folder: folder.clone(),

@@ -74,6 +74,15 @@ impl Charter {
         deputy_after(self.amendments()).filter(|deputy| self.is_staffed(deputy.handset))
     }
 
+    /// Whether the deputy has been frozen, or moved to a new key since the appointment. A thief may then hold their handset.
+    pub fn is_deputy_in_doubt(&self) -> bool {
+        self.deputy().map(|deputy| self.first_member(deputy.handset)).is_some_and(|member| {
+            let changes = self.amendments().iter().rev().map(|it| &it.change);
+            let mut since = changes.take_while(|it| !matches!(it, Change::Deputy(_)));
+            self.is_frozen(member) || since.any(|it| it.keyed() == Some(member))
+        })
+    }
+
     /// Whether this is the steward's key, or ever was.
     pub fn has_had_steward(&self, key: &PublicKey) -> bool {
         self.turnover.former.iter().chain(self.steward().map(|it| &it.key)).any(|it| it == key)
@@ -89,11 +98,14 @@ impl Charter {
     /// The seed of today's steward's key, or of the deputy's, if it was made from this member's words.
     pub fn steward_seed_from(&self, member: MemberId, words: &Words) -> Option<[u8; 32]> {
         let (key, term) = (&self.steward()?.key, self.turnover.former.len());
-        let find = |term, key: &PublicKey| {
-            let mut seeds = (0..=self.generation(member)).map(|it| self.steward_seed(words, term, it));
+        // A slip may have been made under any earlier steward, or on a handset that had not heard of the latest.
+        let find = |key: &PublicKey| {
+            let of_term =
+                |term| (0..=self.generation(member)).map(move |it| self.steward_seed(words, term, it));
+            let mut seeds = (0..=term + 1).flat_map(of_term);
             seeds.find(|seed| Secret::from_seed(seed).enrol().key == *key)
         };
-        find(term, key).or_else(|| find(term + 1, &self.deputy()?.card.key()?))
+        find(key).or_else(|| find(&self.deputy()?.card.key()?))
     }
 
     fn steward_seed(&self, words: &Words, term: usize, generation: u32) -> [u8; 32] {

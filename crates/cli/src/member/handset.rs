@@ -73,7 +73,7 @@ impl Handset {
     pub async fn knock(&self) -> Result<Option<Knock>> {
         let Door { members, .. } = self.door().get("/v1/household").await?;
         let has_pin = match (&self.member, members.as_slice()) {
-            (Some(name), members) => members.iter().any(|own| own.member == *name && own.has_pin),
+            (Some(name), members) => members.iter().any(|own| own.is_called(name) && own.has_pin),
             (None, [only]) => only.has_pin,
             (None, _) => return Ok(None),
         };

@@ -76,14 +76,21 @@ fn check(taking: &Taking, charter: &Charter) -> Result<()> {
         "this exchange's witnesses did not sign its certificate. {IF_OLD}"
     );
 
-    let name = |member| charter.member(member).name;
+    let [payer, payee] = [&taking.payer, &taking.payee].map(|name| charter.named(name));
+    let if_unknown = |member: Option<_>| match member {
+        Some(_) => "",
+        None => ", unless a name has been corrected since this charter was saved: try today's",
+    };
     let (place, order) = (certificate.certified())
-        .find(|(_, order)| *name(order.payer) == taking.payer && order.seq == taking.seq)
-        .context("its certificate has no such payment with five votes")?;
-    let proven = order.payment().map(|(payee, amount)| (name(payee), amount.hundredths()));
+        .find(|(_, order)| Some(order.payer) == payer && order.seq == taking.seq)
+        .with_context(|| {
+            format!("its certificate has no such payment with five votes{}", if_unknown(payer))
+        })?;
+    let proven = order.payment().map(|(payee, amount)| (Some(payee), amount.hundredths()));
     ensure!(
-        proven == Some((&taking.payee, taking.amount)),
-        "its payee or amount is not the one that was signed"
+        proven == Some((payee, taking.amount)),
+        "its payee or amount is not the one that was signed{}",
+        if_unknown(payee)
     );
 
     let seats = charter.ward(certificate.batch.ward).seats;

@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
+use harrow_charter::stewardship::Membership;
 use harrow_ledger::papers::Order;
 use harrow_node::pairing::{Booking, Entry, Source};
 use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
@@ -44,6 +45,9 @@ pub struct Account {
     pub credit_limit: u64,
     /// By the steward. Then there is no room to spend.
     pub frozen: bool,
+    /// `leaving` or `left`, if they are or have. Then too there is no room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departure: Option<String>,
     /// What pending payments would still take from the balance.
     pub pending: i128,
     pub room: i128,
@@ -82,11 +86,18 @@ async fn account(
         let (payments, balance) = (payments_of(turn.node, own), turn.node.balance(own).unwrap_or_default());
         let pending =
             sum(payments.iter().filter(|payment| State::of(payment) == State::Pending && !is_spent(payment)));
-        let room = if frozen { 0 } else { (balance + i128::from(limit) - pending).max(0) };
+        let departure = match charter.membership(own) {
+            Membership::Staying => None,
+            Membership::Leaving => Some("leaving".to_owned()),
+            Membership::Left => Some("left".to_owned()),
+        };
+        let room =
+            if frozen || departure.is_some() { 0 } else { (balance + i128::from(limit) - pending).max(0) };
         Ok(Account {
             member: charter.member(own).name.to_owned(),
             currency: charter.stewardship.currency.clone(),
             frozen,
+            departure,
             balance,
             checked: turn.node.is_balance_checked(own),
             checked_s: turn.node.balance_checked_at(own).map(|at| at.as_secs_f64()),

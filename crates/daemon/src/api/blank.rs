@@ -151,7 +151,7 @@ impl Blank {
     }
 
     fn door(&self) -> Door {
-        let resident = |own| Resident { member: self.name(own), has_pin: self.seeds.contains_key(&own) };
+        let resident = |own| Resident::new(&self.charter, own, self.seeds.contains_key(&own));
         let members = self.household().into_iter().map(resident).collect();
         let leavers = self.past_seeds.keys().filter(|&&own| self.charter.has_left(own));
         let leavers = leavers.map(|&own| self.name(own)).collect();

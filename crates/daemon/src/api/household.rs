@@ -13,7 +13,7 @@ use harrow_node::Handset;
 use super::Problem;
 use super::phones::{Actor, Asker};
 use crate::driver::Handle;
-use crate::names::folded;
+use crate::names::letters;
 use crate::pins::Pins;
 use crate::{Clock, Folder, hold};
 
@@ -31,6 +31,8 @@ pub struct Household {
     /// That of the steward's key which was last made at random since the start.
     pub offered_seed: Mutex<Option<[u8; 32]>>,
     pub unkeyed: super::steward::Unkeyed,
+    /// Held from the check of a new name until it has been signed for.
+    pub naming: tokio::sync::Mutex<()>,
     pub is_guest: bool,
     pub folder: Folder,
     pub clock: Clock,
@@ -40,6 +42,15 @@ pub struct Household {
 impl Household {
     pub(super) fn charter(&self) -> Arc<Charter> {
         hold(&self.charter).clone()
+    }
+
+    /// Takes the node's charter. It comes before anything that shows or resolves a name.
+    pub(super) async fn catch_up(&self) -> Result<(), Problem> {
+        if self.charter().steward().is_some() {
+            let latest = self.handle.ask(|turn| turn.node.charter().clone()).await?;
+            *hold(&self.charter) = latest;
+        }
+        Ok(())
     }
 
     pub(super) fn members(&self) -> Vec<MemberId> {
@@ -58,14 +69,14 @@ impl Household {
     pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
         let charter = self.charter();
         charter.named(name).ok_or_else(|| {
-            let typed = folded(name);
+            let typed = letters(name);
             let names = charter.directory().map(|(_, member)| member.name);
-            let mut alike: Vec<_> = names.filter(|it| folded(it).contains(&typed)).collect();
+            let mut alike: Vec<_> = names.filter(|it| letters(it).contains(&typed)).collect();
             alike.sort_by_key(|it| it.len());
             let if_new =
                 "If they have just joined, press “Ask the network for new members” or run `harrow refresh`";
             let cure = match alike.as_slice() {
-                [same, ..] if folded(same) == typed => format!("write it as {same:?}"),
+                [same, ..] if letters(same) == typed => format!("write it as {same:?}"),
                 [] => format!("check the spelling. {if_new}"),
                 [nearest, ..] => format!("give the whole name, such as {nearest:?}. {if_new}"),
             };
@@ -127,10 +138,7 @@ impl FromRequestParts<Arc<Household>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
-        if home.charter().steward().is_some() {
-            let latest = home.handle.ask(|turn| turn.node.charter().clone()).await?;
-            *hold(&home.charter) = latest;
-        }
+        home.catch_up().await?;
         let pins = home.pins();
         let holder = |key: &[u8]| pins.holder(key, pins.uptime_s()).ok_or_else(locked);
         let phone = request.extensions.get::<Asker>().cloned();

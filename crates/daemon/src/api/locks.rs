@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::FromRequestParts;
 use axum::extract::rejection::JsonRejection;
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use harrow_charter::MemberId;
 use harrow_charter::keys::Words;
+use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::phones::Asker;
@@ -36,6 +37,21 @@ pub struct Door {
 pub struct Resident {
     pub member: String,
     pub has_pin: bool,
+    /// Names that have been corrected, and still mean them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_names: Vec<String>,
+}
+
+impl Resident {
+    pub fn new(charter: &Charter, own: MemberId, has_pin: bool) -> Self {
+        let member = charter.member(own).name.to_owned();
+        let former = charter.names().filter(|&(id, name)| id == own && name != member);
+        Self { former_names: former.map(|(_, name)| name.into()).collect(), member, has_pin }
+    }
+
+    pub fn is_called(&self, name: &str) -> bool {
+        self.member == name || self.former_names.iter().any(|former| former == name)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,7 +78,18 @@ pub struct Session {
     pub session: String,
 }
 
-type Home = State<Arc<Household>>;
+/// The household, with today's names.
+struct Home(Arc<Household>);
+
+impl FromRequestParts<Arc<Household>> for Home {
+    type Rejection = Problem;
+
+    async fn from_request_parts(_: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
+        // The door must open even while the node cannot answer, since its cures are behind it.
+        let _ = home.catch_up().await;
+        Ok(Self(home.clone()))
+    }
+}
 
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
@@ -72,24 +99,24 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/pin", post(set_pin))
 }
 
-async fn door(State(home): Home, asker: Option<Extension<Asker>>) -> Json<Door> {
-    let resident = |&own| Resident { member: home.name(own), has_pin: home.pins().has(own) };
+async fn door(Home(home): Home, asker: Option<Extension<Asker>>) -> Json<Door> {
+    let resident = |&own| Resident::new(&home.charter(), own, home.pins().has(own));
     let (exchange, members) = (home.charter().name.clone(), home.members().iter().map(resident).collect());
     let sells_for = asker.and_then(|phone| phone.sells_for).map(|seller| home.name(seller));
     Json(Door { exchange, blank: false, members, leavers: Vec::new(), clock: home.clock, sells_for })
 }
 
-async fn unlock(State(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Session> {
+async fn unlock(Home(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Session> {
     let member = admit(&home, &form?.0)?;
     Ok(open_session(&home, member))
 }
 
-async fn lock(State(home): Home, headers: HeaderMap) -> Json<()> {
+async fn lock(Home(home): Home, headers: HeaderMap) -> Json<()> {
     headers.get(SESSION_HEADER).inspect(|key| home.pins().end_session(key.as_bytes()));
     Json(())
 }
 
-async fn set_pin(State(home): Home, form: Result<Json<NewPin>, JsonRejection>) -> Reply<Session> {
+async fn set_pin(Home(home): Home, form: Result<Json<NewPin>, JsonRejection>) -> Reply<Session> {
     let Json(NewPin { member, pin, words, new_pin }) = form?;
     let member = match words {
         None => {

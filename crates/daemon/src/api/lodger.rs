@@ -93,7 +93,7 @@ async fn enter(
             news.try_fold(filed, |filed, it| filed.amended(it, &Pairings)).map_err(anyhow::Error::msg)?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
         home.folder.keep_charter(home.folder.charter_with(&listed.to_file())?)?;
-        home.folder.add_key(&name, seed)?;
+        home.folder.add_key(member, seed, &charter)?;
         home.handle.restart_after(|_, _| ()).await?;
     }
     if let Some(seed) = charter.steward_seed_from(member, &words).filter(|_| !home.is_guest)

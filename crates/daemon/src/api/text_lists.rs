@@ -7,6 +7,7 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::routing::get;
 use axum::{Json, Router};
+use harrow_charter::stewardship::Change;
 use harrow_node::{Handset, Heading, Post, TextFolder};
 use serde::Deserialize;
 
@@ -48,6 +49,7 @@ impl Listing {
     fn follow<T, K: std::hash::Hash>(
         &self,
         post: Option<&Post>,
+        renames: usize,
         list: impl Fn(&Post) -> Vec<Heading>,
         read: impl Fn(&Post, &Heading) -> T,
         settled: impl Fn(&T) -> Option<K>,
@@ -60,8 +62,15 @@ impl Listing {
             headings.reverse();
         }
         let read = |heading: &Heading| read(post.expect("only a post has headings"), heading);
-        Changes::since(&self.cursor, self.last.unwrap_or(usize::MAX), &headings, read, settled)
+        Changes::since(&self.cursor, self.last.unwrap_or(usize::MAX), &headings, read, |it| {
+            Some((renames, settled(it)?))
+        })
     }
+}
+
+/// A corrected name changes texts that were settled, so it ends every cursor. This must be counted before the names are read.
+fn renames(caller: &Caller) -> usize {
+    caller.charter().amendments().iter().filter(|it| matches!(it.change, Change::Rename { .. })).count()
 }
 
 fn items<T>(changes: Reply<Changes<T>>) -> Reply<Vec<T>> {
@@ -70,10 +79,11 @@ fn items<T>(changes: Reply<Changes<T>>) -> Reply<Vec<T>> {
 
 async fn inbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Changes<Incoming>> {
     let Query(listing) = listing?;
-    let picks = listing.picks(&caller);
+    let (picks, renames) = (listing.picks(&caller), renames(&caller));
     let ask = move |turn: Turn<Handset>| {
         let list = |post: &Post| post.received(&picks);
-        listing.follow(turn.node.post(), list, Post::inbox_entry, |it| Some((it.number, it.stored_at)))
+        listing
+            .follow(turn.node.post(), renames, list, Post::inbox_entry, |it| Some((it.number, it.stored_at)))
     };
     let (changes, charter) = (caller.handle.ask(ask).await?, caller.charter());
     Ok(Json(changes.map(|entry| Incoming::new(&charter, entry))))
@@ -81,10 +91,11 @@ async fn inbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) 
 
 async fn outbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Reply<Changes<Outgoing>> {
     let Query(listing) = listing?;
-    let picks = listing.picks(&caller);
+    let (picks, renames) = (listing.picks(&caller), renames(&caller));
     let ask = move |turn: Turn<Handset>| {
         listing.follow(
             turn.node.post(),
+            renames,
             |post| post.sent(&picks),
             |post, heading| as_shown(post.outbox_entry(heading), turn.is_radio_answering),
             |it| {

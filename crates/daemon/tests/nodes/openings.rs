@@ -1,5 +1,7 @@
 //! Who is given the opening balances of the founding's list.
 
+mod names;
+
 use harrow_charter::keys::Words;
 use harrow_charter::stewardship::{Slip, Steward};
 use harrow_charter::{Charter, HandsetId, OpeningBalance};

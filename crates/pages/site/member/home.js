@@ -20,7 +20,7 @@ const asOf = (checked_s, checking) => h("div.spread", {},
   h("small", {}, `The witnesses confirmed it as of ${time(checked_s)}. Later payments count once this handset hears of them.`),
   checking ? h("small", {}, "A check will follow when the air is quiet.") : action("Check now", () => post("/v1/account/check").then(wake), ".plain.small"));
 
-function standing({ balance, currency, checked, checked_s, checking, credit_limit, frozen, pending, room, near_limit, radio_answering, troubles, loss }) {
+function standing({ balance, currency, checked, checked_s, checking, credit_limit, frozen, departure, pending, room, near_limit, radio_answering, troubles, loss }) {
   const warning = room ? `You are near your limit. Only ${money(room)} is left to spend.` : "You have reached your limit.";
   return [
     h("section.card", { "aria-label": "Balance" },
@@ -35,7 +35,8 @@ function standing({ balance, currency, checked, checked_s, checking, credit_limi
     ...(radio_answering ? troubles : []).filter((words) => words !== loss).map((words) => h("p.note.waiting", {}, words)),
     !checked && h("p.note", {}, "Each time the handset starts, or you ask, it checks this balance with the relays. Until then it may be out of date, but you need not wait."),
     frozen && h("p.note.bad", {}, "The steward has frozen your key, so you cannot pay. Ask them to thaw it, or to move your account to a new one."),
-    checked && near_limit && !frozen && h("p.note.waiting", {}, warning),
+    departure && h("p.note.bad", {}, `You ${departure === "left" ? "have left" : "are leaving"} the exchange, so you can neither pay nor be paid. The steward can undo that.`),
+    checked && near_limit && !frozen && !departure && h("p.note.waiting", {}, warning),
   ];
 }
 

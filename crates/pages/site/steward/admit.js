@@ -3,7 +3,7 @@
 import { get, post } from "../shared/api.js";
 import { largeCode, valuesIn } from "../shared/code.js";
 import { choice, field, form, h, sentence, show, theirs } from "../shared/dom.js";
-import { folded, money, readMoney } from "../shared/format.js";
+import { money, plural, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
 import { SLIP, STARTING, desk, onceReleased, savingCharter, state } from "./desk.js";
 
@@ -25,6 +25,32 @@ function askCode() {
   ];
 }
 
+const spelling = (name) => name.trim().split(/\s+/).join(" ").normalize("NFD").toLowerCase();
+
+/** Makes a newcomer's form follow the founding's list. What it fills in for a listed name goes again when that name does. */
+export function followList(element, expected) {
+  const { name, home, limit } = element.elements;
+  const [note, waiting] = [h("small", { role: "status" }), expected.filter(({ balance }) => balance).length];
+  let listed, unlisted;
+  function follow() {
+    const found = expected.find((one) => spelling(one.name) === spelling(name.value));
+    if (!listed) unlisted = [limit.value, home?.value];
+    if (found !== listed) {
+      const values = found ? [money(found.limit), found.home] : unlisted;
+      limit.value = values[0];
+      if (home) home.value = values[1];
+    }
+    listed = found;
+    note.textContent = found ? `They are on the founding’s list, with an opening balance of ${money(found.balance)}.`
+      : waiting ? `This name is not on the founding’s list, so they start at 0.00. If they are one of the ${plural(waiting, "listed member")} for whom a balance waits, pick that name.` : "";
+  }
+  name.setAttribute("list", "expected");
+  name.after(h("datalist", { id: "expected" }, expected.map((one) => h("option", { value: one.name }))), note);
+  name.addEventListener("input", follow);
+  follow();
+  return element;
+}
+
 async function terms({ name = "", application, edition }) {
   const expected = await get("/v1/steward/expected");
   const vacancies = { ...Object.fromEntries(expected.map(({ home }) => [home, "listed members"])), ...desk.vacancies };
@@ -34,19 +60,13 @@ async function terms({ name = "", application, edition }) {
     await post("/v1/steward/admit", { name: typed.name.trim(), home: typed.home, limit: readMoney(typed.limit, "limit"), application });
     go("welcome", { application, edition }, { replace: true });
   }
-  function fillIn() {
-    const { name, home, limit } = element.elements;
-    const listed = expected.find((one) => folded(one.name) === folded(name.value));
-    if (listed) [limit.value, home.value] = [money(listed.limit), listed.home];
-  }
   const element = form(submit,
-    field("Name", { name: "name", value: name, list: "expected", oninput: fillIn }, "As everyone will see it in the directory."),
-    h("datalist", { id: "expected" }, expected.map((one) => h("option", { value: one.name }))),
+    field("Name", { name: "name", value: name }, "As everyone will see it in the directory."),
     choice("Village", "home", homes),
     field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
     h("p.note.waiting", { role: "status" }),
     h("button", {}, "Admit"));
-  fillIn();
+  followList(element, expected);
   function refresh() {
     element.querySelector("button").disabled = !desk.ready;
     show(element.querySelector(".note"), desk.ready, (ready) => !ready && `${STARTING} The button will come on by itself.`);

@@ -56,14 +56,17 @@ export const savingCharter = () => action("Save today's charter", saveCharter, "
 
 export const SLIP = { rows: 4, class: "slip", spellcheck: "false", autocapitalize: "none" };
 
+const termsOf = ({ limit, opening }) => `with a limit of ${money(limit)}${opening ? ` and an opening balance of ${money(opening)}` : ""}`;
+
 const DEEDS = {
-  admit: ({ limit }) => `Admitted, with a limit of ${money(limit)}`,
+  admit: (entry) => `Admitted, ${termsOf(entry)}`,
   limit: ({ limit }) => `Limit set to ${money(limit)}`,
   freeze: () => "Frozen",
   thaw: () => "May pay again",
   move: () => "Moved to a new key",
   replace: () => "Relay replaced",
-  join: ({ limit }) => `Joined a household, with a limit of ${money(limit)}`,
+  join: (entry) => `Joined a household, ${termsOf(entry)}`,
+  opening: ({ opening }) => `Has the opening balance of ${money(opening)}`,
   room: ({ count }) => `Room made for ${count} more`,
   "add-relay": () => "Relay added",
   leaving: () => "Leaving",

@@ -6,6 +6,7 @@ import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { steadyMap } from "../shared/map.js";
 import { go, link } from "../shared/shell.js";
+import { followList } from "./admit.js";
 import { SLIP, amend, desk } from "./desk.js";
 
 const MEMBERS = { back: link("members"), tab: "members" };
@@ -27,7 +28,7 @@ function room() {
   return { title: "Make room", ...MEMBERS, body };
 }
 
-function lodge({ household, application }) {
+async function lodge({ household, application }) {
   const submit = (typed) => amend("join", {
     name: typed.name.trim(),
     household,
@@ -36,11 +37,11 @@ function lodge({ household, application }) {
   });
   const body = [
     h("p", {}, "They will share the handset of ", h("strong", {}, theirs(household)), ", with an account and a PIN of their own. Afterwards they enter their words on it, under More."),
-    form(submit,
+    followList(form(submit,
       field("Name", { name: "name" }, "As everyone will see it in the directory."),
       field("Credit limit", { name: "limit", inputmode: "decimal", value: "0.00" }, `How far below zero they may go, in ${desk.currency}.`),
       !application && field("Their code, as text", { name: "application", ...SLIP }, "Or scan it with this phone’s camera. They make it on that handset, under More."),
-      h("button", {}, "Admit to the household")),
+      h("button", {}, "Admit to the household")), await get("/v1/steward/expected")),
   ];
   return { title: "Join a household", ...MEMBERS, body };
 }
@@ -94,11 +95,11 @@ async function addRelay() {
   return { title: "Add a relay", back: link("relays"), tab: "relays", body };
 }
 
-function askSuccessor() {
+function askSuccessor(view) {
   async function submit(typed) {
     const slip = valuesIn(typed.slip, "succeed")?.slip ?? typed.slip;
     await post("/v1/steward/successor", { slip });
-    go("succeed", { slip });
+    go(view, { slip });
   }
   return [
     h("p", {}, "The next steward, or your deputy, makes a key on their own handset, under More, and shows you a code. Scan it with this phone’s camera. To change only the key, do the same on this handset."),
@@ -106,19 +107,37 @@ function askSuccessor() {
   ];
 }
 
-async function confirmSuccessor(slip) {
-  const { member } = await post("/v1/steward/successor", { slip });
-  // These pages close with the handover, so what follows is on the member's own.
-  const submit = () => post("/v1/steward/hand-over", { slip }).then(() => location.assign(`/${link("handed")}`));
+const LOG = { back: link("log"), tab: "log" };
+
+const successorOf = async (slip) => (await post("/v1/steward/successor", { slip })).member;
+
+const naming = (member, slip) => [
+  h("p", {}, "You stay the steward, and ", h("strong", {}, theirs(member)), " becomes your deputy. They can then take over at any time, without your key."),
+  action("Name as deputy", () => amend("deputy", { slip })),
+];
+
+const deputy = async ({ slip }) => ({ title: "Name a deputy", ...LOG, body: slip ? naming(await successorOf(slip), slip) : askSuccessor("deputy") });
+
+function handingOver(member, slip) {
+  async function submit({ sure }) {
+    if (!sure) throw new Error("sure: a handover cannot be undone: if you mean it, answer “Yes” first");
+    await post("/v1/steward/hand-over", { slip });
+    // These pages close with the handover, so what follows is on the member's own.
+    location.assign(`/${link("handed")}`);
+  }
   return [
     h("p", {}, "The steward will be ", h("strong", {}, theirs(member)), ", on their handset. Your key will sign nothing more, and only they can hand the stewardship back."),
-    action("Hand over", submit, ".danger"),
-    h("p", {}, "Or stay the steward, and make them your deputy. They can then take over at any time, without your key."),
-    action("Name as deputy", () => amend("deputy", { slip }), ".plain"),
+    form(submit, choice("Hand over for good?", "sure", [["", "No"], ["yes", "Yes"]]), h("button.danger", {}, "Hand over")),
   ];
 }
 
-const succeed = async ({ slip }) =>
-  ({ title: "Hand over", back: link("log"), tab: "log", body: slip ? await confirmSuccessor(slip) : askSuccessor() });
+const handOver = async ({ slip }) => ({ title: "Hand over", ...LOG, body: slip ? handingOver(await successorOf(slip), slip) : askSuccessor("handOver") });
 
-export const growthViews = { room, lodge, leave, addRelay, succeed };
+/** Where a scanned code leads. It does not say which office is meant. */
+async function succeed({ slip }) {
+  if (!slip) return handOver({});
+  const instead = h("a", { href: link("handOver", { slip }) }, "Hand the stewardship over instead");
+  return { title: "Deputy or steward", ...LOG, body: [naming(await successorOf(slip), slip), instead] };
+}
+
+export const growthViews = { room, lodge, leave, addRelay, succeed, deputy, handOver };

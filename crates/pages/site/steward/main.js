@@ -43,7 +43,7 @@ function notices() {
 
 const deputyState = (name) => (name
   ? [h("p", {}, "Your deputy is ", theirs(name), "."), action("Dismiss the deputy", () => amend("deputy", { slip: null }), ".plain")]
-  : [h("p", {}, "You have no deputy, so nobody could take over if you were gone."), h("a", { href: link("succeed") }, "Name a deputy")]);
+  : [h("p", {}, "You have no deputy, so nobody could take over if you were gone."), h("a", { href: link("deputy") }, "Name a deputy")]);
 
 function log() {
   const [state, deputy, list] = [h("div"), h("div.card"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
@@ -53,7 +53,7 @@ function log() {
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }
   const why = h("small", {}, "A blank handset, a member with a new key and a new relay each need this file. Keep it among members.");
-  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze, a lower limit or a new key once all seven have. Until then it shows how many have."), list, savingCharter(), why, deputy, h("a", { href: link("succeed") }, "Hand the stewardship over")], refresh };
+  return { title: "Log", body: [state, h("small", {}, "A change is in force once five of the seven witnesses have confirmed it, and a freeze, a lower limit or a new key once all seven have. Until then it shows how many have."), list, savingCharter(), why, deputy, h("a", { href: link("handOver") }, "Hand the stewardship over")], refresh };
 }
 
 const onRefusal = ({ status }) => status === LOCKED && location.assign("/");

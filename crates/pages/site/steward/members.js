@@ -1,11 +1,11 @@
 // The members: finding one, admitting one, and what can be done to an account.
 
 import { get, post, withQuery } from "../shared/api.js";
-import { action, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { action, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { folded, money, plural, readMoney } from "../shared/format.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
-import { SLIP, amend, desk, onceReady, radioWarning } from "./desk.js";
+import { SLIP, amend, amendmentRow, desk, onceReady, radioWarning } from "./desk.js";
 
 const LISTED_MAX = 50;
 /** A limit of more than so many times the highest is queried once. */
@@ -18,23 +18,38 @@ async function previewSheet(file) {
   return { summary: summaryOf(found, "admitted"), faults: found.faults, accept: (note) => onceReady(note).then(() => send(true)).then(() => signed) };
 }
 
-export async function members() {
-  const [all, list, count] = [await get("/v1/steward/members"), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
-  all.sort((one, other) => one.member.localeCompare(other.member));
+/** Gives a function that gives the members. They are fetched again only when the log has changed, since they may be thousands. */
+function memberFollower() {
+  let log, all;
+  return async () => {
+    const latest = JSON.stringify(desk.amendments);
+    if (latest !== log) all = (await get("/v1/steward/members")).sort((one, other) => one.member.localeCompare(other.member));
+    log = latest;
+    return all;
+  };
+}
+
+export function members() {
+  const [latest, list, count] = [memberFollower(), h("ul.rows", { "data-empty": "Nobody has that name." }), h("small")];
+  let all = [];
   const row = ({ member, village, limit, frozen, in_force, left, leaving }) =>
     h("li", {}, h("a.row", { href: link("member", { name: member }) },
       h("div.grow", {}, h("strong", {}, theirs(member)), h("small", {}, theirs(village))),
       h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving")
         : !in_force ? badge("waiting", "Not yet in force") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
-  function find(typed) {
+  function find() {
+    const typed = search.querySelector("input").value;
     const found = all.filter(({ member }) => folded(member).includes(folded(typed)));
     showEach(list, found.slice(0, LISTED_MAX), row);
     count.textContent = found.length > LISTED_MAX ? `The first ${LISTED_MAX} of ${found.length}. Type more to narrow it.` : plural(found.length, "member");
   }
-  find("");
-  const search = field("Find a member", { type: "search", oninput: (event) => find(event.target.value) });
+  async function refresh() {
+    all = await latest();
+    find();
+  }
+  const search = field("Find a member", { type: "search", oninput: find });
   const importing = importer("Admit many, or change their limits, from a spreadsheet", "Columns: name and limit, and for newcomers village and application.", previewSheet);
-  return { title: "Members", body: [h("a.button", { href: link("admit") }, "Admit a member"), importing, search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
+  return { title: "Members", refresh, body: [h("a.button", { href: link("admit") }, "Admit a member"), importing, search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
 }
 
 function aboutFreezing(freeze) {
@@ -44,36 +59,65 @@ function aboutFreezing(freeze) {
   return [h("h2", {}, heading), h("p", {}, text), radioWarning()];
 }
 
-export async function member({ name }) {
-  const all = await get("/v1/steward/members");
-  const found = all.find(({ member }) => member === name);
-  if (!found) throw new Error("no member has that name: go back and pick one");
-  const { limit, frozen } = found;
+function limiting({ member, limit }, all) {
   const highest = all.reduce((most, other) => Math.max(most, other.limit), 0);
   let queried;
   function setLimit(typed) {
     const wanted = readMoney(typed.limit, "limit");
-    if (wanted === queried || wanted <= UNUSUAL_TIMES * highest) return amend("limit", { member: name, limit: wanted });
+    if (wanted === queried || wanted <= UNUSUAL_TIMES * highest) return amend("limit", { member, limit: wanted });
     queried = wanted;
     throw new Error(`limit: ${money(wanted)} is far above any limit so far: if you mean it, press “Set limit” again`);
   }
-  const limiting = form(setLimit,
+  return form(setLimit,
     field("Credit limit", { name: "limit", inputmode: "decimal", value: money(limit) }, "A lower limit stops new spending beyond it. It takes nothing back."),
     h("button", {}, "Set limit"));
-  const standing = h("div");
-  const lastFreeze = () => desk.amendments.findLast((entry) => entry.kind === "freeze" && entry.name === name);
-  const refresh = () => show(standing, [frozen && lastFreeze(), desk.radio_answering], ([freeze]) => aboutFreezing(freeze));
-  const freezing = h("div.card", {},
-    standing,
-    action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
-    h("a", { href: link("move") }, "Move an account to a new key"));
+}
+
+/** For a member who was admitted under the wrong name, or with someone else's balance. */
+function aboutOpening({ member, opening }, all, expected) {
+  const card = (...children) => h("details.card", {}, h("summary", {}, "Opening balance"), children);
+  if (opening) {
+    return card(h("p", {}, `They have the ${money(opening.balance)} that the founding’s list gave to `, theirs(opening.listed), "."),
+      action("It is not theirs: take it back", () => amend("opening", { listed: opening.listed, member: null }), ".plain"));
+  }
+  const misplaced = all.filter((other) => other.opening && other.opening.listed !== other.member);
+  const options = [
+    ...expected.filter(({ balance }) => balance).map(({ name, balance }) => [name, `${name}: ${money(balance)}`]),
+    ...misplaced.map(({ member, opening: { listed, balance } }) => [listed, `${listed}: ${money(balance)}, now with ${member}`]),
+  ];
+  return options.length > 0 && card(form(({ listed }) => amend("opening", { listed, member }),
+    choice("On the founding’s list they are", "listed", [["", "Pick one"], ...options]),
+    h("button.plain", {}, "Give them this balance")));
+}
+
+export async function member({ name }) {
+  const [latest, expected] = [memberFollower(), await get("/v1/steward/expected")];
+  const [body, awaited, limit, freezing, opening] = [h("div.stack"), h("div.stack"), h("div.card"), h("div.card"), h("div")];
   const others = h("div.card", {},
     form((typed) => amend("rename", { member: name, name: typed.name.trim() }),
       field("Name", { name: "name", value: name }, "The old name still reaches them, and is never given to another."),
       h("button.plain", {}, "Correct the name")),
     h("a", { href: link("lodge", { household: name }) }, "Admit someone to this household"),
     h("a", { href: link("leave", { name }) }, "Leaving the exchange"));
-  return { title: theirs(name), back: link("members"), tab: "members", body: [h("div.card", {}, limiting), freezing, others], refresh };
+  const gone = h("p.note", {}, "They have left the exchange. ", h("a", { href: link("leave", { name }) }, "Let them come back"));
+  async function refresh() {
+    const [all, { member: today }] = [await latest(), await get("/v1/member", { name })];
+    const found = all.find(({ member }) => member === today);
+    if (!found) return;
+    const { frozen, left, leaving } = found;
+    const own = desk.amendments.filter((entry) => entry.name === today);
+    show(awaited, own.filter((entry) => !entry.in_force && entry.kind !== "freeze"), (entries) =>
+      entries.length > 0 && [h("h2", {}, "Not yet in force"), h("ul.rows", {}, entries.map(amendmentRow))]);
+    show(limit, found.limit, () => limiting(found, all));
+    show(freezing, [frozen && own.findLast(({ kind }) => kind === "freeze"), desk.radio_answering], ([freeze]) => [
+      h("div", {}, aboutFreezing(freeze)),
+      action(frozen ? "Thaw" : "Freeze", () => amend("freeze", { member: name, frozen: !frozen }), frozen ? ".plain" : ".danger"),
+      h("a", { href: link("move") }, "Move an account to a new key"),
+    ]);
+    show(opening, [found.opening], () => own.some(({ kind }) => kind === "admit" || kind === "join") && aboutOpening(found, all, expected));
+    show(body, [left, !leaving], () => (left ? gone : [leaving && h("p.note.waiting", {}, "They are leaving."), awaited, limit, freezing, opening, others]));
+  }
+  return { title: theirs(name), back: link("members"), tab: "members", body, refresh };
 }
 
 export const move = () => ({

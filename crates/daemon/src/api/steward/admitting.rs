@@ -67,13 +67,13 @@ fn free_vacancy(home: SiteId, field: &str, charter: &Charter) -> Result<MemberId
 }
 
 pub(super) async fn admit(steward: Steward, form: Form<forms::Admission>) -> Reply<forms::Entry> {
-    let charter = steward.0.charter();
+    let (_guard, charter) = steward.naming().await?;
     steward.amend(Register::read(&steward.0.folder, &charter)?.admission(form?.0, &charter)?).await
 }
 
 /// A new name moves no money, so it is never one for which a balance waits.
 pub(super) async fn rename(steward: Steward, form: Form<forms::NewName>) -> Reply<forms::Entry> {
-    let (Json(forms::NewName { member, name }), charter) = (form?, steward.0.charter());
+    let (Json(forms::NewName { member, name }), (_guard, charter)) = (form?, steward.naming().await?);
     let member = steward.0.anyone("member", &member)?;
     let awaited = Awaited::read(&steward.0.folder, &charter)?;
     if let Some(Expected { vacancy: Some(_), name, balance, .. }) = awaited.find(&name).map_err(bad_name)? {
@@ -87,7 +87,7 @@ pub(super) async fn rename(steward: Steward, form: Form<forms::NewName>) -> Repl
 }
 
 pub(super) async fn reassign(steward: Steward, form: Form<forms::Reassignment>) -> Reply<forms::Entry> {
-    let (Json(forms::Reassignment { listed, member }), charter) = (form?, steward.0.charter());
+    let (Json(forms::Reassignment { listed, member }), (_guard, charter)) = (form?, steward.naming().await?);
     let sought = spelling(&listed);
     let (from, listed) = charter.listed_balances().find(|it| spelling(&it.1) == sought).ok_or_else(|| {
         Problem::invalid(format!(

@@ -1,6 +1,6 @@
 //! For the treasurer: the audits that the desk has kept, and the members as a sheet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -93,17 +93,26 @@ async fn members(steward: Steward) -> Result<String, Problem> {
     let (audit, clock) = (kept(&steward).await?.into_values().rfind(|it| it.is_complete), steward.0.clock);
     let write = move |desk: &Desk, charter: &Charter, _| {
         let zone = TimeZone::system();
-        let rows = charter.accounts().map(|(id, member)| {
+        // Without the balances that wait for their members, the rest would not sum to zero.
+        let audited = audit.iter().flat_map(|it| &it.balances).filter(|it| *it.1 != 0).map(|it| *it.0);
+        let waiting = audited
+            .filter(|it| it.index() < charter.members.len())
+            .chain(charter.kept_vacancies().map(|it| it.0));
+        let accounts = BTreeSet::from_iter(charter.accounts().map(|it| it.0).chain(waiting));
+        let rows = accounts.into_iter().map(|id| {
+            let (member, name) = (charter.member(id), charter.account_name(id));
             let audited = audit.as_ref().and_then(|audit| Some((*audit.balances.get(&id)?, audit.as_of)));
             let dates = [audited.map(|(_, as_of)| as_of), desk.last_trade(id)];
             let state = match charter.membership(id) {
+                _ if member.is_vacant() => "yet to join",
                 Membership::Left => "left",
                 Membership::Leaving => "leaving",
                 Membership::Staying if charter.is_frozen(id) => "frozen",
                 Membership::Staying => "member",
             };
             (
-                [member.name, &charter.survey.site(charter.handset(member.handset).home).village].map(inert),
+                [name.as_str(), &charter.survey.site(charter.handset(member.handset).home).village]
+                    .map(inert),
                 money::show(member.credit_limit),
                 audited.map(|(balance, _)| money::show(balance)),
                 dates.map(|date| local_time(&clock, &zone, date?.as_secs_f64())),

@@ -81,7 +81,8 @@ async fn make_room(steward: Steward, form: Form<Room>) -> Reply<forms::Entry> {
 }
 
 async fn join(steward: Steward, form: Form<Lodger>) -> Reply<forms::Entry> {
-    let (Json(Lodger { name, household, limit, application }), charter) = (form?, steward.0.charter());
+    let (Json(Lodger { name, household, limit, application }), (_guard, charter)) =
+        (form?, steward.naming().await?);
     let household = charter.member(steward.0.anyone("household", &household)?).handset;
     if charter.residents(household).next().is_none() {
         return Err(Problem::invalid(

@@ -65,6 +65,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/audit", get(audit).post(begin_audit))
         .route("/v1/steward/rename", post(admitting::rename))
         .route("/v1/steward/opening", post(admitting::reassign))
+        .merge(super::names::routes())
         .merge(books::routes())
         .merge(succession::routes())
         .merge(growth::routes())
@@ -203,6 +204,17 @@ impl Steward {
         Ok(Json(self.ask(Some(Task::Amend(change)), last).await?))
     }
 
+    /// The charter, to which no other request adds a name for as long as the guard is held.
+    async fn naming(&self) -> Result<(tokio::sync::MutexGuard<'_, ()>, Arc<Charter>), Problem> {
+        let guard = self.0.naming.lock().await;
+        Ok((guard, self.ask_handset(None, |_, turn| turn.node.charter().clone()).await?))
+    }
+
+    fn present_member(&self, name: &str) -> Result<MemberId, Problem> {
+        let member = self.0.anyone("member", name)?;
+        check_present(member, &self.0.charter()).map(|()| member)
+    }
+
     async fn relays(&self, task: Option<Task>) -> Reply<Vec<forms::Relay>> {
         let list = |desk: &Desk, turn: &Turn<Handset>| {
             let (charter, checkup) = (turn.node.charter(), Checkup::new(turn.node, desk, turn.now));
@@ -257,6 +269,16 @@ fn none_called<'a>(field: &str, name: &str, names: impl Iterator<Item = &'a str>
     Problem::invalid(format!("{field}: no village is called {name:?}: pick one of {names}"))
 }
 
+fn check_present(member: MemberId, charter: &Charter) -> Result<(), Problem> {
+    if charter.has_left(member) {
+        let name = charter.member(member).name;
+        return Err(Problem::invalid(format!(
+            "member: {name} has left the exchange: let them come back first"
+        )));
+    }
+    Ok(())
+}
+
 fn amount(limit: u64) -> Result<Amount, Problem> {
     limit.try_into().map_err(|error| Problem::invalid(format!("limit: {error}")))
 }
@@ -275,12 +297,12 @@ async fn members(steward: Steward) -> Reply<Vec<forms::Member>> {
 
 async fn limit(steward: Steward, form: Form<forms::NewLimit>) -> Reply<forms::Entry> {
     let Json(forms::NewLimit { member, limit }) = form?;
-    steward.amend(Change::Limit { member: steward.0.anyone("member", &member)?, limit: amount(limit)? }).await
+    steward.amend(Change::Limit { member: steward.present_member(&member)?, limit: amount(limit)? }).await
 }
 
 async fn freeze(steward: Steward, form: Form<forms::Freeze>) -> Reply<forms::Entry> {
     let Json(forms::Freeze { member, frozen }) = form?;
-    steward.amend(Change::Freeze { member: steward.0.anyone("member", &member)?, is_frozen: frozen }).await
+    steward.amend(Change::Freeze { member: steward.present_member(&member)?, is_frozen: frozen }).await
 }
 
 async fn move_account(steward: Steward, form: Form<forms::NewKey>) -> Reply<forms::Entry> {

@@ -1,5 +1,7 @@
 //! Admitting many members, and changing many limits, from one spreadsheet.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::Json;
 use axum::body::Bytes;
@@ -15,7 +17,7 @@ use serde::Deserialize;
 
 use super::admitting::Register;
 use super::forms::Admission;
-use super::{Steward, slip};
+use super::{Steward, check_present, slip};
 use crate::api::{Problem, Reply};
 use crate::names::{Names, spelling};
 
@@ -32,9 +34,9 @@ pub(super) async fn import(
     choice: Result<Query<Choice>, QueryRejection>,
     file: Result<Bytes, BytesRejection>,
 ) -> Reply<Import> {
-    let (file, charter) = (file?, steward.ask(None, |_, charter, _| charter.clone()).await?);
+    let (file, (_guard, charter)) = (file?, steward.naming().await?);
     let register = Register::read(&steward.0.folder, &charter)?;
-    let planned = tokio::task::spawn_blocking(move || plan(&file, charter, register));
+    let planned = tokio::task::spawn_blocking(move || plan(&file, Charter::clone(&charter), register));
     let (import, changes) = planned.await.map_err(anyhow::Error::from)?.map_err(Problem::unfit)?;
     if choice?.accept {
         import.check().map_err(Problem::unfit)?;
@@ -51,7 +53,12 @@ fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Im
     sheet.require_names().and(sheet.require_somebody())?;
     ensure!(sheet.has(LIMIT) || sheet.has(APPLICATION), "add a column headed “limit” or “application”");
     let mut in_sheet = Names::default();
-    let directory = Vec::from_iter(charter.directory().map(|(id, it)| (id, spelling(it.name))));
+    let directory = Vec::from_iter(charter.names().map(|(id, name)| (id, spelling(name))));
+    // The desk's own export lists these too.
+    let vacant = charter.openings.iter().map(|it| it.0).filter(|&it| !charter.is_member(it));
+    let unjoined =
+        BTreeMap::from_iter(vacant.map(|it| (charter.account_name(it), charter.member(it).credit_limit)));
+    let mut seen = BTreeSet::new();
     let (changes, mut import) = sheet.convert_each(|row| {
         let name = row.name()?;
         in_sheet
@@ -60,7 +67,18 @@ fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Im
             .with_context(|| format!("“{name}” is on an earlier line too, or is no name"))?;
         let sought = spelling(&name);
         let change = match directory.iter().find(|it| it.1 == sought) {
-            Some(&(member, _)) => new_limit(row, member, &charter)?,
+            Some(&(member, _)) => {
+                ensure!(
+                    seen.insert(member),
+                    "“{name}” is on an earlier line too, under another of their names"
+                );
+                new_limit(row, member, &charter)?
+            }
+            None if row.optional(APPLICATION).is_empty()
+                && unjoined.get(&name).zip(row.limit()?).is_some_and(|(own, it)| own.hundredths() == it) =>
+            {
+                None
+            }
             None => Some(newcomer(row, name, &charter, &mut register)?),
         };
         change.iter().try_for_each(|change| charter.try_out(change, &Pairings))?;
@@ -84,7 +102,9 @@ fn new_limit(row: &Row, member: MemberId, charter: &Charter) -> Result<Option<Ch
         );
     }
     let limit = row.limit()?.map(TryInto::try_into).transpose()?;
-    Ok(limit.filter(|&it| it != account.credit_limit).map(|limit| Change::Limit { member, limit }))
+    let Some(limit) = limit.filter(|&it| it != account.credit_limit) else { return Ok(None) };
+    check_present(member, charter).map_err(reason)?;
+    Ok(Some(Change::Limit { member, limit }))
 }
 
 /// What the row leaves blank is taken from the founding's list.

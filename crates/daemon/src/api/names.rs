@@ -1,0 +1,30 @@
+//! Whom a typed name means, for a client that has to compare it with those in a list.
+
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Household, Reply};
+
+#[derive(Deserialize)]
+struct Typed {
+    name: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Named {
+    /// Today's name.
+    pub member: String,
+}
+
+pub(super) fn routes() -> Router<Arc<Household>> {
+    Router::new().route("/v1/member", get(resolve))
+}
+
+async fn resolve(caller: Caller, typed: Result<Query<Typed>, QueryRejection>) -> Reply<Named> {
+    Ok(Json(Named { member: caller.name(caller.anyone("name", &typed?.name)?) }))
+}
