@@ -14,11 +14,12 @@ test("a listed member's limit leaves the form when their name does", async ({ va
   writeFileSync(join((await valley.handset("Sam")).folder, "expected.json"), JSON.stringify([{ name: "Jo", home: "farm", limit: 150_000 }]));
   const { slip } = JSON.parse(await harrow(["keys", "apply", "--json"]));
   const desk = await openDesk(valley, `admit?application=${slip}`);
+  await desk.getByLabel("Village").selectOption("market");
   await desk.getByLabel("Name").pressSequentially("Jo");
   await expect(desk.getByLabel("Credit limit")).toHaveValue(/1.500\.00/);
   await desk.getByLabel("Name").pressSequentially("anna");
   await expect(desk.getByLabel("Credit limit")).toHaveValue("0.00");
-  await expect(desk.getByLabel("Village")).not.toHaveValue("farm");
+  await expect(desk.getByLabel("Village")).toHaveValue("market");
 });
 
 test("the members' pages follow a limit into force", async ({ valley }) => {
@@ -91,5 +92,6 @@ test("a payment on the old handset is refused once the account has moved to a ne
   await steward(valley, "charter", charter);
   await steward(valley, "move", JSON.parse(await harrow(["keys", "move", "--charter", charter, "--json"], { HARROW_WORDS: await valley.words("Ada") })).slip);
   await expect.poll(() => valley.cli("Ada", ["refresh"]).then(async () => String((await valley.api("Ada", "/v1/account")).body.troubles))).toContain("moved to a new key");
-  expect(await valley.cli("Ada", ["pay", "Bruno", "1"]).catch(({ stdout }) => stdout)).toContain("refused");
+  await expect(valley.cli("Ada", ["pay", "Bruno", "1"])).rejects.toThrow("moved to a new key");
+  expect((await valley.api("Ada", "/v1/payments")).body).toEqual([]);
 });

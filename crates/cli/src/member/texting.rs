@@ -3,13 +3,13 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use harrow_daemon::Visit;
 use harrow_daemon::api::forms::{Incoming, NewText, Outgoing};
+use harrow_daemon::api::names::Named;
 use harrow_daemon::api::recent::Recent;
 use harrow_daemon::api::steward::forms::Notice;
 use harrow_daemon::api::texts::{Move, Moved};
-use harrow_daemon::names::letters;
 use harrow_node::TextFolder;
 
-use super::handset::{Handset, Request};
+use super::handset::{Handset, Request, with_query};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,16 +69,15 @@ impl Listing {
 
     async fn move_conversation(&self, with: &str, to: TextFolder) -> Result<()> {
         let work = async |visit: &Visit| {
+            let Named { member: with } =
+                visit.get(&with_query("/v1/member", [("name", Some(with.to_owned()))])).await?;
             let received: Vec<Incoming> = visit.get(&self.path("inbox")).await?;
             let sent: Vec<Outgoing> = visit.get(&self.path("texts")).await?;
             let received: BTreeSet<_> =
                 received.iter().filter(|it| it.text.sender == with).map(|it| it.number).collect();
             let sent: BTreeSet<_> =
                 sent.iter().filter(|it| it.text.recipient == with).map(|it| it.id).collect();
-            if received.is_empty() && sent.is_empty() {
-                check_listed(with, &visit.get::<Vec<String>>("/v1/directory").await?)?;
-            }
-            anyhow::Ok(visit.post("/v1/texts/move", &Move { to, received, sent }).await?)
+            visit.post("/v1/texts/move", &Move { to, received, sent }).await
         };
         let done = match to {
             TextFolder::Current => "brought back",
@@ -118,14 +117,6 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Refresh(handset) => handset.post("/v1/directory/refresh", &(), |()| "asked".into()).await,
         Command::Notices(handset) => handset.list("/v1/notices", |it: &Notice| it.body.clone()).await,
     }
-}
-
-/// A mistyped name must not pass for a conversation with no texts.
-fn check_listed(name: &str, directory: &[String]) -> Result<()> {
-    let alike = directory.iter().find(|it| letters(it) == letters(name));
-    let cure = alike.map_or("see `harrow directory`".into(), |it| format!("write it as {it:?}"));
-    anyhow::ensure!(directory.iter().any(|it| it == name), "no member is called {name:?}: {cure}");
-    Ok(())
 }
 
 fn recent(Recent { paid, texted, customers }: &Recent) -> String {

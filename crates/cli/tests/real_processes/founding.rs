@@ -209,6 +209,12 @@ fn three_hundred_balances_are_founded_and_wait_for_their_members() {
     let (member, _) = charter.kept_vacancies().find(|it| it.1 == "Member 299").unwrap();
     assert_eq!((audit.balances[&member], audit.findings), (-29_800, vec![]));
     assert!(charter.vacancies().all(|(free, _)| charter.opening_balance(free) == 0));
+
+    // Any handset may become the desk, and must then know the limit of someone who brings no balance.
+    let awaited =
+        harrow_daemon::expected::Awaited::read(&Folder::at(exchange.at("founded/blank-handset")), &charter)
+            .unwrap();
+    assert_eq!((awaited.iter().count(), awaited.find("Member 0").unwrap().unwrap().limit), (300, 30_000));
 }
 
 #[test]

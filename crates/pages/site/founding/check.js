@@ -39,7 +39,11 @@ const review = ({ members, wards, plan: advice }) => [
   next("found", "rehearse, or found"),
 ];
 
-export const refusal = () => [h("h2", {}, "This plan cannot work"), obstacles("bad"), h("a.button.plain", { href: link("map") }, "Back to the map")];
+export const refusal = () => [
+  h("h2", {}, "This plan cannot work"),
+  obstacles("bad"),
+  h("div.pair", {}, ["map", "members"].map((view) => h("a.button.plain", { href: link(view) }, `Back to the ${view}`))),
+];
 
 export function check() {
   const verdict = h("div.stack", { role: "status" });

@@ -219,7 +219,7 @@ impl Payer {
         takings: TakingsBounds,
         awaits_fence: bool,
     ) {
-        let is_refused = self.is_retired || self.refuses_at_once(&purchase, takings, cx.charter);
+        let is_refused = self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.draw_mark(cx);
         let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
         self.take(cx, request, purchase, mark, binding);
