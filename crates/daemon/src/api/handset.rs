@@ -14,7 +14,7 @@ use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::Novelty;
-use harrow_node::{Handset, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms};
+use harrow_node::{Handset, Node, Notice, PaidFor, Payment, Purchase, Request, SaleNumber, Terms, Trouble};
 use serde::Deserialize;
 
 use super::phones::{self, Pairing};
@@ -141,6 +141,10 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let check = move |turn: &Turn<Handset>| {
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
+        }
+        let retired = Trouble::KeyRetired { name: turn.node.charter().member(payer).name.into() };
+        if turn.node.troubles(turn.now).contains(&retired) && payment(turn.node, id).is_none() {
+            return Err(Problem::invalid(format!("payer: {retired}")));
         }
         steward::check_still_named(turn.node, "payee", &form.payee, payee)
     };
