@@ -1,5 +1,5 @@
 # 155. A marked payment that is pending at the upgrade can leave its sale at "Cannot tell if it is paid"
-**State:** open.
+**State:** fixed with [bug 241](241-a-sale-waits-for-a-dead-link.md).
 
 ## How it showed
 A tester of the clients found it by reading, and a story bears it out. It was not run on real processes. The money arrives and is listed, and the sale is never called unpaid.

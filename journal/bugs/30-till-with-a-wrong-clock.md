@@ -1,5 +1,5 @@
 # 30. A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale
-**State:** fixed as far as it can be. A cheat can still fool a till whose disk was copied by hand, and no rule can prevent that without a challenge in every sale, which jams a market. A busy unchecked till now calls such a sale [received, and not paid](../till-answers.md).
+**State:** every sale now has a tag: see [bug 240](240-one-payment-two-sales.md), which says what is left. The rest of this page is from before that.
 
 ## How it showed
 With its clock ten minutes ahead, or set back, a till left paid sales unpaid and their money out of the day's total. With a lost date, or a stamp that a cheat had set ahead,

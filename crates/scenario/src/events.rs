@@ -199,8 +199,8 @@ impl Resolver<'_> {
         demand(has_key, "that handset lacks the payer's key: name their own, or a clone of theirs")?;
         let request = self.number(id)?;
         self.payments.add(id, (node, request))?;
-        // Every payment is taken to be for a sale at a till, so that its link is paid for in airtime.
-        let paid_for = PaidFor::Sale(SaleNumber::new(request.0 as u16, false));
+        // Every payment is taken to be for a sale at a till, so that its tag and its link are paid for in airtime.
+        let paid_for = PaidFor::Sale(SaleNumber::new(request.0 as u16, true));
         Ok(Action::Request(
             node,
             Request::Pay(request, Purchase { payer, payee, amount, note: String::new(), paid_for }),

@@ -27,10 +27,15 @@ pub struct SaleNumber(pub u16);
 impl SaleNumber {
     /// Set in a number that is a challenge: the till will take only an order that bears it. Only the sales of
     /// earlier releases lack it.
-    const CHALLENGE: u16 = 1 << 15;
+    const CHALLENGE: u16 = 1 << Self::RANDOM_BITS;
+    pub(super) const RANDOM_BITS: u32 = 15;
 
     pub fn new(random: u16, is_challenge: bool) -> Self {
         Self(if is_challenge { random | Self::CHALLENGE } else { random & !Self::CHALLENGE })
+    }
+
+    pub(super) fn random(self) -> u16 {
+        self.0 & !Self::CHALLENGE
     }
 
     pub fn is_challenge(self) -> bool {

@@ -25,7 +25,7 @@ const PEAK_MEMORY: Duration = Duration::from_secs(30);
 /// With so many orders a batch was gathered at a market.
 const MARKET_ORDERS: usize = 6;
 /// And with so many it most likely left because it was full, which may be the start of a rush.
-pub const FULL_ORDERS: usize = 26;
+pub const FULL_ORDERS: usize = 18;
 /// How long one such batch is taken to mean that a market is on, and the same while a crowd can be heard.
 const THRONG_MEMORY: Duration = Duration::from_secs(240);
 const CROWD_MEMORY: Duration = Duration::from_secs(5400);

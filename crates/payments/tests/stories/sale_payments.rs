@@ -1,7 +1,7 @@
 //! A sale shows every payment that was made for it, and no order that has come to nothing.
 
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::SaleNumber;
+use harrow_ledger::papers::{Batch, Deed, Order, SaleNumber, Wire};
 use harrow_payments::wallet::{Outcome, PaidFor};
 
 use crate::exchange::*;
@@ -72,4 +72,26 @@ fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
         assert!(exchange.is_sale_proven(VENDOR, sale, 450));
         assert!(exchange.open_sale(VENDOR).0.goes_by_tag_alone(), "its sales go on waiting for their links");
     }
+}
+
+#[test]
+fn a_tag_takes_sixteen_bits_of_a_batch_on_the_air() {
+    let charter = charter();
+    let batch_for = |subjects: [PaidFor; 8]| {
+        let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
+        let payers = &charter.ward(charter.member(ANN).ward).members;
+        let order = |(place, paid_for): (usize, _)| Order {
+            paid_for,
+            ..Order::plain(payers[place / 4], place as u32, deed)
+        };
+        let orders = subjects.into_iter().enumerate().map(order).collect();
+        let batch = Batch { ward: charter.member(ANN).ward, stamp: Default::default(), round: 0, orders };
+        let bytes = batch.to_bytes(&charter);
+        assert_eq!(Batch::from_bytes(&bytes, &charter), Ok(batch));
+        bytes.len()
+    };
+    let sale = |number| PaidFor::Sale(SaleNumber(number));
+    assert_eq!(batch_for([sale(u16::MAX); 8]) - batch_for([PaidFor::Anything; 8]), 8 * 2);
+    let [none, refund] = [PaidFor::Anything, PaidFor::Refund(3)];
+    batch_for([sale(32_768), none, sale(7), refund, sale(40_000), refund, none, sale(u16::MAX)]);
 }

@@ -1,0 +1,34 @@
+# 240. One payment paid a sale at each of two tills (bugs 30 and 117, K9)
+**State:** fixed, unless two tills draw the same number. **Found by** `a_payment_that_one_of_two_tills…`, which was expected to fail, and by a model reading the journal.
+
+## How it showed
+A cheat linked one order to a sale at a till and to another at its copy, or linked a forgotten payment to a sale that had come back with a backup.
+
+## Cause
+A till that believed itself whole asked for no tag. No till can know that, and a link is only its payer's word.
+
+## Fix
+Every sale asks for a tag, and what an order says outranks its link. The rule moved to `ledger/src/wallet/sales.rs`. A sale that was saved earlier keeps its old rule, so that code stays.
+
+## Tests
+All of `sale_links/two_tills.rs`, which now tries each of the three orders that a cheat can sign, and `a_tag_takes_sixteen_bits_of_a_batch_on_the_air`.
+
+## Cost
+A frame holds one batch, so longer orders mean more batches. A scenario's payments now all bear tags, which is the worst case. Each cell has seeds 1, 2 and 3 of
+`harrow draw --day market-day --seed 5`, played with `--stop 51000`. The first two rows are c606baf2. The last two are 08d07e4b, and so have that morning's other fixes too.
+
+| | payments' p50, s | p90 | p99 | relay seconds a payment |
+|---|---|---|---|---|
+| no tags | 57, 57, 57 | 92, 93, 93 | 129, 129, 134 | 0.233, 0.240, 0.240 |
+| tags as they are stored, 24 bits | 63, 65, 69 | 258, 374, 633 | 888, 1,311, 1,400 | 0.282, 0.277, 0.292 |
+| in a column of their own, 16 bits (two seeds) | 60, 63 | 104, 138 | 279, 864 | 0.264, 0.273 |
+| **chosen:** that, and a batch counts as full at 18 orders, for 26 | 60, 62, 62 | 105, 116, 126 | 314, 546, 527 | 0.267, 0.264, 0.265 |
+
+The last step is within the noise. It is kept because a batch of tagged orders holds about a third fewer, so the old count would seldom be reached.
+One `real-day` with the 24-bit tags had a p50 of 126 s for 76 s, and 4,810 payments pending at the stop for 1,770. It was not played with the chosen form, and no day was played to its end.
+
+Not tried: leaving out the link of a tagged order with no note, where the till needs none.
+
+## What is left
+A number has 15 random bits, and the certificate's published form has room for no more. Two tills cannot avoid each other's: `nor_if_both_tills_draw_the_same_number` is expected to fail.
+Fewer bits would make that common, and the table shows what more would cost.
