@@ -123,3 +123,19 @@ fn a_replaced_relay_that_runs_on_its_retired_key_says_so() {
     };
     assert_eq!([replaced, other].map(says_so), [true, false]);
 }
+
+/// Five are wiped, so that they stay behind for as long as the test needs.
+#[test]
+#[should_panic(expected = "it was signed")]
+fn a_relay_is_not_replaced_while_wiped_peers_are_catching_up() {
+    let nodes = || (1..=5).map(|seat| format!("m1.w{seat}"));
+    let wipes = nodes().flat_map(|it| {
+        [Verb::Off { node: it.clone() }, Verb::Wipe { node: it.clone() }, Verb::On { node: it }]
+    });
+    let scenario = scenario(wipes.map(|verb| (DEATH, verb)));
+    let troubles = refusals(&scenario, &[(DEATH + 2 * HOUR, replace(scenario.charter.witnesses(BEN)[6], 1))]);
+    assert!(
+        matches!(&troubles[..], [only] if only.contains("one relay of a ward at a time")),
+        "it was signed: {troubles:?}"
+    );
+}
