@@ -223,6 +223,10 @@ impl Till {
         let (mut is_borne_out, mut is_short) = (true, false);
         for drawer in &mut self.drawers {
             let finding = drawer.evidence.judge(&mut turn.context(), &mut drawer.held, &self.checker.views);
+            // The till has no paper for these, and the paying ward may be down.
+            if drawer.forgotten() > 0 {
+                drawer.proven = finding.floor.sum;
+            }
             is_borne_out &= finding.complete_at.is_some() && drawer.forgotten() == 0;
             if finding.is_short && !self.is_guest {
                 is_short |= !drawer.is_exact() && !drawer.awaits_backfill() || drawer.unseen() == Some(0);

@@ -37,6 +37,16 @@ fn a_payment_is_not_refused_if_a_taking_that_its_witnesses_know_of_covers_it() {
 }
 
 #[test]
+fn and_it_is_paid_though_the_ward_that_certified_the_taking_is_down() {
+    let mut exchange = with_a_missed_taking(VENDOR, DAY_S);
+    exchange.witnesses(BEN)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
+    exchange.wait_s(DAY_S);
+    let request = exchange.pay(VENDOR, CAT, 500);
+    exchange.wait_s(900);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+#[test]
 #[should_panic(expected = "it was affordable")]
 fn nor_if_the_taking_is_so_new_that_only_another_ward_knows_of_it() {
     let mut exchange = with_a_missed_taking(VENDOR, 0);
