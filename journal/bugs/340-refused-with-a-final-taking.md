@@ -9,6 +9,7 @@ The upper bound on takings came from the check after the start, and never aged.
 
 ## Fix
 A refusal takes five views from the member's own witnesses, asked for after the request (`Views::testimony`, `Payer::knows_terms_for`). Views that tell of more begin a backfill.
+The first form left the payment pending while the paying ward was down, since only a notice counted as the own ward's proof. A check does too now (`and_it_is_paid_though_the_ward…`).
 
 **Left open:** a taking from another ward that the member's own ward has yet to poll. Ruling that out takes a refresh for each refusal. Refreshes are rationed, none is made
 during a market, and none succeeds while any other ward is down, so every refusal would wait on those. That was reasoned, and not built.

@@ -227,7 +227,7 @@ pub fn payment(payment @ Payment { id, payer, payee, amount, .. }: &Payment) -> 
         Waiting::InLine => " (behind an earlier payment)",
         Waiting::Market => " (the market is overloaded, and it will go by itself later)",
         Waiting::Funds => " (checking the balance with the witnesses)",
-        Waiting::Terms => " (a limit, freeze or leaving is in its way: a relay must confirm that)",
+        Waiting::Terms => " (a limit, freeze or leaving is in its way: witnesses must confirm that)",
         Waiting::Confirmation => {
             " (held, since you may have paid it from another device: confirm or release it)"
         }

@@ -11,7 +11,7 @@ const WHY = {
   in_line: "It is in line behind an earlier payment of yours.",
   market: "The market has more payments than the radios can carry. This one will go by itself, perhaps hours from now.",
   funds: "The handset is asking the witnesses how much you have.",
-  terms: "It will probably be refused: by what this handset knows, your limit, a freeze or a leaving stands in its way. The handset must first ask a relay whether that has changed, and at a busy market that waits for hours. If you settle up some other way, cancel this, or it may yet be paid.",
+  terms: "It will probably be refused: by what this handset knows, your limit, a freeze or a leaving stands in its way. The handset must first ask your witnesses whether that has changed, and at a busy market that can wait for hours. If you settle up some other way, cancel this, or it may yet be paid.",
   witnesses: "It is waiting for five of your seven witnesses to sign.",
   unlocking: "The handset is asking your witnesses what they have signed so far.",
   steward: "Someone who had your key has split your witnesses between two payments. Nothing can be paid or cancelled until the steward moves your account to a new key.",
