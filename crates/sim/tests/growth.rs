@@ -97,7 +97,8 @@ fn a_member_does_not_leave_while_a_payment_to_them_is_half_done() {
         (600, Verb::Off { node: "h2".into() }),
         (30_000, Verb::On { node: "h2".into() }),
     ];
-    let scenario = found(&draft(away.chain(cat)), 0);
+    // A payee that hears the witnesses ask after the payment has them finish it.
+    let scenario = found(&draft(away.chain(cat).chain(deaf("h1", 10, 30_000))), 0);
     let mischief = amendments(&scenario, [(20_100, ben_is(Membership::Leaving))]);
     let mut simulation = Simulation::new(&scenario, mischief, ());
     let departure =
