@@ -136,7 +136,7 @@ impl Proposal {
         };
         let notes =
             tables::members_sheet(&members)?.notes().iter().map(|it| format!("{MEMBERS}: {it}")).collect();
-        proposal.respell_places();
+        proposal.respell_references();
         proposal.check().map(|()| (proposal, notes))
     }
 

@@ -78,24 +78,28 @@ fn read_member(row: &Row, names: &mut Names) -> Result<Member> {
     member.check_name(names).map(|()| member)
 }
 
-/// Gives a place's name the capitals that it has on the map.
+/// Gives a name the capitals and spaces that it has on the map, or in the list of members.
 fn respell(name: &mut String, spellings: &HashMap<String, String>) {
     if let Some(mapped) = spellings.get(name).or_else(|| spellings.get(&spelling(name))) {
         name.clone_from(mapped);
     }
 }
 
+fn spellings_of<'a>(names: impl Iterator<Item = &'a String> + Clone) -> HashMap<String, String> {
+    let loose = names.clone().map(|it| (spelling(it), it.clone()));
+    loose.chain(names.map(|it| (it.clone(), it.clone()))).collect()
+}
+
 impl Proposal {
     fn spellings(&self, kind: Kind) -> HashMap<String, String> {
-        let names = self.of_kind(kind).map(|it| &it.name);
-        let loose = names.clone().map(|it| (spelling(it), it.clone()));
-        loose.chain(names.map(|it| (it.clone(), it.clone()))).collect()
+        spellings_of(self.of_kind(kind).map(|it| &it.name))
     }
 
-    pub(crate) fn respell_places(&mut self) {
+    pub(crate) fn respell_references(&mut self) {
         let [villages, markets] = [Kind::Village, Kind::Market].map(|kind| self.spellings(kind));
         self.members.iter_mut().for_each(|it| respell(&mut it.village, &villages));
         self.places.iter_mut().for_each(|it| respell(&mut it.market, &markets));
+        respell(&mut self.terms.steward, &spellings_of(self.members.iter().map(|it| &it.name)));
     }
 
     /// A sentence to check against the exchange's earlier books.

@@ -179,3 +179,41 @@ fn a_refusal_names_a_footnote_a_total_or_a_remark() {
         assert_refused(format!("name,village,limit\nAnn,Foot,50\n{last}\n"), 3, cause);
     }
 }
+
+#[test]
+fn sums_that_all_spill_alike_into_a_spare_column_are_refused() {
+    for (heading, [ann, ben, cy]) in [
+        ("notes", ["50,", "1,500", "2,000"]),
+        ("phone", ["50,", "£1,500.00", "2,000"]),
+        ("notes", ["50,", "12,50", "7,25"]),
+        ("balance", ["50", "1,000", "2,000"]),
+    ] {
+        let file = format!("name,village,limit,{heading}\nAnn,Foot,{ann}\nBen,Foot,{ben}\nCy,Foot,{cy}\n");
+        assert_refused(file, 3, "may be one number or two cells");
+    }
+}
+
+#[test]
+fn the_steward_is_found_whatever_the_spaces_and_capitals_of_their_name() {
+    for (listed, named) in [("Ann\u{a0}Lee", "Ann Lee"), ("Ann Lee", "ann\u{a0}lee ")] {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |file, text: &str| std::fs::write(folder.path().join(file), text).unwrap();
+        write("places.csv", PLACES);
+        write("members.csv", &format!("name,village,limit\nBen,Foot,1\n{listed},Foot,1\n"));
+        write("exchange.toml", &format!("steward = '{named}'"));
+        let plan = Proposal::read(folder.path()).unwrap();
+        assert_eq!(plan.terms.steward, plan.members[1].name);
+    }
+}
+
+#[test]
+fn an_imported_date_is_saved_as_a_date_in_the_plans_list() {
+    let (folder, format) = (tempfile::tempdir().unwrap(), Format::new().set_num_format("dd/mm/yyyy"));
+    std::fs::write(folder.path().join("places.csv"), PLACES).unwrap();
+    let mut plan = Proposal::read(folder.path()).unwrap();
+    let file = workbook(|page| page.write_with_format(1, 3, 46519, &format).unwrap());
+    plan.import_members(&file, false).unwrap();
+    plan.write(folder.path()).unwrap();
+    let saved = std::fs::read_to_string(folder.path().join("members.csv")).unwrap();
+    assert!(saved.ends_with(",2027-05-12\n"), "{saved}");
+}

@@ -46,10 +46,14 @@ impl Table {
         }
     }
 
-    /// Whether every row reaches this column, and several fill it, all with figures.
+    /// Whether every row reaches this column, and several fill it, all with figures. Those that could all be the
+    /// hundredths of a sum, or all the digits after its thousands, do not count.
     pub fn holds_figures(&self, place: usize) -> bool {
         let mut cells = self.rows.iter().map(|(_, cells)| cells.get(place));
-        cells.clone().flatten().filter(|it| !it.is_empty()).count() > 1
+        let filled = cells.clone().flatten().filter(|it| !it.is_empty());
+        let digits = Vec::from_iter(filled.map(|it| it.bytes().take_while(u8::is_ascii_digit).count()));
+        digits.len() > 1
+            && [2, 3].iter().all(|tail| digits.iter().any(|it| it != tail))
             && cells.all(|cell| cell.is_some_and(|it| !it.contains(char::is_alphabetic)))
     }
 }

@@ -69,7 +69,10 @@ impl Row<'_> {
         let is_full = [headings.len(), self.sheet.header_cells].contains(&self.cells.len());
         let are_two = match headings.get(place + 1) {
             // A short line such as `50,0` is common, and stray hundredths would keep the balances from summing to zero.
-            Some((_, Some(beside))) if SUMS.contains(beside) => is_full || next.len() < 3,
+            // The end of `1,000` would not.
+            Some((_, Some(beside))) if SUMS.contains(beside) => {
+                is_full && !next.starts_with("000") || next.len() < 3
+            }
             Some(_) => is_full && holds_figures[place + 1],
             None => false,
         };
