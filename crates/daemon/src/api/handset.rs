@@ -142,8 +142,7 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
         if form.start.is_some_and(|start| start != turn.start) && payment(turn.node, id).is_none() {
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
-        let retired = Trouble::KeyRetired { name: turn.node.charter().member(payer).name.into() };
-        if turn.node.troubles(turn.now).contains(&retired) && payment(turn.node, id).is_none() {
+        if let Some(retired) = retired_key(turn, payer).filter(|_| payment(turn.node, id).is_none()) {
             return Err(Problem::invalid(format!("payer: {retired}")));
         }
         steward::check_still_named(turn.node, "payee", &form.payee, payee)
@@ -160,6 +159,12 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     };
     let payment = caller.handle.ask(ask).await??;
     Ok(Json(forms::Payment::new(&caller.charter(), payment)))
+}
+
+/// No relay hears a retired key, so a new payment or refund under one would stay pending for good.
+pub(super) fn retired_key(turn: &Turn<Handset>, member: MemberId) -> Option<Trouble> {
+    let retired = Trouble::KeyRetired { name: turn.node.charter().member(member).name.into() };
+    turn.node.troubles(turn.now).contains(&retired).then_some(retired)
 }
 
 pub(super) fn amount(hundredths: u64) -> Result<Amount, Problem> {

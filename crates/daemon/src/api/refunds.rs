@@ -15,7 +15,7 @@ use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
 use serde::Deserialize;
 
 use super::forms::{self, NewRefund};
-use super::handset::{amount, key_in_payment, taken};
+use super::handset::{amount, key_in_payment, retired_key, taken};
 use super::till::load_till;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
@@ -80,28 +80,32 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
     }
     let (taking, given_id, wanted) =
         (paid.taking, form.id.map(RequestId), form.amount.map(amount).transpose()?);
-    let (payment, repeated) =
-        match plan(&taking, given_id, wanted, caller.handle.ask(|turn| turn.node.payments()).await?)? {
-            Plan::Repeat(payment) => (payment, true),
-            Plan::New(purchase) => {
-                let id = given_id.unwrap_or_else(|| RequestId(Client::fresh_id()));
-                let _unkeyed = given_id.map(|id| caller.unkeyed.add(id, &purchase, Novelty::MayBeRepeat));
-                let terms = super::steward::await_terms(&caller, id, &purchase).await?;
-                // Another refund may have been keyed in meanwhile.
-                let ask =
-                    move |turn: Turn<Handset>| match plan(&taking, given_id, wanted, turn.node.payments())? {
-                        Plan::Repeat(payment) => {
-                            let is_another = payment.request != id;
-                            Ok((payment, is_another))
-                        }
-                        Plan::New(purchase) => {
-                            key_in_payment(turn, id, purchase, terms, Novelty::MayBeRepeat)
-                                .map(|payment| (payment, false))
-                        }
-                    };
-                caller.handle.ask(ask).await??
-            }
-        };
+    let decide = move |turn: &Turn<Handset>| match (
+        plan(&taking, given_id, wanted, turn.node.payments())?,
+        retired_key(turn, taking.payee),
+    ) {
+        (Plan::New(_), Some(retired)) => Err(Problem::invalid(retired.to_string())),
+        (plan, _) => Ok(plan),
+    };
+    let decide_first = decide.clone();
+    let (payment, repeated) = match caller.handle.ask(move |turn| decide_first(&turn)).await?? {
+        Plan::Repeat(payment) => (payment, true),
+        Plan::New(purchase) => {
+            let id = given_id.unwrap_or_else(|| RequestId(Client::fresh_id()));
+            let _unkeyed = given_id.map(|id| caller.unkeyed.add(id, &purchase, Novelty::MayBeRepeat));
+            let terms = super::steward::await_terms(&caller, id, &purchase).await?;
+            // Another refund may have been keyed in meanwhile.
+            let ask = move |turn: Turn<Handset>| match decide(&turn)? {
+                Plan::Repeat(payment) => {
+                    let is_another = payment.request != id;
+                    Ok((payment, is_another))
+                }
+                Plan::New(purchase) => key_in_payment(turn, id, purchase, terms, Novelty::MayBeRepeat)
+                    .map(|payment| (payment, false)),
+            };
+            caller.handle.ask(ask).await??
+        }
+    };
     Ok(Json(forms::Refund { payment: forms::Payment::new(&caller.charter(), payment), repeated }))
 }
 

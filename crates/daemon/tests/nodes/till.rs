@@ -5,14 +5,17 @@ use std::time::Duration;
 use harrow_base::Time;
 use harrow_base::disk::{Table, Writes};
 use harrow_charter::MemberId;
+use harrow_charter::keys::Words;
 use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Move};
 use harrow_daemon::{Store, run_handset, write_charter};
 use harrow_node::pairing::SALES;
-use harrow_node::{SALES_KEPT, Taking};
+use harrow_node::{SALES_KEPT, Taking, Trouble};
 use serde_json::{Value, json};
 
 use crate::support::{
-    claim, folder, get, handover, join, join_household, rows_of, start, unlock, unpack, with_steward,
+    AMENDMENTS, claim, folder, get, handover, join, join_household, rows_of, start, steward, unlock, unpack,
+    with_steward,
 };
 
 /// The day's total and its count of lines, just after an upgrade, if the till's only taking came under a date so many days ahead.
@@ -126,4 +129,25 @@ async fn a_guest_opens_no_sale_since_nobody_can_pay_there() {
     let guest = start(folder, run_handset).await;
     let answer = guest.post::<Value>("/v1/sales", &json!({ "id": 1, "amount": 450 })).await;
     assert!(answer.unwrap_err().to_string().contains("guest"));
+}
+
+#[tokio::test]
+async fn a_refund_on_a_retired_key_is_turned_away_and_not_recorded() {
+    let valley = unpack("1");
+    let (mut charter, words) = (with_steward(&valley), Words([7; 32]));
+    let member = charter.named("Bruno").unwrap();
+    charter.stewardship.recovery.insert(member, words.apply().recovery);
+    let moved = Amendment::sign(Change::Move(Move::sign(member, 1, &words, &charter)), &steward(), &charter);
+    write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
+    let (folder, mut writes) = (folder(&valley, "payee"), Writes::default());
+    AMENDMENTS.put(&mut writes, &1, &moved);
+    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    let bruno = start(folder, run_handset).await;
+    let (takings, before) = (get(&bruno, "/v1/takings").await, get(&bruno, "/v1/payments").await);
+    for id in [None, Some(71)] {
+        let refund = json!({ "id": id, "payer": "Ada", "seq": takings[0]["seq"] });
+        let refusal = bruno.post::<Value>("/v1/refunds", &refund).await.unwrap_err().to_string();
+        assert!(refusal.contains(&Trouble::KeyRetired { name: "Bruno".into() }.to_string()), "{refusal}");
+    }
+    assert_eq!(get(&bruno, "/v1/payments").await, before);
 }
