@@ -12,6 +12,7 @@ Only a till that knows of a lost disk or another handset does so, and only for s
 
 ## Tests
 `a_payment_that_was_made_last_night…` and the seeded test in `till_day/books.rs`.
+What remains is expected to fail in `a_replacement_till_counts_a_payment…` and `a_till_whose_rollback_goes_unnoticed…`.
 
 ## Cost
 A till whose rollback nobody notices counts the forgotten days' takings today, as *paid earlier*. A replacement that has just started still leaves out a payment by name whose stamp is over five minutes ahead.

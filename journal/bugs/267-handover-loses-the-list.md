@@ -12,6 +12,7 @@ The founding puts it in the charter. In an older charter, those with a balance a
 
 ## Tests
 `three_hundred_balances_are_founded_and_wait_for_their_members` reads the list on a blank handset.
+What remains is expected to fail in `a_successor_awaits_those…`, `a_handover_keeps_the_audits` and `a_handover_keeps_the_notices`.
 
 ## Cost
 Every member's charter has those names and limits. An older charter lacks those with no balance, so their file must still be copied by hand.

@@ -12,6 +12,7 @@ The desk signs a dismissal after either. The charter's rule for a takeover is un
 
 ## Tests
 `tests/browser/desk.test.js`.
+What remains is expected to fail in `a_frozen_deputy_cannot_take_over…`.
 
 ## Cost
 A thawed deputy must be named again. A thief who takes over before the dismissal is out still succeeds.

@@ -51,6 +51,25 @@ test("a new text is counted on a phone that read texts of the same numbers on an
   await expect(texts).toHaveAttribute("data-count", "1");
 });
 
+for (const [clock, lag_s] of [["is right", 0], ["is a week behind", 7 * 86_400]]) {
+  test(`a new payment is counted on a phone that comes to a replacement handset whose clock ${clock}`, async ({ valley }) => {
+    await valley.cli("Edith", ["pay", "Farid", "1", "--wait"]);
+    const earlier = await valley.open("Farid");
+    const mark = () => earlier.evaluate(() => Number(localStorage["takings seen by Farid"]));
+    await expect.poll(mark).toBeGreaterThan(0);
+    const ada = await valley.open("Ada", "more");
+    await valley.cli("Edith", ["pay", "Ada", "2", "--wait"]);
+    const home = ada.locator("nav [data-view=home]");
+    await expect(home).toHaveAttribute("data-count", "1");
+    // Ada's handset stands for the replacement. A mark follows the clock of the handset that gave it, in microseconds.
+    await ada.addInitScript((kept) => localStorage.setItem("takings seen by Ada", kept), String((await mark()) + lag_s * 1e6));
+    await ada.reload();
+    await expect(home).toHaveAttribute("data-count");
+    test.fail(lag_s > 0);
+    expect(await home.getAttribute("data-count")).toBe("1");
+  });
+}
+
 test("those lately dealt with come first when paying, writing and asking", async ({ valley }) => {
   for (const words of [["pay", "Greta", "1"], ["pay", "Sam", "1"], ["text", "Ines", "Hello"]]) await valley.cli("Ada", words);
   await valley.cli("Farid", ["pay", "Ada", "1", "--wait"]);

@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::process::Stdio;
 
 use harrow_daemon::{Folder, relay_of, words};
+use harrow_radio::kiss::Port;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{Running, fails, harrow, succeeds};
+use crate::{Running, eventually, fails, harrow, succeeds};
 
 const TERMS: &str =
     "name = 'Fell Exchange'\ncurrency = 'Fell Pounds'\nsteward = 'Ann Lee'\nroom_per_village = 2";
@@ -215,6 +217,26 @@ fn three_hundred_balances_are_founded_and_wait_for_their_members() {
         harrow_daemon::expected::Awaited::read(&Folder::at(exchange.at("founded/blank-handset")), &charter)
             .unwrap();
     assert_eq!((awaited.iter().count(), awaited.find("Member 0").unwrap().unwrap().limit), (300, 30_000));
+}
+
+#[test]
+fn the_statement_lists_an_opening_balance() {
+    let exchange = Exchange::with(SEVENTH, "");
+    let members = "name,village,limit,balance\nAnn Lee,Fell Foot,200,-130.50\nCy,Fell Foot,0,130.50\n";
+    fs::write(exchange.at("members.csv"), members).unwrap();
+    succeeds(&mut exchange.run("found", &["--now"]));
+    let (own, silent_modem) =
+        (exchange.at("founded/steward-handset"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut settings = Folder::at(&own).settings().unwrap();
+    let handset = settings.handset.as_mut().unwrap();
+    (handset.modem, handset.wifi) = (Port::Tcp(silent_modem.local_addr().unwrap().to_string()), None);
+    handset.modem_preamble_symbols = Folder::at(&own).charter().unwrap().band.preamble_symbols;
+    Folder::at(&own).set_settings(&settings).unwrap();
+    let _handset = Running::start(&mut harrow(&["handset", &own]));
+    let statement = || harrow(&["statement", "--handset", &own]);
+    eventually("it answers", || statement().output().unwrap().status.success());
+    let said = succeeds(&mut statement());
+    assert!(said.ends_with("-130.50  opening balance\n"), "{said}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod names;
 use harrow_charter::keys::Words;
 use harrow_charter::stewardship::{Slip, Steward};
 use harrow_charter::{Charter, HandsetId, OpeningBalance};
+use harrow_daemon::expected::Awaited;
 use harrow_daemon::{Client, ClientError, run_handset, write_charter};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -17,7 +18,7 @@ const LISTED: [(&str, i64); 4] = [(PAT, -8000), ("Lê Hùng", 3000), ("Mary-Ann 
 pub struct Desk {
     pub client: Client,
     home: String,
-    _valley: TempDir,
+    valley: TempDir,
 }
 
 impl Desk {
@@ -42,7 +43,7 @@ impl Desk {
         folder.set_steward_key(&[100; 32]).unwrap();
         let client = start(folder, run_handset).await;
         client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
-        Self { client, home, _valley: valley }
+        Self { client, home, valley }
     }
 
     pub async fn post(&self, what: &str, form: Value) -> Result<Value, ClientError> {
@@ -128,4 +129,18 @@ async fn two_members_who_have_each_others_balances_get_their_own() {
         give(listed, member).await.unwrap();
     }
     assert_eq!(desk.openings([one, other]).await, [3000, -8000]);
+}
+
+/// All that a successor's handset has of the list is in the charter.
+#[tokio::test]
+#[should_panic(expected = "a successor does not await Lê Hưng")]
+async fn a_successor_awaits_those_whom_an_earlier_release_listed_with_no_balance() {
+    let desk = Desk::open().await;
+    let charter = desk.client.0.charter().unwrap();
+    let [founders, successors] = [desk.client.0.clone(), folder(&desk.valley, "payee")]
+        .map(|folder| Awaited::read(&folder, &charter).unwrap());
+    for (name, _) in LISTED {
+        assert!(founders.iter().any(|it| it.name == name));
+        assert!(successors.iter().any(|it| it.name == name), "a successor does not await {name}");
+    }
 }

@@ -3,6 +3,7 @@
 mod books;
 
 use harrow_base::Duration;
+use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
 use harrow_payments::wallet::pairing::DayBook;
 use harrow_payments::wallet::{PaidFor, add_takings, mark_as_restored};
@@ -154,4 +155,42 @@ fn a_new_payment_that_is_reissued_with_an_old_one_counts_today() {
     let till = exchange.wallet(VENDOR);
     let takings = till.takings().into_iter().map(|it| (it.amount.hundredths(), till.is_recovered(&it)));
     assert_eq!(std::collections::BTreeSet::from_iter(takings), [(100, true), (700, false)].into());
+}
+
+/// The day's total at a blank till, which starts as Ann pays by name under a date that is so far ahead.
+fn total_at_a_replacement(lead_s: u64) -> u64 {
+    let mut exchange = stall();
+    exchange.wait_s(3600);
+    exchange.switch_off(handset(BEN));
+    exchange.pay(ANN, BEN, 700);
+    exchange.wait_s(10);
+    exchange.date_set_back = Duration::from_secs(lead_s);
+    exchange.restart_from(handset(BEN), Disk::new());
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.wallet(BEN).takings().len(), 1);
+    today(&mut exchange).0
+}
+
+#[test]
+#[should_panic(expected = "a new payment is in no day's total")]
+fn a_replacement_till_counts_a_payment_that_is_stamped_twenty_minutes_ahead() {
+    assert_eq!(total_at_a_replacement(0), 700);
+    assert_eq!(total_at_a_replacement(1200), 700, "a new payment is in no day's total");
+}
+
+#[test]
+#[should_panic(expected = "yesterday's taking is counted again")]
+fn a_till_whose_rollback_goes_unnoticed_does_not_count_a_forgotten_day_today() {
+    let [if_noticed, if_not] = [noticed, std::convert::identity].map(|put_back: fn(Disk) -> Disk| {
+        let mut exchange = stall();
+        let image = exchange.copy_disk(BEN);
+        take(&mut exchange, ANN, 100);
+        assert_eq!(today(&mut exchange).0, 100);
+        exchange.wait_s(DAY_S);
+        exchange.restart_from(handset(BEN), put_back(image));
+        exchange.wait_s(6 * 3600);
+        today(&mut exchange).0
+    });
+    assert_eq!(if_noticed, 0);
+    assert_eq!(if_not, 0, "yesterday's taking is counted again");
 }

@@ -160,3 +160,47 @@ fn nor_over_one_that_only_relays_beyond_a_cut_hold() {
     mischief.pranks.insert(1, (Time::from_secs(19 * HOUR), desk, Prank::Task(3)));
     story.play(mischief);
 }
+
+/// The desk goes off the air some seconds after it has signed the freeze.
+#[test]
+#[should_panic(expected = "a frozen deputy has taken over")]
+fn a_frozen_deputy_cannot_take_over_before_the_dismissal_is_out() {
+    for on_air_s in [1, 2, 5, 10, 30] {
+        let scenario = scenario([(2 * HOUR + on_air_s, Verb::Off { node: "h0".into() }), (DAY, Verb::Audit)]);
+        let simulation = with_deputy(&scenario, &[(2 * HOUR, freeze(BEN))], &[(3 * HOUR, Task::TakeOver)]);
+        for log in logs(&scenario, &simulation) {
+            let is_taken = matches!(log[..], [_, Change::Freeze { .. }, Change::HandOver(_), ..]);
+            assert!(!is_taken, "a frozen deputy has taken over from a desk that had {on_air_s} s");
+        }
+    }
+}
+
+/// Reads the steward's desk before the deputy takes over from it, and the deputy's afterwards.
+fn before_and_after_a_handover<T>(task: Task, read: fn(&Desk, &Charter) -> T) -> [T; 2] {
+    let (scenario, tasks) = (scenario([(100, pay(1, STEWARD, BEN, 500)), (DAY, Verb::Audit)]), [(700, task)]);
+    let before = play(&scenario, &tasks, 5 * HOUR);
+    let after = with_deputy(&scenario, &tasks, &[(5 * HOUR, Task::TakeOver)]);
+    [(before, STEWARD), (after, BEN)].map(|(simulation, member)| {
+        let handset = handset(&scenario, &simulation, member);
+        read(handset.desk().filter(|desk| desk.is_in_office()).unwrap(), handset.charter())
+    })
+}
+
+#[test]
+#[should_panic(expected = "the new desk lacks the audit")]
+fn a_handover_keeps_the_audits() {
+    let [before, after] = before_and_after_a_handover(Task::Audit, |desk, charter| {
+        desk.audit(charter).map(|it| (it.is_finished, it.as_of))
+    });
+    assert!(before.unwrap().0);
+    assert_eq!(after, before, "the new desk lacks the audit");
+}
+
+#[test]
+#[should_panic(expected = "the new desk lacks the notice")]
+fn a_handover_keeps_the_notices() {
+    let notice = Task::Announce { village: None, body: "market".into() };
+    let [before, after] = before_and_after_a_handover(notice, |desk, _| desk.notices().count() == 1);
+    assert!(before);
+    assert!(after, "the new desk lacks the notice");
+}

@@ -135,6 +135,14 @@ fn links_that_were_in_hand_when_the_till_restarted_come_again() {
     assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
 }
 
+/// Ann's handset is lost before the link of her payment has come through.
+fn pay_and_lose_the_link(exchange: &mut Exchange, sale: SaleNumber) {
+    exchange.lose(|_, _, message| is_link(message));
+    buy(exchange, handset(ANN), sale.0);
+    exchange.wait_s(600);
+    exchange.settle_from(ANN, Disk::new());
+}
+
 #[test]
 fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
     for (is_tagged, is_checked) in [(false, true), (true, false), (true, true)] {
@@ -144,10 +152,7 @@ fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
         }
         let sale = if is_tagged { exchange.open_sale(VENDOR) } else { open_untagged_sale(&mut exchange, 7) };
         let other = (sale.0, SaleNumber(sale.1.0 + 1));
-        exchange.lose(|_, _, message| is_link(message));
-        buy(&mut exchange, handset(ANN), sale.1.0);
-        exchange.wait_s(600);
-        exchange.settle_from(ANN, Disk::new());
+        pay_and_lose_the_link(&mut exchange, sale.1);
         let later = exchange.open_sale(VENDOR);
         let verdicts = [sale, other, later].map(|it| exchange.verdict_on(VENDOR, it, 450));
         assert_eq!(
@@ -155,6 +160,17 @@ fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
             [(is_tagged && is_checked).then_some(true), is_tagged.then_some(false), Some(false)]
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "the till cannot tell")]
+fn and_is_shown_as_paid_though_it_was_opened_before_the_till_was_checked() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(handset(VENDOR));
+    let sale = exchange.open_sale(VENDOR);
+    pay_and_lose_the_link(&mut exchange, sale.1);
+    assert_eq!(exchange.wallet(VENDOR).takings().len(), 1);
+    assert!(exchange.verdict_on(VENDOR, sale, 450).expect("the till cannot tell"));
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# 373. A new payment has no count on a replacement handset whose clock is behind
+**State:** open. **Found by** a model, mending bug 315.
+
+## How it showed
+The *Home* tab has no count for a payment that came before the phone first opened the replacement's pages. The payment is listed. With a right clock it is counted.
+
+## Cause
+The browser keeps the old till's next tick, and ticks follow the clock. A mark that is ahead of the till is set to the till's next tick.
+
+## Fix
+None. Counting the open day while the mark is ahead was weighed, and not built. After a restore it would count payments that were seen, and the count would fall at the next payment, which would then not chime.
+
+## Tests
+“a new payment is counted on a phone that comes to a replacement handset…” in `tests/browser/daily.test.js`. It moves the mark, and not the clock. The case of a clock that is behind is expected to fail.
