@@ -203,3 +203,21 @@ fn members_are_found_behind_a_worksheet_of_notes() {
     let members = read_members(workbook.save_to_buffer().unwrap()).unwrap();
     assert_eq!(Vec::from_iter(members.iter().map(|it| (it.name.as_str(), it.limit))), [("A", 5000)]);
 }
+
+#[test]
+fn a_balance_of_some_date_is_not_taken_beside_another_column_of_balances() {
+    let read = |headings| {
+        tables::read_members(
+            format!("name,village,limit,{headings}\nAnn,V,50,10,-30\nBen,V,50,-10,30\n").as_bytes(),
+        )
+    };
+    for headings in
+        ["Balance (1 Jan),Closing balance", "Opening balance,Closing", "OpeningBalance,ClosingBalance"]
+    {
+        assert!(
+            read(headings).is_err_and(|it| format!("{it:#}").contains("may each give the balance")),
+            "{headings}"
+        );
+    }
+    assert!(read("January,Balance (£)").is_ok());
+}

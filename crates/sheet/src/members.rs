@@ -40,9 +40,12 @@ impl Sheet {
     pub(crate) fn check_rival_sums(&self) -> Result<()> {
         for column in SUMS {
             let plain = &column[..1];
+            let is_rival = |(heading, cells): &(&str, Vec<&str>)| {
+                has_word(heading, plain) || column == BALANCE && self.are_balances(heading, cells)
+            };
             if let Some((heading, _)) = self.place_of(column).map(|place| &self.headings[place])
-                && column_of(heading, &[plain]).is_none()
-                && let Some((rival, _)) = self.unread_figures().find(|it| has_word(it.0, plain))
+                && (column_of(heading, &[plain]).is_none() || heading.contains(char::is_numeric))
+                && let Some((rival, _)) = self.unread_figures().find(is_rival)
             {
                 let (line, word) = (self.line, column[0]);
                 bail!(
@@ -53,23 +56,28 @@ impl Sheet {
         Ok(())
     }
 
-    /// Refuses a sheet with sums of money that an exchange would be founded without.
-    pub fn require_sums_read(&self) -> Result<()> {
+    /// Balances sum to zero, so under any heading the debts have a sign, a mark or a column of their own.
+    fn are_balances(&self, heading: &str, cells: &[&str]) -> bool {
         let total = |cells: &[&str]| {
             cells.iter().map(|it| hundredths(it, false).map(i128::from)).sum::<Option<i128>>()
         };
         let balanced = self.unread_figures().filter_map(|it| total(&it.1)).duplicates().collect_vec();
+        let is_headed = |word| heading.to_lowercase().contains(word);
+        is_headed("balance")
+            || has_word(heading, BALANCE_WORDS) && !is_headed("limit")
+            || cells
+                .iter()
+                .any(|cell| !cell.contains(char::is_alphabetic) && is_negative(cell) || is_marked(cell))
+            || total(cells).is_some_and(|it| balanced.contains(&it))
+    }
+
+    /// Refuses a sheet with sums of money that an exchange would be founded without.
+    pub fn require_sums_read(&self) -> Result<()> {
         for (heading, cells) in self.unread_figures() {
             let is_headed = |word| heading.to_lowercase().contains(word);
             let mut figures = cells.iter().filter(|cell| !cell.contains(char::is_alphabetic));
-            // Balances sum to zero, so under any heading the debts have a sign, a mark or a column of their own.
-            let are_balances = is_headed("balance")
-                || has_word(heading, BALANCE_WORDS) && !is_headed("limit")
-                || figures.clone().any(|cell| is_negative(cell))
-                || cells.iter().any(|cell| is_marked(cell))
-                || total(&cells).is_some_and(|it| balanced.contains(&it));
             ensure!(
-                self.has(BALANCE) || !are_balances,
+                self.has(BALANCE) || !self.are_balances(heading, &cells),
                 "the column “{heading}” seems to hold balances: give them in one column headed “balance”, with a minus before each debt, or else add an empty column “balance”"
             );
             ensure!(
