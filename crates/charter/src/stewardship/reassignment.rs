@@ -25,6 +25,8 @@ impl Charter {
         demand(opening.kept_for.is_some() && !self.is_founder(to), Founder)?;
         demand(self.opening_balance(to) == 0, HasOpening)?;
         demand([from, to].iter().all(|&it| self.membership(it) == Membership::Staying), NotStaying)?;
+        let is_covered = i128::from(self.member(to).credit_limit) + i128::from(opening.hundredths) >= 0;
+        demand(is_covered || !self.is_member(to), LimitBelowDebt)?;
         self.allow_fall(
             number,
             if opening.hundredths > 0 { from } else { to },

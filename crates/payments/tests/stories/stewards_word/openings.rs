@@ -1,6 +1,7 @@
 //! An opening balance that the steward gives to another account, while its members trade.
 
 use harrow_charter::keys::Application;
+use harrow_charter::stewardship::AmendmentError;
 use harrow_charter::{MemberId, NewMember, OpeningBalance};
 
 use super::*;
@@ -92,4 +93,12 @@ fn a_payment_from_the_new_balance_waits_for_witnesses_that_lack_the_correction()
         exchange.settle();
         assert_eq!(exchange.outcome(request), Some(Completed));
     }
+}
+
+#[test]
+fn a_debt_goes_to_no_member_whose_limit_is_too_low_for_it() {
+    let [_, (mut exchange, correction)] = mistakes();
+    amend(&mut exchange, Change::Limit { member: ANN, limit: amount(2999) }, &[]);
+    let signed = Amendment::sign(correction, &Secret::from_seed(&[200; 32]), &exchange.charter);
+    assert_eq!(exchange.charter.amended(&signed, &Pairings).err(), Some(AmendmentError::LimitBelowDebt));
 }
