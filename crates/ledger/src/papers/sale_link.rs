@@ -52,7 +52,7 @@ impl SaleNumber {
     }
 
     /// A release from before claims put the tag in the lower half of the mark.
-    fn tag_of(order: &Order) -> Option<Self> {
+    pub fn tag_of(order: &Order) -> Option<Self> {
         order
             .paid_for
             .sale()

@@ -249,23 +249,22 @@ impl Till {
         // An earlier release dropped the sale from the link of an order whose random mark looked like a tag.
         let is_clear = |it: &LinkedOrder| it.sale().is_some() || !SaleNumber::is_any_borne_by(&it.order);
         let is_linked = |it: &Taking| link_of(it).is_some_and(is_clear);
-        // A link may be late, or lost with its payer's handset. These are the takings with none, by sum and oldest first.
+        // A link may be late, or lost with its payer's handset. These are the takings with none, oldest first.
         let (mut unlinked, first) = (BTreeMap::<_, Vec<_>>::new(), till.unpaid.first());
         let may_matter = |held: &&&Held| first.is_some_and(|first| first.sale.opening.tick <= held.arrived);
         for held in takings.iter().filter(may_matter).filter(|held| !is_linked(&held.taking)) {
-            unlinked.entry(held.taking.amount).or_default().push(held);
+            unlinked.entry(Clue::Sum(held.taking.amount)).or_default().push(held);
+            if let Some(tag) = order_of(&held.taking, charter).as_ref().and_then(SaleNumber::tag_of) {
+                unlinked.entry(Clue::Tag(tag)).or_default().push(held);
+            }
         }
-        let bears = |taking: &Taking, number: SaleNumber| {
-            order_of(taking, charter).is_some_and(|order| number.is_borne_by(&order))
-        };
         for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
-            let newest_first = unlinked.get(&sale.amount).into_iter().flatten().rev();
+            let clue =
+                if sale.number.is_challenge() { Clue::Tag(sale.number) } else { Clue::Sum(sale.amount) };
+            let newest_first = unlinked.get(&clue).into_iter().flatten().rev();
             let since = newest_first.take_while(|held| sale.opening.tick <= held.arrived);
             // A busy stall always has such takings. Once an order names the sale, only that customer's count.
-            let may_pay_it = |taking: &Taking| {
-                order_from.is_none_or(|customer| customer == taking.payer)
-                    && (!sale.number.is_challenge() || bears(taking, sale.number))
-            };
+            let may_pay_it = |taking: &Taking| order_from.is_none_or(|customer| customer == taking.payer);
             *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
                 || own.is_some_and(|purse| purse.till.may_have_forgotten(sale.opening, sale.amount));
         }
@@ -355,6 +354,13 @@ impl Till {
         let listed = ties.iter().zip(takings).filter(|(tie, _)| is_listed(tie));
         Self { paid: listed.map(|(tie, held)| tie.describe(held, &sales)).collect(), unpaid, refunds }
     }
+}
+
+/// What suggests that a taking with no link is for a sale. The sum counts only if the sale asked for no tag.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Clue {
+    Tag(SaleNumber),
+    Sum(Amount),
 }
 
 /// What the pairing has found of one sale.

@@ -212,8 +212,9 @@ fn a_sale_that_was_paid_after_the_backup_does_not_come_back_as_unpaid() {
     exchange.settle();
     assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
     // Too little is missing for a dearer sale, and a new one was open on no other disk.
+    let dearer = (sale.0, SaleNumber(sale.1.0 + 2));
     assert_eq!(
-        [(sale, 451), (new, 450)].map(|(it, price)| exchange.verdict_on(VENDOR, it, price)),
+        [(dearer, 451), (new, 450)].map(|(it, price)| exchange.verdict_on(VENDOR, it, price)),
         [Some(false); 2]
     );
 }

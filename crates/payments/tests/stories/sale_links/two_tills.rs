@@ -219,3 +219,18 @@ fn nor_if_both_tills_draw_the_same_number() {
     let verdicts = cheat_two_tills(Exchange::new(), first_disk(VENDOR), 7, false, Some(0));
     assert_ne!(verdicts, [Some(true); 2], "one payment paid a sale at each");
 }
+
+#[test]
+fn a_restored_till_does_not_call_a_sale_unpaid_that_was_paid_in_parts_or_with_a_tip() {
+    for sums in [&[400, 600][..], &[1100]] {
+        let mut exchange = Exchange::new();
+        let sale = exchange.open_sale(VENDOR);
+        let backup = exchange.copy_disk(VENDOR);
+        for &sum in sums {
+            exchange.key_in(handset(ANN), purchase(ANN, VENDOR, sum, PaidFor::Sale(sale.1))).unwrap();
+        }
+        exchange.settle();
+        exchange.settle_from(VENDOR, noticed(backup));
+        assert_ne!(exchange.verdict_on(VENDOR, sale, 1000), Some(false), "{sums:?}");
+    }
+}
