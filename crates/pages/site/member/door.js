@@ -2,13 +2,13 @@
 
 import { post } from "../shared/api.js";
 import { field, form, h, theirs } from "../shared/dom.js";
-import { link } from "../shared/shell.js";
+import { link, wake } from "../shared/shell.js";
 import { wordsField } from "../shared/words.js";
 import { avatar } from "./me.js";
 
 const IDLE_MS = 5 * 60_000;
 /** A stallholder's hands are busy, and the till must stay in sight. */
-const WATCHED = /^#\/(till\??$|(sale|code|ask)\b)/;
+const WATCHED = /^#\/(till\??$|(sale|code|ask)(\?|$))/;
 
 export const pinField = (label, name, more = {}, hint = null) =>
   field(label, { name, type: "password", inputmode: "numeric", maxlength: 12, ...more }, hint);
@@ -40,20 +40,32 @@ export async function lock() {
   location.reload();
 }
 
+export const wasLeft = () => Boolean(sessionStorage.wasLeft);
+
+/**
+ * For what the till's page offers beside selling.
+ * @param {() => Promise<void>} act
+ */
+export const unlessLeft = (act) => () => (wasLeft() ? lock() : act());
+
 /** Says whether it has locked already. The last touch is kept beside the session, which outlives the page. */
-export function lockWhenIdle() {
+export function lockWhenIdle({ hasTill = false } = {}) {
+  const isWatched = () => hasTill && WATCHED.test(location.hash);
   // A clock that is set back must not hold the lock off.
   const isIdle = () => Math.abs(Date.now() - (sessionStorage.touchedAt ?? 0)) > IDLE_MS;
   const touch = () => (sessionStorage.touchedAt = Date.now());
   // Only a till that has stayed in sight is spared, and not one that is typed into the address afterwards.
-  let wasWatched = WATCHED.test(location.hash) && (!isIdle() || sessionStorage.wasWatched === "true");
+  let wasWatched = isWatched() && (!isIdle() || sessionStorage.wasWatched === "true");
   function check() {
     if (!sessionStorage.session) return true;
     if (isIdle() && !wasWatched) return lock() && true;
     // Anyone may have picked up a till that was left, so from then on the page only sells.
-    if (isIdle()) sessionStorage.wasLeft = true;
-    if (sessionStorage.wasLeft && !WATCHED.test(location.hash)) return lock() && true;
-    sessionStorage.wasWatched = wasWatched = WATCHED.test(location.hash);
+    if (isIdle() && !wasLeft()) {
+      sessionStorage.wasLeft = true;
+      wake();
+    }
+    if (wasLeft() && !isWatched()) return lock() && true;
+    sessionStorage.wasWatched = wasWatched = isWatched();
     return false;
   }
   for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => check() || touch());

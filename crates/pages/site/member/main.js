@@ -68,7 +68,7 @@ async function start() {
   if (!own) return run({ views: { door: () => door(household), lost } });
 
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
-  if (own.has_pin && lockWhenIdle()) return;
+  if (own.has_pin && lockWhenIdle({ hasTill: true })) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
   return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, upgrade, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });

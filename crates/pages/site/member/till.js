@@ -4,6 +4,7 @@ import { freshId, get, post } from "../shared/api.js";
 import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
+import { unlessLeft, wasLeft } from "./door.js";
 import { ZONE, exportStatement, me, personRow, time } from "./me.js";
 import { receiptLink, sumOf } from "./sale.js";
 
@@ -116,7 +117,7 @@ export function till({ date, day: dayId }) {
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    !me.sellsOnly && action("Export", () => exportStatement("takings.csv", { ...period, till: true }), ".plain"),
+    !me.sellsOnly && action("Export", unlessLeft(() => exportStatement("takings.csv", { ...period, till: true })), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
   const [doubt, since] = [h("p.note.waiting"), h("p")];
   const endDay = async () => {
@@ -127,7 +128,7 @@ export function till({ date, day: dayId }) {
     finder.querySelector("input").value = search = "";
     wake();
   };
-  const ending = h("details", { ontoggle: () => (dayToEnd = null) }, h("summary", {}, "End the day"), since, action("Begin a new day", endDay, ".danger"));
+  const ending = h("details", { ontoggle: () => (dayToEnd = null) }, h("summary", {}, "End the day"), since, action("Begin a new day", unlessLeft(endDay), ".danger"));
   const earlier = h("details", {}, h("summary", {}, "Another day"),
     form((typed) => go("till", typed), field("Date", { name: "date", type: "date", value: date }), h("button.plain", {}, "Show that day")));
   const trade = h("section.stack", { "aria-label": dayName }, total, parts, servers, uncounted, doubt, finder, paid, refunds, chores, !me.sellsOnly && [!period && ending, earlier]);
@@ -153,7 +154,7 @@ export function till({ date, day: dayId }) {
       paid.dataset.empty = search ? "No payment has that customer or sale." : period ? "No payments that day." : "No payments today.";
       showEach(refunds, day.refunds, givenBack);
       showEach(waiting, day.waiting, waitingSale);
-      showEach(paid, day.paid, paidSale);
+      showEach(paid, wasLeft() ? day.paid.map((it) => ({ ...it, note: "" })) : day.paid, paidSale);
     },
   };
 }
