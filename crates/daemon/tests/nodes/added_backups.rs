@@ -115,3 +115,18 @@ async fn audits_that_the_steward_did_not_seal_are_said_to_be_left_out() {
     let answer: Value = ann.upload("/v1/backup", sealed_by_ann(&audited(&[10]), &charter)).await.unwrap();
     assert!(answer["loss"].as_str().is_some_and(|loss| loss.contains("have Ada restore it")), "{answer}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the backup's day is left out")]
+async fn a_backup_brings_its_days_though_the_handset_has_rung_up_a_sale() {
+    let valleys = ["1"; 3].map(unpack);
+    let lost = start(folder(&valleys[0], "payee"), run_handset).await;
+    let ended: Value = lost.post("/v1/till/end-day", &()).await.unwrap();
+    let (rows, day) = (rows_of(&lost.0), format!("/v1/till?day={}", ended["days"][0]["id"]));
+    let (idle, busy) = (emptied_payee(&valleys[1]).await.0, emptied_payee(&valleys[2]).await.0);
+    add(&idle, "Bruno", &rows).await;
+    assert_eq!(get(&idle, &day).await["days"][0]["ended"], true);
+    busy.post::<Value>("/v1/sales", &serde_json::json!({ "id": 9, "amount": 2000 })).await.unwrap();
+    add(&busy, "Bruno", &rows).await;
+    assert_eq!(get(&busy, &day).await["days"][0]["ended"], true, "the backup's day is left out");
+}

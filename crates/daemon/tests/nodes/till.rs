@@ -9,8 +9,9 @@ use harrow_charter::keys::Words;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Move};
 use harrow_daemon::{Store, run_handset, write_charter};
-use harrow_node::pairing::SALES;
-use harrow_node::{SALES_KEPT, Taking, Trouble};
+use harrow_node::pairing::{SALES, Sums};
+use harrow_node::{Day, SALES_KEPT, Taking, Trouble};
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use crate::support::{
@@ -18,10 +19,12 @@ use crate::support::{
     with_steward,
 };
 
+/// With its stamp, tick and date, whether it was recovered, and whether it may be refunded already.
+type Held = (Taking, u32, u64, Time, bool, bool);
+const TAKINGS: Table<(MemberId, MemberId, u32), Held> = Table::new(0x23);
+
 /// The day's total and its count of lines, just after an upgrade, if the till's only taking came under a date so many days ahead.
 async fn today_with(days_ahead: u64) -> [Value; 2] {
-    type Held = (Taking, u32, u64, Time, bool, bool);
-    const TAKINGS: Table<(MemberId, MemberId, u32), Held> = Table::new(0x23);
     let valley = unpack("1");
     let payee = folder(&valley, "payee");
     let (rows, mut writes) = (rows_of(&payee), Writes::default());
@@ -42,6 +45,68 @@ async fn today_with(days_ahead: u64) -> [Value; 2] {
 async fn a_taking_that_is_dated_ahead_is_not_counted_on_every_day_until_then() {
     for (days_ahead, today) in [(0, [320, 1]), (3, [0, 0])] {
         assert_eq!(today_with(days_ahead).await, today);
+    }
+}
+
+/// The till's one taking is repeated at each of these hours of the relays' time, and each may be an old one that a recovery
+/// has just brought back. Gives their dates in that zone, and the till's answer for the date at 49 hours.
+async fn date_with(ended: Option<Day>, takings: &[(u64, bool)], zone: &str) -> (Vec<String>, Value) {
+    const WHOLE_FROM: Table<MemberId, Time> = Table::new(0x63);
+    const ENDED_DAYS: Table<(MemberId, Time), Day> = Table::new(0x61);
+    let valley = unpack("1");
+    let (payee, mut writes) = (folder(&valley, "payee"), Writes::default());
+    let ((own, payer, _), (taking, _, tick, ..)) =
+        TAKINGS.load::<Vec<_>>(&rows_of(&payee)).unwrap().remove(0);
+    // Its clock then reads 130 hours.
+    let mut settings = payee.settings().unwrap();
+    settings.clock.start_unix_s -= 4 * 86_400;
+    payee.set_settings(&settings).unwrap();
+    let date_at = |hours: u64| {
+        let unix_s = settings.clock.start_unix_s + hours * 3600 - settings.clock.start_reading_s as u64;
+        Timestamp::from_second(unix_s as i64).unwrap().in_tz(zone).unwrap().date().to_string()
+    };
+    ended.iter().for_each(|day| ENDED_DAYS.put(&mut writes, &(own, day.began_on), day));
+    for (seq, &(hours, is_recovered)) in (0..).zip(takings) {
+        let on = Time::from_secs(hours * 3600);
+        let row = (Taking { seq, ..taking.clone() }, 0, tick - 9 + u64::from(seq), on, is_recovered, false);
+        TAKINGS.put(&mut writes, &(own, payer, seq), &row);
+        if is_recovered {
+            WHOLE_FROM.put(&mut writes, &own, &on);
+        }
+    }
+    Store::open(&payee.database()).unwrap().keep(&writes).unwrap();
+    let day =
+        get(&start(payee, run_handset).await, &format!("/v1/till?date={}&zone={zone}", date_at(49))).await;
+    (takings.iter().map(|it| date_at(it.0)).collect(), day)
+}
+
+#[tokio::test]
+async fn a_date_that_has_a_day_may_be_short_if_a_recovery_has_brought_takings_that_no_day_counts() {
+    let on = Time::from_secs(49 * 3600);
+    let ended = Day {
+        began_on: on,
+        dated_on: on,
+        ended_on: Some(on),
+        may_be_incomplete: false,
+        lines: Vec::new(),
+        dropped: Sums { count: 1, total: 100, ..Sums::default() },
+    };
+    for is_recovered in [false, true] {
+        let (_, day) = date_with(Some(ended.clone()), &[(125, is_recovered)], "UTC").await;
+        assert_eq!([&day["total"], &day["may_be_incomplete"]], [&json!(100), &json!(is_recovered)]);
+    }
+}
+
+/// Both takings are in one of the relays' days, and at least one of these zones has its midnight between them.
+#[tokio::test]
+#[should_panic(expected = "a taking is listed under the date before")]
+async fn a_date_has_only_its_own_takings_in_a_zone_whose_midnight_is_not_the_exchanges() {
+    for zone in ["UTC", "Etc/GMT-12"] {
+        let (dates, day) = date_with(None, &[(49, false), (71, false)], zone).await;
+        let listed = day["count"].as_u64().unwrap() as usize;
+        let due = dates.iter().filter(|&it| *it == dates[0]).count();
+        assert!(listed >= due);
+        assert_eq!(listed, due, "a taking is listed under the date before");
     }
 }
 

@@ -32,6 +32,10 @@ impl Period {
     ) -> Result<Self, Problem> {
         let DayBook { ended: mut days, open, whole_from } =
             turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
+        // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
+        let is_later = |day: &&Day| span_s.is_some_and(|it| day.dated_on.as_secs_f64() >= it.start);
+        let has_unplaced = (days.iter().chain([&open]).filter(is_later))
+            .any(|day| day.sums().earlier != 0 || day.may_be_incomplete);
         if hides_ended_days {
             days.clear();
         }
@@ -68,7 +72,8 @@ impl Period {
         Ok(Self {
             trade: lines.map(|line| (line.entry, *line)).collect(),
             since_s: span_s.map(|span_s| span_s.start).or(began_s).unwrap_or_default(),
-            may_be_incomplete: days.is_empty() && may_lack_days || days.iter().any(|it| it.may_be_incomplete),
+            may_be_incomplete: may_lack_days && (days.is_empty() || has_unplaced)
+                || days.iter().any(|it| it.may_be_incomplete),
             days,
         })
     }
