@@ -196,18 +196,17 @@ impl Draft {
     pub fn write(&self, folder: &Path) -> Result<(), ScenarioError> {
         fs::create_dir_all(folder).at(folder.display())?;
         fs::write(folder.join(SETTINGS), toml::to_string(&self.settings).at(SETTINGS)?).at(SETTINGS)?;
-        write_table(&folder.join(SITES), &self.sites)?;
-        write_table(&folder.join(LINKS), &self.links)?;
+        let link_headings = "from,to,snr_db,loss";
+        write_table(&folder.join(SITES), "site,kind,village,x_km,y_km", &self.sites)?;
+        write_table(&folder.join(LINKS), link_headings, &self.links)?;
         let survey = folder.join(SURVEY);
         match self.survey.as_deref() {
-            // A table's header is written with its first row.
-            Some([]) => fs::write(survey, "from,to,snr_db,loss\n").at(SURVEY)?,
-            Some(rows) => write_table(&survey, rows)?,
+            Some(rows) => write_table(&survey, link_headings, rows)?,
             None if survey.exists() => fs::remove_file(survey).at(SURVEY)?,
             None => {}
         }
-        write_table(&folder.join(HANDSETS), &self.handsets)?;
-        write_table(&folder.join(MEMBERS), &self.members)?;
+        write_table(&folder.join(HANDSETS), "handset,home", &self.handsets)?;
+        write_table(&folder.join(MEMBERS), "member,handset,credit_limit", &self.members)?;
         let lines = self.events.iter().map(|line| Ok(serde_json::to_string(line)? + "\n"));
         fs::write(folder.join(EVENTS), lines.collect::<serde_json::Result<String>>().at(EVENTS)?).at(EVENTS)
     }
@@ -218,11 +217,12 @@ impl Draft {
     }
 }
 
-pub(crate) fn write_table(
-    path: &Path,
-    rows: impl IntoIterator<Item = impl Serialize>,
-) -> Result<(), ScenarioError> {
+fn write_table(path: &Path, headings: &str, rows: &[impl Serialize]) -> Result<(), ScenarioError> {
+    // The CSV writer takes the headings from the first row.
+    if rows.is_empty() {
+        return fs::write(path, format!("{headings}\n")).at(path.display());
+    }
     let mut table = csv::Writer::from_path(path).at(path.display())?;
-    rows.into_iter().try_for_each(|row| table.serialize(row)).at(path.display())?;
+    rows.iter().try_for_each(|row| table.serialize(row)).at(path.display())?;
     table.flush().at(path.display())
 }

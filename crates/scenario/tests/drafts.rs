@@ -180,3 +180,21 @@ fn an_outage_takes_three_relays_for_good_and_leaves_every_ward_a_quorum() {
         |ward: &harrow_charter::Ward| ward.seats.iter().filter(|it| lost.contains(&it.index())).count();
     assert_eq!(scenario.charter.wards.iter().map(seats_lost).max(), Some(2));
 }
+
+/// A rehearsal's valley has radios and no members.
+#[test]
+fn a_draft_with_empty_tables_reads_back_as_it_was_written() {
+    let memberless = Draft { members: Vec::new(), ..STORMY.draw(1) };
+    let bare = Draft {
+        sites: Vec::new(),
+        links: Vec::new(),
+        survey: Some(Vec::new()),
+        handsets: Vec::new(),
+        ..memberless.clone()
+    };
+    for draft in [memberless, bare] {
+        let folder = tempfile::tempdir().unwrap();
+        draft.write(folder.path()).unwrap();
+        assert_eq!(Draft::read(folder.path()).unwrap(), draft);
+    }
+}
