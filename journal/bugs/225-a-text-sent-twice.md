@@ -1,5 +1,5 @@
 # 225. A text was sent twice after a reload or a restore
-**State:** partly fixed. The pages are safe, and so is a client that sends `start`.
+**State:** fixed, the rest by [356](356-a-repeated-text-with-no-start.md). The pages are safe, and so is a client that sends `start`.
 
 ## How it showed
 A model, testing the member's pages, lost an answer, reloaded and sent again. Reading showed that a repeated `id` on an old disk is a new text too.

@@ -1,5 +1,5 @@
 # 72. A text was called overtaken, and never sent, though the texts that overtook it were written earlier
-**State:** impossible. No rule that trusts no clock can deliver this text and also keep the order that [38](38-texts-from-old-backups.md) mended. The sender keeps the text, and is told the truth.
+**State:** fixed by [355](355-a-text-that-nothing-orders.md). What follows is the earlier view. No rule that trusts no clock can deliver this text and also keep the order that [38](38-texts-from-old-backups.md) mended. The sender keeps the text, and is told the truth.
 
 ## How it showed
 In a storm of the outside check, among relays whose clocks were apart, with seed 5207. A member wrote two texts, which were stored, and then restored a backup from before them.

@@ -255,7 +255,8 @@ def texts_arrive_in_order(history):
     first, last = ({words(request.sent): getattr(request, it) for request in history.texts.values()} for it in ("began", "last_began"))
     for row, text, held in inboxes(history):
         ahead = [it[2][:40] for it, number in held.items() if it[:2] == words(text)[:2] and number < text["number"] and first.get(it, 0) > last.get(words(text), 0)]
-        yield not ahead, ahead and f"{row['node']} stored {text['body'][:40]!r} after {ahead}, which was written later ({disks(history, text['sender'])})"
+        told = ", marked as unordered," if text.get("unordered") else ""
+        yield not ahead, ahead and f"{row['node']} stored {text['body'][:40]!r}{told} after {ahead}, which was written later ({disks(history, text['sender'])})"
 
 
 def is_rightly_overtaken(history, text, at):
@@ -274,10 +275,7 @@ def in_the_end_every_text_is_delivered(history):
     for look in history.looks("/v1/texts", "/v1/texts?archived=true"):
         for text in (it for it in look["answer"] if it.get("overtaken")):
             holds = is_rightly_overtaken(history, text, look["t"])
-            request = history.texts.get(text["id"])
-            is_between = request and history.lost_disk(request.node, history.losses[request.node][0] + 1, request.began) and history.lost_disk(request.node, request.began, look["t"])
-            when = ", written between two losses of the disk," if is_between else ""
-            yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']}{when} is called overtaken, and is not ({disks(history, text['sender'])})"
+            yield holds, holds or f"{text['sender']}'s text {text['id']} to {text['recipient']} is called overtaken, and is not ({disks(history, text['sender'])})"
     for look in history.at_the_end("/v1/texts"):
         yield from ((it["delivered"] or it.get("overtaken"), f"{it['sender']}'s text {it['id']} to {it['recipient']} is not delivered") for it in look["answer"])
 

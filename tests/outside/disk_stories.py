@@ -114,6 +114,9 @@ def writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image):
     copy = ann.copy_disk()
     overtakes(valley, ann, bob, "second: not at noon after all", arrived=1)
     puts_back(ann, copy, as_image)
+    valley.wait_for(lambda: len(bob.listed("inbox")) == 2, hours=6)
+    shown = [(text["body"], text.get("unordered")) for text in bob.listed("inbox")]
+    valley.expect("T4", "the old text arrives, and says so", shown, [("second: not at noon after all", False), ("first: meet me at noon", True)])
 
 
 @story

@@ -7,8 +7,9 @@ import re
 
 # Patterns for the whole of the play's name, the promise, and the breach's text.
 KNOWN = [
-    ("texts_from_a_blank_handset_and_then_an_old_image", "T3", r"bob stored 'first: meet me at noon' after .*"),
-    ("storm.*", "T4", r".*, written between two losses of the disk, is called overtaken, and is not .*"),
+    ("texts_from_a_blank_handset_and_then_an_old_(disk|image)", "T3", r"bob stored 'first: meet me at noon', marked as unordered, after .*"),
+    # The same case: the reader was told, and the sender has had two new disks or more.
+    ("storm.*", "T3", r".*, marked as unordered, after .* disks: .* s, .* s\)"),
 ]
 
 

@@ -14,8 +14,8 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
     let name = |member| charter.member(member).name.to_owned();
     match request.clone() {
         Request::Text(RequestId(id), Text { sender, recipient, body }) => {
-            let text =
-                NewText { id, sender: Some(name(sender)), recipient: name(recipient), body, start: None };
+            let start = Some(client.status().await?.start);
+            let text = NewText { id, sender: Some(name(sender)), recipient: name(recipient), body, start };
             client.text(&text).await.map(drop)
         }
         Request::Pay(RequestId(id), purchase) => {

@@ -303,6 +303,7 @@ fn deleting_one_of_several_texts_that_are_alike_blanks_only_its_notice() {
         number,
         text: text.clone(),
         stored_at: Time::ZERO,
+        unordered: false,
         folder: harrow_node::TextFolder::Current,
     };
     let have_bodies = || {

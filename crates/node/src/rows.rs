@@ -72,11 +72,9 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     if broken.contains(&WITHHELD) && disk.keys().any(|key| key.starts_with(&[AMENDMENTS])) {
         harrow_steward::doubt_withheld(disk)?;
     }
-    // Texts that are as they were last written are no backup, and a recipient must not take them for overtaken.
-    if is_latest && !is_broken(Unit::Texts) {
-        return wallet::mark_as_restored(disk);
+    if !is_latest || is_broken(Unit::Texts) {
+        post::trim(disk)?;
     }
-    post::trim(disk)?;
     mark_as_restored(disk)
 }
 

@@ -104,10 +104,10 @@ impl Conversation {
         let pace = self.outgoing.pace;
         let old = core::mem::replace(&mut self.outgoing, Outgoing::new(pair, life, pace));
         let new = &mut self.outgoing;
-        (new.outbox, new.acked, new.restored) = (old.outbox, old.acked, old.restored);
+        (new.outbox, new.acked, new.keys) = (old.outbox, old.acked, old.keys);
         new.fill_window(now);
         let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, now, pace));
-        self.incoming.reached = old.reached;
+        (self.incoming.reached, self.incoming.keys) = (old.reached, old.keys);
     }
 
     pub fn handle_load(&mut self, load: Load) {
@@ -144,7 +144,7 @@ impl Conversation {
             self.hearing.open(&message, &mut input).map_err(|_| message.unreadable(&context))?;
         self.is_real = true;
         match message {
-            Message::Text { at, chain, ack } => {
+            Message::Text { at, chain, ack, key } => {
                 let (body, is_heeded) = (expand(&body)?, self.incoming.listens_to(at.life));
                 if let Some(ack) = ack {
                     self.outgoing.handle_ack(now, ack.position, effects);
@@ -152,7 +152,7 @@ impl Conversation {
                 if !is_heeded && !self.incoming.turn_unasked(now, at, chain, age) {
                     return Err(Unreadable::Unproven);
                 }
-                self.incoming.handle_text(now, at.position, body, effects);
+                self.incoming.handle_text(now, at.position, body, key, effects);
                 if !is_heeded {
                     return Ok(Heard::Turned);
                 }
@@ -194,7 +194,7 @@ impl Conversation {
             } else {
                 (None, Purpose::Retries)
             };
-            let message = Message::Text { at: text.at, chain: text.chain, ack };
+            let message = Message::Text { at: text.at, chain: text.chain, ack, key: text.key };
             let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);

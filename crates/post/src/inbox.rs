@@ -2,14 +2,14 @@
 //! `Reached`, so a text that is deleted does not come again.
 
 use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::string::String;
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
 
-use crate::lineage::{Life, Origin};
-use crate::store::{ARRIVED, DATES, INBOX, Pair, Stored};
+use crate::incoming::Arrival;
+use crate::lineage::{Life, Order, Origin};
+use crate::store::{ARRIVED, DATES, INBOX, Pair, Stored, UNORDERED};
 use crate::{Effects, Folder, Heading, InboxEntry, Notice, Text};
 
 pub struct Inbox {
@@ -19,6 +19,7 @@ pub struct Inbox {
     /// Today's, by radio.
     pub date: Option<Time>,
     dated: BTreeSet<(Pair, Life)>,
+    unordered: BTreeMap<(Pair, Origin), ()>,
 }
 
 impl Inbox {
@@ -27,10 +28,15 @@ impl Inbox {
         let noted = ARRIVED.load::<BTreeMap<_, _>>(disk)?.remove(&()).unwrap_or(0);
         let arrived = texts.last_key_value().map_or(0, |(number, _)| number.saturating_add(1)).max(noted);
         let dated = DATES.load::<BTreeMap<_, _>>(disk)?.into_keys().collect();
-        Ok(Self { texts, arrived, date: None, dated })
+        Ok(Self { texts, arrived, date: None, dated, unordered: UNORDERED.load(disk)? })
     }
 
-    pub fn store(&mut self, now: Time, pair: Pair, origin: Origin, body: String, effects: &mut Effects) {
+    pub fn store(&mut self, now: Time, pair: Pair, arrival: Arrival, effects: &mut Effects) {
+        let Arrival { origin, order, body } = arrival;
+        if order == Order::Unknown {
+            self.unordered.insert((pair, origin), ());
+            UNORDERED.put(&mut effects.writes, &(pair, origin), &());
+        }
         let stored = Stored { pair, at: now, folder: Folder::Current, body, origin: Some(origin) };
         INBOX.put(&mut effects.writes, &self.arrived, &stored);
         effects.notices.push(Notice::Stored(stored.text()));
@@ -64,11 +70,14 @@ impl Inbox {
     }
 
     pub fn entries(&self) -> impl Iterator<Item = InboxEntry> {
-        self.texts.iter().map(|(&number, stored)| stored.entry(number))
+        self.texts.keys().map(|&number| self.entry(number))
     }
 
     pub fn entry(&self, number: u64) -> InboxEntry {
-        self.texts[&number].entry(number)
+        let stored = &self.texts[&number];
+        let unordered =
+            stored.origin.is_some_and(|origin| self.unordered.contains_key(&(stored.pair, origin)));
+        InboxEntry { number, folder: stored.folder, text: stored.text(), stored_at: stored.at, unordered }
     }
 
     pub fn headings(&self) -> impl Iterator<Item = Heading> {
@@ -84,10 +93,6 @@ impl Inbox {
 }
 
 impl Stored {
-    fn entry(&self, number: u64) -> InboxEntry {
-        InboxEntry { number, folder: self.folder, text: self.text(), stored_at: self.at }
-    }
-
     fn text(&self) -> Text {
         Text { sender: self.pair.peer, recipient: self.pair.own, body: self.body.clone() }
     }

@@ -5,10 +5,10 @@
 //!    one that follows the latest text on the disk, so that a false age cannot disorder an inbox.
 //! 2. It takes that life's texts strictly in order, passing over only those that the sender has had an ack
 //!    for and those that [`Reached`] shows were stored before. It takes none that is known to be older
-//!    than one it has stored, and tells the sender so.
+//!    than one it has stored, and tells the sender so. One that it cannot place it takes, and tells the reader.
 //! 3. It acknowledges only what lies behind it, and names the life, so an ack cannot fit another text.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -17,16 +17,25 @@ use harrow_charter::Urgency;
 use rand::Rng;
 
 use crate::Effects;
-use crate::lineage::{Life, Lineage, Origin, Reached, Run};
+use crate::lineage::{Life, Lineage, Order, Origin, Reached, Run};
 use crate::pace::{Pace, REPEAT_GAP};
-use crate::store::{Pair, REACHED};
+use crate::store::{IdempotencyKey, KEYS_STORED, Pair, REACHED};
 use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
+
+/// A text whose turn has come.
+pub struct Arrival {
+    pub origin: Origin,
+    pub order: Order,
+    pub body: String,
+}
 
 pub struct Incoming {
     pair: Pair,
-    /// Bodies whose turn has come. The post moves them to the inbox in the same write as `reached`.
-    pub arrived: Vec<(Origin, String)>,
+    /// The post moves these to the inbox in the same write as `reached`.
+    pub arrived: Vec<Arrival>,
     pub reached: Reached,
+    /// Those of the texts that have been stored.
+    pub keys: BTreeSet<IdempotencyKey>,
     listening: Option<Listening>,
     /// When the handset started, or last turned to a life.
     turned_at: Time,
@@ -44,7 +53,7 @@ struct Listening {
     /// The end of what the sender is known to have sent.
     sent: u64,
     /// Texts that came before their turn: less than a window of them.
-    early: BTreeMap<u64, String>,
+    early: BTreeMap<u64, (String, Option<IdempotencyKey>)>,
     /// The last ack that travelled as fast as a text.
     acked_promptly: u64,
     ack_due: Option<Time>,
@@ -94,6 +103,7 @@ impl Incoming {
             pair,
             arrived: Vec::new(),
             reached: Reached::default(),
+            keys: BTreeSet::new(),
             listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
             turned_at: started,
             nonce: None,
@@ -113,7 +123,7 @@ impl Incoming {
     pub fn authors(&self) -> Vec<Run> {
         let proven =
             self.listening.iter().flat_map(|it| it.lineage.earlier.last().filter(|run| run.end >= it.next));
-        proven.chain(self.reached.latest()).copied().collect()
+        proven.chain(self.reached.latest().filter(|run| run.end > 0)).copied().collect()
     }
 
     pub fn nonce(&self) -> Option<u32> {
@@ -141,8 +151,7 @@ impl Incoming {
         let is_fresh = age.is_some_and(|age| age < now.since(self.turned_at));
         if is_next && is_fresh {
             let earlier = Vec::from_iter(latest.filter(|run| run.life != at.life));
-            self.turn(now, Lineage { life: at.life, earlier, complete: true, restored: 0 }).next =
-                at.position;
+            self.turn(now, Lineage { life: at.life, earlier, complete: true }).next = at.position;
         }
         is_next && is_fresh
     }
@@ -198,14 +207,21 @@ impl Incoming {
         listening.report_by(due.max(self.next_report));
     }
 
-    pub fn handle_text(&mut self, now: Time, position: u64, body: String, effects: &mut Effects) {
+    pub fn handle_text(
+        &mut self,
+        now: Time,
+        position: u64,
+        body: String,
+        key: Option<IdempotencyKey>,
+        effects: &mut Effects,
+    ) {
         let is_awaited = |it: &&mut Listening| (it.next..it.next + WINDOW).contains(&position);
         let Some(listening) = self.listening.as_mut().filter(is_awaited) else {
             return;
         };
         let had_gap = listening.wanted() != 0;
         listening.sent = listening.sent.max(position + 1);
-        listening.early.insert(position, body);
+        listening.early.insert(position, (body, key));
         self.store_in_order(now, effects);
         let Some(listening) = &mut self.listening else { return };
         if listening.wanted() != 0 && !had_gap {
@@ -215,21 +231,32 @@ impl Incoming {
 
     fn store_in_order(&mut self, now: Time, effects: &mut Effects) {
         let Some(listening) = &mut self.listening else { return };
-        let before = self.arrived.len();
+        let mut last = None;
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
             let Some(run) = listening.lineage.run_at(listening.next) else { break };
-            if self.reached.has_overtaken(&listening.lineage, listening.next) {
+            let order = self.reached.order(&listening.lineage, listening.next);
+            if order == Order::Overtaken {
                 listening.report_by(now.max(self.next_report));
                 break;
             }
-            let Some(body) = listening.early.remove(&listening.next) else { break };
-            self.arrived.push((Origin { author: run.life, position: listening.next }, body));
+            let Some((body, key)) = listening.early.remove(&listening.next) else { break };
+            let is_new = key.is_none_or(|key| self.keys.insert(key));
+            if is_new {
+                key.inspect(|&key| KEYS_STORED.put(&mut effects.writes, &(self.pair, key), &()));
+                let origin = Origin { author: run.life, position: listening.next };
+                self.arrived.push(Arrival { origin, order, body });
+            }
+            // A repeat was first written at some earlier time, so it overtakes nothing.
+            last = Some(if is_new { order } else { Order::Unknown });
             listening.next += 1;
         }
         listening.early = listening.early.split_off(&listening.next);
-        if self.arrived.len() > before {
+        if let Some(last) = last {
             self.reached.note(&listening.lineage, listening.next);
+            if last == Order::Unknown {
+                self.reached.doubt_latest();
+            }
             REACHED.put(&mut effects.writes, &self.pair, &self.reached);
             let due = if listening.is_window_filling() { now } else { now + self.pace.ack_hold() };
             listening.ack_due = Some(listening.ack_due.map_or(due, |earlier| earlier.min(due)));
@@ -251,9 +278,11 @@ impl Incoming {
             self.next_report = now + REPEAT_GAP;
             let wanted = listening.wanted();
             let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
-            match self.reached.has_overtaken(&listening.lineage, listening.next) {
-                true => (Message::Overtaken(listening.mark()), true),
-                false => (Message::Report { ack: listening.mark(), wanted }, is_prompt),
+            match self.reached.order(&listening.lineage, listening.next) {
+                Order::Overtaken => (Message::Overtaken(listening.mark()), true),
+                Order::Latest | Order::Unknown => {
+                    (Message::Report { ack: listening.mark(), wanted }, is_prompt)
+                }
             }
         } else if listening.ack_due.is_some_and(|due| due <= now) {
             (Message::Ack(listening.mark()), false)

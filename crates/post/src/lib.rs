@@ -31,7 +31,6 @@ use serde::{Deserialize, Serialize};
 
 pub use pace::Load;
 pub use post::{Heading, Post};
-pub use store::mark_as_restored;
 
 /// The longest body of a text.
 pub const BODY_BYTES_MAX: usize = 1000;
@@ -78,6 +77,8 @@ pub struct InboxEntry {
     pub folder: Folder,
     pub text: Text,
     pub stored_at: Time,
+    /// A disk was lost or put back, and this may have been written before a text that is listed ahead of it.
+    pub unordered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -42,6 +42,20 @@ pub struct Run {
     pub end: u64,
 }
 
+/// Stands last in [`Reached`] while the recipient cannot tell which of the texts that it has stored was written last.
+const UNKNOWN: Run = Run { life: Life(1), end: 0 };
+
+/// When a new text was written, as far as its recipient can prove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// After all that have been stored.
+    Latest,
+    /// Before one that has been stored.
+    Overtaken,
+    /// On another history of the sender's disk than the latest, and nothing links the two.
+    Unknown,
+}
+
 /// How many runs a lineage names on each side of the first unacknowledged text. Each costs 5 bytes of a
 /// proof. Those behind it matter only to a recipient that has lost its disk.
 pub const RUNS_EACH_WAY_MAX: usize = 16;
@@ -54,16 +68,13 @@ pub struct Lineage {
     pub earlier: Vec<Run>,
     /// Whether `life` wrote everything after the last run. If not, the list was cut short.
     pub complete: bool,
-    /// The texts before this position came back with a backup. It is 0 once they are all acknowledged.
-    pub restored: u64,
 }
 
 impl Lineage {
-    pub const FOUNDING: Self =
-        Self { life: Life::FOUNDING, earlier: Vec::new(), complete: true, restored: 0 };
+    pub const FOUNDING: Self = Self { life: Life::FOUNDING, earlier: Vec::new(), complete: true };
 
     /// The lineage of an outbox whose texts had these `authors`, and whose first `acked` are acknowledged.
-    pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64, restored: u64) -> Self {
+    pub fn of(life: Life, authors: impl Iterator<Item = Life>, acked: u64) -> Self {
         let mut earlier: Vec<Run> = Vec::new();
         for (author, end) in authors.take_while(|&author| author != life).zip(1..) {
             match earlier.last_mut() {
@@ -75,7 +86,7 @@ impl Lineage {
         let complete = earlier.len() - behind <= RUNS_EACH_WAY_MAX;
         earlier.truncate(behind + RUNS_EACH_WAY_MAX);
         earlier.drain(..behind.saturating_sub(RUNS_EACH_WAY_MAX));
-        Self { life, earlier, complete, restored: if acked < restored { restored } else { 0 } }
+        Self { life, earlier, complete }
     }
 
     /// The run that holds this position, unless the list was cut short before it.
@@ -103,6 +114,7 @@ impl Reached {
 
     /// Notes that every text of `lineage` below `next` has been stored.
     pub fn note(&mut self, lineage: &Lineage, next: u64) {
+        self.0.retain(|&run| run != UNKNOWN);
         // A life that has not advanced keeps its place, ahead of those that followed it on another fork of the sender's disk.
         let mut has_advanced = false;
         for run in lineage.runs() {
@@ -118,17 +130,43 @@ impl Reached {
         }
     }
 
-    /// Whether the new text at `position` is known to be older than one that has been stored. That one may follow it in
-    /// this lineage, or in one that gave this text up. Or it is the latest stored, and from another history of the
-    /// sender's disk, while this text's life is over and was heard from before, or came back with a backup.
-    pub fn has_overtaken(&self, lineage: &Lineage, position: u64) -> bool {
+    /// Notes that the text which came last may not be the latest. The next from a running life will be.
+    pub fn doubt_latest(&mut self) {
+        self.0.retain(|&run| run != UNKNOWN);
+        self.0.push(UNKNOWN);
+    }
+
+    /// Places the new text at `position`. It is overtaken if a stored text follows it in this lineage, or in one that gave
+    /// it up, or if its life was heard from before that of the latest. It is the latest if its life is still running, or
+    /// follows that of the latest.
+    pub fn order(&self, lineage: &Lineage, position: u64) -> Order {
         let mut runs = lineage.runs().skip_while(|run| run.end <= position);
-        let (Some(latest), Some(author)) = (self.0.last(), runs.next()) else { return false };
-        let is_known = |life: Life| self.0.iter().any(|known| known.life == life);
-        let is_old = author.life != lineage.life && (is_known(author.life) || position < lineage.restored);
-        is_known(author.life.overtaken())
-            || runs.any(|later| is_known(later.life))
-            || is_old && lineage.runs().all(|run| run.life != latest.life)
+        let (Some(&latest), Some(author)) = (self.0.last(), runs.next()) else { return Order::Latest };
+        if self.knows(author.life.overtaken()) || runs.any(|later| self.knows(later.life)) {
+            Order::Overtaken
+        } else if author.life == lineage.life || lineage.runs().any(|run| run.life == latest.life) {
+            Order::Latest
+        } else if self.knows(author.life) && latest != UNKNOWN {
+            Order::Overtaken
+        } else {
+            Order::Unknown
+        }
+    }
+
+    fn knows(&self, life: Life) -> bool {
+        self.0.iter().any(|known| known.life == life)
+    }
+
+    /// The lives whose texts [`Self::add`] would order by a guess: each record has some that the other lacks, and no
+    /// relay dated one of those.
+    pub fn unordered_with(&self, other: &Self, dates: impl Fn(Life) -> Option<Option<Time>>) -> Vec<Life> {
+        let sides = [(self, other), (other, self)].map(|(one, other)| {
+            let lives = one.0.iter().map(|run| run.life);
+            Vec::from_iter(lives.filter(|&life| !other.knows(life) && dates(life).is_some()))
+        });
+        let is_guess = sides.iter().all(|lives| !lives.is_empty())
+            && sides.iter().flatten().any(|&life| dates(life) == Some(None));
+        if is_guess { sides.concat() } else { Vec::new() }
     }
 
     /// Where a text stands in the order of writing, if it has been stored at some time.
@@ -139,6 +177,7 @@ impl Reached {
     /// Notes all that `other` has stored, too. Each of its lives that is news stays after those before it, and is taken to
     /// be the latest unless the `dates`, which are [these](crate::store::DATES), put it before one of this record's.
     pub fn add(&mut self, other: &Self, dates: impl Fn(Life) -> Option<Option<Time>>) {
+        let is_in_doubt = [self.latest(), other.latest()].contains(&Some(&UNKNOWN));
         let mut first = 0;
         for (index, &run) in other.0.iter().enumerate() {
             if let Some(place) = self.0.iter().position(|known| known.life == run.life) {
@@ -158,6 +197,9 @@ impl Reached {
             first += self.0[first..].iter().take_while(|known| !is_later(known)).count();
             self.0.insert(first, run);
             first += 1;
+        }
+        if is_in_doubt {
+            self.doubt_latest();
         }
     }
 

@@ -2,16 +2,16 @@
 //! does it asks, and it sends a text again only when that is known to be missing: a text that is merely
 //! slow is never doubled.
 
-use alloc::collections::{BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
 use harrow_base::{RequestId, Time};
 use harrow_charter::Urgency;
 
-use crate::lineage::{Life, Lineage};
+use crate::lineage::{Life, Lineage, Origin};
 use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
-use crate::store::{ACKED, OUTBOX, Pair, Written, fingerprint};
+use crate::store::{ACKED, IdempotencyKey, KEYS_SENT, OUTBOX, Pair, Written, fingerprint};
 use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
@@ -22,8 +22,8 @@ pub struct Outgoing {
     pub outbox: Vec<Written>,
     /// The texts before this position have been acknowledged, or were overtaken.
     pub acked: u64,
-    /// The texts before this position came back with a backup.
-    pub restored: u64,
+    /// Those that unacknowledged texts bear.
+    pub keys: BTreeMap<Origin, IdempotencyKey>,
     /// The texts from `acked` on that are inside the window.
     flights: VecDeque<Flight>,
     /// It runs while any text is unacknowledged.
@@ -55,6 +55,7 @@ pub struct Departure<'a> {
     pub at: Mark,
     pub chain: Chain,
     pub body: &'a str,
+    pub key: Option<IdempotencyKey>,
     pub is_first: bool,
     pub parcel: &'a mut Vec<u8>,
 }
@@ -67,7 +68,7 @@ impl Outgoing {
             pace,
             outbox: Vec::new(),
             acked: 0,
-            restored: 0,
+            keys: BTreeMap::new(),
             flights: VecDeque::new(),
             timer: None,
             recipient_left: false,
@@ -104,7 +105,12 @@ impl Outgoing {
         self.outbox.len() as u64
     }
 
-    pub fn write(&mut self, now: Time, written: Written, effects: &mut Effects) {
+    pub fn write(&mut self, now: Time, written: Written, key: Option<IdempotencyKey>, effects: &mut Effects) {
+        if let Some(key) = key {
+            let origin = Origin { author: written.life, position: self.written() };
+            KEYS_SENT.put(&mut effects.writes, &(self.pair, origin), &key);
+            self.keys.insert(origin, key);
+        }
         OUTBOX.put(&mut effects.writes, &(self.pair, self.written()), &written);
         self.outbox.push(written);
         self.fill_window(now);
@@ -137,6 +143,12 @@ impl Outgoing {
         let landed = self.flights.drain(..newly.len().min(self.flights.len()));
         effects.needless.extend(landed.map(|flight| flight.parcel));
         self.acked = position;
+        self.keys.retain(|&origin, _| {
+            if origin.position < position {
+                KEYS_SENT.remove(&mut effects.writes, &(self.pair, origin));
+            }
+            origin.position >= position
+        });
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
         self.timer = None;
@@ -182,8 +194,7 @@ impl Outgoing {
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
         let unacked = self.unacked()?;
         self.probe_soon(now);
-        let lineage =
-            Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked, self.restored);
+        let lineage = Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked);
         Some(Message::Proof { nonce, lineage, unacked })
     }
 
@@ -199,10 +210,12 @@ impl Outgoing {
         let position = self.acked + place as u64;
         let (chain, flight) = (self.chain_at(position), &mut self.flights[place]);
         flight.due = None;
+        let written = &self.outbox[position as usize];
         Some(Departure {
             at: Mark { life: self.life, position },
             chain,
-            body: &self.outbox[position as usize].body,
+            body: &written.body,
+            key: self.keys.get(&Origin { author: written.life, position }).copied(),
             is_first: !flight.is_resent,
             parcel: &mut flight.parcel,
         })

@@ -17,7 +17,8 @@ use crate::inbox::Inbox;
 use crate::lineage::Life;
 use crate::pace::Load;
 use crate::store::{
-    ACKED, INBOX, OUTBOX, Pair, REACHED, RESTORED, WRITTEN_AFTER, Written, claim_id, fingerprint,
+    ACKED, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, WRITTEN_AFTER, Written,
+    claim_id, fingerprint,
 };
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
@@ -104,9 +105,9 @@ impl Post {
             outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
                 acked;
         }
-        for (pair, restored) in RESTORED.load::<Vec<_>>(disk)? {
+        for ((pair, origin), key) in KEYS_SENT.load::<Vec<_>>(disk)? {
             if let Some(conversation) = self.conversations.get_mut(&pair) {
-                conversation.outgoing.restored = restored;
+                conversation.outgoing.keys.insert(origin, key);
             }
         }
         for pair in BTreeSet::from_iter(self.inbox.pairs().filter(is_kept)) {
@@ -114,6 +115,11 @@ impl Post {
         }
         for (pair, reached) in REACHED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
             self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
+        }
+        for ((pair, key), ()) in
+            KEYS_STORED.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), ())| is_kept(pair))
+        {
+            self.real_conversation(pair).ok_or(KEYS_STORED.damaged())?.incoming.keys.insert(key);
         }
         Ok(())
     }
@@ -131,7 +137,24 @@ impl Post {
         self.find_timeout();
     }
 
+    /// For a request that is new unless this disk holds it.
     pub fn write(&mut self, now: Time, request: RequestId, text: Text) -> Result<(), TextError> {
+        self.write_with(now, request, text, None)
+    }
+
+    /// For a request that a lost disk may have sent already. The text bears a key, by which its recipient stores it once.
+    pub fn write_or_repeat(&mut self, now: Time, request: RequestId, text: Text) -> Result<(), TextError> {
+        let key = IdempotencyKey::of(request, &text.body);
+        self.write_with(now, request, text, Some(key))
+    }
+
+    fn write_with(
+        &mut self,
+        now: Time,
+        request: RequestId,
+        text: Text,
+        key: Option<IdempotencyKey>,
+    ) -> Result<(), TextError> {
         if text.body.len() > BODY_BYTES_MAX {
             return Err(TextError::TooLong(text.body.len()));
         }
@@ -150,7 +173,7 @@ impl Post {
             WRITTEN_AFTER.put(&mut self.effects.writes, &request, &self.inbox.arrived);
             let (life, folder, body) = (outgoing.life, Folder::Current, text.body);
             let written = Written { request, life, at: now, folder, body, is_overtaken: false };
-            outgoing.write(now, written, &mut self.effects);
+            outgoing.write(now, written, key, &mut self.effects);
             self.handle_timeout(now);
         }
         Ok(())
@@ -210,8 +233,8 @@ impl Post {
             }
             Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
         }
-        for (origin, body) in conversation.incoming.arrived.drain(..) {
-            self.inbox.store(now, pair, origin, body, &mut self.effects);
+        for arrival in conversation.incoming.arrived.drain(..) {
+            self.inbox.store(now, pair, arrival, &mut self.effects);
         }
         self.handle_timeout(now);
     }

@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 use crate::Folder;
 use crate::lineage::{Origin, Reached};
 use crate::store::{
-    ACKED, ARRIVED, DATES, INBOX, OUTBOX, Pair, REACHED, RESTORED, Stored, WRITTEN_AFTER, Written, claim_id,
+    ACKED, ARRIVED, DATES, INBOX, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, Stored, UNORDERED,
+    WRITTEN_AFTER, Written, claim_id,
 };
 
 /// Picks the rows that hold one member's texts, and the inbox's count. It must be shown a disk's rows in their order.
@@ -37,7 +38,9 @@ impl Sieve {
         }
         Ok(WRITTEN_AFTER.read(key, value)?.is_some_and(|(request, _)| self.requests.contains(&request))
             || ACKED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
-            || RESTORED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
+            || UNORDERED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
+            || KEYS_SENT.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
+            || KEYS_STORED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || REACHED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
             || DATES.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || INBOX.read(key, value)?.is_some_and(|(_, stored)| is_own(stored.pair))
@@ -52,7 +55,6 @@ pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
 }
 
 /// Ends each outbox at its first missing text, which leaves it as it once was. The inbox can have gaps.
-/// The disk is to be marked as restored next.
 pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     let (mut writes, outboxes) = (Writes::default(), outboxes(disk)?);
     let length = |pair| outboxes.get(&pair).map_or(0, Vec::len) as u64;
@@ -67,20 +69,24 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
         let at_least = outbox.iter().rposition(is_over).map_or(0, |position| position as u64 + 1);
         ACKED.put(&mut writes, pair, &acked.get(pair).copied().unwrap_or(0).clamp(at_least, length(*pair)));
     }
-    RESTORED.load::<Vec<_>>(disk)?.iter().for_each(|(pair, _)| RESTORED.remove(&mut writes, pair));
     // The next text must come after all that were written, though the last to arrive may be lost.
     ARRIVED.put(&mut writes, &(), &arrived(disk)?);
     let dates = DATES.load::<BTreeMap<_, _>>(disk)?;
+    let unordered = UNORDERED.load::<BTreeMap<_, _>>(disk)?;
     // No text that is kept may be stored again.
     let mut reached = REACHED.load::<BTreeMap<_, Reached>>(disk)?;
     for Stored { pair, origin, .. } in INBOX.load::<BTreeMap<_, _>>(disk)?.into_values() {
         let Some(origin) = origin else { continue };
         let reached = reached.entry(pair).or_default();
-        if reached.rank(origin).is_none() && !dates.contains_key(&(pair, origin.author)) {
+        let is_news = reached.rank(origin).is_none();
+        if is_news && !dates.contains_key(&(pair, origin.author)) {
             // With no row, a merge would take this life for one that an older version heard, and put it first.
             DATES.put(&mut writes, &(pair, origin.author), &None);
         }
         reached.add_text(origin);
+        if is_news && unordered.contains_key(&(pair, origin)) {
+            reached.doubt_latest();
+        }
     }
     reached.iter().for_each(|(pair, reached)| REACHED.put(&mut writes, pair, reached));
     writes.apply_to(disk);
@@ -95,7 +101,6 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let fitting = backed_up.iter().filter(|(pair, outbox)| own_outbox(pair).iter().zip(*outbox).all(is_same));
     let fitting = BTreeSet::from_iter(fitting.map(|(pair, _)| pair));
     let fits = |pair: &Pair| fitting.contains(pair);
-    let continues = |pair: &Pair| fits(pair) && own_outbox(pair).len() < backed_up[pair].len();
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
     let (counts, mut counted) = (WRITTEN_AFTER.load::<BTreeMap<_, _>>(backup)?, Vec::new());
@@ -114,7 +119,9 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
         }
     }
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
-    copy(&RESTORED, backup, &mut writes, |pair, _| continues(pair))?;
+    copy(&KEYS_SENT, backup, &mut writes, |(pair, _), _| fits(pair))?;
+    copy(&KEYS_STORED, backup, &mut writes, |_, ()| true)?;
+    copy(&UNORDERED, backup, &mut writes, |_, ()| true)?;
     let fits_all = backed_up.keys().all(fits);
     drop(fitting);
     drop((own, backed_up, taken, counts));
@@ -140,9 +147,24 @@ fn add_reached(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<BTreeM
         DATES.put(writes, &key, first);
     }
     let (own, mut merged) = (REACHED.load::<BTreeMap<_, _>>(disk)?, REACHED.load::<BTreeMap<_, _>>(backup)?);
-    for (pair, reached) in &mut merged {
-        own.get(pair).inspect(|own| reached.add(own, |life| dates.get(&(*pair, life)).copied()));
-        REACHED.put(writes, pair, reached);
+    let mut unordered = BTreeSet::new();
+    for (&pair, reached) in &mut merged {
+        if let Some(own) = own.get(&pair) {
+            let date = |life| dates.get(&(pair, life)).copied();
+            let guessed = reached.unordered_with(own, date);
+            reached.add(own, date);
+            if reached.latest().is_some_and(|latest| guessed.contains(&latest.life)) {
+                reached.doubt_latest();
+            }
+            unordered.extend(guessed.into_iter().map(|life| (pair, life)));
+        }
+        REACHED.put(writes, &pair, reached);
+    }
+    for row in INBOX.rows(disk).chain(INBOX.rows(backup)) {
+        let (_, Stored { pair, origin, .. }) = row?;
+        if let Some(origin) = origin.filter(|it| unordered.contains(&(pair, it.author))) {
+            UNORDERED.put(writes, &(pair, origin), &());
+        }
     }
     Ok(merged)
 }

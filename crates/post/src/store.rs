@@ -1,10 +1,10 @@
 //! What the post keeps on disk. Which life a peer is in is left out on purpose, since a disk may be stale.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::string::String;
 
-use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::disk::Table;
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use serde::{Deserialize, Serialize};
@@ -60,11 +60,31 @@ pub const REACHED: Table<Pair, Reached> = Table::new(0x33);
 pub const ARRIVED: Table<(), u64> = Table::new(0x34);
 /// For each text written, how many had arrived by then. Texts from before this table have no row.
 pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
-/// How many texts of a conversation came back with the latest backup that was restored.
-pub const RESTORED: Table<Pair, u64> = Table::new(0x36);
 /// The date by radio when a text from this life of a sender was first stored, or `None` if no relay had given the date.
 /// Older versions wrote no row.
 pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
+/// The texts that may have been written before one that is listed ahead of them.
+pub const UNORDERED: Table<(Pair, Origin), ()> = Table::new(0x38);
+/// The keys that unacknowledged texts bear.
+pub const KEYS_SENT: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x39);
+/// The keys of the texts that have been stored, deleted ones too.
+pub const KEYS_STORED: Table<(Pair, IdempotencyKey), ()> = Table::new(0x3a);
+
+/// What a recipient knows a request by, when its sender's disk may have forgotten it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdempotencyKey(pub [u32; 2]);
+
+impl IdempotencyKey {
+    /// It covers the words, so that another text under a forgotten id still arrives.
+    pub fn of(request: RequestId, body: &str) -> Self {
+        let mut hash =
+            blake3::Hasher::new().update(&request.0.to_le_bytes()).update(body.as_bytes()).finalize_xof();
+        Self([[0; 4]; 2].map(|mut bytes| {
+            hash.fill(&mut bytes);
+            u32::from_le_bytes(bytes)
+        }))
+    }
+}
 
 /// Enough of a hash to tell a repeat of a deleted text from another text under its id.
 pub fn fingerprint(body: &str) -> String {
@@ -81,16 +101,4 @@ pub fn claim_id(taken: &mut BTreeSet<RequestId>, mut id: RequestId) -> RequestId
         id = RequestId(u64::from_le_bytes(bytes) >> 11);
     }
     id
-}
-
-/// Marks a backup that is being restored. Another handset may have written since, and overtaken its undelivered texts.
-pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
-    let (mut writes, mut counts) = (Writes::default(), BTreeMap::<Pair, u64>::new());
-    for row in OUTBOX.rows(disk) {
-        let ((pair, _), _) = row?;
-        *counts.entry(pair).or_default() += 1;
-    }
-    counts.iter().for_each(|(pair, count)| RESTORED.put(&mut writes, pair, count));
-    writes.apply_to(disk);
-    Ok(())
 }

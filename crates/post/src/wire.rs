@@ -7,6 +7,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use serde::Serialize;
 
 use crate::lineage::{Life, Lineage, RUNS_EACH_WAY_MAX, Run};
+use crate::store::IdempotencyKey;
 
 /// How many texts of a conversation may be on their way unacknowledged.
 pub const WINDOW: u64 = 8;
@@ -47,7 +48,7 @@ pub enum Chain {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum Message {
     /// The body follows the tag. The ack is for texts that went the other way.
-    Text { at: Mark, chain: Chain, ack: Option<Mark> },
+    Text { at: Mark, chain: Chain, ack: Option<Mark>, key: Option<IdempotencyKey> },
     /// "I have stored every text before this."
     Ack(Mark),
     /// "What became of these?" It is `pressing` when further texts wait on the answer, or it is overdue.
@@ -94,7 +95,11 @@ impl From<Malformed> for Unreadable {
 impl Message {
     pub fn emit(&self, out: &mut Writer) {
         match self {
-            Self::Text { at, chain, ack } => {
+            Self::Text { at, chain, ack, key } => {
+                if let Some(IdempotencyKey(halves)) = key {
+                    out.fixed(0b1111011, 7);
+                    halves.iter().for_each(|&half| out.fixed(half.into(), 32));
+                }
                 match chain {
                     Chain::Continues => out.fixed(0b0, 1),
                     Chain::Opens { .. } => out.fixed(0b110, 3),
@@ -135,7 +140,7 @@ impl Message {
                 out.fixed((*nonce).into(), 32);
             }
             Self::Proof { nonce: _, lineage, unacked } => {
-                out.fixed(0b111101, 6);
+                out.fixed(0b1111010, 7);
                 emit_lineage(lineage, out);
                 unacked.emit(out);
             }
@@ -144,6 +149,10 @@ impl Message {
 
     /// The message that these bits would stand for. Only its tag can say that they do.
     pub fn parse(input: &mut Reader, context: &Context) -> Result<Self, Unreadable> {
+        Self::parse_after(input, context, false)
+    }
+
+    fn parse_after(input: &mut Reader, context: &Context, has_key: bool) -> Result<Self, Unreadable> {
         if !input.flag()? {
             return Self::parse_text(input, context, Chain::Continues);
         } else if !input.flag()? {
@@ -165,25 +174,45 @@ impl Message {
                 }
             }
             0b11 => Self::parse_text(input, context, Chain::Inherits)?,
-            _ if input.flag()? => Self::Proof {
+            _ if has_key => return Err(Unreadable::Useless),
+            _ if !input.flag()? => Self::Challenge { nonce: input.fixed(32)? as u32 },
+            _ if input.flag()? => Self::parse_keyed(input, context)?,
+            _ => Self::Proof {
                 nonce: context.nonce.ok_or(Unreadable::Useless)?,
                 lineage: parse_lineage(input)?,
                 unacked: Unacked::parse(input)?,
             },
-            _ => Self::Challenge { nonce: input.fixed(32)? as u32 },
         })
+    }
+
+    fn parse_keyed(input: &mut Reader, context: &Context) -> Result<Self, Unreadable> {
+        let key = Some(IdempotencyKey([input.fixed(32)? as u32, input.fixed(32)? as u32]));
+        match Self::parse_after(input, context, true)? {
+            Self::Text { at, chain, ack, key: None } => Ok(Self::Text { at, chain, ack, key }),
+            _ => Err(Unreadable::Useless),
+        }
     }
 
     fn parse_text(input: &mut Reader, context: &Context, chain: Chain) -> Result<Self, Unreadable> {
         let expected = context.expected.ok_or(chain.unreadable())?;
         let position = widen(input, POSITION_BITS, expected.position.saturating_sub(WINDOW))?;
-        Ok(Self::Text { at: Mark { position, ..expected }, chain, ack: parse_riding_ack(input, context)? })
+        Ok(Self::Text {
+            at: Mark { position, ..expected },
+            chain,
+            ack: parse_riding_ack(input, context)?,
+            key: None,
+        })
     }
 
     fn parse_opening(input: &mut Reader, context: &Context) -> Result<Self, Malformed> {
         let at = Mark { life: Life(input.fixed(32)? as u32), position: input.small::<u32>(0)?.into() };
         let follows = context.authors.iter().find(|run| run.end == at.position).map(|run| run.life);
-        Ok(Self::Text { at, chain: Chain::Opens { follows }, ack: parse_riding_ack(input, context)? })
+        Ok(Self::Text {
+            at,
+            chain: Chain::Opens { follows },
+            ack: parse_riding_ack(input, context)?,
+            key: None,
+        })
     }
 
     /// What to make of it when its tag is wrong.
@@ -248,7 +277,6 @@ fn emit_lineage(lineage: &Lineage, out: &mut Writer) {
         out.number(run.end - start, NUMBER_ORDER);
         start = run.end;
     }
-    out.number(lineage.restored, 0);
 }
 
 fn parse_lineage(input: &mut Reader) -> Result<Lineage, Malformed> {
@@ -262,5 +290,5 @@ fn parse_lineage(input: &mut Reader) -> Result<Lineage, Malformed> {
         end += parse_position(input)?;
         earlier.push(Run { life, end });
     }
-    Ok(Lineage { life, earlier, complete, restored: input.number(0)? })
+    Ok(Lineage { life, earlier, complete })
 }

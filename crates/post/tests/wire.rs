@@ -21,9 +21,9 @@ fn assert_pinned(carried: &[Sent], pinned: &[&str]) {
 fn a_text_a_reply_with_its_ack_and_a_lone_ack() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Are you coming to the market tomorrow?");
-    assert_pinned(&valley.run(1), &["c000000015feb434b5bf45dc944e6c79"]);
+    assert_pinned(&valley.run(1), &["c000000016620ac51a77d59b408a4729"]);
     valley.write(BOB, ANN, "Yes");
-    assert_pinned(&valley.run(3600), &["c000000019f77a8bb07da7", "89bccd49b3"]);
+    assert_pinned(&valley.run(3600), &["c0000000196f47ae2ad91c", "89bccd49b3"]);
 }
 
 #[test]
@@ -38,9 +38,9 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
         &[
             "e49c99228750",
             "f3c088a1f00cbe6ff0",
-            "f635b2136e800000002e548740da23",
+            "f51ad909b7400000001644ab1362d2",
             "ec59a34dd2b5",
-            "f80896217c7d95",
+            "f81676154a6138",
             "8f9f9efe8b",
         ],
     );

@@ -126,7 +126,7 @@ fn recent(Recent { paid, texted, customers }: &Recent) -> String {
 fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .. }: &Outgoing) -> String {
     let state = match (delivered, on_its_way) {
         _ if *overtaken => {
-            "not sent, since a later text may have arrived: write it again if it still matters"
+            "given up, since a later text arrived before this one was confirmed: write it again if it still matters"
         }
         _ if *recipient_left => "not confirmed, and its recipient has left the exchange",
         (true, _) => "delivered",
@@ -136,6 +136,7 @@ fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .
     format!("text to {} ({state}): {}", text.recipient, text.body)
 }
 
-fn incoming(Incoming { text, .. }: &Incoming) -> String {
-    format!("{} to {}: {}", text.sender, text.recipient, text.body)
+fn incoming(Incoming { text, unordered, .. }: &Incoming) -> String {
+    let doubt = if *unordered { " (may be out of order, or a repeat)" } else { "" };
+    format!("{} to {}{doubt}: {}", text.sender, text.recipient, text.body)
 }

@@ -98,6 +98,9 @@ pub struct Incoming {
     #[serde(flatten)]
     pub text: Text,
     pub stored_s: f64,
+    /// A disk was lost or put back, and this may have been written before a text that is listed ahead of it.
+    #[serde(default)]
+    pub unordered: bool,
 }
 
 impl Incoming {
@@ -106,6 +109,7 @@ impl Incoming {
             number: entry.number,
             text: Text::new(charter, entry.text),
             stored_s: entry.stored_at.as_secs_f64(),
+            unordered: entry.unordered,
         }
     }
 }

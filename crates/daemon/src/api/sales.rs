@@ -10,6 +10,7 @@ use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_base::disk::Writes;
 use harrow_charter::Amount;
+use harrow_ledger::wallet::Novelty;
 use harrow_node::pairing::{SALES, Sale, free_number};
 use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
 use serde::Deserialize;
@@ -90,7 +91,7 @@ fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
         let words = format!("Cancelled: do not pay {} (sale {})", money::show(sale.amount), sale.number.0);
         (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), words)
     };
-    let sent = key_in_text(turn, id, Text { sender: sale.seller, recipient, body });
+    let sent = key_in_text(turn, id, Text { sender: sale.seller, recipient, body }, Novelty::New);
     // A cancellation stands even if the customer cannot be told, as when they have left the exchange.
     if sale.is_open() { sent.map(drop) } else { Ok(()) }
 }

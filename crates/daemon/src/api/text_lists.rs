@@ -82,8 +82,9 @@ async fn inbox(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) 
     let (picks, renames) = (listing.picks(&caller), renames(&caller));
     let ask = move |turn: Turn<Handset>| {
         let list = |post: &Post| post.received(&picks);
-        listing
-            .follow(turn.node.post(), renames, list, Post::inbox_entry, |it| Some((it.number, it.stored_at)))
+        listing.follow(turn.node.post(), renames, list, Post::inbox_entry, |it| {
+            Some((it.number, it.stored_at, it.unordered))
+        })
     };
     let (changes, charter) = (caller.handle.ask(ask).await?, caller.charter());
     Ok(Json(changes.map(|entry| Incoming::new(&charter, entry))))

@@ -10,7 +10,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
-use harrow_node::{Handset, Heading, OutboxEntry, Request, RequestError, Text, TextFolder};
+use harrow_ledger::wallet::Novelty;
+use harrow_node::{Handset, Heading, OutboxEntry, RequestError, Text, TextFolder};
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
@@ -63,7 +64,8 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
             return Err(Problem(StatusCode::CONFLICT, CANNOT_TELL.into()));
         }
         let is_radio_answering = turn.is_radio_answering;
-        key_in_text(turn, id, text).map(|entry| as_shown(entry, is_radio_answering))
+        let novelty = if form.start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
+        key_in_text(turn, id, text, novelty).map(|entry| as_shown(entry, is_radio_answering))
     };
     let entry = caller.handle.ask(ask).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
@@ -74,7 +76,12 @@ pub(super) fn as_shown(entry: OutboxEntry, is_radio_answering: bool) -> OutboxEn
     OutboxEntry { on_its_way: entry.on_its_way && is_radio_answering, ..entry }
 }
 
-pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Result<OutboxEntry, Problem> {
+pub(super) fn key_in_text(
+    turn: Turn<Handset>,
+    id: RequestId,
+    text: Text,
+    novelty: Novelty,
+) -> Result<OutboxEntry, Problem> {
     // A repeat is answered as it stands, whatever would now stop a new text.
     if let Some(entry) = turn.node.written(id, &text) {
         return Ok(entry);
@@ -87,7 +94,7 @@ pub(super) fn key_in_text(turn: Turn<Handset>, id: RequestId, text: Text) -> Res
             "recipient: {name} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes"
         )));
     }
-    let made = turn.node.handle_request(turn.now, Request::Text(id, text.clone()));
+    let made = turn.node.write(turn.now, id, text.clone(), novelty);
     let field = if made == Err(RequestError::AdmissionWithheld) { "recipient" } else { "body" };
     made.map_err(|error| Problem::invalid(format!("{field}: {error}")))?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))

@@ -18,9 +18,6 @@ use crate::support::{
     assert_the_payees_feed_is_kept, claim, folder, get, join, rows_of, start, steward, unpack, with_steward,
 };
 
-/// How many texts of each conversation came back with a backup.
-const RESTORED_TEXTS_TABLE: u8 = 0x36;
-
 /// With one bit of its database flipped.
 async fn start_damaged(folder: Folder) -> Client {
     let mut file = fs::read(folder.database()).unwrap();
@@ -148,20 +145,21 @@ fn a_handset_does_not_start_from_a_row_that_names_a_member_whom_its_charter_lack
     assert_eq!(starts(MemberId(120)), [false; 9]);
 }
 
-/// A recipient turns down a waiting text that came back with a backup, if it has one from another history of that disk.
 #[tokio::test]
-async fn a_repair_that_finds_every_text_does_not_mark_them_as_a_backups() {
+async fn a_repair_that_finds_every_text_leaves_their_rows_alone() {
     let valley = unpack("1");
-    let is_marked = |rows: &Disk| rows.keys().any(|key| key[0] == RESTORED_TEXTS_TABLE);
+    let texts = |mut rows: Disk| {
+        rows.retain(|key, _| (0x30..=0x3f).contains(&key[0]));
+        Vec::from_iter(rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())))
+    };
     let payer = start_damaged(folder(&valley, "payer")).await;
     assert!(payer.status().await.unwrap().troubles.concat().contains("nothing lost"));
     let rows = rows_of(&payer.0);
-    assert!(!is_marked(&rows));
+    let before = texts(rows.clone());
+    assert!(!before.is_empty());
 
     let salvage = <harrow_node::Handset as harrow_node::Node>::salvage;
-    assert!(!is_marked(&salvage(rows.clone(), &[0x20].into(), true)), "only payments are missing");
-    assert!(is_marked(&salvage(rows.clone(), &[0x30].into(), true)), "texts are missing");
-    assert!(is_marked(&salvage(rows, &[].into(), false)), "the last write is missing");
+    assert_eq!(texts(salvage(rows, &[0x20].into(), true)), before, "only payments are missing");
 }
 
 /// Its database does not say what format it is.

@@ -32,7 +32,7 @@ export function showUnread(opened) {
 }
 
 function progress({ delivered, overtaken, recipient_left, on_its_way }) {
-  if (overtaken) return "Not sent: a later text may have got there first. Write it again if it still matters.";
+  if (overtaken) return "Given up: a later text got there before this one was confirmed. Write it again if it still matters.";
   if (recipient_left) return "Not confirmed: they have left the exchange.";
   if (delivered) return "Delivered";
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
@@ -46,7 +46,9 @@ function textFollower(query) {
   const lists = ["/v1/inbox", "/v1/texts"].map((path) => follower(path, query));
   return async () => {
     const [inbox, outbox] = await Promise.all(lists.map((list) => list()));
-    const got = inbox.items.map((text) => ({ number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s }));
+    const got = inbox.items.map((text) => ({
+      number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unordered: text.unordered,
+    }));
     const sent = outbox.items.map((text) => ({
       id: text.id, place: text.written_after - 0.5, name: text.recipient, body: text.body, at_s: text.written_s,
       progress: progress(text), isOver: text.delivered || text.overtaken,
@@ -108,13 +110,14 @@ function markRequests(conversation, payments) {
   }
 }
 
-function bubble({ name, body, at_s, progress, request }) {
+function bubble({ name, body, at_s, progress, request, unordered }) {
   const answer = ({ amount, note, sale, isCancelled, state }) =>
     state ? stateBadge(state) : !isCancelled && h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`);
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
     request && answer(request),
+    unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, "May be out of order, or a repeat: a handset was replaced or restored."))),
     h("small", {}, time(at_s), progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]));
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId, Parcel};
-use harrow_post::{Folder, Load, Notice, Post, Text, mark_as_restored, rows};
+use harrow_post::{Folder, Load, Notice, Post, Text, rows};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -19,6 +19,7 @@ struct Saved {
     disk: Disk,
     outbox: Vec<usize>,
     inbox: Vec<usize>,
+    has_lost_rows: bool,
 }
 
 struct Device {
@@ -80,14 +81,14 @@ impl World {
         self.devices[device] = self.boot(self.devices[device].household, saved);
     }
 
-    fn add_backup(&mut self, device: usize, mut backup: Saved) {
+    fn add_backup(&mut self, device: usize, backup: Saved) {
         let mut saved = self.devices[device].saved.clone();
-        mark_as_restored(&mut backup.disk).unwrap();
         rows::add_backup(&mut saved.disk, &backup.disk).unwrap();
         let household = self.devices[device].household;
         let (own, backed_up) = (self.inbox(device), self.boot(household, backup.clone()).post.inbox());
         saved.outbox.extend(backup.outbox);
         saved.inbox.extend(backup.inbox);
+        saved.has_lost_rows |= backup.has_lost_rows;
         self.reboot_from_rows(device, saved);
         let all = own.into_iter().chain(backed_up.iter().map(|entry| self.by_body[&entry.text.body]));
         assert_eq!(
@@ -105,7 +106,7 @@ impl World {
         let end = keys.len().min(first + self.dice.random_range(1..40));
         saved.disk.retain(|key, _| !keys[first..end].iter().any(|lost| lost == key));
         rows::trim(&mut saved.disk).unwrap();
-        mark_as_restored(&mut saved.disk).unwrap();
+        saved.has_lost_rows = true;
         self.reboot_from_rows(device, saved);
         self.devices[device].saved.inbox = self.inbox(device);
     }
@@ -164,7 +165,12 @@ impl World {
                     assert!(!device.saved.inbox.contains(&id), "{id} is stored twice");
                     let younger =
                         device.saved.inbox.iter().find(|&&it| self.written[it].elders.contains(&id));
-                    assert_eq!(younger, None, "{id} is stored after a later text");
+                    // Only a disk that has lost its record of their order can misplace two such texts, and it must say so.
+                    let is_told = || device.post.inbox().iter().any(|it| it.text == text && it.unordered);
+                    assert!(
+                        younger.is_none() || device.saved.has_lost_rows && is_told(),
+                        "{id} is stored after {younger:?}"
+                    );
                     let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken;
                     let passed = self.written[id].elders.iter().find(|&&it| is_owed(&self.written[it]));
                     assert_eq!(passed, None, "{id} has passed an earlier text");
@@ -306,6 +312,22 @@ fn two_backups_give_the_inbox_in_order_though_both_members_began_again_and_no_re
     let [older, newer] = backups_with_no_link(&mut world);
     assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
     assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3], "the inbox is out of order");
+}
+
+#[test]
+fn two_backups_that_nothing_orders_say_so_and_no_others_do() {
+    for is_dated in [false, true] {
+        let mut world = World { date: if is_dated { Some } else { |_| None }, ..World::new(0, 2) };
+        let [older, newer] = backups_with_no_link(&mut world);
+        let newest = world.chat(&[ANN]);
+        for (backups, is_linked) in
+            [([&older, &newer], false), ([&newer, &older], false), ([&newer, &newest], true)]
+        {
+            let count = world.bobs_page(backups).len();
+            let told = Vec::from_iter(world.devices[BOB.index()].post.inbox().iter().map(|it| it.unordered));
+            assert_eq!(told, vec![!is_dated && !is_linked; count]);
+        }
+    }
 }
 
 /// Its texts have no origin, and it has no dates.
@@ -480,11 +502,11 @@ fn play(seed: u64, edits_rows: bool, ages: Ages) {
         let household = world.devices[device].household;
         let recipient = *HOUSEHOLDS[dice.random_range(0..households)].choose(&mut dice).unwrap();
         let backups: Vec<_> = world.backups.iter().filter(|it| it.0 == household).map(|it| &it.1).collect();
-        let mut backup = backups.choose(&mut dice).map(|it| (*it).clone()).unwrap_or_default();
-        // A recipient that has lost rows may not know an old disk's life, and bug 38 then needs the mark.
-        if dice.random() || edits_rows {
-            mark_as_restored(&mut backup.disk).unwrap();
-        }
+        let backup = backups.choose(&mut dice).map(|it| (*it).clone()).unwrap_or_default();
+        // A disk that is put back has lost rows too. Only the plays that edit rows allow for that.
+        let [backup, blank] = [backup, Saved::default()].map(|it| Saved { has_lost_rows: edits_rows, ..it });
+        // One draw is skipped, so that each seed plays the history that it is known by.
+        dice.random::<bool>();
         match mix.choose_weighted(&mut dice, |it| it.1).unwrap().0 {
             0 => world.write(device, recipient),
             1 => (0..20).for_each(|_| world.write(device, recipient)),
@@ -504,7 +526,7 @@ fn play(seed: u64, edits_rows: bool, ages: Ages) {
             9 => world.cuts_next_write = true,
             10 => world.backups.push((household, world.devices[device].saved.clone())),
             11 => world.reboot(device, backup),
-            12 => world.reboot(device, Saved::default()),
+            12 => world.reboot(device, blank),
             13 if world.devices.len() < households + 2 => {
                 let twin = world.boot(household, backup);
                 world.devices.push(twin);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId};
-use harrow_post::{Folder, Notice, OutboxEntry, Post, Text, mark_as_restored, rows};
+use harrow_post::{Folder, Notice, OutboxEntry, Post, Text, rows};
 use rand::SeedableRng;
 
 use crate::valley::{ANN, BOB, CAT, DAN, handset_of, start, start_with};
@@ -59,9 +59,7 @@ impl Handsets {
     }
 
     fn restore(&mut self, backup: &Disk) -> bool {
-        let mut backup = backup.clone();
-        mark_as_restored(&mut backup).unwrap();
-        rows::add_backup(&mut self.disks[2], &backup).unwrap()
+        rows::add_backup(&mut self.disks[2], backup).unwrap()
     }
 
     fn sent(&mut self, body: &str) -> Option<OutboxEntry> {

@@ -12,7 +12,7 @@ use harrow_charter::{
     Address, Amount, Charter, Counts, HandsetId, MemberId, MemberRow, Numbering, Parcel, Site, SiteId,
     Survey, WardId,
 };
-use harrow_post::{Folder, Notice, Post, Text};
+use harrow_post::{Folder, Notice, Post, Text, TextError};
 use rand::{Rng, SeedableRng};
 
 pub const ANN: MemberId = MemberId(0);
@@ -127,6 +127,8 @@ pub struct Valley {
     pub date: fn(Time) -> Option<Time>,
     /// The next handset to write to its disk loses power first.
     pub cuts_next_write: bool,
+    /// The story is one in which no handset can know the order, so a text may break it if the inbox says so.
+    pub allows_unordered: bool,
     handsets: Vec<Handset>,
     requests: Vec<Request>,
     dice: Dice,
@@ -149,6 +151,7 @@ impl Valley {
             ages: Ages::Unknown,
             date: |_| None,
             cuts_next_write: false,
+            allows_unordered: false,
             handsets,
             requests: Vec::new(),
             dice,
@@ -160,6 +163,27 @@ impl Valley {
     }
 
     pub fn write(&mut self, sender: MemberId, recipient: MemberId, body: &str) {
+        self.write_by(Post::write, sender, recipient, body);
+    }
+
+    /// The same request as an earlier one with these words, if there was one, from a client that cannot say which.
+    pub fn write_or_repeat(&mut self, sender: MemberId, recipient: MemberId, body: &str) {
+        let text = Text { sender, recipient, body: body.into() };
+        match self.requests.iter().position(|it| it.text == text) {
+            None => self.write_by(Post::write_or_repeat, sender, recipient, body),
+            Some(id) => self.act(handset_of(sender), |post, now| {
+                post.write_or_repeat(now, RequestId(id as u64), text).unwrap()
+            }),
+        }
+    }
+
+    fn write_by(
+        &mut self,
+        write: fn(&mut Post, Time, RequestId, Text) -> Result<(), TextError>,
+        sender: MemberId,
+        recipient: MemberId,
+        body: &str,
+    ) {
         let (index, request) = (handset_of(sender), self.requests.len());
         let text = Text { sender, recipient, body: body.into() };
         self.requests.push(Request {
@@ -170,7 +194,7 @@ impl Valley {
         });
         self.handsets[index].saved.outbox.push(request);
         let cuts = std::mem::take(&mut self.cuts_next_write);
-        self.act(index, |post, now| post.write(now, RequestId(request as u64), text).unwrap());
+        self.act(index, |post, now| write(post, now, RequestId(request as u64), text).unwrap());
         self.cuts_next_write = cuts;
     }
 
@@ -249,14 +273,6 @@ impl Valley {
         }
     }
 
-    /// The member restores the backup on purpose, so the handset knows it for one.
-    pub fn restore_knowingly(&mut self, member: MemberId) {
-        if let Some(mut backup) = self.handsets[handset_of(member)].backup.clone() {
-            harrow_post::mark_as_restored(&mut backup.disk).unwrap();
-            self.replace_disk(handset_of(member), backup);
-        }
-    }
-
     /// A blank handset takes the place of this one. The backup is kept.
     pub fn go_blank(&mut self, member: MemberId) {
         self.replace_disk(handset_of(member), Saved::default());
@@ -327,6 +343,8 @@ impl Valley {
         let copies = (0..self.requests.len()).filter(|&request| self.requests[request].text == *text);
         let place =
             copies.min_by_key(|&copy| self.requests[copy].was_stored).expect("only what was sent arrives");
+        let is_told = self.allows_unordered
+            && self.handsets[index].post.inbox().iter().any(|it| it.text == *text && it.unordered);
         let inbox = &mut self.handsets[index].saved.inbox;
         assert!(!inbox.contains(&place), "a text arrives at most once: {text:?}");
         for (later, other) in self.requests.iter().enumerate().skip(place + 1) {
@@ -335,7 +353,7 @@ impl Valley {
                 let is_ahead =
                     if self.requests[place].was_stored { inbox.contains(&later) } else { other.was_stored };
                 assert!(
-                    !is_ahead,
+                    !is_ahead || is_told,
                     "texts arrive in the sender's order: {text:?} after {:?}",
                     other.text.body
                 );

@@ -1,0 +1,108 @@
+//! A sender's disk has two histories. No text is lost or doubled, and the reader is told of each whose place is unknown.
+
+mod valley;
+
+use valley::{ANN, Ages, BOB, Valley};
+
+const HOUR: u64 = 3600;
+
+fn valleys() -> [Valley; 2] {
+    [Ages::Unknown, Ages::True].map(|ages| {
+        let mut valley = Valley::new(0);
+        (valley.ages, valley.allows_unordered) = (ages, true);
+        [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
+        valley
+    })
+}
+
+fn send(valley: &mut Valley, body: &str) {
+    valley.write(ANN, BOB, body);
+    valley.run(HOUR);
+}
+
+/// Bob's inbox after a restart, with a question mark before each text that is unordered.
+fn shown(valley: &mut Valley) -> Vec<String> {
+    valley.run(HOUR);
+    assert!(valley.post(ANN).outbox().iter().all(|it| it.delivered));
+    valley.restart(BOB);
+    let inbox = valley.post(BOB).inbox().into_iter();
+    inbox.map(|it| format!("{}{}", if it.unordered { "?" } else { "" }, it.text.body)).collect()
+}
+
+#[test]
+fn every_text_of_a_backup_that_nothing_orders_arrives_once_and_says_so() {
+    for mut valley in valleys() {
+        let old = Vec::from_iter((0..20).map(|number| format!("?{number}")));
+        old.iter().for_each(|body| valley.write(ANN, BOB, &body[1..]));
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "Blank");
+        let mut expected = [vec!["Blank".into()], old].concat();
+        for body in ["After one restore", "After another"] {
+            valley.restore(ANN);
+            send(&mut valley, body);
+            expected.push(body.into());
+            assert_eq!(shown(&mut valley), expected);
+        }
+    }
+}
+
+#[test]
+fn a_text_that_an_old_disk_brings_again_to_a_reader_who_lost_it_says_so() {
+    for mut valley in valleys() {
+        valley.write(ANN, BOB, "Old");
+        valley.back_up(ANN);
+        valley.run(HOUR);
+        valley.lose(BOB);
+        valley.go_blank(ANN);
+        send(&mut valley, "New");
+        valley.restore(ANN);
+        assert_eq!(shown(&mut valley), ["New", "?Old"]);
+    }
+}
+
+#[test]
+fn plain_restarts_leave_no_text_unordered() {
+    for mut valley in valleys() {
+        send(&mut valley, "One");
+        for body in ["Two", "Three"] {
+            valley.write(ANN, BOB, body);
+            valley.take_air();
+            [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
+        }
+        assert_eq!(shown(&mut valley), ["One", "Two", "Three"]);
+    }
+}
+
+#[test]
+fn a_request_that_is_repeated_on_an_old_or_a_blank_disk_is_stored_once() {
+    for mut valley in valleys() {
+        valley.back_up(ANN);
+        for lose in [Valley::restore, Valley::go_blank, Valley::go_blank] {
+            valley.write_or_repeat(ANN, BOB, "Eggs");
+            valley.take_air();
+            valley.restart(ANN);
+            assert_eq!(shown(&mut valley), ["Eggs"]);
+            lose(&mut valley, ANN);
+        }
+        ["Eggs", "Milk"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
+        assert_eq!(shown(&mut valley), ["Eggs", "Milk"]);
+    }
+}
+
+#[test]
+fn a_repeat_overtakes_no_text() {
+    for mut valley in valleys() {
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        valley.write(ANN, BOB, "Milk");
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        valley.restore(ANN);
+        assert_eq!(shown(&mut valley), ["Eggs", "?Milk"]);
+    }
+}
