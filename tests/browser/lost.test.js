@@ -125,6 +125,15 @@ test("a command's id is paid once, on an old disk and on a blank one", async ({ 
   expect((await valley.api("Edith", "/v1/takings")).body).toHaveLength(2);
 });
 
+test("a command with no id pays the usual sum unasked on a blank handset", async ({ valley }) => {
+  const { start } = (await valley.api("Ada", "/v1/status")).body;
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Edith", amount: 500, start });
+  await expect.poll(() => valley.cli("Ada", ["payments"])).toContain("completed");
+  await restart(valley, null);
+  expect(await valley.cli("Ada", ["pay", "Edith", "5", "--wait"])).toContain("completed");
+  expect((await valley.api("Edith", "/v1/takings")).body).toHaveLength(2);
+});
+
 test("a payment that an old disk has forgotten is shown as paid, and is not offered again unremarked", async ({ valley }) => {
   const { body: sale } = await valley.api("Bruno", "/v1/sales", { id: 1, amount: 4000, customer: "Ada" });
   await expect.poll(async () => (await valley.api("Ada", "/v1/inbox")).body).toHaveLength(1);

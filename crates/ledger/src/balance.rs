@@ -13,7 +13,9 @@ pub fn checked_at<'a>(
     account: &AccountEvidence,
     wards: impl Iterator<Item = (&'a Takings, &'a TakingsEvidence)>,
 ) -> Option<Time> {
-    wards.map(|(takings, evidence)| evidence.exact_at(takings)).chain([account.current_at(payer)]).min()?
+    // Until the takeover is certified, nothing stops the handset that was replaced from paying what it had pending.
+    let current_at = account.current_at(payer).filter(|_| !payer.is_behind());
+    wards.map(|(takings, evidence)| evidence.exact_at(takings)).chain([current_at]).min()?
 }
 
 /// What a device knows of whether it lacks an order of its own account.

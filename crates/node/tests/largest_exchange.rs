@@ -295,7 +295,7 @@ fn whatever_goes_with_a_batch_fits_in_a_parcel() {
         payer: MEMBER,
         seq: 1_000_000,
         deed: Deed::Pay { payee: MEMBER, amount: ((1 << 53) - 1).try_into().unwrap() },
-        mark: Some(Mark { random, is_guest: true, is_legacy: false }),
+        mark: Some(Mark { random, is_guest: true, is_legacy: false, is_derived: true }),
         round: u16::MAX,
         paid_for: PaidFor::Refund(u32::MAX),
         all_receipted: true,

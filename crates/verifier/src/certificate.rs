@@ -12,6 +12,7 @@ const ORDERS_MAX: u64 = 64;
 const CHAIN_MAX: usize = 4;
 pub const CLAIM: u8 = 5;
 pub const EXTENDED: u8 = 4;
+const DERIVED: u8 = 8;
 const SUM_BOUND: u64 = 1 << 53;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -117,7 +118,12 @@ fn options(bits: &mut Bits, order: &mut Order) -> Result<bool> {
     }
     order.round = bits.number(0, 1 << 16)? as u16;
     mark(bits, order)?;
-    let form = bits.number(0, 5)?;
+    let mut form = bits.number(0, 6)?;
+    if form == 5 {
+        form = bits.number(0, 4)?;
+        ensure!(order.marking > 0 && form != 2, "only a marked payment has a derived mark");
+        order.marking += DERIVED;
+    }
     match form {
         1 => (order.subject, order.reference) = (1, bits.fixed(16)? as u32),
         2 => order.kind = CLAIM,

@@ -217,7 +217,10 @@ fn claims_rounds_ids_tags_and_refunds_give_the_digest_that_the_ledger_signs() {
         (Deed::Void(Reason::Released), PaidFor::Anything),
     ];
     for (deed, paid_for) in forms {
-        for mark in [None, Some(Mark::new(7)), Some(Mark { is_guest: true, ..Mark::new(u32::MAX) })] {
+        let derived = Mark { is_derived: deed == pay, ..Mark::new(8) };
+        for mark in
+            [None, Some(Mark::new(7)), Some(derived), Some(Mark { is_guest: true, ..Mark::new(u32::MAX) })]
+        {
             let order = |(&payer, round)| papers::Order {
                 round,
                 mark,

@@ -5,10 +5,10 @@ use harrow_daemon::api::account::Account;
 use harrow_daemon::api::forms::{Balance, Feed, NewPayment, Payment, RefusedFor, State, Status, Taking};
 use harrow_daemon::api::witnesses::Witnesses;
 use harrow_daemon::statement::{Line, Statement};
-use harrow_daemon::{ClientError, Visit, money};
+use harrow_daemon::{Client, ClientError, Visit, money};
 use harrow_node::Waiting;
 
-use super::handset::{Handset, Request, lines, with_query};
+use super::handset::{Handset, lines, with_query};
 use crate::output;
 
 /// The status with which a handset says that it may have forgotten the payment.
@@ -43,8 +43,11 @@ pub enum Command {
         /// With --id, to repeat a try that failed. Its error gives both numbers
         #[arg(long, value_name = "NUMBER", requires = "id")]
         start: Option<u64>,
+        /// The payment's number. Asking twice under one number pays once
+        #[arg(long)]
+        id: Option<u64>,
         #[command(flatten)]
-        request: Request,
+        handset: Handset,
     },
     /// Ask to cancel a pending payment. It may be too late
     Release {
@@ -91,10 +94,11 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Pay { payee, amount, note, sale, wait, start, request: Request { id, handset } } => {
+        Command::Pay { payee, amount, note, sale, wait, start, id, handset } => {
             ensure!(amount > 0, "the amount is zero: enter what is to be paid");
+            let (is_new, id) = (id.is_none(), id.unwrap_or_else(Client::fresh_id));
             let form = NewPayment { id, payer: None, payee, amount, note, sale, start };
-            let made = pay(&handset, form, wait).await?;
+            let made = pay(&handset, form, is_new, wait).await?;
             handset.report(&made, payment)?;
             match made.state {
                 State::Refused | State::Released if wait => Err(Unpaid.into()),
@@ -146,13 +150,14 @@ fn statement(statement: &Statement) -> String {
 }
 
 /// Whatever fails once the handset may have taken the payment, the error says how to repeat it safely.
-async fn pay(handset: &Handset, mut form: NewPayment, wait: bool) -> Result<Payment> {
+/// `is_new` if this run has drawn the id.
+async fn pay(handset: &Handset, mut form: NewPayment, is_new: bool, wait: bool) -> Result<Payment> {
     let (mut may_be_taken, mut first_start) = (form.start.is_some(), form.start);
     let work = async |visit: &Visit| {
         let start = visit.get::<Status>("/v1/status").await?.start;
         first_start.get_or_insert(start);
-        // To name the present start would vouch that the id is new, and it may have been typed in again.
-        form.start.take_if(|it| *it == start);
+        // To name the present start vouches that the id is new, and one that was typed in may not be.
+        form.start = if is_new { first_start } else { form.start.filter(|it| *it != start) };
         let made = visit.post("/v1/payments", &form).await;
         may_be_taken = match made {
             // Its sentence says what to do, and another try would get the same.

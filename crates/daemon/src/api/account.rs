@@ -123,8 +123,13 @@ fn usual_wait_s(turn: &Turn<Handset>, payments: &[Payment]) -> Result<Option<f64
     let notices =
         turn.store.notices_after(turn.store.last_notice().saturating_sub(RECENT_NOTICES), usize::MAX)?;
     let recent = notices.iter().rev().take_while(|dated| turn.now.since(dated.at) < RECENT);
+    // Nobody has waited here for a payment that a lost disk made.
+    let is_own =
+        |id| notices.iter().any(|it| matches!(it.notice, Notice::Signed { request, .. } if request == id));
     let waits = recent.filter_map(|dated| match dated.notice {
-        Notice::Shown { request, outcome: Outcome::Completed } => Some(dated.at.since(*keyed.get(&request)?)),
+        Notice::Shown { request, outcome: Outcome::Completed } if is_own(request) => {
+            Some(dated.at.since(*keyed.get(&request)?))
+        }
         _ => None,
     });
     let mut waits: Vec<_> = waits.take(RECENT_PAYMENTS).collect();

@@ -61,21 +61,21 @@ pub struct Mark {
     pub is_guest: bool,
     /// A release from before claims signed it, perhaps beside a rival. Such an order gets no vote without a clearance.
     pub is_legacy: bool,
+    /// Only in a payment: `random` was worked out from the client's id for the request. No bit of it can say so, since earlier
+    /// releases drew them all.
+    pub is_derived: bool,
 }
 
 impl Mark {
     /// For the member's own handset.
     pub fn new(random: u32) -> Self {
-        Self { random, is_guest: false, is_legacy: false }
+        Self { random, is_guest: false, is_legacy: false, is_derived: false }
     }
 
     /// Set in `random` by a handset that knows that it is behind.
     pub const TAKEOVER: u32 = 1 << 31;
     /// Flipped in the void that records a request's lapse. The other 30 bits name the request.
     pub const LAPSE: u32 = 1 << 30;
-
-    /// In a payment, that bit is set if the rest was worked out from the client's id for the request, and is clear if it was drawn.
-    pub const DERIVED: u32 = Self::LAPSE;
 
     /// Whether it stands for the request that drew this id.
     pub fn names(self, drawn: u32) -> bool {
@@ -151,7 +151,7 @@ impl Order {
 
     /// For a payment: whether any device can tell which request it stands for, given the client's id.
     pub fn names_its_request(&self) -> bool {
-        self.mark.is_some_and(|mark| !mark.is_legacy && mark.random & Mark::DERIVED != 0)
+        self.mark.is_some_and(|mark| mark.is_derived)
     }
 
     pub fn is_from_guest(&self) -> bool {
@@ -167,13 +167,14 @@ impl Order {
             Deed::Claim => (5, 0, 0),
         };
         let (marked, random) = self.mark.map_or((0, 0), |mark| (1 + u8::from(mark.is_guest), mark.random));
+        let marking = marked | u8::from(self.is_extended()) << 2 | u8::from(self.names_its_request()) << 3;
         let fields: [&[u8]; 7] = [
             &self.payer.0.to_be_bytes(),
             &self.seq.to_be_bytes(),
             &[kind],
             &payee.to_be_bytes(),
             &amount.to_be_bytes(),
-            &[u8::from(self.all_receipted), marked | u8::from(self.is_extended()) << 2],
+            &[u8::from(self.all_receipted), marking],
             &random.to_be_bytes(),
         ];
         let mut bytes = fields.concat();

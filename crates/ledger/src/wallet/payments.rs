@@ -87,7 +87,7 @@ impl Keyed {
 
     /// Whether it may have been keyed in on another disk first, which then gave it the same mark.
     pub(super) fn may_be_repeat(&self, request: RequestId) -> bool {
-        self.mark & Mark::DERIVED != 0 && Mark::new(self.mark).names(self.purchase.mark(request))
+        Mark::new(self.mark).names(self.purchase.mark(request))
     }
 
     /// Whether it may yet be signed.
@@ -206,6 +206,14 @@ impl Payments {
         if let Stage::Done(outcome) = stage {
             cx.notices.push(Notice::Shown { request, outcome });
         }
+    }
+
+    /// Another disk had the request by this date, so a repeat does not move it to a later day.
+    pub(super) fn backdate(&mut self, cx: &mut Context, request: RequestId, date: Time) {
+        let Some(keyed) = self.all.get_mut(&request) else { return };
+        keyed.keyed_at = keyed.keyed_at.min(cx.now - cx.date.since(date));
+        keyed.keyed_on = Some(keyed.keyed_on.map_or(date, |it| it.min(date)));
+        PAYMENTS.put(cx.writes, &request, keyed);
     }
 
     /// An order that stands for the request has been certified.

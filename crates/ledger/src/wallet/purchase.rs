@@ -29,7 +29,7 @@ impl Purchase {
         let fields = (request, self.payer, self.payee, self.amount, &self.note, self.paid_for);
         let bytes = postcard::to_allocvec(&fields).expect("a request is plain data");
         let [a, b, c, d, ..] = blake3::derive_key("harrow 2027 mark", &bytes);
-        u32::from_be_bytes([a, b, c, d]) & !Mark::TAKEOVER | Mark::DERIVED
+        u32::from_be_bytes([a, b, c, d]) & !Mark::TAKEOVER
     }
 
     pub fn sale(&self) -> Option<SaleNumber> {

@@ -147,3 +147,22 @@ fn a_release_that_came_too_late_is_remembered_and_stops_nothing() {
     let payment = exchange.payments(ANN).remove(0);
     assert_eq!((payment.outcome, payment.is_release_asked), (Some(Outcome::Completed), true));
 }
+
+#[test]
+fn a_handset_that_is_behind_the_account_refuses_nothing_before_it_has_caught_up() {
+    let mut exchange = Exchange::new();
+    let first = exchange.set_aside(VENDOR);
+    exchange.settle_from(VENDOR, Disk::new());
+    exchange.pay(BEN, VENDOR, 1000);
+    exchange.wait_s(30);
+    let spent = exchange.pay(VENDOR, CAT, 100);
+    exchange.wait_s(30);
+    assert_eq!(exchange.outcome(spent), Some(Outcome::Completed));
+    exchange.bring_back(first);
+    // Its question is answered, and it has yet to catch up.
+    let is_question = |it: &Message| matches!(it, Message::Ask { request: Request::Check(_), .. });
+    exchange.lose(move |from, _, it| from == handset(VENDOR) && !is_question(it));
+    let request = exchange.pay(VENDOR, CAT, 500);
+    exchange.settle();
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}

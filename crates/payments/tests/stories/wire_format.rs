@@ -19,7 +19,7 @@ fn example() -> Certificate {
     let charter = charter();
     let plain = |payer, seq, deed| Order::plain(payer, seq, deed);
     let pay = |payee, sum| Deed::Pay { payee, amount: amount(sum) };
-    let mark = Some(Mark { random: 0xdead_beef, is_guest: true, is_legacy: true });
+    let mark = Some(Mark { random: 0xdead_beef, is_guest: true, is_legacy: true, is_derived: false });
     let orders = vec![
         plain(ANN, 7, pay(VENDOR, 1250)),
         plain(BEN, 0, pay(VENDOR, 99_999)),
@@ -91,7 +91,12 @@ fn assortment(charter: &Charter, is_extended: bool) -> impl Iterator<Item = Cert
                     _ => Deed::Heed { amendment: below(size) as u32, limit: sum },
                 };
                 let is_legacy = !is_extended;
-                let mark = Mark { random: below(usize::MAX) as u32, is_guest: below(2) == 0, is_legacy };
+                let mark = Mark {
+                    random: below(usize::MAX) as u32,
+                    is_guest: below(2) == 0,
+                    is_legacy,
+                    is_derived: false,
+                };
                 let mark = (!is_plain && below(3) == 0).then_some(mark);
                 let mut order =
                     Order { mark, all_receipted: below(2) == 0, ..Order::plain(payer, seq, deed) };
@@ -141,4 +146,16 @@ fn the_stored_encoding_of_certificates_never_changes() {
 #[test]
 fn nor_does_that_of_extended_orders() {
     assert_eq!(hash_of_stored(true), "8ce8d110fa0ac9d01c0ca71a80e2257ece6ecb837fd523ea47adb019242d872b");
+}
+
+#[test]
+fn that_a_mark_is_derived_is_signed_and_stored() {
+    let (charter, plain) = (charter(), Order::plain(ANN, 0, Deed::Pay { payee: BEN, amount: amount(5) }));
+    let orders = vec![Order { mark: Some(Mark::new(7)), ..plain }];
+    let batch = Batch { ward: charter.member(ANN).ward, stamp: Stamp(1), round: 0, orders };
+    let drawn = Certificate { batch, tally: Tally::default() };
+    let mut derived = drawn.clone();
+    derived.batch.orders[0].mark = Some(Mark { is_derived: true, ..Mark::new(7) });
+    assert_ne!(drawn.batch.digest(), derived.batch.digest());
+    assert_eq!(Certificate::from_stored(&derived.to_stored(&charter), &charter), Ok(derived));
 }

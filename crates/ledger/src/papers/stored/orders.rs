@@ -17,6 +17,8 @@ const PAYS_SALE: u64 = 1;
 const CLAIMS: u64 = 2;
 const REFUNDS: u64 = 3;
 const PAYS_NOTHING: u64 = 4;
+/// Goes before the kind of a payment whose mark is derived.
+const DERIVED: u64 = 5;
 
 impl Order {
     /// Whether it is a payment with no optional field, as nearly all are.
@@ -57,6 +59,9 @@ impl Order {
         to.flag(true);
         to.number(self.round.into(), 0);
         emit_mark(to, self.mark);
+        if self.names_its_request() {
+            to.number(DERIVED, 0);
+        }
         match (self.deed, self.paid_for) {
             (Deed::Pay { .. }, PaidFor::Anything) => to.number(PAYS, 0),
             (Deed::Pay { .. }, PaidFor::Sale(sale)) => {
@@ -87,6 +92,11 @@ impl Order {
             } else if mark.is_none() {
                 (round, mark, kind) = (from.small(0)?, parse_mark(from, false)?, from.number(0)?);
             }
+        }
+        if kind == DERIVED {
+            kind = from.number(0)?;
+            let pays = matches!(kind, PAYS | PAYS_SALE | REFUNDS);
+            mark.as_mut().filter(|_| pays).ok_or(Malformed)?.is_derived = true;
         }
         let paid_for = match kind {
             PAYS_SALE => PaidFor::Sale(SaleNumber(from.fixed(u16::BITS)? as u16)),
@@ -119,7 +129,9 @@ fn emit_mark(to: &mut Writer, mark: Option<Mark>) {
 fn parse_mark(from: &mut Reader, is_legacy: bool) -> Result<Option<Mark>, Malformed> {
     let is_marked = from.flag()?;
     is_marked
-        .then(|| Ok(Mark { is_guest: from.flag()?, random: from.fixed(32)? as u32, is_legacy }))
+        .then(|| {
+            Ok(Mark { is_guest: from.flag()?, random: from.fixed(32)? as u32, is_legacy, is_derived: false })
+        })
         .transpose()
 }
 

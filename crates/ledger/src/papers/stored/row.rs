@@ -24,14 +24,16 @@ enum Options {
     None,
     LegacyMark(MarkRow),
     Extended(Option<MarkRow>, Round, PaidFor),
+    DerivedMark(MarkRow, Round, PaidFor),
 }
 
 impl From<Order> for OrderRow {
     fn from(order @ Order { payer, seq, deed, mark, all_receipted, round, paid_for }: Order) -> Self {
         let mark = mark.map(|it| (it.random, it.is_guest));
-        let options = match order.is_extended() {
-            true => Options::Extended(mark, round, paid_for),
-            false => mark.map_or(Options::None, Options::LegacyMark),
+        let options = match mark {
+            Some(mark) if order.names_its_request() => Options::DerivedMark(mark, round, paid_for),
+            _ if order.is_extended() => Options::Extended(mark, round, paid_for),
+            _ => mark.map_or(Options::None, Options::LegacyMark),
         };
         Self { payer, seq, deed, options, all_receipted }
     }
@@ -40,12 +42,14 @@ impl From<Order> for OrderRow {
 impl From<OrderRow> for Order {
     fn from(OrderRow { payer, seq, deed, options, all_receipted }: OrderRow) -> Self {
         let is_legacy = matches!(options, Options::LegacyMark(_));
+        let is_derived = matches!(options, Options::DerivedMark(..));
         let (mark, round, paid_for) = match options {
             Options::None => (None, 0, PaidFor::Anything),
             Options::LegacyMark(mark) => (Some(mark), 0, PaidFor::Anything),
             Options::Extended(mark, round, paid_for) => (mark, round, paid_for),
+            Options::DerivedMark(mark, round, paid_for) => (Some(mark), round, paid_for),
         };
-        let mark = mark.map(|(random, is_guest)| Mark { random, is_guest, is_legacy });
+        let mark = mark.map(|(random, is_guest)| Mark { random, is_guest, is_legacy, is_derived });
         Self { payer, seq, deed, mark, all_receipted, round, paid_for }
     }
 }

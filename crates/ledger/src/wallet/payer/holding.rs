@@ -10,7 +10,7 @@ use harrow_base::{Duration, RequestId, Time};
 
 use super::Payer;
 use super::tracing::may_be_first_try;
-use crate::papers::Order;
+use crate::papers::{Mark, Order};
 use crate::wallet::{Context, Keyed, Stage};
 
 /// For this long after the member has keyed a request in or confirmed it, they are taken to be waiting for it.
@@ -44,7 +44,15 @@ impl Payer {
             {
                 true
             }
-            // Only the very same payment, and not if it is just the past that the device is catching up with.
+            // Another handset has taken over since, however soon, and has shown the member a balance without this request.
+            (Elsewhere::Order(order, Some(date)), Some(waited))
+                if self.may_be_rivals(order)
+                    && order.mark.is_some_and(Mark::takes_over)
+                    && cx.date.since(date) < waited =>
+            {
+                true
+            }
+            // Otherwise only the very same payment, and not if it is just the past that the device is catching up with.
             (Elsewhere::Order(order, date), Some(waited)) => {
                 let span = if self.is_unfenced { waited } else { ATTENDED };
                 order.payment() == Some(keyed.purchase.payment())

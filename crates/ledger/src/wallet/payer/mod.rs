@@ -219,7 +219,9 @@ impl Payer {
         takings: TakingsBounds,
         awaits_fence: bool,
     ) {
-        let is_refused = self.refuses_at_once(&purchase, takings, cx.charter);
+        // Another device may have had takings that only its orders tell of. A void is certified only behind those.
+        let is_refused =
+            (!awaits_fence || self.is_retired) && self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.draw_mark(cx);
         let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
         self.take(cx, request, purchase, mark, binding);

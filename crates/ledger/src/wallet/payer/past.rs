@@ -51,8 +51,8 @@ impl Past {
         }
     }
 
-    pub fn orders(&self) -> impl Iterator<Item = &Order> {
-        self.payments.values().map(|(order, _)| order)
+    pub fn orders(&self) -> impl Iterator<Item = &(Order, Time)> {
+        self.payments.values()
     }
 
     /// The first number that is unlisted, and the one after the last.

@@ -39,7 +39,7 @@ impl Rivals {
 
 impl Payer {
     pub(super) fn draw_mark(&self, cx: &mut Context) -> u32 {
-        self.flag_takeover(cx.dice.random::<u32>() & !Mark::DERIVED)
+        self.flag_takeover(cx.dice.random())
     }
 
     pub(super) fn flag_takeover(&self, mark: u32) -> u32 {
@@ -52,7 +52,8 @@ impl Payer {
         *self.fence_mark.insert(mark)
     }
 
-    pub(super) fn is_behind(&self) -> bool {
+    /// Whether it has yet to have a takeover certified.
+    pub(crate) fn is_behind(&self) -> bool {
         self.rivals.behind_from.is_some()
     }
 

@@ -68,7 +68,8 @@ impl Payer {
         };
         let is_payment = matches!(deed, Deed::Pay { .. });
         let slot = self.held.map(|epoch| Binding::Slot(epoch, self.next_free()));
-        let id = (!is_payment || slot != Some(keyed.binding)).then_some(keyed.mark);
+        let mark = Mark { is_derived: is_payment && keyed.may_be_repeat(request), ..self.mark(keyed.mark) };
+        let id = (!is_payment || slot != Some(keyed.binding)).then_some(mark);
         let paid_for = match keyed.purchase.paid_for {
             PaidFor::Sale(sale) if !sale.is_challenge() => PaidFor::Anything,
             _ if !is_payment => PaidFor::Anything,
@@ -82,7 +83,12 @@ impl Payer {
     /// Chooses the void that records a request's lapse, if one is owed. No request is signed before it.
     pub fn sign_lapse(&mut self, cx: &mut Context) -> Option<Order> {
         let (_, keyed) = self.payments.lapsing().next().filter(|_| self.may_begin_chain())?;
-        Some(self.append(cx, Deed::Void(Reason::Released), Some(keyed.lapse_mark()), PaidFor::Anything))
+        Some(self.append(
+            cx,
+            Deed::Void(Reason::Released),
+            Some(self.mark(keyed.lapse_mark())),
+            PaidFor::Anything,
+        ))
     }
 
     /// Chooses a fence, if the open number is free and no request waits for it.
@@ -99,7 +105,7 @@ impl Payer {
     fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
         (self.may_begin_chain() && self.payments.first_in_line().is_none()).then(|| {
             let mark = self.draw_fence_mark(cx);
-            self.append(cx, deed, Some(mark), PaidFor::Anything)
+            self.append(cx, deed, Some(self.mark(mark)), PaidFor::Anything)
         })
     }
 
@@ -111,7 +117,7 @@ impl Payer {
         self.account.next + self.chain().count() as Seq
     }
 
-    fn append(&mut self, cx: &mut Context, deed: Deed, id: Option<u32>, paid_for: PaidFor) -> Order {
+    fn append(&mut self, cx: &mut Context, deed: Deed, mark: Option<Mark>, paid_for: PaidFor) -> Order {
         assert!(
             self.held.is_some() || self.account.round > 0,
             "only an epoch's holder signs in a direct round"
@@ -121,7 +127,7 @@ impl Payer {
             payer: self.member,
             seq,
             deed,
-            mark: id.map(|random| self.mark(random)),
+            mark,
             all_receipted: seq == self.account.next
                 && !self.is_guest
                 && self.deliveries.are_receipted()

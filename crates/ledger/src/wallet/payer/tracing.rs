@@ -7,7 +7,7 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::RequestId;
+use harrow_base::{RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::catching_up::IDS_MAX;
@@ -32,30 +32,29 @@ pub struct Trace {
 }
 
 impl Payer {
-    /// The order of an earlier try at this request, if the device has seen one.
-    pub fn first_try(&self, request: RequestId, purchase: &Purchase) -> Option<Order> {
+    /// The order of an earlier try at this request and its date, if the device has seen one.
+    pub fn first_try(&self, request: RequestId, purchase: &Purchase) -> Option<(Order, Time)> {
         let mark = purchase.mark(request);
         let fits = |order: &Order| order.payment().is_none_or(|it| it == purchase.payment());
-        self.past.orders().find(|it| it.mark.is_some_and(|it| it.names(mark)) && fits(it)).copied()
+        self.past.orders().find(|(it, _)| it.mark.is_some_and(|it| it.names(mark)) && fits(it)).copied()
     }
 
-    /// As [`Self::key_in`], for a request that may be a repeat. `is_current` if the disk is known to have caught up since the start.
+    /// As [`Self::key_in`], for a request that may be a repeat.
     pub fn key_in_repeatable(
         &mut self,
         cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
         takings: TakingsBounds,
-        is_current: bool,
     ) {
         let (first_try, unseen) = (self.first_try(request, &purchase), self.past.unlisted_span());
-        let is_doubtful = self.past.orders().any(|order| may_be_first_try(order, &purchase));
-        // The first try may be just what has used up the funds. A retired key can learn nothing more.
-        let is_new = self.is_retired || is_current && unseen.is_none() && !is_doubtful;
-        let is_refused = is_new && self.refuses_at_once(&purchase, takings, cx.charter);
+        let is_doubtful = self.past.orders().any(|(order, _)| may_be_first_try(order, &purchase));
+        // A refusal takes a void, which the next try must find. A retired key can neither sign one nor pay that try.
+        let is_refused = self.is_retired && self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.flag_takeover(purchase.mark(request));
         self.take(cx, request, purchase, mark, Binding::Id);
-        if let Some(order) = first_try {
+        if let Some((order, date)) = first_try {
+            self.payments.backdate(cx, request, date);
             self.adopt(cx, request, &order);
         } else if is_refused {
             self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));

@@ -184,11 +184,11 @@ impl Purse {
             self.weigh_views(turn);
             self.payer.inquiry.vouch_for(self.payer.payments().count());
         }
-        let (takings, is_current) = (self.till.bounds(), self.is_current());
+        let takings = self.till.bounds();
         if novelty == Novelty::New && !is_repeat {
             self.payer.key_in(&mut turn.context(), request, purchase, takings, self.fence_at.is_some());
         } else {
-            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings, is_current);
+            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings);
         }
         if self.payer.payments().get(request).is_some_and(|it| it.stage == Stage::Done(Outcome::Refused)) {
             self.note_obstacle(turn, request, 0);

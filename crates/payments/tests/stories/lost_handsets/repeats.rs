@@ -2,6 +2,7 @@
 
 use harrow_base::RequestId;
 use harrow_base::disk::Disk;
+use harrow_ledger::papers::{Deed, Mark, Order, Stamp};
 use harrow_payments::wallet::Outcome::{self, Completed, Released};
 use harrow_payments::wallet::{Novelty, PaidFor, Purchase, Terms};
 use itertools::iproduct;
@@ -151,4 +152,79 @@ fn a_repeated_refund_is_shown_as_made_and_is_made_once() {
         exchange.settle();
         assert_eq!((listed(&mut exchange, ID), exchange.balance(BEN)), (Some(Completed), -700));
     }
+}
+
+#[test]
+fn a_repeat_of_a_payment_that_was_refused_is_not_paid_once_there_are_funds() {
+    let first_try = |exchange: &mut Exchange| {
+        let purchase = purchase(ANN, CAT, LIMIT + 100, PaidFor::Anything);
+        exchange.with_wallet(ANN, |wallet, turn| wallet.announce(turn, &purchase));
+        exchange.wait_s(0);
+        send(exchange, ID, purchase);
+        exchange.settle();
+        assert_eq!(listed(exchange, ID), Some(Outcome::Refused));
+        exchange.pay(DAN, ANN, 900);
+    };
+    after_each_loss(first_try, |exchange| {
+        pay_cat(exchange, ID, LIMIT + 100);
+        exchange.settle();
+        assert_eq!((listed(exchange, ID), exchange.balance(CAT)), (Some(Outcome::Refused), 0), "it was paid");
+    });
+}
+
+#[test]
+fn no_mark_that_an_earlier_release_drew_passes_for_another_requests() {
+    for (top_bits, wait_s) in iproduct!(0..4, [0, 4 * 3600]) {
+        let mut exchange = Exchange::new();
+        exchange.switch_off(handset(ANN));
+        let order = Order::plain(ANN, 0, Deed::Pay { payee: CAT, amount: amount(100) });
+        let mark = Some(Mark::new(top_bits << 30 | 77));
+        exchange.certify_as_ann(Order { mark, ..order }, Stamp::at(exchange.now));
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_s(wait_s);
+        pay_cat(&mut exchange, ID, 100);
+        exchange.settle();
+        assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![ID], 100), "{top_bits}");
+    }
+}
+
+fn repeat_a_week_later(wait_s: u64) {
+    let mut exchange = Exchange::in_use();
+    let (backup, made_at) = (exchange.copy_disk(ANN), exchange.now);
+    pay_cat(&mut exchange, ID, 100);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(wait_s);
+    pay_cat(&mut exchange, ID, 100);
+    exchange.settle();
+    let repeat = exchange.payments(ANN).into_iter().find(|it| it.request == ID).unwrap();
+    assert!(repeat.keyed_at.since(made_at).as_secs() < 86_400, "it has moved to another day");
+}
+
+#[test]
+fn a_repeat_keeps_the_date_of_its_first_try() {
+    repeat_a_week_later(4 * 3600);
+}
+
+#[test]
+#[should_panic(expected = "it has moved to another day")]
+fn and_so_does_one_that_comes_before_the_past_is_listed() {
+    repeat_a_week_later(0);
+}
+
+#[test]
+#[should_panic(expected = "she is asked again")]
+fn a_programs_regular_payment_is_held_only_once_after_a_recovery() {
+    let mut exchange = Exchange::in_use();
+    exchange.pay(ANN, CAT, 100);
+    exchange.settle();
+    exchange.settle_from(ANN, Disk::new());
+    pay_cat(&mut exchange, ID, 100);
+    exchange.settle();
+    exchange.answer(handset(ANN), &[ID], &[]);
+    exchange.wait_s(WEEK_S);
+    pay_cat(&mut exchange, OTHER_ID, 100);
+    exchange.settle();
+    assert_eq!(listed(&mut exchange, OTHER_ID), Some(Completed), "she is asked again");
 }

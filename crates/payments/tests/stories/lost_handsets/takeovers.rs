@@ -405,3 +405,25 @@ fn what_is_pending_in_a_backup_that_names_no_exchange_is_held_though_it_was_sign
     exchange.answer(handset(ANN), &requests[1..], &requests[..1]);
     assert_eq!([BEN, CAT].map(|it| exchange.balance(it)), [0, 800]);
 }
+
+#[test]
+fn a_lost_handset_pays_nothing_unasked_once_its_replacement_has_called_the_balance_checked() {
+    for (lost_s, is_fence_lost) in [(3600, true), (30, false)] {
+        let mut exchange = Exchange::in_use();
+        exchange.mute(handset(ANN));
+        let request = exchange.pay(ANN, BEN, 800);
+        exchange.wait_s(lost_s);
+        let lost = (exchange.pause(handset(ANN)), exchange.copy_disk(ANN));
+        exchange.heal();
+        exchange.lose(move |_, _, it| is_fence_lost && format!("{it:?}").contains("Fence"));
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_s(400);
+        if !exchange.is_balance_checked(handset(ANN), ANN) {
+            exchange.settle();
+        }
+        assert!(exchange.is_balance_checked(handset(ANN), ANN));
+        exchange.bring_back(lost);
+        exchange.settle();
+        assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(BEN)), (vec![request], 0), "{lost_s} s");
+    }
+}
