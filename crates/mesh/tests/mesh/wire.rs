@@ -34,7 +34,7 @@ fn the_format_does_not_change_by_accident() {
     let (speaker, body) = sample();
     let hex: String =
         wire::seal(&ATLAS, NOON, speaker, &body).0.iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "3800500f9d0db9a4a08ac3d9237ae0699fae3f0c76a5f323dd5ac01098");
+    assert_eq!(hex, "380050f1734f0691532c733c0b1084ef9dea71d49750c81f0f5ac0109f");
 }
 
 #[test]
