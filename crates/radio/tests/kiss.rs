@@ -282,6 +282,17 @@ fn a_line_that_stays_open_and_carries_nothing_is_opened_again() {
 }
 
 #[test]
+fn a_packet_that_it_hears_is_no_sign_that_a_board_takes_commands() {
+    let (_folder, _, mut board, mut host) = plugged_in();
+    host.modem.handle_command(Time::ZERO, Command::Sense(COMMON));
+    host.modem.handle_timeout(Time::ZERO + PATIENCE * 2);
+    let reopens_at = host.modem.poll_timeout();
+    board.say(b"\xc0\x00heard\xc0\xc0\x06\xf9\x14\xb8\xc0");
+    (0..2).for_each(|_| host.take_signal());
+    assert_eq!((host.modem.is_answering(), host.modem.poll_timeout()), (false, reopens_at));
+}
+
+#[test]
 fn a_board_that_has_dropped_a_reply_is_asked_for_its_tuning_before_a_packet_is_labelled() {
     let (_folder, _, mut board, mut host) = plugged_in();
     host.modem.handle_command(Time::ZERO, Command::Listen(ROOM));

@@ -31,7 +31,7 @@ pub struct Modem {
     band: Band,
     patience: Duration,
     line: Option<Line>,
-    /// When to give up the line, unless the modem says something first.
+    /// When to give up the line, unless the modem replies first.
     hung_at: Option<Time>,
     is_answering: bool,
     /// Where the node wants to listen.
@@ -137,7 +137,9 @@ impl Modem {
     }
 
     fn handle_message(&mut self, now: Time, message: FromModem) {
-        (self.is_answering, self.hung_at) = (self.line.is_some(), None);
+        if !matches!(message, FromModem::Data(_) | FromModem::RxMeta { .. }) {
+            (self.is_answering, self.hung_at) = (self.line.is_some(), None);
+        }
         match message {
             FromModem::Data(packet) => self.packet = Some(packet),
             FromModem::RxMeta { snr_quarter_db, .. } => {
