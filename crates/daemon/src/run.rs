@@ -235,7 +235,7 @@ pub fn relay_of(folder: &Folder, charter: &Charter) -> Result<(RelayId, Secret)>
     Ok((RelayId::at(found.with_context(cure)?), secret))
 }
 
-fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secret)>> {
+pub(crate) fn members_of(folder: &Folder, charter: &Charter) -> Result<Vec<(MemberId, Secret)>> {
     let (keys, place) = (folder.keys()?, folder.path().display());
     if let Some(name) = keys.stranger(charter) {
         bail!(

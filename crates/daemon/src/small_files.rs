@@ -53,10 +53,11 @@ pub(crate) fn mend(folder: &Folder, is_handset: bool) -> Result<()> {
 
 /// Gives each member a PIN that nobody knows. The file is made apart, so that a power cut leaves nobody without one.
 fn lock_everyone(folder: &Folder) -> Result<()> {
+    let members = crate::run::members_of(folder, &folder.charter()?)?;
     let draft = Folder::at(folder.path().join("pins.new"));
     fs::create_dir_all(draft.path()).writing(draft.path())?;
     let mut pins = Pins::load(&draft)?;
-    for member in folder.keys()?.by_member(&folder.charter()?).into_keys() {
+    for (member, _) in members {
         let pin = String::from_iter(entropy()[..12].iter().map(|byte| char::from(b'0' + byte % 10)));
         pins.set(member, &pin)?;
     }

@@ -130,3 +130,16 @@ async fn words_pair_a_phone_though_the_charter_has_a_move_for_which_they_have_no
         assert_eq!(String::from_utf8_lossy(&answer), format!("HTTP/1.1 {status}"));
     }
 }
+
+#[test]
+fn damaged_pins_are_not_replaced_while_the_charter_lacks_one_of_the_household() {
+    let valley = unpack("14");
+    let folder = folder(&valley, "payer");
+    let [keys, pins] = ["keys.toml", "pins.json"].map(|name| folder.path().join(name));
+    fs::write(&keys, format!("{}Lou = \"{}\"\n", fs::read_to_string(&keys).unwrap(), "07".repeat(32)))
+        .unwrap();
+    fs::write(&pins, "").unwrap();
+    let refusal = format!("{:#}", run_handset(&folder).unwrap_err());
+    assert!(refusal.contains("the key of Lou"), "{refusal}");
+    assert_eq!(fs::read_to_string(&pins).unwrap(), "", "Lou would have no PIN");
+}
