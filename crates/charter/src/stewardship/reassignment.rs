@@ -39,6 +39,11 @@ impl Charter {
         Ok(())
     }
 
+    /// Whether a later edition may give the member another opening balance.
+    pub fn opening_may_move(&self, member: MemberId) -> bool {
+        !self.is_founder(member) && self.openings.iter().any(|(_, it)| it.kept_for.is_some())
+    }
+
     pub fn is_founder(&self, id: MemberId) -> bool {
         let admits = |it: &Change| matches!(*it, Change::Admit { member, .. } | Change::Join { member, .. } if member == id);
         self.is_member(id) && !self.amendments().iter().any(|it| admits(&it.change))

@@ -204,3 +204,13 @@ fn a_handover_keeps_the_notices() {
     assert!(before);
     assert!(after, "the new desk lacks the notice");
 }
+
+#[test]
+fn a_finished_audit_does_not_change_with_an_opening_balance() {
+    let scenario = scenario([]);
+    let (simulation, mut later) =
+        (play(&scenario, &[(100, Task::Audit)], 8 * HOUR), Charter::clone(&scenario.charter));
+    later.openings.insert(BEN, OpeningBalance { hundredths: 700, kept_for: None });
+    let desk = handset(&scenario, &simulation, STEWARD).desk().unwrap();
+    assert_eq!(desk.audit(&later).unwrap(), desk.audit(&scenario.charter).unwrap());
+}

@@ -298,6 +298,7 @@ impl Auditor {
         }
         if self.is_dated {
             self.archive.keep(audit, turn.writes());
+            self.moment = None;
         }
     }
 

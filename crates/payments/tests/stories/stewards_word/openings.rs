@@ -102,3 +102,27 @@ fn a_debt_goes_to_no_member_whose_limit_is_too_low_for_it() {
     let signed = Amendment::sign(correction, &Secret::from_seed(&[200; 32]), &exchange.charter);
     assert_eq!(exchange.charter.amended(&signed, &Pairings).err(), Some(AmendmentError::LimitBelowDebt));
 }
+
+#[test]
+fn a_handset_that_starts_without_the_correction_calls_no_balance_checked() {
+    for (mut exchange, correction) in mistakes() {
+        amend(&mut exchange, correction, &[handset(ANN)]);
+        exchange.switch_on(handset(ANN));
+        exchange.wait_s(600);
+        assert!(!exchange.is_balance_checked(handset(ANN), ANN));
+        exchange.adopt(exchange.charter.clone(), &[]);
+        exchange.wait_s(3600);
+        assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    }
+}
+
+#[test]
+#[should_panic(expected = "below her limit")]
+fn a_correction_takes_nobody_below_their_limit() {
+    let [(mut exchange, correction), _] = mistakes();
+    exchange.pay(ANN, CAT, room(&exchange, ANN));
+    exchange.settle();
+    amend(&mut exchange, correction, &[]);
+    exchange.settle();
+    assert!(exchange.balance(ANN) >= -i128::from(LIMIT), "she is below her limit");
+}
