@@ -31,6 +31,7 @@ nothing to check, which no real node has. Such figures still compare one option 
 | [catching-up.md](catching-up.md) | A restarted witness compares logs by a sketch | Yes |
 | [ten-years.md](ten-years.md) | Wards close their books, so that no log grows for ever | Yes |
 | [wards.md](wards.md) | Wards are as few as possible, and drawn by the price of airtime | Yes |
+| [waking-second-reading.md](waking-second-reading.md) | A second reading of the proof that witnesses wake safely | Its corrections were made |
 | [sale-links.md](sale-links.md) | A payer tells the payee directly which sale an order is for | Yes. Sending links in lists was taken out |
 
 ## A market's payments

@@ -1,5 +1,5 @@
 # 179. A wiped witness voted without a freeze that its peers held ahead of the log
-**State:** fixed.
+**State:** fixed where three peers hold the curb. The rest is bug [213](213-one-wipe-sheds-an-early-freeze.md).
 
 ## How it showed
 A model, reading the code. In a simulated sign-up day with 14 early curbs, a wiped witness had none of them an hour later.
@@ -8,7 +8,7 @@ A model, reading the code. In a simulated sign-up day with 14 early curbs, a wip
 A waking witness needs its peers' edition, but early curbs are no part of an edition. Only the desk sends them, and its routine questions wait for airtime behind the log.
 
 ## Fix
-The tag on an answer to a witness that has forgotten also covers the numbers of the early curbs on that ward's members. So it wakes only once it holds the same as its peers.
+The tag on an answer to a witness that has forgotten also covers the numbers of the early curbs on that ward's members. So it wakes only once it holds the same as some four of its peers.
 
 Two ways to tell it sooner were tried first, on that day:
 

@@ -27,7 +27,7 @@ The market days' 15,900 payments before 11:00 were followed to noon. Each cell h
 Only the halts are surely more than one run's luck. Six seats was kept. All seven would also outlive four restored relays, but lets one dead relay halt a ward.
 
 ## Proof
-Call a seat *forgetful* from when its disk is wiped or put back until it next wakes. Let five seats have voted for an order. Suppose that nobody lies, that keepers' words are true, and that at most three seats are forgetful during any one waking.
+Call a seat *forgetful* from when its disk is wiped or put back until it next wakes. Let five seats have voted for an order before the first loss. Suppose that a signer that is heard has the certificate or that its vote can be taken up, that nobody lies, that keepers' words are true, and that at most three seats are forgetful during any one waking.
 
 *A signer that wakes has compared with a signer that remembers, or remembers itself.* Each answer covers a fresh salt, so it was given after the start. Three current seats include a signer, since only two seats are none, and by induction over wakings a current signer remembers.
 Five peers and the witness are six seats, which include four signers, and at most three of those are forgetful. If the one that remembers has the certificate, the witness must fetch it before it wakes.
@@ -36,7 +36,7 @@ If it has only its vote, the witness fetches the paper and takes the vote up. So
 *No rule does with less.* With two seats silent, three that have just started and two that missed a payment hold what they would if the three had been put back.
 
 ## What remains
-- **Four forgetful, the fifth signer away.** The six see a power cut with one relay dead, after which they must go on. A liar, a wiped relay or a replacement counts among the four.
+- **Four forgetful, the fifth signer away.** The six see a power cut with one relay dead, after which they must go on. A liar or a wiped relay counts among the four. So did a replacement, which the ward itself advised: bug [209](209-a-successor-was-the-sixth.md).
 - **A liar that says that it is awake,** with two forgetful signers and the other two away. It is then the one signer among three current seats.
 - **No seat in reach has the certificate, and the vote is not taken up.** A cheat has given a rival the two other seats' votes, or a freeze or a move has overtaken the order, which then needs three peers' word, as does one whose funds the witness cannot prove. A wiped witness keeps a doubt there, but one that was put back unnoticed does not.
   Doubts at every start were weighed and not built: after a power cut five seats would doubt a single frozen vote, bear each other out, and never let it be released. `three_restored_witnesses_keep_to_their_votes_though…` is expected to fail.
@@ -44,7 +44,7 @@ If it has only its vote, the witness fetches the paper and takes the vote up. So
 - **A false word** of a keeper's.
 
 ## Tests
-In `forgetful_wards.rs`: `three_restored_relays_whose_age…` and `and_though_no_peer_holds…`, which were expected to fail, and `and_spend_nothing_twice_whichever…`, which plays 192 cases. Others there have one seat dead, the keepers' word, and a replacement.
+In `forgetful_wards.rs`: `three_restored_relays_whose_age…` and `and_though_no_peer_holds…`, which were expected to fail, and `and_spend_nothing_twice_whichever…`, which plays 192 cases. Others there have one seat dead, and the keepers' word.
 
 ## Cost
-With two seats dead, a ward halts once three others are down or waking together, and so does a founding with two missing. Without keepers, 27 of the first 200 seeds of `harrow swarm --deaths` failed. That mode now sends keepers where two are dead.
+With two seats out of reach, which [one death can cause](212-one-dead-link-and-a-power-cut.md), a ward halts once three others are down or waking together, and so does a founding with two missing. Without keepers, 27 of the first 200 seeds of `harrow swarm --deaths` failed. That mode now sends keepers where two are dead.

@@ -1,5 +1,5 @@
 # 202. A witness that was awake went on voting after it had met a vote that it had forgotten
-**State:** fixed.
+**State:** fixed. The fix caused bug [210](210-a-revived-ward-halted-again.md), since when such a witness only wakes again, and the cost below is less.
 
 A model found it by reading. Five relays woke on old disks, were shown one of two payments that they had signed, and then certified the other's number again.
 

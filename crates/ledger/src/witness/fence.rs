@@ -2,7 +2,8 @@
 //!
 //! A vote stays valid after its voter has been wiped. Three such votes that no peer has heard of need only two more to
 //! be a certificate, while the three are free to back a rival. So their peers add no vote to a batch that is older than
-//! three losses of memory. Its orders are certified under a new stamp, which takes five new votes.
+//! three losses of memory. A loss shows only once that relay runs, so nor do they add to the vote of any one seat that
+//! has lost its memory since. Its orders are certified under a new stamp, which takes five new votes.
 
 use alloc::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{SEATS, WardId};
 
 use crate::Context;
-use crate::papers::{Seat, Stamp};
+use crate::papers::{Seat, Seats, Stamp};
 use crate::rules::VOUCHERS;
 
 /// When each peer last said that it had lost its memory.
@@ -35,7 +36,9 @@ impl Fence {
     }
 
     /// A loss that lies ahead of the date was noted by a wrong clock, and must not bar all that is stamped until then.
-    pub fn bars(&self, stamp: Stamp, date: Time) -> bool {
-        self.losses.iter().flatten().filter(|it| (stamp..=Stamp::at(date)).contains(it)).count() >= VOUCHERS
+    pub fn bars(&self, stamp: Stamp, signers: Seats, date: Time) -> bool {
+        let is_lost =
+            |seat: &Seat| self.losses[*seat].is_some_and(|it| (stamp..=Stamp::at(date)).contains(&it));
+        (0..SEATS).filter(is_lost).count() >= VOUCHERS || signers.iter().any(|seat| is_lost(&seat))
     }
 }

@@ -68,6 +68,8 @@ pub struct WitnessCore {
     secret: Secret,
     books: Books,
     locks: Locks,
+    /// Whether its seat has had another holder.
+    was_replaced: bool,
     fence: Fence,
     lost_numbers: LostNumbers,
     /// The latest number of each account for which it has been shown cause to promise the last round, and as of which round.
@@ -93,8 +95,8 @@ impl WitnessCore {
         let books = Books::load(ward, disk, context.charter)?;
         let locks = Locks::load(ward, disk)?;
         let seats = context.charter.ward(ward).seats;
-        let is_successor =
-            context.charter.was_replaced(seats[seat]) && books.stretch(0, None).next().is_none();
+        let was_replaced = context.charter.was_replaced(seats[seat]);
+        let is_successor = was_replaced && books.stretch(0, None).next().is_none();
         let memory = match start {
             Start::Founding => Memory::Checked,
             Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
@@ -107,6 +109,7 @@ impl WitnessCore {
             secret,
             books,
             locks,
+            was_replaced,
             fence: Fence::load(ward, disk)?,
             lost_numbers: LostNumbers::load(ward, disk)?,
             deadlocked: BTreeMap::new(),

@@ -8,7 +8,7 @@ use harrow_charter::Charter;
 use super::WitnessCore;
 use super::terms::Footing;
 use crate::Context;
-use crate::papers::{DAY, Objections, Order, Phase, Submission, Tally, Verified};
+use crate::papers::{DAY, Objections, Order, Phase, Seats, Submission, Tally, Verified};
 use crate::rules::Objection;
 
 /// What came of [`WitnessCore::vote`].
@@ -50,7 +50,7 @@ impl WitnessCore {
             *tally = Tally::default();
         }
         let submission = Submission { prevotes: prevotes.clone(), ..Submission::clone(&submission) };
-        let objections = self.weigh(context, phase, &submission);
+        let objections = self.weigh(context, phase, &submission, tally.votes.keys().copied().collect());
         if let Some(signed) = objections.clone().or(self.is_lying().then(Objections::new)) {
             tally.sign_in(phase, &submission.batch, self.seat, signed, &self.secret, charter);
         }
@@ -58,8 +58,17 @@ impl WitnessCore {
     }
 
     /// Takes the locks, and returns what it turned down. `None` while it is waking, and for a batch that is fenced off.
-    fn weigh(&mut self, context: &mut Context, phase: Phase, submission: &Submission) -> Option<Objections> {
-        if self.is_lying() || !self.is_awake() || self.fence.bars(submission.batch.stamp, context.date) {
+    fn weigh(
+        &mut self,
+        context: &mut Context,
+        phase: Phase,
+        submission: &Submission,
+        signers: Seats,
+    ) -> Option<Objections> {
+        if self.is_lying()
+            || !self.is_awake()
+            || self.fence.bars(submission.batch.stamp, signers, context.date)
+        {
             return None;
         }
         let orders = &submission.batch.orders;

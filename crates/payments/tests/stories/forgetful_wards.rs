@@ -12,7 +12,6 @@ use harrow_payments::wallet::Outcome::Completed;
 use itertools::Itertools;
 
 use crate::clogging::move_key;
-use crate::dead_witnesses::replace;
 use crate::exchange::*;
 use crate::stewards_word;
 
@@ -494,17 +493,6 @@ fn with_two_dead_and_perhaps_one_wiped_it_returns_on_its_keepers_word() {
         let disk = |it: &Exchange, seat| if seat < wiped { Disk::new() } else { own_disk(it, seat) };
         returns_with_two_dead_once_three_are_vouched_for(Exchange::in_use(), disk);
     }
-}
-
-#[test]
-fn or_once_the_steward_has_replaced_one_of_the_dead() {
-    let mut exchange = stewards_word::exchange();
-    let request = pay_after_a_power_cut(&mut exchange, 5, own_disk);
-    exchange.wait_s(3600);
-    assert_eq!(exchange.outcome(request), None);
-    replace(&mut exchange, 5);
-    exchange.wait_s(1800);
-    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 /// Three hear a sixth seat, and their word that they have woken is lost.

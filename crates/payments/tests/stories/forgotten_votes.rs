@@ -273,6 +273,15 @@ fn a_claim_leaves_a_wiped_witness_in_no_doubt() {
 /// A tour breaks off after three seats, which then lose their disks. Its last step is played again to two more, which
 /// then go down, and a rival is put to the five that are left.
 fn findings_after_unheard_votes(is_postdated: bool, lose_disks: impl FnOnce(&mut Exchange)) -> Vec<String> {
+    findings_after_late_starts(is_postdated, lose_disks, &[])
+}
+
+/// The `late` seats start on empty disks only once the two have gone down.
+fn findings_after_late_starts(
+    is_postdated: bool,
+    lose_disks: impl FnOnce(&mut Exchange),
+    late: &[usize],
+) -> Vec<String> {
     let mut exchange = stewards_word::exchange();
     [ANN, DAN].into_iter().for_each(|member| exchange.switch_off(handset(member)));
     let (witnesses, [mut first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
@@ -292,6 +301,11 @@ fn findings_after_unheard_votes(is_postdated: bool, lose_disks: impl FnOnce(&mut
     exchange.say(from, witnesses[3], step);
     exchange.wait_s(60);
     kill(&mut exchange, &[3, 4]);
+    for &seat in late {
+        exchange.heal();
+        wipe(&mut exchange, &[seat]);
+        exchange.wait_s(300);
+    }
     let second = Submission { batch: Batch { stamp: Stamp::at(exchange.now), ..second.batch }, ..second };
     submit_among(&mut exchange, &witnesses, &second);
     assert_eq!(certificates(&exchange.disks[&witnesses[6]]).unwrap().len(), 1, "the five must go on paying");
@@ -316,9 +330,18 @@ fn three_wiped_witnesses_keep_to_votes_that_no_peer_heard_of() {
     }
 }
 
+#[test]
+fn and_though_the_third_is_started_only_after_the_tour_has_gone_on() {
+    let lose_disks = |exchange: &mut Exchange| {
+        kill(exchange, &[2]);
+        wipe(exchange, &[0, 1]);
+    };
+    assert_eq!(findings_after_late_starts(false, lose_disks, &[2]), [""; 0]);
+}
+
 /// The five see just what they would if there had been no first tour. See `journal/bugs/01-forgetful-wards.md`.
 #[test]
-#[should_panic(expected = "a number is certified twice")]
+#[should_panic(expected = "second certificate")]
 fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {
     let findings = findings_after_unheard_votes(true, |exchange| wipe(exchange, &[0, 1, 2]));
     assert_eq!(findings, [""; 0], "a number is certified twice");

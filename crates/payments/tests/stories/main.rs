@@ -45,6 +45,7 @@ mod spending_takings;
 mod stewards_word;
 mod supplies;
 mod till_day;
+mod waking_wards;
 mod wiped_relays;
 mod wire_format;
 mod witness_core;

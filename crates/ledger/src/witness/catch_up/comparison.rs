@@ -32,6 +32,8 @@ pub struct Comparison {
     pub papers: Vec<Reference>,
     /// The least that the peer has said for its own memory.
     pub memory: Memory,
+    /// Whether the peer's seat has had another holder.
+    pub(super) was_replaced: bool,
 }
 
 impl Comparison {
@@ -48,6 +50,7 @@ impl Comparison {
             records: Vec::new(),
             papers: Vec::new(),
             memory: Memory::Checked,
+            was_replaced: false,
         }
     }
 

@@ -48,10 +48,13 @@ impl WitnessCore {
         }
     }
 
+    /// A disk is not put back under a running witness. So one that has woken has already made up for this loss once,
+    /// and only has to wake again. Its date for that loss may be wrong or missing, which must not halt a revived ward.
     fn note_old_disk(&mut self, writes: &mut Writes) {
-        if self.catch_up.memory != Memory::Lost && !self.is_lying() {
-            self.catch_up.memory = Memory::Lost;
-            save_memory(Memory::Lost, self.ward, writes);
+        let memory = if self.catch_up.has_woken { Memory::Unchecked } else { Memory::Lost };
+        if self.catch_up.memory > memory && !self.is_lying() {
+            self.catch_up.memory = memory;
+            save_memory(memory, self.ward, writes);
             // Its new questions tell the peers who have counted on it.
             self.catch_up.drop_comparisons();
         }

@@ -1,0 +1,133 @@
+//! What may end a ward's wait, and what may begin one: new relays, missed payments, lost links and early freezes.
+
+use harrow_base::Duration;
+use harrow_base::disk::Disk;
+use harrow_charter::stewardship::Curb;
+use harrow_payments::wallet::Outcome::Completed;
+
+use crate::dead_witnesses::replace;
+use crate::exchange::*;
+use crate::forgetful_wards::copy_for_revival;
+use crate::stewards_word;
+
+/// Three signers of Ann's payment are put back, and the other two are off. One of those comes back empty, and she pays again.
+fn spend_again_after(empty: fn(&mut Exchange, usize)) -> Exchange {
+    let mut exchange = stewards_word::exchange();
+    exchange.pay(DAN, CAT, 1);
+    exchange.wait_s(60);
+    let (witnesses, images) = (exchange.witnesses(ANN), exchange.disks.clone());
+    witnesses[5..].iter().for_each(|&it| exchange.switch_off(it));
+    let paid = exchange.pay(ANN, BEN, LIMIT);
+    exchange.wait_s(120);
+    assert_eq!(exchange.outcome(paid), Some(Completed));
+    exchange.switch_off(handset(BEN));
+    witnesses[..5].iter().for_each(|&it| exchange.switch_off(it));
+    for witness in [0, 1, 2, 5, 6].map(|seat| witnesses[seat]) {
+        exchange.restart_from(witness, images[&witness].clone());
+    }
+    exchange.wait_s(3600);
+    empty(&mut exchange, 3);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let again = exchange.pay(ANN, CAT, LIMIT);
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.outcome(again), None, "a number is spent twice");
+    exchange
+}
+
+#[test]
+fn a_successor_does_not_wake_three_restored_relays() {
+    let mut exchange = spend_again_after(replace);
+    let witnesses = exchange.witnesses(ANN);
+    exchange.switch_on(witnesses[4]);
+    exchange.wait_s(4 * 3600);
+    assert!(witnesses.iter().all(|&it| exchange.is_awake(it)));
+    let audit = exchange.audit();
+    assert_eq!((audit.findings, audit.balances[&BEN]), (vec![], LIMIT.into()));
+}
+
+/// The six see a power cut with one relay dead and one wiped.
+#[test]
+#[should_panic(expected = "a number is spent twice")]
+fn nor_does_a_fourth_signer_that_was_wiped() {
+    spend_again_after(|it, seat| it.restart_from(it.witnesses(ANN)[seat], Disk::new()));
+}
+
+#[test]
+fn a_waiting_ward_and_a_successor_go_on_once_a_relay_returns_or_three_are_vouched_for() {
+    for does_one_return in [true, false] {
+        let mut exchange = stewards_word::exchange();
+        let witnesses = exchange.witnesses(ANN);
+        witnesses.iter().for_each(|&it| exchange.switch_off(it));
+        witnesses[..5].iter().for_each(|&it| exchange.switch_on(it));
+        let request = exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(3600);
+        replace(&mut exchange, 5);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.outcome(request), None);
+        if does_one_return {
+            exchange.switch_on(witnesses[6]);
+        } else {
+            witnesses[..3].iter().for_each(|&it| exchange.vouch_for_disk(it));
+        }
+        exchange.wait_s(1800);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+        assert!(exchange.is_awake(witnesses[5]));
+    }
+}
+
+/// The seats date their loss before the two payments that the survivors missed.
+#[test]
+fn a_ward_that_was_revived_on_a_slow_date_goes_on_when_missed_payments_come_back() {
+    let mut exchange = Exchange::in_use();
+    let witnesses = exchange.witnesses(ANN);
+    exchange.wait_s(4 * 3600);
+    witnesses[5..].iter().for_each(|&it| exchange.switch_off(it));
+    for hundredths in [101, 102] {
+        exchange.pay(ANN, BEN, hundredths);
+        exchange.wait_s(120);
+    }
+    exchange.date_set_back = Duration::from_secs(3 * 3600);
+    witnesses[..5].iter().for_each(|&it| exchange.restart_from(it, Disk::new()));
+    let disk = copy_for_revival(&exchange, witnesses[6]);
+    witnesses[3..5].iter().for_each(|&it| exchange.restart_from(it, disk.clone()));
+    witnesses[5..].iter().for_each(|&it| exchange.switch_on(it));
+    exchange.wait_s(3600);
+    assert!(witnesses.iter().all(|&it| exchange.is_awake(it)));
+    exchange.date_set_back = Duration::ZERO;
+    for payer in [ANN, DAN] {
+        let request = exchange.pay(payer, CAT, 7);
+        exchange.wait_s(3 * 3600);
+        assert_eq!(exchange.outcome(request), Some(Completed));
+    }
+    exchange.settle();
+}
+
+/// The last seat is heard only through the one before it.
+#[test]
+#[should_panic(expected = "the ward waits")]
+fn a_ward_returns_from_a_power_cut_though_its_one_dead_relay_was_the_only_link_to_another() {
+    let mut exchange = Exchange::in_use();
+    let [near @ .., link, far] = exchange.witnesses(ANN);
+    exchange.switch_off(link);
+    exchange.lose(move |from, to, _| from == far || to == far);
+    near.iter().for_each(|&it| exchange.switch_off(it));
+    near.iter().for_each(|&it| exchange.switch_on(it));
+    let request = exchange.pay(ANN, BEN, 1);
+    exchange.wait_s(4 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Completed), "the ward waits");
+}
+
+#[test]
+#[should_panic(expected = "a frozen member has paid")]
+fn an_early_freeze_that_three_witnesses_hold_outlives_the_wiping_of_one() {
+    let mut exchange = stewards_word::exchange();
+    let (witnesses, plain) = (exchange.witnesses(ANN), exchange.charter.clone());
+    let frozen = plain.with_curbs_ahead(vec![Curb { number: 9, member: ANN, limit: None }]);
+    exchange.adopt(frozen, &[&witnesses[3..], &[handset(ANN)]].concat());
+    exchange.adopt(plain, &witnesses[..2]);
+    exchange.restart_from(witnesses[2], Disk::new());
+    exchange.wait_s(3600);
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(3600);
+    assert_ne!(exchange.outcome(request), Some(Completed), "a frozen member has paid");
+}
