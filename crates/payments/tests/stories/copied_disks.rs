@@ -135,6 +135,7 @@ fn a_lost_handset_learns_how_its_chain_of_payments_was_finished() {
         bring_back(&mut exchange, lost);
         exchange.wait_s(7200);
         assert!(requests.iter().all(|&it| exchange.outcome(it).is_some()), "{sum}: it hangs");
+        exchange.assert_asked_about(&requests[4..]);
     }
 }
 
@@ -211,6 +212,7 @@ fn a_payment_on_a_blank_handset_is_made_however_long_its_ward_is_out_of_reach() 
     exchange.wait_s(WEEK_S);
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.assert_asked_about(&[request]);
 }
 
 /// The device comes back after a week that neither its own clock nor, if a cheat has set it back, the date shows.
@@ -353,9 +355,10 @@ fn a_request_that_an_old_backup_has_released_is_not_paid_by_a_later_one() {
     let later = backup(&exchange);
     exchange.switch_off(handset(ANN));
     exchange.wait_s(2 * DAY_S);
-    for disk in [older, later] {
+    for (disk, held) in [(older, &[request][..]), (later, &[])] {
         exchange.settle_from(ANN, disk);
         assert_eq!((exchange.balance(CAT), exchange.outcome(request)), (0, Some(Released)));
+        exchange.assert_asked_about(held);
         exchange.is_held_wanted = Some(true);
     }
 }

@@ -379,6 +379,7 @@ fn five_witnesses_settle_however_an_old_copy_has_divided_them() {
         }
         assert_recovers(&mut exchange, &format!("{first} against {second}, dead {dead:?}"));
         assert!(exchange.outcome(request).is_some());
+        assert!(exchange.asked_about.iter().all(|&it| it == request), "a payment with no twin was held");
     });
 }
 

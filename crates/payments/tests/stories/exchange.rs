@@ -231,6 +231,8 @@ pub struct Exchange {
     pub is_jammed: bool,
     /// What members say at once when asked whether a held payment is still wanted. With `None` they say nothing.
     pub is_held_wanted: Option<bool>,
+    /// The requests that were answered so, since [`Self::assert_asked_about`] last looked.
+    pub asked_about: BTreeSet<RequestId>,
     /// Whether a witness's question about an open payment reaches its payee, who then has the ward finish it.
     pub are_payees_asked: bool,
     pub is_market_ebbing: bool,
@@ -313,6 +315,7 @@ impl Exchange {
             last_urgency: BTreeMap::new(),
             notices: Vec::new(),
             moved_keys: BTreeMap::new(),
+            asked_about: BTreeSet::new(),
             stale: BTreeMap::new(),
             running: BTreeMap::new(),
             in_flight: VecDeque::new(),
@@ -458,11 +461,13 @@ impl Exchange {
     fn with_machine(&mut self, node: Address, act: impl FnOnce(&mut Machine, &mut Turn)) {
         if let Some(mut machine) = self.running.remove(&node) {
             let (is_current, is_held_wanted) = (!self.stale.contains_key(&node), self.is_held_wanted);
+            let mut answered = Vec::new();
             self.with_turn(node, |turn| {
                 act(&mut machine, turn);
                 while let Machine::Wallet(wallet) = &mut machine
                     && let Some((held, is_wanted)) = wallet.first_held().zip(is_held_wanted)
                 {
+                    answered.push(held);
                     if is_wanted { wallet.confirm(turn, held).unwrap() } else { wallet.release(turn, held) }
                 }
                 // A question about amendments is answered at once, unless the story holds them back from this node.
@@ -473,6 +478,7 @@ impl Exchange {
                     wallet.confirm_terms(turn);
                 }
             });
+            self.asked_about.extend(answered);
             self.running.insert(node, machine);
         }
     }
@@ -659,6 +665,13 @@ impl Exchange {
         let payments = self.running.get_mut(&device).unwrap().wallet().payments();
         let held = Some(harrow_payments::wallet::Waiting::Confirmation);
         payments.iter().filter(|it| it.waiting == held).map(|it| it.request).collect()
+    }
+
+    /// Just these have been held, and answered by `is_held_wanted`, since the last call.
+    #[track_caller]
+    pub fn assert_asked_about(&mut self, requests: &[RequestId]) {
+        let asked = Vec::from_iter(std::mem::take(&mut self.asked_about));
+        assert_eq!(asked, requests, "what the member was asked about");
     }
 
     /// Just these must be held. The member confirms the first lot and releases the second, and all [settles](Self::settle).

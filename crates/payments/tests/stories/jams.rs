@@ -352,6 +352,7 @@ fn in_a_jam_an_old_backup_does_not_wait_for_an_appointment_at_each_step_of_its_w
     exchange.heal();
     exchange.wait_s(2 * HOUR);
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+    exchange.assert_asked_about(&[request]);
 }
 
 /// Marked orders have appointments of their own wherever a market can be heard, and the two need never coincide.

@@ -39,6 +39,7 @@ fn a_certificate_that_a_blank_till_recovers_is_not_refunded_twice() {
         exchange.wait_s(if has_found_out { 3600 } else { 1 });
         let again = refund(&mut exchange, 0);
         exchange.settle();
+        exchange.assert_asked_about(again.as_ref().map_or(&[], std::slice::from_ref));
         let expected = if has_found_out { Err(PayError::MayBeRefunded) } else { Ok(Some(Released)) };
         assert_eq!(again.map(|request| exchange.outcome(request)), expected);
         assert_eq!(exchange.balance(ANN), 0);
@@ -54,6 +55,7 @@ fn a_till_restored_from_before_a_refund_does_not_repeat_it_and_still_refunds_new
     let again = refund(&mut exchange, 0).unwrap();
     exchange.settle();
     assert_eq!((exchange.outcome(again), exchange.balance(ANN)), (Some(Released), 0));
+    exchange.assert_asked_about(&[again]);
 
     exchange.pay(ANN, BEN, 450);
     exchange.wait_s(60);
@@ -62,6 +64,7 @@ fn a_till_restored_from_before_a_refund_does_not_repeat_it_and_still_refunds_new
     let new = refund(&mut exchange, 1).unwrap();
     exchange.settle();
     assert_eq!((exchange.outcome(new), exchange.balance(ANN)), (Some(Completed), 0));
+    exchange.assert_asked_about(&[]);
 }
 
 #[test]
@@ -76,12 +79,14 @@ fn a_till_that_is_restored_with_its_clock_behind_does_not_repeat_a_refund() {
         let again = refund(&mut exchange, 0).unwrap();
         exchange.wait_s(120);
         assert_eq!((exchange.outcome(again), exchange.balance(ANN)), (Some(Released), 0));
+        exchange.assert_asked_about(&[again]);
 
         exchange.pay(ANN, BEN, 450);
         exchange.wait_s(60);
         let new = refund(&mut exchange, 1).unwrap();
         exchange.settle();
         assert_eq!((exchange.outcome(new), exchange.balance(ANN)), (Some(Completed), 0));
+        exchange.assert_asked_about(&[]);
 
         exchange.clock_lags.clear();
         exchange.switch_on(handset(BEN));
@@ -238,6 +243,7 @@ fn two_tills_with_one_key_refund_a_taking_once() {
     let again = refund(&mut exchange, 0).unwrap();
     exchange.wait_s(600);
     assert_eq!([once, again].map(|request| exchange.outcome(request)), [Some(Completed), Some(Released)]);
+    exchange.assert_asked_about(&[again]);
     assert_eq!(exchange.audit().balances[&ANN], 0);
 }
 
@@ -384,5 +390,6 @@ fn part_refunds_do_not_pass_the_sum_though_the_till_has_forgotten_one() {
         let third = refund_part(&mut exchange, sum).unwrap();
         exchange.settle();
         assert_eq!((exchange.outcome(third), exchange.balance(ANN)), (Some(Released), -400));
+        exchange.assert_asked_about(&[third]);
     }
 }

@@ -70,6 +70,7 @@ fn a_payment_on_a_handset_that_is_falsely_called_the_first_outlives_a_restart() 
     exchange.switch_on(handset(ANN));
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed), "it was released unasked");
+    exchange.assert_asked_about(&[request]);
 }
 
 /// The other history, which that disk cannot tell from the one above.

@@ -32,36 +32,45 @@ fn witnesses_that_are_put_back_in_turn_take_up_the_votes_that_were_chained_to_an
 }
 
 /// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has dropped the first, it can
-/// prove only 100 to a peer. The `theft` comes before that, and then each of its four voters loses its disk in turn.
-fn votes_after_takings_were_closed_on(theft: impl Fn(&mut Exchange), kept: Order) {
-    for is_wiped in [false, true] {
-        let mut exchange = exchange();
-        exchange.switch_off(handset(ANN));
-        let (witnesses, old) = (exchange.witnesses(ANN), exchange.disks.clone());
-        // A ward closes its books only when there is enough to drop.
-        for _ in 0..40 {
-            exchange.pay(BEN, VENDOR, 5);
-            exchange.wait_s(100);
-        }
-        for wait_s in [HOUR_S, 4 * 24 * HOUR_S] {
-            exchange.wait_s(wait_s);
-            exchange.pay(VENDOR, ANN, 100);
-            exchange.wait_s(600);
-            let taking = exchange.said.iter().rev().find_map(|(.., it)| match it {
-                Message::Show { record: Record::Certificate(it) } | Message::Cry { certificate: it, .. } => {
-                    Some(it.clone()).filter(|it| it.batch.orders[0].payer == VENDOR)
-                }
-                _ => None,
-            });
-            exchange.say(GUEST, witnesses[0], Message::Show { record: Record::Certificate(taking.unwrap()) });
-        }
+/// prove only 100 to a peer. The `theft` comes before that.
+fn after_takings_were_closed_on(theft: impl Fn(&mut Exchange)) -> Exchange {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(ANN));
+    let witnesses = exchange.witnesses(ANN);
+    // A ward closes its books only when there is enough to drop.
+    for _ in 0..40 {
+        exchange.pay(BEN, VENDOR, 5);
+        exchange.wait_s(100);
+    }
+    for wait_s in [HOUR_S, 4 * 24 * HOUR_S] {
+        exchange.wait_s(wait_s);
+        exchange.pay(VENDOR, ANN, 100);
         exchange.wait_s(600);
-        exchange.are_payees_asked = false;
-        theft(&mut exchange);
-        exchange.heal();
-        exchange.wait_s(3 * 24 * HOUR_S);
-        let held = certificates(&exchange.disks[&witnesses[0]]).unwrap();
-        assert_eq!(held.iter().filter(|it| it.batch.orders[0].payer == VENDOR).count(), 1);
+        let taking = exchange.said.iter().rev().find_map(|(.., it)| match it {
+            Message::Show { record: Record::Certificate(it) } | Message::Cry { certificate: it, .. } => {
+                Some(it.clone()).filter(|it| it.batch.orders[0].payer == VENDOR)
+            }
+            _ => None,
+        });
+        exchange.say(GUEST, witnesses[0], Message::Show { record: Record::Certificate(taking.unwrap()) });
+    }
+    exchange.wait_s(600);
+    exchange.are_payees_asked = false;
+    theft(&mut exchange);
+    exchange.are_payees_asked = true;
+    exchange.heal();
+    exchange.wait_s(3 * 24 * HOUR_S);
+    let held = certificates(&exchange.disks[&witnesses[0]]).unwrap();
+    assert_eq!(held.iter().filter(|it| it.batch.orders[0].payer == VENDOR).count(), 1);
+    exchange
+}
+
+/// Each of the theft's four voters then loses its disk in turn.
+fn votes_after_takings_were_closed_on(theft: impl Fn(&mut Exchange), kept: Order) {
+    let old = exchange().disks;
+    for is_wiped in [false, true] {
+        let mut exchange = after_takings_were_closed_on(&theft);
+        let witnesses = exchange.witnesses(ANN);
         for witness in FOUR.iter().map(|&seat| witnesses[seat]) {
             exchange.restart_from(witness, if is_wiped { Default::default() } else { old[&witness].clone() });
             exchange.wait_s(HOUR_S);
@@ -84,8 +93,18 @@ fn a_waking_witness_takes_up_a_chained_vote_though_a_closing_has_dropped_the_tak
 
 #[test]
 fn a_waking_witness_takes_up_an_ordinary_vote_though_a_closing_has_dropped_the_takings_that_covered_it() {
-    let theft = |exchange: &mut Exchange| half_steal(exchange, &[(DAN, LIMIT + 200)], FOUR);
+    let theft = |exchange: &mut Exchange| {
+        // Dan would have the ward finish it.
+        exchange.switch_off(handset(DAN));
+        half_steal(exchange, &[(DAN, LIMIT + 200)], FOUR);
+    };
     votes_after_takings_were_closed_on(theft, order(ANN, 0, DAN, LIMIT + 200));
+}
+
+#[test]
+fn such_an_order_is_finished_if_its_payee_is_in_reach() {
+    let mut exchange = after_takings_were_closed_on(|it| half_steal(it, &[(DAN, LIMIT + 200)], FOUR));
+    assert_eq!([balances(&exchange)[3], exchange.balance(DAN)], [i128::from(LIMIT + 200); 2]);
 }
 
 /// No witness voted for the last order of the thief's chain, but it is on the paper that they keep for the one before.
@@ -157,5 +176,6 @@ fn a_split_between_marked_orders_that_were_chained_to_a_common_first_is_bypassed
         }
     });
     assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.assert_asked_about(&[request]);
     assert_eq!((balances(&exchange), exchange.balance(ANN)), ([-6, 0, 6, 0], -106));
 }

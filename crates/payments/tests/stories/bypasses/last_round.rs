@@ -79,8 +79,10 @@ fn end_split(exchange: &mut Exchange, round: Round, voters: &[usize]) {
     let grounds = Grounds { reports: reports.unwrap(), clearance: None };
     let ballot = ballot(exchange, round, order(ANN, 0, DAN, 200), grounds);
     clear_only_for(exchange, &ballot, [0, 1, 2, 3, 4], voters);
+    exchange.are_payees_asked = true;
 }
 
+/// No payee is asked until the story says so, since Dan would have the ward finish his order as soon as it can.
 fn split_four_to_three(exchange: &mut Exchange) {
     exchange.are_payees_asked = false;
     half_steal(exchange, &[(DAN, 200)], &[0, 1, 2, 3]);
@@ -243,11 +245,12 @@ fn a_new_key_pays_with_a_relay_dead_wherever_a_thief_has_opened_the_last_round()
 }
 
 /// Ann's own handset shows its cause to these seats only, and is switched off.
-fn with_last_promises(promisers: &[usize]) -> Exchange {
+fn with_last_promises(promisers: &[usize], are_payees_asked: bool) -> Exchange {
     let mut exchange = exchange();
     exchange.switch_off(handset(ANN));
     move_key(&mut exchange, 1..=1);
     split_four_to_three(&mut exchange);
+    exchange.are_payees_asked = are_payees_asked;
     let promisers = Vec::from_iter(promisers.iter().map(|&seat| exchange.witnesses(ANN)[seat]));
     exchange.lose(move |from, to, it| {
         let Message::Reported { reports } = it else { return false };
@@ -277,16 +280,15 @@ fn pays_without(exchange: &mut Exchange, dead: &[usize]) -> bool {
 
 #[test]
 fn a_split_that_has_ended_stops_no_account_with_a_relay_dead() {
-    for (promisers, dead) in [(&[][..], &[4][..]), (&[0], &[4]), (&[0, 1, 2], &[4]), (&[0, 1], &[])] {
-        let mut exchange = with_last_promises(promisers);
+    let cases = [(&[][..], &[4][..]), (&[0], &[4]), (&[0, 1, 2], &[4]), (&[0, 1], &[])];
+    for ((promisers, dead), are_payees_asked) in iproduct!(cases, [false, true]) {
+        let mut exchange = with_last_promises(promisers, are_payees_asked);
         wipe_seat_6(&mut exchange);
         assert!(pays_without(&mut exchange, dead), "{promisers:?} {dead:?}");
     }
 }
 
-#[test]
-#[should_panic(expected = "has stopped the account")]
-fn a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two_promises_of_the_last_round() {
+fn assert_pays_after_two_promises(are_payees_asked: bool) {
     let sequels: [fn(&mut Exchange); 4] = [
         wipe_seat_6,
         |exchange| {
@@ -305,41 +307,60 @@ fn a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two_promises_of
         },
     ];
     for ((case, sequel), promisers) in iproduct!(sequels.into_iter().enumerate(), [[0, 1], [0, 5]]) {
-        let mut exchange = with_last_promises(&promisers);
+        let mut exchange = with_last_promises(&promisers, are_payees_asked);
         sequel(&mut exchange);
         assert!(pays_without(&mut exchange, &[4]), "case {case} with {promisers:?} has stopped the account");
         assert_ann_can_spend(&mut exchange, LIMIT - 201);
     }
 }
 
-#[test]
-#[should_panic(expected = "has stopped the account")]
-fn nor_does_it_with_only_five_in_reach() {
+fn assert_pays_with_five_in_reach(are_payees_asked: bool) {
     for promisers in [&[0][..], &[0, 1]] {
-        let mut exchange = with_last_promises(promisers);
+        let mut exchange = with_last_promises(promisers, are_payees_asked);
         wipe_seat_6(&mut exchange);
         assert!(pays_without(&mut exchange, &[4, 5]), "{promisers:?} has stopped the account");
     }
 }
 
 #[test]
+#[should_panic(expected = "has stopped the account")]
+fn a_split_that_has_ended_stops_no_account_with_a_relay_dead_and_two_promises_of_the_last_round() {
+    assert_pays_after_two_promises(false);
+}
+
+#[test]
+#[should_panic(expected = "has stopped the account")]
+fn nor_does_it_with_only_five_in_reach() {
+    assert_pays_with_five_in_reach(false);
+}
+
+#[test]
+fn neither_stops_it_if_the_payee_is_asked_about_the_order() {
+    assert_pays_after_two_promises(true);
+    assert_pays_with_five_in_reach(true);
+}
+
+#[test]
 fn a_number_is_settled_and_not_bypassed_while_five_can_still_vote() {
-    let mut exchange = with_last_promises(&[0, 1]);
-    wipe_seat_6(&mut exchange);
-    assert!(pays_without(&mut exchange, &[]));
-    assert_eq!(balances(&exchange), [-201, 0, 1, 200]);
+    for are_payees_asked in [false, true] {
+        let mut exchange = with_last_promises(&[0, 1], are_payees_asked);
+        wipe_seat_6(&mut exchange);
+        assert!(pays_without(&mut exchange, &[]));
+        assert_eq!(balances(&exchange), [-201, 0, 1, 200]);
+    }
 }
 
 /// The other five have voted for Dan's 200 since, so for all that the living can tell it is a sound payment.
 #[test]
 fn two_promises_of_the_last_round_bypass_no_payment_that_five_others_have_signed() {
-    let mut exchange = with_last_promises(&[4, 5]);
+    let mut exchange = with_last_promises(&[4, 5], false);
     wipe_seat_6(&mut exchange);
     let reports =
         (0..10).find_map(|_| inquire(&mut exchange, 0, 4100).filter(|it| it.by_seat.len() == SEATS));
     let grounds = Grounds { reports: reports.unwrap(), clearance: None };
     let ballot = ballot(&exchange, 4100, order(ANN, 0, DAN, 200), grounds);
     clear_only_for(&mut exchange, &ballot, [0, 1, 2, 3, 6], &[0, 1, 2, 3, 6]);
+    exchange.are_payees_asked = true;
     exchange.heal();
     assert!(!pays_without(&mut exchange, &[0]));
     exchange.switch_on(exchange.witnesses(ANN)[0]);

@@ -313,5 +313,6 @@ fn a_copy_of_a_blank_handset_does_not_skip_the_number_at_which_its_request_is_un
     exchange.restart_from(handset(ANN), copy);
     exchange.wait_s(HOUR_S);
     assert_eq!(waiting(&mut exchange, request), Some(Waiting::Lapsed));
+    exchange.assert_asked_about(&[request]);
     assert_eq!(balances(&exchange), [-25, 0, 25, 0]);
 }

@@ -1,5 +1,6 @@
 //! Splits from before there were prevotes.
 
+use harrow_base::RequestId;
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_charter::MemberId;
 use harrow_ledger::papers::{Batch, Clearance, Grounds, Mark, Order, Stamp};
@@ -103,9 +104,12 @@ fn assert_is_shown_and_bypassed(votes: &[OldVote]) {
     exchange.wait_s(3 * HOUR_S);
     assert_eq!(waiting(&mut exchange, request), Some(Waiting::Steward), "no deadlock is shown: {votes:?}");
     assert_eq!(Vec::from_iter(exchange.wallet(ANN).deadlocked()), [ANN]);
+    exchange.assert_asked_about(&[]);
     move_key(&mut exchange, 1..=1);
     exchange.restart_from(handset(ANN), Disk::new());
     assert_ann_can_spend(&mut exchange, LIMIT - 300);
+    // Both payments of the blank handset, which meets orders that it does not know.
+    exchange.assert_asked_about(&[1, 2].map(|later| RequestId(request.0 + later)));
 }
 
 #[test]
@@ -119,4 +123,5 @@ fn one_of_three_to_two_is_settled_once_all_seven_answer() {
     exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
     exchange.wait_s(3 * HOUR_S);
     assert_eq!((exchange.outcome(request), balances(&exchange)), (Some(Completed), [-201, 0, 1, 200]));
+    exchange.assert_asked_about(&[request]);
 }

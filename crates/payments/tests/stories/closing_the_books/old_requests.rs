@@ -160,6 +160,7 @@ fn a_payment_on_a_spare_device_that_was_switched_off_for_days_is_held() {
     exchange.switch_on(GUEST);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 0));
+    exchange.assert_asked_about(&[request]);
 }
 
 /// A guest pays Cat 500, hears nothing of it, and is set aside, still running, until the books are closed.
@@ -277,6 +278,7 @@ fn a_refund_that_waits_for_a_silent_customer_is_not_made_once_a_forgotten_one_ha
     exchange.switch_on(handset(CAT));
     exchange.settle();
     assert_eq!((exchange.outcome(again), exchange.balance(CAT)), (Some(Released), 0), "refunded twice");
+    exchange.assert_asked_about(&[again]);
 }
 
 #[test]
@@ -301,6 +303,7 @@ fn a_payment_on_a_backup_older_than_the_books_is_held_once_another_handset_has_t
     exchange.switch_on(handset(CAT));
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Released), 500), "paid twice");
+    exchange.assert_asked_about(&[request]);
 }
 
 /// The handset cannot tell a restart from a restore, but the closed books show that no forgotten life has ended it.
@@ -312,6 +315,7 @@ fn a_new_payment_on_a_blank_handset_is_made_though_the_power_fails_before_the_wa
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
+    exchange.assert_asked_about(&requests);
 }
 
 /// Nobody has told the handset that it is behind.
@@ -324,6 +328,7 @@ fn so_is_one_on_an_old_backup_that_was_put_back_by_hand() {
     let (requests, disk) = pay_and_back_up(&mut exchange, 1);
     restore_and_settle(&mut exchange, disk);
     assert_eq!(exchange.outcome(requests[0]), Some(Completed), "it was not made");
+    exchange.assert_asked_about(&requests);
 }
 
 /// It never meets the takeover, and looks like an old backup with a new payment, but for the request's age.
@@ -392,9 +397,12 @@ fn a_young_request_on_an_old_backup_keeps_one_outcome_whatever_restarts_follow()
         }
         exchange.switch_off(handset(ANN));
         exchange.wait_s(days_off * DAY_S);
+        let mut held = if lived_s == 0 { &requests[..] } else { &[] };
         for _ in 0..2 {
             restore_and_settle(&mut exchange, backup.clone());
             assert_eq!(exchange.outcome(requests[0]), Some(outcome));
+            exchange.assert_asked_about(std::mem::take(&mut held));
+            exchange.is_held_wanted = Some(outcome != Completed);
             exchange.pay(ANN, BEN, 1);
             exchange.settle();
         }

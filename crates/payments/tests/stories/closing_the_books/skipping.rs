@@ -51,6 +51,7 @@ fn nor_does_one_that_restarts_after_a_new_payment_was_keyed_in() {
     exchange.switch_on(handset(ANN));
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.assert_asked_about(&[request]);
     assert!(tries(&exchange) < 20, "it walked");
 }
 
@@ -84,6 +85,7 @@ fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
         }
         exchange.wait_s(3600);
         assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+        exchange.assert_asked_about(&[request]);
     }
 }
 
@@ -106,6 +108,7 @@ fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
     exchange.restart_from(handset(ANN), copy.clone());
     exchange.wait_s(200);
     assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.assert_asked_about(&[request]);
     for _ in 0..20 {
         exchange.pay(ANN, DAN, 1);
         exchange.wait_s(10);
@@ -115,6 +118,7 @@ fn nor_if_a_copy_of_its_disk_has_paid_it_within_minutes() {
     exchange.resume(first);
     exchange.wait_s(3600);
     assert_eq!(exchange.balance(CAT), 500, "Cat was paid twice");
+    exchange.assert_asked_about(&[]);
 }
 
 /// It has no number of its own to walk from.

@@ -128,6 +128,7 @@ fn a_payment_that_a_takeover_has_held_is_told_from_one_that_was_cancelled() {
         }
         exchange.settle();
         assert_eq!(exchange.balance(BEN), 0);
+        assert_eq!(exchange.held_on(handset(ANN)), Vec::from_iter((!cancels).then_some(request)));
         exchange.payments(ANN).pop()
     });
     assert_ne!(taken_over, cancelled, "it is shown as if she had cancelled it");
@@ -177,6 +178,7 @@ fn an_old_backups_payment_goes_ahead_though_a_guest_finishes_a_forgotten_order_l
     exchange.wait_s(600);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 800));
+    exchange.assert_asked_about(&[request]);
 }
 
 #[test]
@@ -193,6 +195,7 @@ fn a_new_payment_goes_ahead_on_a_backup_that_is_older_than_the_disk_which_was_re
     exchange.switch_on(handset(ANN));
     exchange.settle();
     assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.assert_asked_about(&[request]);
 }
 
 /// What Ben has in the end, if a guest pays him the same 800 and the lost handset is found so long afterwards.
@@ -261,6 +264,7 @@ fn a_payment_outlives_a_restart_though_a_guest_had_paid_the_same_before_it_was_k
     exchange.switch_on(handset(ANN));
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+    exchange.assert_asked_about(&[request]);
 }
 
 /// Ann pays Ben the same every day. One such payment was made after her backup, and the next is keyed in on that backup.
@@ -281,6 +285,7 @@ fn a_regular_payment_is_made_though_the_clock_is_put_right_while_it_is_pending()
     exchange.switch_on(handset(ANN));
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+    exchange.assert_asked_about(&[request]);
 }
 
 /// To the first replacement it looks like an old backup's forgotten life, after which a new payment must go ahead.

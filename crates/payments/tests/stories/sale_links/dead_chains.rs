@@ -3,15 +3,20 @@
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
 
-use super::{buy, links, open_untagged_sale};
+use super::{buy, links, open_four_sales};
 use crate::exchange::*;
 use crate::restarting_handsets::first_disk;
 
 /// Ann has orders in hand for four sales of one price when `upset` takes the first one's number. She then pays for as
 /// many of them as `paid` says, and makes so many payments of that price with no sale. Returns which sales are shown as paid.
-fn after_a_dead_chain(upset: impl Fn(&mut Exchange), paid: usize, unlinked: usize) -> [bool; 4] {
+fn play_a_dead_chain(
+    is_tagged: bool,
+    upset: impl Fn(&mut Exchange),
+    paid: usize,
+    unlinked: usize,
+) -> [bool; 4] {
     let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
+    let sales = open_four_sales(&mut exchange, is_tagged);
     exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
     sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
     exchange.wait_s(600);
@@ -23,6 +28,14 @@ fn after_a_dead_chain(upset: impl Fn(&mut Exchange), paid: usize, unlinked: usiz
     exchange.settle();
     assert_eq!(exchange.takings(VENDOR).len(), paid + unlinked);
     sales.map(|sale| exchange.is_sale_paid(VENDOR, sale))
+}
+
+/// The same sales must be shown as paid, whether or not they ask for a tag.
+fn after_a_dead_chain(upset: impl Fn(&mut Exchange), paid: usize, unlinked: usize) -> [bool; 4] {
+    let [untagged, tagged] =
+        [false, true].map(|is_tagged| play_a_dead_chain(is_tagged, &upset, paid, unlinked));
+    assert_eq!(tagged, untagged, "tagged sales end otherwise");
+    tagged
 }
 
 #[test]
@@ -74,18 +87,20 @@ fn nor_any_after_the_till_has_restarted() {
 /// A guest takes the head's number and is killed. Ann's own handset, which never stopped, signs each request one number on.
 #[test]
 fn nor_any_of_a_chain_that_a_guest_has_broken_in_a_jam() {
-    let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
-    exchange.is_jammed = true;
-    exchange.lose(|from, to, _| from == handset(ANN) && matches!(to, Address::Relay(_)));
-    let requests = sales.map(|sale| buy(&mut exchange, handset(ANN), sale.1.0));
-    exchange.wait_s(300);
-    assert_eq!(links(&mut exchange).len(), 4);
-    exchange.switch_on(GUEST);
-    exchange.pay_from(GUEST, ANN, BEN, 1);
-    exchange.wait_s(120);
-    exchange.switch_off(GUEST);
-    exchange.release(ANN, requests[3]);
-    exchange.settle();
-    assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true, true, true, false]);
+    for is_tagged in [false, true] {
+        let mut exchange = Exchange::new();
+        let sales = open_four_sales(&mut exchange, is_tagged);
+        exchange.is_jammed = true;
+        exchange.lose(|from, to, _| from == handset(ANN) && matches!(to, Address::Relay(_)));
+        let requests = sales.map(|sale| buy(&mut exchange, handset(ANN), sale.1.0));
+        exchange.wait_s(300);
+        assert_eq!(links(&mut exchange).len(), 4);
+        exchange.switch_on(GUEST);
+        exchange.pay_from(GUEST, ANN, BEN, 1);
+        exchange.wait_s(120);
+        exchange.switch_off(GUEST);
+        exchange.release(ANN, requests[3]);
+        exchange.settle();
+        assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true, true, true, false]);
+    }
 }

@@ -8,7 +8,7 @@ use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{PaidFor, Purchase};
 
-use super::{anns_order, buy, links, memo, open_untagged_sale, tell};
+use super::{anns_order, buy, links, memo, open_four_sales, open_untagged_sale, tell};
 use crate::exchange::*;
 use crate::market::{announce, market};
 
@@ -111,28 +111,32 @@ fn a_note_reaches_the_payee_and_a_payment_with_nothing_to_say_sends_no_link() {
 
 #[test]
 fn a_chain_that_is_certified_whole_needs_no_link_again() {
-    let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
-    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
-    sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
-    exchange.wait_s(600);
-    exchange.lose(|_, _, message| is_link(message));
-    exchange.wait_s(3600);
-    assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
+    for is_tagged in [false, true] {
+        let mut exchange = Exchange::new();
+        let sales = open_four_sales(&mut exchange, is_tagged);
+        exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+        sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
+        exchange.wait_s(600);
+        exchange.lose(|_, _, message| is_link(message));
+        exchange.wait_s(3600);
+        assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
+    }
 }
 
 /// The till cannot tell any more whether they were made in a chain.
 #[test]
 fn links_that_were_in_hand_when_the_till_restarted_come_again() {
-    let mut exchange = Exchange::new();
-    let sales = [1, 2, 3, 4].map(|number| open_untagged_sale(&mut exchange, number));
-    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
-    sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
-    exchange.wait_s(1800);
-    exchange.switch_on(handset(VENDOR));
-    assert_eq!(links(&mut exchange).len(), 4);
-    exchange.settle();
-    assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
+    for is_tagged in [false, true] {
+        let mut exchange = Exchange::new();
+        let sales = open_four_sales(&mut exchange, is_tagged);
+        exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+        sales.iter().for_each(|sale| _ = buy(&mut exchange, handset(ANN), sale.1.0));
+        exchange.wait_s(1800);
+        exchange.switch_on(handset(VENDOR));
+        assert_eq!(links(&mut exchange).len(), 4);
+        exchange.settle();
+        assert_eq!(sales.map(|sale| exchange.is_sale_paid(VENDOR, sale)), [true; 4]);
+    }
 }
 
 /// Ann's handset is lost before the link of her payment has come through.
@@ -184,6 +188,22 @@ fn only_its_own_customers_payment_puts_a_sale_in_doubt_once_their_order_is_in_ha
         exchange.verdict_on(VENDOR, sale, 450)
     });
     assert_eq!(verdicts, [Some(false), None]);
+}
+
+#[test]
+fn a_payment_without_its_tag_puts_no_tagged_sale_in_doubt() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    tell(&mut exchange, Order { paid_for: PaidFor::Sale(sale.1), ..anns_order(7) }, sale.1.0);
+    assert_eq!(links(&mut exchange), [(7, sale.1.0, false)]);
+    for payer in [BEN, ANN] {
+        let request = exchange.pay(payer, VENDOR, 450);
+        exchange.wait_s(600);
+        assert_eq!(
+            (exchange.outcome(request), exchange.verdict_on(VENDOR, sale, 450)),
+            (Some(Completed), Some(false))
+        );
+    }
 }
 
 #[test]

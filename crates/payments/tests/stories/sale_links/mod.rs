@@ -45,6 +45,15 @@ fn open_untagged_sale(exchange: &mut Exchange, number: u16) -> (SaleOpening, Sal
     (opening, opening.number(number))
 }
 
+fn open_four_sales(exchange: &mut Exchange, is_tagged: bool) -> [(SaleOpening, SaleNumber); 4] {
+    [1, 2, 3, 4].map(|number| {
+        let opening =
+            if is_tagged { exchange.open_sale(VENDOR).0 } else { open_untagged_sale(exchange, number).0 };
+        assert_eq!(opening.number(number).is_challenge(), is_tagged);
+        (opening, opening.number(number))
+    })
+}
+
 /// A busy till is in a crowd.
 fn open_sale_among(exchange: &mut Exchange, seller: MemberId, is_busy: bool) -> (SaleOpening, SaleNumber) {
     exchange.market = is_busy.then_some(0.0);
