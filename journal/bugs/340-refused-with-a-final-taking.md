@@ -28,3 +28,6 @@ One question for each refusal, and a void if the answer takes over 20 s. No refu
 | in the three hours after it | 751 | 1,097 |
 | payments' p50, p99 and longest, s | 52, 171, 487 | 56, 178, 1,661 |
 | the median refusal is shown, in minutes from the opening | 37 | 92 |
+
+A model, making old tests strict again, found that `at_a_busy_market_a_payment_to_a_member_whose_leaving…` now misses its 900 s. It passed at 08d07e4b, and this fix is the likely cause (not bisected).
+The payment is pending at 1,200 s and refused by 1,800 s, and a later one completes within 120 s. The test keeps its bound, and is expected to fail.
