@@ -418,15 +418,23 @@ fn witnesses_that_are_awake_stop_voting_when_they_meet_a_vote_that_they_have_for
         witnesses[..3].iter().for_each(|&witness| exchange.vouch_for_disk(witness));
         exchange.wait_s(3600);
         assert!(exchange.is_awake(witnesses[4]));
-        exchange.pay(payer, CAT, hundredths);
+        let request = exchange.pay(payer, CAT, hundredths);
         exchange.wait_s(3600);
         let held = certificates(&exchange.disks[&witnesses[0]]).unwrap();
         assert!(held.iter().any(|it| it.order_of(ANN, 0).is_some()));
+        assert!(!exchange.is_awake(witnesses[0]), "it goes on voting");
 
         exchange.restart_from(handset(DAN), Disk::new());
         exchange.pay(DAN, CAT, 7);
         exchange.wait_s(3600);
         assert_eq!(exchange.audit().findings, NONE);
+
+        // The keepers then revive the ward from the disk of one that forgot nothing.
+        let disk = copy_for_revival(&exchange, witnesses[5]);
+        witnesses[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+        witnesses[..2].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
+        exchange.settle();
+        assert_eq!(exchange.outcome(request), Some(Completed));
     }
 }
 
