@@ -10,8 +10,10 @@ Views give only polled totals of other wards. They did show later orders, but th
 ## Fix
 With a sign that the disk is old, a refusal takes a void. That loses its number to the other handset's order, which puts the takings in doubt.
 
+That alone passed its story, and still failed on real processes: a handset that had not claimed since its start doubted only after a guest's payment ([bug 157](157-new-spending-against-old-takings.md)). Now any other device's payment counts.
+
 ## Tests
-`a_handset_that_is_behind_the_account_refuses_nothing…` failed before. Its first forms passed with no fix, since the handset caught up in no time.
+`a_handset_that_is_behind_the_account_refuses_nothing…` and `nor_afterwards_by_a_check…` failed before. Their first forms passed with no fix.
 
 ## Cost
-Such a refusal waits until the handset has caught up.
+Such a refusal waits until the handset has caught up, and for one more check.

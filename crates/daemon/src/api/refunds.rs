@@ -98,10 +98,14 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
             let ask = move |turn: Turn<Handset>| match decide(&turn)? {
                 Plan::Repeat(payment) => {
                     let is_another = payment.request != id;
-                    Ok((payment, is_another))
+                    Ok::<_, Problem>((payment, is_another))
                 }
-                Plan::New(purchase) => key_in_payment(turn, id, purchase, terms, Novelty::MayBeRepeat)
-                    .map(|payment| (payment, false)),
+                Plan::New(purchase) => {
+                    let payment = key_in_payment(turn, id, purchase, terms, Novelty::MayBeRepeat)?;
+                    // Only a first try on a lost disk can have moved the money already.
+                    let was_made = super::account::is_spent(&payment);
+                    Ok((payment, was_made))
+                }
             };
             caller.handle.ask(ask).await??
         }

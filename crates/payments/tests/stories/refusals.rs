@@ -150,7 +150,22 @@ fn a_release_that_came_too_late_is_remembered_and_stops_nothing() {
 
 #[test]
 fn a_handset_that_is_behind_the_account_refuses_nothing_before_it_has_caught_up() {
+    spend_what_a_second_handset_took(Exchange::new());
+}
+
+#[test]
+fn nor_afterwards_by_a_check_that_is_older_than_the_spending() {
     let mut exchange = Exchange::new();
+    // A disk that has never paid would start as a blank one.
+    exchange.pay(VENDOR, CAT, 0);
+    exchange.settle();
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(600);
+    assert!(exchange.is_balance_checked(handset(VENDOR), VENDOR));
+    spend_what_a_second_handset_took(exchange);
+}
+
+fn spend_what_a_second_handset_took(mut exchange: Exchange) {
     let first = exchange.set_aside(VENDOR);
     exchange.settle_from(VENDOR, Disk::new());
     exchange.pay(BEN, VENDOR, 1000);

@@ -156,7 +156,7 @@ impl Purse {
         {
             settled.into_iter().for_each(|it| self.follow_settling(turn, it, was_current));
             if has_skipped {
-                self.note_spending_elsewhere(turn, true);
+                self.note_spending_elsewhere(turn);
                 self.fence_soon(turn);
             }
             if may_hide_refunds {

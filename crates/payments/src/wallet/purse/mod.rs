@@ -72,8 +72,8 @@ pub struct Purse {
     /// While a request that would be refused waits for the witnesses.
     refusal_query: Option<Query>,
     pub(super) evidence: Evidence,
-    /// A guest has paid since the till's upper bounds were last forgotten.
-    has_guest_paid: bool,
+    /// Another device has paid since the till's upper bounds were last forgotten.
+    has_another_paid: bool,
     /// When to claim, if there is cause to think that the disk lacks an order.
     fence_at: Option<Time>,
     /// The next chance to share one with the neighbours, until the first since the start is made.
@@ -122,7 +122,7 @@ impl Purse {
             refusal_query: None,
             evidence: Evidence::default(),
             payer,
-            has_guest_paid: false,
+            has_another_paid: false,
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),

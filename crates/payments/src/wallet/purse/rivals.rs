@@ -7,11 +7,11 @@ use crate::turn::Turn;
 impl Purse {
     /// The account has spent more on another device, perhaps from takings that came after this one's upper bound.
     /// A guest sees no takings, so it always asks again.
-    pub(super) fn note_spending_elsewhere(&mut self, turn: &mut Turn, is_by_guest: bool) {
+    pub(super) fn note_spending_elsewhere(&mut self, turn: &mut Turn) {
         if self.is_guest {
             self.till.forget_ceilings(turn.now);
         } else {
-            self.has_guest_paid |= is_by_guest;
+            self.has_another_paid = true;
             self.doubt_takings_if_short(turn, 0);
         }
     }
@@ -20,8 +20,8 @@ impl Purse {
     pub(super) fn doubt_takings_if_short(&mut self, turn: &mut Turn, more: i128) {
         let pending =
             || self.payer.payments().open().map(|(_, it)| i128::from(it.purchase.amount)).sum::<i128>();
-        if self.has_guest_paid && pending() + more > self.credit_left(turn) + self.till.at_least() {
-            self.has_guest_paid = false;
+        if self.has_another_paid && pending() + more > self.credit_left(turn) + self.till.at_least() {
+            self.has_another_paid = false;
             self.till.doubt(turn.now);
         }
     }

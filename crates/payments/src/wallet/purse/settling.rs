@@ -113,7 +113,7 @@ impl Purse {
                 self.note_unnamed_refund(turn, Some(payee));
             }
             self.release_doubtful_refunds(turn);
-            self.note_spending_elsewhere(turn, order.is_from_guest());
+            self.note_spending_elsewhere(turn);
         }
         self.evidence.trust();
     }
