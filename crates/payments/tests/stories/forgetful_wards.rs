@@ -429,10 +429,7 @@ fn witnesses_that_are_awake_stop_voting_when_they_meet_a_vote_that_they_have_for
         exchange.wait_s(3600);
         assert_eq!(exchange.audit().findings, NONE);
 
-        // The keepers then revive the ward from the disk of one that forgot nothing.
-        let disk = copy_for_revival(&exchange, witnesses[5]);
         witnesses[5..].iter().for_each(|&witness| exchange.switch_on(witness));
-        witnesses[..2].iter().for_each(|&witness| exchange.restart_from(witness, disk.clone()));
         exchange.settle();
         assert_eq!(exchange.outcome(request), Some(Completed));
     }
