@@ -238,7 +238,7 @@ fn claims_rounds_ids_tags_and_refunds_give_the_digest_that_the_ledger_signs() {
 
 #[test]
 fn a_checkpoint_proves_the_sums_of_its_certificates_and_with_a_bit_flipped_proves_nothing() {
-    let recipe = Recipe { minutes: 30, payments: 40, texts: 0, faults: 0, ..Recipe::HAMLET };
+    let recipe = Recipe { minutes: 30, payments: 80, texts: 0, faults: 0, ..Recipe::HAMLET };
     let mut draft = recipe.draw(1);
     draft.events.push(Line { t: 3.0 * 3600.0, verb: Verb::Audit });
     draft.sort_events();
