@@ -178,3 +178,139 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [172](172-an-old-disk-among-busy-relays.md) | A disk that is put back by hand shows its old balance, as unchecked, for hours while relays are busy | fixed, but for a late ack |
 | [173](173-notices-after-the-date-went-back.md) | After the relays' date had gone back, a handset that held 20 notices dropped every new one | fixed |
 | [174](174-a-certificate-during-a-revival.md) | A ward stayed halted after its keepers had revived it, if a missed certificate turned up meanwhile | open; doing the steps again cures it |
+
+## Since 0.4.0
+
+Not every number is used.
+
+| bug | what happened | state |
+|---|---|---|
+| [175](175-migrations-read-live-types.md) | Old migrations read the live types | fixed |
+| [176](176-a-checkpoint-names-a-stranger.md) | A checkpoint that named a newcomer crashed a relay, a desk or an audit | fixed |
+| [177](177-a-double-spend-was-forgotten.md) | Audits were clean again five days after a double spend | fixed |
+| [178](178-a-replayed-question-lifts-a-freeze.md) | A replayed question lifted a freeze after a restart | fixed |
+| [179](179-a-wiped-witness-lacks-a-freeze.md) | A wiped witness voted without a freeze that its peers held ahead of the log | fixed where three peers hold the curb |
+| [180](180-short-digests.md) | A checked balance lacked a payment when 16-bit digests happened to agree | fixed |
+| [181](181-a-cut-was-cut-short.md) | A till with an older charter counted a taking twice, and called the balance checked | fixed |
+| [182](182-checked-by-half-the-evidence.md) | One liar had an old backup called checked | fixed |
+| [183](183-a-digest-was-taken-on-trust.md) | After a backup was added, new takings passed for missed ones | fixed |
+| [184](184-open-payments-were-cut-short.md) | Over 32 half-done payments stopped every balance check in another ward | fixed |
+| [185](185-a-new-taking-could-not-be-added.md) | A checked balance could not be spent while the paying ward was down | fixed |
+| [186](186-a-base-behind-the-archive.md) | A till that had archived past a bypass refused every later base | fixed |
+| [187](187-a-checked-balance-can-be-behind.md) | A checked balance can be behind | open |
+| [188](188-a-lost-check-waits-for-idle-relays.md) | A balance stays unchecked for hours if the first three tries of its check are lost | open |
+| [200](200-waking-peers-were-trusted.md) | Three relays on old images woke on each other's word, and a number was spent twice | fixed for every payment that a signer in reach has stored, or whose vote can be taken up |
+| [201](201-three-forgotten-votes.md) | Three forgotten votes could be made up to a certificate | fixed here only where all three wiped relays had started before the tour went on |
+| [202](202-awake-with-a-forgotten-vote.md) | A witness that was awake went on voting after it had met a vote that it had forgotten | fixed |
+| [203](203-at-rest-despite-a-doubt.md) | A wiped witness called an account at rest, though it may have voted for a payment of it | fixed |
+| [204](204-caught-up-on-peers-that-lack-it.md) | Relays that were wiped in haste caught up on each other, without the old certificates | partly fixed |
+| [205](205-a-blank-handset-after-a-revival.md) | After a revival, a blank handset spent a number that the ward knew to be used | fixed where the ward holds a later certificate of the account's |
+| [206](206-a-halted-ward-kept-quiet.md) | The desk said *Ready for market* for half an hour after a ward had halted | fixed |
+| [207](207-a-replaced-relay-said-it-was-well.md) | A replaced relay that ran on its retired key said that it was well | fixed |
+| [208](208-replaced-while-a-peer-catches-up.md) | The desk replaces a relay while a wiped one of its ward is catching up | open |
+| [209](209-a-successor-was-the-sixth.md) | Doing what a waiting ward advised spent a completed payment twice | fixed for a replacement |
+| [210](210-a-revived-ward-halted-again.md) | A revived ward halted again when a missed payment came back | fixed |
+| [211](211-three-wipes-started-in-turn.md) | Three forgotten votes were made up to a certificate if the third wiped relay started late | fixed where the late signer has heard one of the three start |
+| [212](212-one-dead-link-and-a-power-cut.md) | One dead relay and a power cut halt a ward, where that relay was the only link to another | open |
+| [213](213-one-wipe-sheds-an-early-freeze.md) | A wiped relay votes without an early freeze that two peers hold, or blames sound peers where more do | open |
+| [220](220-a-release-before-the-terms.md) | A release got 404 while its payment waited for its terms, and the payment was made | fixed |
+| [221](221-held-requests.md) | A handset guessed whether a pending payment was still wanted | fixed, but for one case below |
+| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | fixed, as far back as the witnesses' history goes |
+| [223](223-history-out-of-reach.md) | An old backup's payment lapsed while its history was only out of reach | fixed |
+| [224](224-a-late-backup-pays.md) | A backup that was added after a blank recovery made a payment that the page had called released | fixed |
+| [225](225-a-text-sent-twice.md) | A text was sent twice after a reload or a restore | fixed, the rest by [356](356-a-repeated-text-with-no-start.md) |
+| [226](226-payments-from-another-handset.md) | The pages misread payments that another handset had made | fixed |
+| [240](240-one-payment-two-sales.md) | One payment paid a sale at each of two tills (bugs 30 and 117, K9) | fixed, unless two tills draw the same number |
+| [241](241-a-sale-waits-for-a-dead-link.md) | A paid sale stayed at "Cannot tell" for want of its link (K10, bug 155) | fixed |
+| [242](242-a-refund-in-no-day.md) | A refund that was pending at End the day was in no day (TI1, RE1) | fixed |
+| [243](243-an-ended-day-changed.md) | An ended day took in later payments, and its export was not its screen (TI2, TI3, TI11) | fixed |
+| [244](244-a-backup-reopened-a-day.md) | Adding a backup put an ended day back into Today (RE2) | fixed |
+| [245](245-a-refunded-part-paid-a-sale.md) | A part that had been refunded counted towards a sale (TI4, TI5, TI6) | fixed |
+| [246](246-two-days-ended.md) | Trying End the day again ended two days (TI10) | fixed |
+| [247](247-a-late-taking-in-no-day.md) | A payment made while the till was off, or under a wrong clock, was in no day's total (K11) | fixed |
+| [248](248-a-forgotten-refund-not-shown.md) | A recovered till did not show its earlier refund | fixed |
+| [249](249-a-hidden-search.md) | A hidden search hid the new day's payments, and smaller faults of the till (TI7, TI11) | fixed |
+| [250](250-the-till-showed-too-much.md) | A sell-only phone read notes and other days, and a till that was left opened everything (TI8, TI9) | fixed |
+| [265](265-opening-balance-to-another.md) | One member's opening balance went to another | fixed |
+| [266](266-opening-balance-stranded.md) | An opening balance was stranded for good | fixed |
+| [267](267-handover-loses-the-list.md) | A handover lost the list of those yet to join | fixed for new exchanges, and in part for older ones |
+| [268](268-renamed-then-moved.md) | A corrected name locked a member out after a move to a new key | fixed |
+| [269](269-changes-miss-a-name.md) | A client's copy of the texts kept a corrected name | fixed |
+| [270](270-names-compared-as-text.md) | Commands compared names as text | fixed |
+| [271](271-alike-names-at-once.md) | Two requests at once could give names that look alike | fixed |
+| [272](272-left-and-not-told.md) | A member who had left seemed able to spend | fixed |
+| [273](273-stale-members-pages.md) | The members' pages did not follow a change into force | fixed |
+| [274](274-members-sheet-misses-zero.md) | The sheet of members did not sum to zero | fixed |
+| [275](275-listed-limit-stays.md) | A listed person's limit stayed in a newcomer's form | fixed |
+| [276](276-one-tap-handover.md) | *Name a deputy* led to a handover in one tap | fixed |
+| [277](277-words-bring-back-no-desk.md) | The words did not bring back a steward's key | fixed |
+| [278](278-frozen-deputy-takes-over.md) | A frozen deputy's handset took the stewardship | fixed |
+| [279](279-payment-on-a-retired-key.md) | A payment on a retired key stayed pending | fixed |
+| [290](290-audits-on-a-desk-that-lags.md) | An audit judged by an old charter, a flat clock or an old list of leavers | fixed |
+| [291](291-audits-lost-or-mistaken.md) | A kept audit was overwritten, given as new, or stopped its handset | fixed |
+| [292](292-an-audit-of-foreign-folders.md) | `harrow audit` counted another exchange's relays as witnesses | fixed |
+| [293](293-a-tipped-sale-called-unpaid.md) | A sale that was paid in parts or with a tip was called unpaid | fixed |
+| [294](294-a-reassigned-debt-passes-the-limit.md) | A reassigned opening debt could be larger than its member's limit | fixed |
+| [295](295-the-opening-column-again.md) | A sheet's opening balance was still taken for the closing one | fixed |
+| [296](296-a-reassignment-that-others-miss.md) | A reassigned opening balance left a checked balance and a finished audit wrong | partly fixed |
+| [297](297-a-housemate-left-with-no-pin.md) | Mending two damaged files left a housemate with no PIN | fixed |
+| [298](298-a-line-that-hangs-one-way.md) | A modem's line that took no commands was not reopened while it heard traffic | fixed |
+| [300](300-a-date-as-a-limit.md) | A date in a workbook became a limit of 46519.00 | fixed |
+| [301](301-a-stray-quote.md) | A stray quote dropped members from a sheet | fixed |
+| [302](302-a-guessed-encoding.md) | A guessed encoding garbled names and pound signs | fixed |
+| [303](303-a-hidden-worksheet.md) | A hidden worksheet, or a summary, was read in place of the list | fixed |
+| [304](304-a-sum-in-two-cells.md) | An unquoted `1,500` became 1.00 before an empty last column | fixed |
+| [305](305-an-uncalculated-formula.md) | A formula with no stored result counted as blank | fixed |
+| [306](306-ordinary-sheets-refused.md) | Ordinary sheets were refused with the wrong advice | fixed |
+| [307](307-balances-left-unread.md) | Balances with no minus sign were left unread | fixed |
+| [308](308-a-pass-for-unplayed-trade.md) | A plan was passed though requests never came, or were never played | fixed |
+| [309](309-a-hung-modem-line.md) | A modem's line that hung was never opened again | fixed |
+| [310](310-a-dropped-modem-reply.md) | Packets got a stale tuning after the modem had dropped a reply | fixed |
+| [311](311-sick-after-the-cure.md) | A relay stayed sick after its forwarder had been put right | fixed |
+| [312](312-the-seventeenth-session.md) | The seventeenth session ended the first | fixed |
+| [313](313-a-journal-in-utc.md) | The journal for hledger was dated in UTC | fixed |
+| [314](314-two-readers-of-one-gauge.md) | The relay and its battery's guard read the gauge differently | fixed |
+| [315](315-new-texts-counted-as-read.md) | New texts on a replacement handset counted as read | fixed |
+| [316](316-deleting-a-mistyped-name.md) | `harrow delete-texts` took a mistyped name for an empty conversation | fixed |
+| [320](320-audits-left-out-of-a-restore.md) | A backup that was added to a desk in use left out its audits, and did not say so | fixed |
+| [321](321-one-page-drops-every-audit.md) | One ruined page of cached certificates dropped every kept audit | fixed |
+| [322](322-a-ruined-first-sector.md) | A ruined first sector lost a handset's whole database | fixed |
+| [323](323-a-ruined-format-page.md) | A ruined page with the format's number lost an old database's rows | fixed |
+| [324](324-an-old-database-goes-back-unnoticed.md) | A damaged database of format 1 or 2 went back a commit with no notice | fixed |
+| [325](325-a-damaged-backup-half-restored.md) | A household's damaged backup was half restored, and a housemate's words were blamed | fixed |
+| [326](326-a-restore-is-not-in-the-feed.md) | An added backup changed the lists with no sign in the feed | fixed |
+| [327](327-a-backup-replaces-anothers.md) | `harrow backup` replaced another household's backup | fixed |
+| [328](328-a-release-signed-with-an-unused-key.md) | `harrow sign-release` signed with a key that was not the steward's | fixed |
+| [329](329-an-empty-small-file.md) | One empty small file kept a node off the air | fixed |
+| [330](330-a-header-rewritten-in-use.md) | A second opening could rewrite the header of a database in use | fixed |
+| [331](331-the-feed-blanks-a-kept-text.md) | Deleting one of two texts that are alike blanked both in the feed | fixed |
+| [332](332-a-full-disk-blames-the-charter.md) | With a full disk, a sound charter got 422 | fixed |
+| [333](333-words-do-not-pair-after-a-move.md) | Recovery words did not pair a phone after a move to a new key | fixed |
+| [334](334-a-mistaken-proceed.md) | A mistaken `proceed` forks the charter | partly fixed |
+| [335](335-root-checks-no-signature.md) | Root installed whatever package the node left | fixed |
+| [336](336-a-retired-keys-package.md) | A handset that missed a handover takes the retired key's package | open |
+| [340](340-refused-with-a-final-taking.md) | An affordable payment was refused hours after the taking that covered it | partly fixed |
+| [341](341-refused-across-a-cut.md) | A payment was refused across a cut, though a higher limit or a thaw was in force | fixed |
+| [342](342-bound-too-low.md) | An open taking that the till held could hide a certified one that it lacked | fixed |
+| [343](343-unassembled-votes.md) | A payment whose votes nobody put together did not reach a running payee | partly fixed |
+| [344](344-payment-of-nothing.md) | A payment of nothing does not reach its payee once its payer has gone | open |
+| [345](345-invented-reason.md) | A restored handset gave a false reason for a refusal | fixed |
+| [346](346-blank-handset-blamed-funds.md) | A blank handset that heard no witness said that it waited for funds | fixed |
+| [347](347-on-its-way-with-no-modem.md) | A text was on its way with no modem | fixed |
+| [355](355-a-text-that-nothing-orders.md) | A text that nothing orders was never sent, or came out of order in silence | the loss ([72](72-overtaken-by-an-earlier-text.md)) is fixed |
+| [356](356-a-repeated-text-with-no-start.md) | A text's id, repeated with no `start` after a restore, was stored twice | fixed |
+| [370](370-the-stewards-name-respelled.md) | A no-break space hid the steward in the list of members | fixed |
+| [371](371-refund-on-a-retired-key.md) | A refund on a retired key stayed pending | fixed |
+| [372](372-sums-that-all-spill-alike.md) | Limits that all spilled into a spare column were read wrongly (P7) | fixed |
+| [373](373-takings-seen-on-a-replacement.md) | A new payment has no count on a replacement handset whose clock is behind | open |
+| [374](374-a-left-till-ends-the-day.md) | A till that was left ended the day and showed notes with no PIN | fixed in the pages |
+| [375](375-a-short-date-not-flagged.md) | After a restore, a date was short and did not say so | fixed |
+| [376](376-a-date-in-another-zone.md) | A morning's takings are listed under the evening before | open |
+| [377](377-an-added-backup-brings-no-days.md) | An added backup brings no days to a handset that has sold or paid | open |
+| [378](378-no-rehearsal-starts.md) | No rehearsal started from the founding's pages | fixed, before any release had it |
+| [380](380-a-random-mark-passed-for-derived.md) | An id that 0.4.0 had paid was paid again after an upgrade and a restore | fixed |
+| [381](381-the-usual-sum-is-held.md) | After a recovery, every `harrow pay` of a usual sum was held | partly fixed |
+| [382](382-a-refused-id-was-paid.md) | A refused id was paid when it was repeated after a restore | fixed |
+| [383](383-ready-before-the-fence.md) | A lost handset paid after its replacement had said that the account was ready | fixed |
+| [384](384-refused-while-behind.md) | A handset that was behind its account refused an affordable payment | fixed |
+| [385](385-a-repeat-was-redated.md) | A repeat after a restore moved a refund to today in the statement | partly fixed |
