@@ -299,6 +299,7 @@ Not every number is used.
 | [347](347-on-its-way-with-no-modem.md) | A text was on its way with no modem | fixed |
 | [355](355-a-text-that-nothing-orders.md) | A text that nothing orders was never sent, or came out of order in silence | the loss ([72](72-overtaken-by-an-earlier-text.md)) is fixed |
 | [356](356-a-repeated-text-with-no-start.md) | A text's id, repeated with no `start` after a restore, was stored twice | fixed |
+| [357](357-what-repeats-and-marks-miss.md) | Six cases that repeated and unordered texts still get wrong | open |
 | [370](370-the-stewards-name-respelled.md) | A no-break space hid the steward in the list of members | fixed |
 | [371](371-refund-on-a-retired-key.md) | A refund on a retired key stayed pending | fixed |
 | [372](372-sums-that-all-spill-alike.md) | Limits that all spilled into a spare column were read wrongly (P7) | fixed |

@@ -23,7 +23,7 @@ fn send(valley: &mut Valley, body: &str) {
 /// Bob's inbox after a restart, with a question mark before each text that is unordered.
 fn shown(valley: &mut Valley) -> Vec<String> {
     valley.run(HOUR);
-    assert!(valley.post(ANN).outbox().iter().all(|it| it.delivered));
+    assert!(valley.post(ANN).outbox().iter().all(|it| it.delivered), "a text was given up");
     valley.restart(BOB);
     let inbox = valley.post(BOB).inbox().into_iter();
     inbox.map(|it| format!("{}{}", if it.unordered { "?" } else { "" }, it.text.body)).collect()
@@ -104,5 +104,40 @@ fn a_repeat_overtakes_no_text() {
         valley.run(HOUR);
         valley.restore(ANN);
         assert_eq!(shown(&mut valley), ["Eggs", "?Milk"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a text was given up")]
+fn nor_does_one_whose_first_try_never_arrived() {
+    for mut valley in valleys() {
+        send(&mut valley, "Hello");
+        ["Eggs", "Milk"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        valley.restore(ANN);
+        assert_eq!(shown(&mut valley).len(), 3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old text came last")]
+fn a_repeat_does_not_undo_an_order_that_the_reader_could_prove() {
+    for mut valley in valleys() {
+        valley.write_or_repeat(ANN, BOB, "Hello");
+        valley.run(HOUR);
+        valley.write(ANN, BOB, "At noon");
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "Not at noon");
+        valley.write_or_repeat(ANN, BOB, "Hello");
+        valley.run(HOUR);
+        valley.restore(ANN);
+        valley.run(HOUR);
+        assert_eq!(valley.inbox(BOB), ["Hello", "Not at noon"], "the old text came last");
     }
 }
