@@ -25,7 +25,11 @@ A frame holds one batch, so longer orders mean more batches. A scenario's paymen
 | **chosen:** that, and a batch counts as full at 18 orders, for 26 | 60, 62, 62 | 105, 116, 126 | 314, 546, 527 | 0.267, 0.264, 0.265 |
 
 The last step is within the noise. It is kept because a batch of tagged orders holds about a third fewer, so the old count would seldom be reached.
-One `real-day` with the 24-bit tags had a p50 of 126 s for 76 s, and 4,810 payments pending at the stop for 1,770. It was not played with the chosen form, and no day was played to its end.
+One `real-day` with the 24-bit tags had a p50 of 126 s for 76 s, and 4,810 payments pending at the stop for 1,770.
+
+The reference generator's valleys fare much worse than that drawn day. At 0e908e8a, with one run each to the end, the payments' p99 was 2,186, 3,924 and 1,753 s on `market-day` in valleys 5 to 7, and
+6,733, 49,549 and 4,314 s on `real-day`. Valley 6's `real-day` ended with 60 texts still on their way, where c606baf2 ends clean with a p99 of 210 s.
+Tags are most of that: 85343159 with untagged payments, on valley 5's `market-day` to second 51,000, had a p50 of 59 s and a p99 of 172 s, in one run.
 
 Not tried: leaving out the link of a tagged order with no note, where the till needs none.
 
