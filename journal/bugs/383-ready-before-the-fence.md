@@ -10,7 +10,7 @@ Five views made a balance checked before the takeover was certified, so the lost
 ## Fix
 A device that knows that it is behind is not checked. A takeover that is stamped after a request was made holds it, however young.
 
-That goes by the stamp. One that an aggregator has dated too early, or that is only read in the history, still does not hold a request of under 15 minutes. Holding on every takeover would ask about each new payment on a handset that had been replaced earlier.
+That goes by the stamp. [Bug 450](450-a-young-request-was-not-held.md) has takeovers that are dated too early, or only read in the history.
 
 ## Tests
 `a_lost_handset_pays_nothing_unasked_once…` has both cases, and failed before.

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Charter, MemberId};
 
-use super::{Nonce, Order, Wire};
+use super::{Nonce, Order, Stamp, Wire};
 use crate::rules::{Round, Seq};
 use crate::wire_fields;
 
@@ -24,10 +24,10 @@ pub struct HistoryQuery {
     pub ids: Vec<Nonce>,
     /// Payments of these sums to these payees are wanted, unless they [name their requests](Order::names_its_request).
     pub alike: Vec<(MemberId, i128)>,
-    /// Even if they do.
-    pub wants_all_alike: bool,
+    /// The last payment to each of these is wanted.
+    pub payees: Vec<MemberId>,
 }
-wire_fields!(HistoryQuery { member, from, until, all_until, ids, alike, wants_all_alike });
+wire_fields!(HistoryQuery { member, from, until, all_until, ids, alike, payees });
 
 impl HistoryQuery {
     /// To the head of the account, seeking nothing in particular.
@@ -39,7 +39,7 @@ impl HistoryQuery {
             all_until: 0,
             ids: Vec::new(),
             alike: Vec::new(),
-            wants_all_alike: false,
+            payees: Vec::new(),
         }
     }
 
@@ -49,7 +49,7 @@ impl HistoryQuery {
             || order.paid_for.refund_of().is_some()
             || order.mark.is_some_and(|mark| self.ids.iter().any(|id| mark.names(id.0)))
             || order.payment().is_some_and(|(payee, sum)| self.alike.contains(&(payee, sum.into())))
-                && (self.wants_all_alike || !order.names_its_request())
+                && !order.names_its_request()
     }
 }
 
@@ -79,10 +79,10 @@ pub struct HistoryAnswer {
     pub has_more: bool,
     /// The latest claimed round where the page ends.
     pub claimed: Round,
-    /// How many days ago each order of the page was certified.
-    pub ages: Vec<u32>,
+    /// That of each order's certificate.
+    pub stamps: Vec<Stamp>,
 }
-wire_fields!(HistoryAnswer { page, held_from, has_lost, has_more, claimed, ages });
+wire_fields!(HistoryAnswer { page, held_from, has_lost, has_more, claimed, stamps });
 
 impl HistoryAnswer {
     /// Under the key that the member and the witness share.

@@ -158,6 +158,14 @@ impl Order {
         self.mark.is_some_and(|mark| mark.is_guest)
     }
 
+    pub fn takes_over(&self) -> bool {
+        self.mark.is_some_and(Mark::takes_over)
+    }
+
+    pub fn pays(&self, member: MemberId) -> bool {
+        self.payment().is_some_and(|(payee, _)| payee == member)
+    }
+
     /// The bytes that stand for the order in every signed message: 27, or 34 if it is extended.
     pub fn canonical(&self) -> Vec<u8> {
         let (kind, payee, amount) = match self.deed {

@@ -3,10 +3,11 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Charter, QUORUM, SEATS};
 
-use crate::papers::{HistoryAnswer, HistoryPage, HistoryQuery, Nonce, Seat, Seats};
+use crate::papers::{HistoryAnswer, HistoryPage, HistoryQuery, Nonce, Seat, Seats, Stamp};
 use crate::rules::{Round, Seq, VOUCHERS};
 
 /// What became of the numbers between those that were asked for and the page.
@@ -29,8 +30,26 @@ pub(super) struct Agreed {
     pub has_more: bool,
     /// The least that any of them gave, so that liars cannot use up the key's rounds.
     pub claimed: Round,
-    /// By one of them. They are only labels.
-    pub ages: Vec<u32>,
+    /// For each order of the page.
+    pub dates: Vec<Dates>,
+}
+
+/// When an order was certified, by the stamps that the witnesses gave.
+#[derive(Clone, Copy)]
+pub(super) struct Dates {
+    /// The median, which the member is shown.
+    pub likely: Time,
+    /// No earlier than an honest witness's.
+    pub latest: Time,
+}
+
+impl Dates {
+    fn of(answers: &[&HistoryAnswer], place: usize) -> Self {
+        let stamps = answers.iter().map(|it| it.stamps.get(place).copied().unwrap_or_default());
+        let mut dates = Vec::from_iter(stamps.map(Stamp::time));
+        dates.sort_unstable();
+        Self { likely: dates[dates.len() / 2], latest: dates[dates.len() - 1] }
+    }
 }
 
 pub struct HistoryReader {
@@ -83,7 +102,7 @@ impl HistoryReader {
         let alike = Vec::from_iter(self.answers.values().filter(|it| gist(it) == gist(answer)));
         match &answer.page {
             Some(page) if alike.len() >= VOUCHERS => {
-                let (claimed, ages) = (alike.iter().map(|it| it.claimed).min()?, answer.ages.clone());
+                let claimed = alike.iter().map(|it| it.claimed).min()?;
                 let has_more = alike.iter().all(|it| it.has_more);
                 return Some(Agreed {
                     has_more,
@@ -91,7 +110,7 @@ impl HistoryReader {
                     first: self.query.from,
                     page: page.clone(),
                     claimed,
-                    ages,
+                    dates: (0..page.orders.len()).map(|place| Dates::of(&alike, place)).collect(),
                 });
             }
             None if alike.len() >= VOUCHERS && !answer.has_lost => {

@@ -6,7 +6,7 @@ use core::mem;
 use super::WitnessCore;
 use super::books::{Ending, Stretch};
 use crate::Context;
-use crate::papers::{HistoryAnswer, HistoryPage, HistoryQuery, Mark, Nonce, Order, Stamp};
+use crate::papers::{HistoryAnswer, HistoryPage, HistoryQuery, Nonce, Order, Stamp};
 use crate::rules::Seq;
 
 /// So many fit in a frame.
@@ -34,11 +34,7 @@ impl WitnessCore {
             page.orders.retain(|_| !self.is_lying());
             answer.has_more = page.until < self.books.account(member).next;
             answer.claimed = self.books.direct_round(member, page.until);
-            answer.ages = stamps
-                .iter()
-                .map(|it| Stamp::at(context.date).day().saturating_sub(it.day()) as u32)
-                .collect();
-            answer.page = Some(page);
+            (answer.page, answer.stamps) = (Some(page), stamps);
         }
         let tag = answer.tag(query, &self.secret, charter.member(member).key, charter);
         Some((answer, tag))
@@ -48,13 +44,13 @@ impl WitnessCore {
 /// It ends before a bypassed number that concerns the device, which must see the bypass itself.
 ///
 /// Beside what is sought or unreceipted, it lists the first other order, the first that no guest made, and the first takeover. Those tell
-/// the device who else has used the account.
+/// the device who else has used the account. The [`latest_signs`] tell it when.
 fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (HistoryPage, Vec<Stamp>) {
     let mut page =
         HistoryPage { until: stretch.first, spent: stretch.spent_before, ..HistoryPage::default() };
-    let (mut stamps, mut has_met) = (Vec::new(), [false; 3]);
+    let (mut stamps, mut has_met, latest) = (Vec::new(), [false; 3], latest_signs(&stretch, query));
     let mut is_first_of_its_kind = |order: &Order| {
-        let kinds = [true, !order.is_from_guest(), order.mark.is_some_and(Mark::takes_over)];
+        let kinds = [true, !order.is_from_guest(), order.takes_over()];
         let met = core::array::from_fn(|kind| has_met[kind] || kinds[kind]);
         mem::replace(&mut has_met, met) != met
     };
@@ -63,7 +59,10 @@ fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (Hi
             _ if query.until.is_some_and(|until| until <= page.until) => break,
             Ending::Bypassed { undecided, .. } if undecided.iter().any(|it| query.seeks(it)) => break,
             Ending::Settled(order, stamp)
-                if query.seeks(order) || is_first_of_its_kind(order) || order.seq >= unreceipted_from =>
+                if query.seeks(order)
+                    || is_first_of_its_kind(order)
+                    || order.seq >= unreceipted_from
+                    || latest.contains(&order.seq) =>
             {
                 if page.orders.len() == ORDERS_PER_PAGE {
                     break;
@@ -77,4 +76,16 @@ fn page_of(stretch: Stretch, query: &HistoryQuery, unreceipted_from: Seq) -> (Hi
     }
     page.unreceipted_from = unreceipted_from.min(page.until);
     (page, stamps)
+}
+
+/// The number of the last order of each kind for which the device may have to hold a pending request.
+fn latest_signs(stretch: &Stretch, query: &HistoryQuery) -> Vec<Seq> {
+    let last = |is_of_kind: &dyn Fn(&Order) -> bool| {
+        stretch.endings.iter().rev().find_map(|ending| match ending {
+            Ending::Settled(order, _) if is_of_kind(order) => Some(order.seq),
+            _ => None,
+        })
+    };
+    let signs = query.payees.iter().flat_map(|&payee| [last(&|it| it.pays(payee)), last(&Order::takes_over)]);
+    signs.flatten().collect()
 }

@@ -148,7 +148,7 @@ fn an_equal_payment_at_a_requests_number_in_another_epoch_does_not_pass_for_it()
     }
     exchange.bring_back(lost);
     exchange.settle();
-    exchange.assert_asked_about(&requests[1..]);
+    exchange.assert_asked_about(&requests);
     assert_eq!(
         (requests.map(|it| exchange.outcome(it)), exchange.balance(CAT)),
         ([Some(Completed); 2], 1000)

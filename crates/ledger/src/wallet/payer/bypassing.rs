@@ -59,7 +59,7 @@ impl Payer {
             ..Account::default()
         };
         self.move_on(cx, account);
-        unknown.iter().for_each(|order| self.hold_doubtful(cx, Elsewhere::Order(order, None)));
+        unknown.iter().for_each(|order| self.hold_doubtful(cx, Elsewhere::Order(order, cx.date)));
         Some(refunded)
     }
 

@@ -3,7 +3,7 @@
 //! A forgotten life, or another copy of the disk, may have ended a pending request at any of them. So the query always names
 //! every request that is pending, and an answer counts only if it is tagged for that very query.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::Table;
@@ -50,11 +50,9 @@ impl Payer {
                 query.ids = ids;
                 query.all_until = self.payments.unended().map(may_lack_id).max().unwrap_or(0);
                 // What would hold even a request that has just been made must not be skipped.
-                query.wants_all_alike = !self.is_unfenced;
-                let minds_alike = |&(request, it): &(_, &Keyed)| {
-                    it.stage != Stage::Held && (!self.is_unfenced || self.may_be_repeat(request, it))
-                };
-                let alike = self.payments.open().filter(minds_alike);
+                let unheld = || self.payments.open().filter(|(_, it)| it.stage != Stage::Held);
+                query.payees = Vec::from_iter(BTreeSet::from_iter(unheld().map(|(_, it)| it.purchase.payee)));
+                let alike = unheld().filter(|&(request, it)| self.may_be_repeat(request, it));
                 query.alike = alike.map(|(_, it)| (it.purchase.payee, it.purchase.amount.into())).collect();
             }
         }
@@ -64,7 +62,7 @@ impl Payer {
     /// Moves on to the end of the page, once three witnesses agree on it.
     pub fn hear_history(&mut self, cx: &mut Context, answer: &HistoryAnswer, tag: Nonce) -> Option<CaughtUp> {
         self.catch_up();
-        let Agreed { gap, first, page, has_more, claimed, ages } =
+        let Agreed { gap, first, page, has_more, claimed, dates } =
             self.reader.as_mut()?.hear(answer, tag, &self.secret, cx.charter)?;
         let mut news = CaughtUp {
             settled: Vec::new(),
@@ -74,9 +72,9 @@ impl Payer {
         };
         self.mind_gap(cx, gap, first);
         self.skip_to(cx, first, &mut news);
-        for (place, &order) in page.orders.iter().enumerate() {
+        for (&order, dates) in page.orders.iter().zip(dates) {
             self.skip_to(cx, order.seq, &mut news);
-            let settled = self.pass(cx, order, None, super::past::date_of(cx, ages.get(place)));
+            let settled = self.pass(cx, order, None, dates);
             if order.payment().is_some() && (settled.request.is_some() || order.seq >= page.unreceipted_from)
             {
                 self.note_found(cx, order.seq, settled.request);

@@ -10,18 +10,39 @@ use harrow_base::{Duration, RequestId, Time};
 
 use super::Payer;
 use super::tracing::may_be_first_try;
-use crate::papers::{Mark, Order};
+use crate::papers::{Order, Stamp};
 use crate::wallet::{Context, Keyed, Stage};
 
-/// For this long after the member has keyed a request in or confirmed it, they are taken to be waiting for it.
-const ATTENDED: Duration = Duration::from_secs(900);
+/// A stamp is only an aggregator's word. It spares the member a question about a request that they have just made, and one
+/// that has waited this long is held whatever the stamp says.
+const STAMPS_BELIEVED: Duration = Duration::from_secs(900);
+
+/// When something was done on this device, since its start.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    at: Time,
+    /// The date by radio, if it had one.
+    on: Option<Time>,
+}
+
+impl Moment {
+    pub fn of(cx: &Context) -> Self {
+        Self { at: cx.now, on: cx.has_date.then_some(cx.date) }
+    }
+
+    /// Whether a stamp of this date is from before it, whichever way the date has been set since.
+    pub fn is_after(self, cx: &Context, stamped: Time) -> bool {
+        let date = cx.date - cx.now.since(self.at);
+        stamped + Stamp::UNIT <= self.on.map_or(date, |on| on.min(date))
+    }
+}
 
 /// What shows that the account has been used without this disk.
 #[derive(Clone, Copy)]
 pub(super) enum Elsewhere<'a> {
-    /// An order that it does not know, with the date of its certificate if that was seen.
-    Order(&'a Order, Option<Time>),
-    /// Numbers whose orders it has not seen.
+    /// An order that it does not know, with the date of its certificate.
+    Order(&'a Order, Time),
+    /// Numbers whose orders it has not seen. The history shows the latest that could hold a request, so these are older.
     Skipped,
 }
 
@@ -33,37 +54,21 @@ impl Payer {
         }
     }
 
-    /// Whether the member may have settled this request some other way.
+    /// Whether the member may have settled this request some other way: since they made it, its payee may have been paid,
+    /// or another handset may have shown them a balance without it.
     fn is_doubtful(&self, cx: &Context, request: RequestId, keyed: &Keyed, sign: Elsewhere) -> bool {
-        let keyed_at = self.payments.is_fresh(keyed).then_some(keyed.keyed_at);
+        let keyed_at =
+            self.payments.is_fresh(keyed).then_some(Moment { at: keyed.keyed_at, on: keyed.keyed_on });
         let asked_at = self.confirmed.get(&request).copied().or(keyed_at);
-        match (sign, asked_at.map(|at| cx.now.since(at)).filter(|&waited| waited < ATTENDED)) {
-            (Elsewhere::Skipped, waited) => waited.is_none(),
-            (Elsewhere::Order(order, _), _)
-                if may_be_first_try(order, &keyed.purchase) && self.may_be_repeat(request, keyed) =>
-            {
-                true
-            }
-            // Another handset has taken over since, however soon, and has shown the member a balance without this request.
-            (Elsewhere::Order(order, Some(date)), Some(waited))
-                if self.may_be_rivals(order)
-                    && order.mark.is_some_and(Mark::takes_over)
-                    && cx.date.since(date) < waited =>
-            {
-                true
-            }
-            // Otherwise only the very same payment, and not if it is just the past that the device is catching up with.
-            (Elsewhere::Order(order, date), Some(waited)) => {
-                let span = if self.is_unfenced { waited } else { ATTENDED };
-                order.payment() == Some(keyed.purchase.payment())
-                    && date.map_or(!self.is_unfenced, |date| cx.date.since(date) <= span)
-            }
-            // The payee has been paid, or another handset has shown the member a balance without this request.
-            (Elsewhere::Order(order, _), None) => {
-                order.payment().is_some_and(|(payee, _)| payee == keyed.purchase.payee)
-                    || order.is_unique() && self.may_be_rivals(order)
-            }
-        }
+        let asked_at = asked_at.filter(|it| cx.now.since(it.at) < STAMPS_BELIEVED);
+        let Elsewhere::Order(order, date) = sign else { return asked_at.is_none() };
+        let is_rivals = self.may_be_rivals(order);
+        let may_replace = order.pays(keyed.purchase.payee) || is_rivals && order.takes_over();
+        let is_sign = match asked_at {
+            Some(asked_at) => may_replace && !asked_at.is_after(cx, date),
+            None => may_replace || is_rivals && order.is_unique(),
+        };
+        is_sign || may_be_first_try(order, &keyed.purchase) && self.may_be_repeat(request, keyed)
     }
 
     /// Whether a client may have repeated it, and the member has not said otherwise.
@@ -96,7 +101,7 @@ impl Payer {
     /// The member still wants a held request paid. Any other is left as it is.
     pub fn confirm(&mut self, cx: &mut Context, request: RequestId) {
         if self.payments.get(request).is_some_and(|it| it.stage == Stage::Held) {
-            self.confirmed.insert(request, cx.now);
+            self.confirmed.insert(request, Moment::of(cx));
             self.payments.move_to(cx, request, Stage::Rejoining);
             self.rejoin(cx);
         }

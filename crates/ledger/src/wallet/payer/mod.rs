@@ -29,13 +29,14 @@ mod tracing;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_base::{RequestId, Time};
 use harrow_charter::keys::{AgreementKey, Secret};
 use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 pub use self::catching_up::CaughtUp;
+use self::holding::Moment;
 use self::past::{Past, own_rows};
 pub(super) use self::rivals::Rivals;
 pub use self::rounds::Need;
@@ -102,7 +103,9 @@ pub struct Payer {
     account: Account,
     payments: Payments,
     /// When the member confirmed each request that they have since the start.
-    confirmed: BTreeMap<RequestId, Time>,
+    confirmed: BTreeMap<RequestId, Moment>,
+    /// When this run last began a chain.
+    signed_at: Option<Moment>,
     deliveries: Deliveries,
     /// See [`Payer::found_paid`].
     found: BTreeMap<Seq, Option<RequestId>>,
@@ -172,6 +175,7 @@ impl Payer {
             account: saved.unwrap_or(Account { must_read_first: is_restart, ..Account::default() }),
             payments,
             confirmed: BTreeMap::new(),
+            signed_at: None,
             deliveries: Deliveries::load(member, &secret, disk, cx.charter)?,
             secret,
             found: own_rows(member, catching_up::FOUND.load(disk)?),

@@ -12,19 +12,15 @@ use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::MemberId;
 
 use super::Payer;
-use crate::papers::{DAY, HistoryAnswer, HistoryQuery, Nonce, Order, PaidFor};
+use crate::papers::{HistoryAnswer, HistoryQuery, Nonce, Order, PaidFor};
 use crate::rules::Seq;
 use crate::wallet::history::Gap;
 use crate::wallet::{Context, HistoryReader};
 
-/// The refusals and releases too, which a repeated request may find. Each has the date on which it was certified, which may be right only to the day.
+/// The refusals and releases too, which a repeated request may find. Each has the date of its certificate's stamp.
 const PAST: Table<(MemberId, Seq), (Order, Time)> = Table::new(0x47);
 /// The stretches that were skipped and have not been read since, each by its end.
 const UNLISTED: Table<(MemberId, Seq), Seq> = Table::new(0x48);
-
-pub(super) fn date_of(cx: &Context, age_days: Option<&u32>) -> Time {
-    cx.date - DAY.saturating_mul(age_days.copied().unwrap_or(0))
-}
 
 pub(super) fn own_rows<V>(member: MemberId, rows: Vec<((MemberId, Seq), V)>) -> BTreeMap<Seq, V> {
     rows.into_iter().filter(|((of, _), _)| *of == member).map(|((_, seq), value)| (seq, value)).collect()
@@ -46,6 +42,7 @@ impl Past {
 
     pub fn note(&mut self, cx: &mut Context, order: Order, date: Time) {
         if order.is_for_request() {
+            let date = date.min(cx.date);
             PAST.put(cx.writes, &(self.member, order.seq), &(order, date));
             self.payments.insert(order.seq, (order, date));
         }
@@ -120,8 +117,8 @@ impl Payer {
         let Some(end) = self.list_past().map(|it| it.query().all_until) else { return false };
         let heard = self.past.reader.as_mut().and_then(|it| it.hear(answer, tag, &self.secret, cx.charter));
         let Some(agreed) = heard else { return false };
-        for (place, &order) in agreed.page.orders.iter().enumerate() {
-            self.past.note(cx, order, date_of(cx, agreed.ages.get(place)));
+        for (&order, dates) in agreed.page.orders.iter().zip(&agreed.dates) {
+            self.past.note(cx, order, dates.likely);
         }
         if agreed.gap == Gap::OutOfReach {
             self.past.reader = None;

@@ -3,6 +3,7 @@
 
 use alloc::collections::BTreeMap;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::MemberId;
 use rand::Rng;
@@ -57,10 +58,12 @@ impl Payer {
         self.rivals.behind_from.is_some()
     }
 
-    /// An order whose id was drawn since the start has been settled.
-    pub(super) fn note_caught_up(&mut self, cx: &mut Context) {
+    /// An order whose id was drawn since the start has been settled, under a stamp of this date. A takeover that is dated
+    /// before it was signed would not hold what a lost handset has pending, so another must follow it.
+    pub(super) fn note_caught_up(&mut self, cx: &mut Context, date: Time) {
         self.is_unfenced = false;
-        if self.rivals.behind_from.take().is_some() {
+        if !self.signed_at.is_some_and(|at| at.is_after(cx, date)) && self.rivals.behind_from.take().is_some()
+        {
             RIVALS.put(cx.writes, &self.member, &self.rivals);
         }
     }

@@ -1,10 +1,11 @@
 //! What a device makes of a certificate for its open number, whoever signed the order.
 
-use harrow_base::{RequestId, Time};
+use harrow_base::RequestId;
 
 use super::holding::Elsewhere;
 use super::{Account, Payer};
 use crate::papers::{Certificate, Deed, Order, Reason, Verified};
+use crate::wallet::history::Dates;
 use crate::wallet::{Binding, Context, Epoch, Keyed};
 
 /// How a number was settled.
@@ -29,7 +30,7 @@ impl Payer {
         let (place, &order) = certificate.order_of(self.member, self.account.next)?;
         let date = certificate.batch.stamp.time();
         (!self.is_blank && certificate.certifies(place))
-            .then(|| self.pass(cx, order, Some(&certificate), date))
+            .then(|| self.pass(cx, order, Some(&certificate), Dates { likely: date, latest: date }))
     }
 
     /// The open number is settled by this order, as its certificate or else the history has shown.
@@ -38,7 +39,7 @@ impl Payer {
         cx: &mut Context,
         order: Order,
         certificate: Option<&Certificate>,
-        date: Time,
+        dates: Dates,
     ) -> Settled {
         let keeps_epoch = [self.account.signed, self.wish()].contains(&Some(order));
         // A repeated request has the mark that it had in a forgotten life.
@@ -58,14 +59,14 @@ impl Payer {
         self.note_heeded(cx, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);
-            self.past.note(cx, order, date);
+            self.past.note(cx, order, dates.likely);
         }
         let is_rivals = is_foreign && self.may_be_rivals(&order);
         if is_rivals {
             self.meet_rival(cx, &order);
         }
         if !is_foreign && is_fresh && order.mark.is_some() {
-            self.note_caught_up(cx);
+            self.note_caught_up(cx, dates.likely);
         }
         self.held = self.held.filter(|_| keeps_epoch);
         // Whoever signed it may be gone, so any device that is shown a payment's certificate sees it to the payee.
@@ -92,7 +93,7 @@ impl Payer {
         };
         self.move_on(cx, account);
         if is_foreign {
-            self.hold_doubtful(cx, Elsewhere::Order(&order, certificate.map(|_| date)));
+            self.hold_doubtful(cx, Elsewhere::Order(&order, dates.latest));
         }
         Settled { order, request, is_fresh, is_foreign, is_rivals, may_hide_refund }
     }

@@ -4,6 +4,7 @@
 use harrow_base::RequestId;
 use harrow_charter::Charter;
 
+use super::holding::Moment;
 use super::{Payer, TakingsBounds};
 use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SignedOrder};
 use crate::rules::Seq;
@@ -136,7 +137,7 @@ impl Payer {
             paid_for,
         };
         match self.account.signed {
-            None => self.account.signed = Some(order),
+            None => (self.account.signed, self.signed_at) = (Some(order), Some(Moment::of(cx))),
             Some(_) => self.account.ahead.push(order),
         }
         self.save(cx);

@@ -2,6 +2,7 @@
 
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId};
+use harrow_ledger::papers::Stamp;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use harrow_payments::wallet::mark_as_restored;
@@ -352,9 +353,7 @@ fn a_payment_is_held_though_its_second_try_lies_among_numbers_that_are_skipped()
     }
 }
 
-/// It looks like an old backup on which the usual sum has just been keyed in.
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
 fn and_though_its_handset_has_only_just_started() {
     let mut exchange = Exchange::in_use();
     exchange.switch_on(handset(ANN));
@@ -431,4 +430,89 @@ fn a_lost_handset_pays_nothing_unasked_once_its_replacement_has_called_the_balan
         exchange.settle();
         assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(BEN)), (vec![request], 0), "{lost_s} s");
     }
+}
+
+/// Ann's payment of 800 to Ben is pending on a handset that is mislaid for some minutes, and stays on.
+fn assert_is_held_after(has_just_started: bool, meanwhile: impl Fn(&mut Exchange)) {
+    let mut exchange = Exchange::in_use();
+    exchange.wait_s(7200);
+    if has_just_started {
+        exchange.switch_on(handset(ANN));
+    }
+    exchange.mute(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(1);
+    let lost = exchange.set_aside(ANN);
+    exchange.heal();
+    meanwhile(&mut exchange);
+    exchange.bring_back(lost);
+    exchange.settle();
+    assert_eq!(exchange.held_on(handset(ANN)), [request]);
+}
+
+#[test]
+fn a_new_payment_is_held_though_it_was_made_again_with_another_sum() {
+    for has_just_started in [false, true] {
+        assert_is_held_after(has_just_started, |exchange| {
+            exchange.switch_on(GUEST);
+            exchange.pay_from(GUEST, ANN, BEN, 850);
+            exchange.wait_s(120);
+        });
+    }
+}
+
+#[test]
+fn and_though_an_aggregator_has_dated_the_takeover_too_early() {
+    assert_is_held_after(false, |exchange| {
+        exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }) && !is_claim(it));
+        exchange.restart_from(handset(ANN), Disk::new());
+        exchange.wait_until_said(|it| matches!(it, Message::Submit { .. }) && !is_claim(it));
+        let fence = exchange.said.iter().rev().find_map(|(.., it)| match it {
+            Message::Submit { submission } => Some(submission.batch.orders[0]),
+            _ => None,
+        });
+        let early = Stamp::at(exchange.now - Duration::from_secs(1200));
+        exchange.lose(
+            move |_, _, it| matches!(it, Message::Submit { submission } if submission.batch.stamp != early),
+        );
+        let certificate = exchange.certify_as_ann(fence.unwrap(), early);
+        exchange.say(handset(DAN), handset(ANN), certificate);
+        exchange.heal();
+        exchange.wait_s(300);
+        assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    });
+}
+
+#[test]
+fn and_though_the_takeover_lies_in_the_history_behind_an_older_one() {
+    let (mut exchange, first) = with_a_replacement();
+    for _ in 0..4 {
+        exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(600);
+    }
+    exchange.resume(first);
+    exchange.mute(handset(ANN));
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(1);
+    let lost = exchange.set_aside(ANN);
+    exchange.heal();
+    exchange.restart_from(handset(ANN), Disk::new());
+    for _ in 0..4 {
+        exchange.pay(ANN, DAN, 1);
+        exchange.wait_s(60);
+    }
+    exchange.bring_back(lost);
+    exchange.settle();
+    assert_eq!(exchange.held_on(handset(ANN)), [request]);
+}
+
+#[test]
+fn a_blank_handset_pays_the_usual_sum_unasked_though_it_was_last_paid_a_minute_ago() {
+    let mut exchange = Exchange::in_use();
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(60);
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, BEN, 800);
+    exchange.settle();
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
 }
