@@ -161,7 +161,7 @@ impl Handset {
 
     fn note_acks(&mut self, now: Time, heard: Heard, frame: &Opened) -> bool {
         let speaker = frame.speaker.who();
-        let acked = self.core.custody.take_acked(speaker, &frame.body.acks);
+        let acked = self.core.custody.take_acked(now, speaker, &frame.body.acks);
         let (is_acked, pieces) = (!acked.is_empty(), acked.iter().flat_map(|flight| &flight.pieces));
         for held in pieces.filter(|held| held.piece.is_shared() && frame.speaker.pocket().is_some()) {
             self.tell_of_delivery(now, held);

@@ -155,7 +155,7 @@ impl Handset {
             _ => {}
         }
         let sender = self.sender(now);
-        if let Some((_, Who::Relay(last))) = held.last
+        if let Some(Who::Relay(last)) = held.last.map(|it| it.taker)
             && held.sendings.saturating_sub(held.pocket_misses) >= SENDINGS_TO_SHUN
             && !self.in_crowd(now)
             && let Some(route) = sender.route_shunning(&held.piece, last)

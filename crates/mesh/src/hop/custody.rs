@@ -46,6 +46,21 @@ pub enum Lodging {
     Elsewhere,
 }
 
+/// A frame that a piece left in.
+#[derive(Clone, Copy, Debug)]
+pub struct Sending {
+    pub receipt: Receipt,
+    pub taker: Who,
+    pub ended: Time,
+}
+
+impl Sending {
+    /// Receipts are short and come round again. Once no ack of this frame can still be owed, such a one is another's.
+    pub fn is_among(self, now: Time, receipts: &[Receipt]) -> bool {
+        now.since(self.ended) <= patience::ACK_LIFE && receipts.contains(&self.receipt)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Held {
     pub piece: Piece,
@@ -84,8 +99,8 @@ pub struct Held {
     pub without_way: Duration,
     /// The next hop, and when that was chosen.
     pub route: Option<(Route, Time)>,
-    /// The frame that it last left in, and who was to take it. A late ack still counts.
-    pub last: Option<(Receipt, Who)>,
+    /// A late ack of this still counts.
+    pub last: Option<Sending>,
 }
 
 impl Held {
@@ -162,7 +177,7 @@ impl Held {
         (1..=STICKY_SENDINGS).contains(&self.sendings)
             && self.piece.urgency != Urgency::Payment
             && taker.is_some()
-            && taker == self.last.map(|(_, who)| who)
+            && taker == self.last.map(|it| it.taker)
     }
 
     /// After a sending that was not acked.
@@ -323,13 +338,12 @@ impl Custody {
     }
 
     /// Lets go of what `speaker` has acked, and returns those flights.
-    pub fn take_acked(&mut self, speaker: Who, acks: &[Receipt]) -> Vec<Flight> {
+    pub fn take_acked(&mut self, now: Time, speaker: Who, acks: &[Receipt]) -> Vec<Flight> {
         if acks.is_empty() {
             return Vec::new();
         }
-        self.waiting.retain(|held| {
-            !held.last.is_some_and(|(receipt, who)| who == speaker && acks.contains(&receipt))
-        });
+        self.waiting
+            .retain(|held| !held.last.is_some_and(|it| it.taker == speaker && it.is_among(now, acks)));
         let is_acked = |flight: &mut Flight| {
             (flight.taker == speaker || flight.far.map(Who::Relay) == Some(speaker))
                 && acks.contains(&flight.receipt)

@@ -6,7 +6,7 @@ use harrow_base::radio::{Command, Frame, Portion, Purpose, Tuning};
 use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
-use super::{Core, Flight, Held, patience};
+use super::{Core, Flight, Held, Sending, patience};
 use crate::Atlas;
 use crate::airtime::Scarcity;
 use crate::route::Route;
@@ -192,7 +192,7 @@ impl Draft {
                 )
             };
             held.sendings = held.sendings.saturating_add(1);
-            held.last = Some((receipt, taker));
+            held.last = Some(Sending { receipt, taker, ended });
             match flights
                 .iter_mut()
                 .find(|flight| (flight.taker, flight.far) == (taker, far) && flight.settled < flight.until)
@@ -226,7 +226,7 @@ fn express_flight(
     let taker = Who::Relay(takers.iter().last()?);
     let until = turns_end + patience::PROMPT_FRAME;
     held.sendings = held.sendings.saturating_add(1);
-    held.last = Some((receipt, taker));
+    held.last = Some(Sending { receipt, taker, ended: turns_end });
     Some(Flight {
         receipt,
         taker,

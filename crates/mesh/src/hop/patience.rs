@@ -29,6 +29,11 @@ pub const ANSWER_WAIT: Duration = Duration::from_secs(90);
 pub const ANSWER_LINGER: Duration = Duration::from_secs(2);
 /// How long an ack that is not prompt goes on riding after its delay.
 pub const LATE_ACK: Duration = Duration::from_secs(100);
+/// How long an idle relay puts off an errand's ack.
+const ERRAND_ACK_DELAY: Duration = Duration::from_secs(90);
+/// No ack is heard later than this after its frame: the longest delay, the rides after it, and a slow frame.
+pub const ACK_LIFE: Duration =
+    Duration::from_secs(ERRAND_ACK_DELAY.as_secs() + LATE_ACK.as_secs() * 3 / 2 + 5);
 /// Longer than a frame's stamp stays good.
 pub const REPLAY_MEMORY: Duration = Duration::from_secs(140);
 /// A parcel for a ward that is longer than this speaks for many payers.
@@ -43,7 +48,7 @@ pub fn ack_delay(urgency: Urgency, scarcity: Scarcity) -> Duration {
     match urgency {
         Urgency::Payment => Duration::from_millis(150),
         Urgency::Text => Duration::from_secs(30) + longer,
-        Urgency::Errand => Duration::from_secs(90) + longer,
+        Urgency::Errand => ERRAND_ACK_DELAY + longer,
     }
 }
 

@@ -73,7 +73,7 @@ impl Relay {
         self.core.neighbours.heard_echo(now, echo.spot);
         let was_in_it = |held: &Held| {
             (held.has_takers() || frame.is_for_lookouts(&self.core.atlas))
-                && held.last.is_some_and(|it| it.0 == frame.receipt)
+                && held.last.is_some_and(|it| it.is_among(now, &[frame.receipt]))
         };
         if echo.is_ack {
             self.core.custody.let_go_payments(was_in_it);

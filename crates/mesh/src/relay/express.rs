@@ -87,15 +87,14 @@ impl Relay {
 
     /// `speaker` is `None` for acks that a crowd has echoed.
     fn hear_claims(&mut self, now: Time, speaker: Option<RelayId>, acks: &[Receipt]) {
-        let is_acked = |takers: Takers, receipt| {
-            speaker.is_none_or(|speaker| takers.place_of(speaker).is_some()) && acks.contains(&receipt)
-        };
-        for standby in self.express.standbys.extract_if(.., |it| is_acked(it.takers, it.rivals.receipt)) {
+        let is_taker = |takers: Takers| speaker.is_none_or(|speaker| takers.place_of(speaker).is_some());
+        let is_acked = |it: &mut Standby| is_taker(it.takers) && acks.contains(&it.rivals.receipt);
+        for standby in self.express.standbys.extract_if(.., is_acked) {
             self.claims.linger(now, standby.rivals.receipt);
         }
         self.let_go(now, speaker, |held| {
-            matches!((held.route, held.last), (Some((route, _)), Some((receipt, _)))
-                if matches!(route.hop, Hop::Any(takers) if is_acked(takers, receipt)))
+            matches!((held.route, held.last), (Some((route, _)), Some(last))
+                if matches!(route.hop, Hop::Any(takers) if is_taker(takers) && last.is_among(now, acks)))
         });
     }
 

@@ -10,7 +10,7 @@ use super::Relay;
 use super::acks::Owed;
 use super::fairness::Standing;
 use crate::channels::COMMON;
-use crate::hop::{Flight, Held, patience};
+use crate::hop::{Flight, Held, Sending, patience};
 use crate::wire::{End, Hop, Opened, Piece, Pocket, Preopened, Receipt, Speaker, Who};
 use crate::{Event, Port};
 
@@ -131,7 +131,7 @@ impl Relay {
 
     fn note_acks(&mut self, now: Time, heard: Heard, frame: &Opened) {
         let speaker = frame.speaker.who();
-        for flight in self.core.custody.take_acked(speaker, &frame.body.acks) {
+        for flight in self.core.custody.take_acked(now, speaker, &frame.body.acks) {
             if let Who::Relay(relay) = speaker {
                 self.core.neighbours.acked(now, relay);
             } else {
@@ -213,7 +213,7 @@ impl Relay {
             // only be turned back too, and then be dropped as a duplicate.
             self.core.custody.let_go(|it| {
                 (it.gist, it.piece.serial) == (held.gist, held.piece.serial)
-                    && matches!(it.last, Some((_, Who::Relay(_))))
+                    && matches!(it.last, Some(Sending { taker: Who::Relay(_), .. }))
             });
             if self.core.custody.holds(held.gist) || self.has_arrived(now, &held) {
                 continue;
@@ -264,7 +264,7 @@ impl Relay {
     /// `now` is when the frame's last copy will have ended.
     fn stand_by(&mut self, now: Time, receipt: Receipt, far: RelayId, mut held: Held) {
         let (taker, urgency) = (Who::Relay(far), held.piece.urgency);
-        held.last = Some((receipt, taker));
+        held.last = Some(Sending { receipt, taker, ended: now });
         self.core.custody.flights.push(Flight {
             receipt,
             taker,
