@@ -56,9 +56,6 @@ impl Awaited {
         let listed = charter.listed.iter().map(|(vacancy, it)| person(vacancy, it.name, it.limit));
         let mut people =
             BTreeMap::from_iter(read(folder)?.into_iter().chain(listed).map(|it| (spelling(&it.name), it)));
-        let joined = BTreeSet::from_iter(joined(charter).map(|name| spelling(&name)));
-        people.retain(|spelt, _| !joined.contains(spelt));
-
         let mut alike = BTreeMap::new();
         for (vacancy, name) in charter.kept_vacancies() {
             let spelt = spelling(&name);
@@ -68,6 +65,8 @@ impl Awaited {
             let balance = charter.opening_balance(vacancy);
             people.insert(spelt, Expected { limit, balance, vacancy: Some(vacancy), ..kept });
         }
+        let joined = BTreeSet::from_iter(joined(charter).map(|name| spelling(&name)));
+        people.retain(|spelt, it| it.vacancy.is_some() || !joined.contains(spelt));
         Ok(Self { people, alike })
     }
 

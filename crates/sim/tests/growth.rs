@@ -3,7 +3,7 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::{Change, Membership, Successor};
-use harrow_charter::{HandsetId, MemberId, RelayId};
+use harrow_charter::{HandsetId, MemberId, OpeningBalance, RelayId};
 use harrow_node::{Handset, Node, Outcome, Waiting};
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
@@ -270,6 +270,50 @@ fn a_payment_to_a_member_who_is_gone_but_has_not_left_does_not_stay_pending() {
     assert!(handset(&scenario, &simulation, CAT).is_settled(), "Cat still waits for Ben");
 }
 
+/// `m3` is no founder, and is admitted at once with this limit.
+fn admitting_m3(scenario: &Scenario, limit: u64, later: impl IntoIterator<Item = (u64, Change)>) -> Mischief {
+    let (member, mut founding) = (MemberId(3), (*scenario.charter).clone());
+    let vacancy = founding.members.at_mut(member.index());
+    (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
+
+    let (limit, application) = (limit.try_into().unwrap(), scenario.member_words(member).apply());
+    let admit = Change::Admit { member, name: "m3".into(), limit, application };
+    let mut mischief = amendments(scenario, [(20, admit)].into_iter().chain(later));
+    mischief.pranks.push((Time::from_secs(30), scenario.handset_of(member), Prank::Refit));
+    mischief.pranks.sort_by_key(|(at, ..)| *at);
+    Mischief { founding: Some(founding.into()), ..mischief }
+}
+
+/// A newcomer with no credit is given Pat's 500, and spends 300 of it.
+#[test]
+fn a_correction_takes_nobody_below_their_limit() {
+    for is_repaid in [false, true] {
+        let member = MemberId(3);
+        let comes =
+            [(0, Verb::Destroy { node: "h3".into() }), (2000, Verb::Recover { handset: "h3".into() })];
+        let trade = [(2001, pay("m3", "m1"))].into_iter().chain(is_repaid.then(|| (16_000, pay("m1", "m3"))));
+        let mut scenario = found(&draft(comes.into_iter().chain(trade)), 1);
+        let charter = std::sync::Arc::make_mut(&mut scenario.charter);
+        charter.openings.insert(member, OpeningBalance { hundredths: 500, kept_for: Some("Pat".into()) });
+        charter.openings.insert(CAT, OpeningBalance { hundredths: -500, kept_for: None });
+        let to = charter.vacancies().next().unwrap().0;
+
+        let tries =
+            [8000, 10_001, 15_000, 25_000, 28_000].map(|at| (at, Change::Reassign { from: member, to }));
+        let limit = |hundredths: u64| Change::Limit { member, limit: hundredths.try_into().unwrap() };
+        let steps = [(10_000, Change::Freeze { member, is_frozen: true }), (12_000, limit(299))];
+        let changes = tries.into_iter().chain(steps).chain((!is_repaid).then(|| (20_000, limit(300))));
+        let mut simulation = Simulation::new(&scenario, admitting_m3(&scenario, 0, changes), ());
+        let [spent, covered] = [19_000, 30_000].map(|at| {
+            play_until(&mut simulation, at);
+            handset(&scenario, &simulation, STEWARD).charter().opening_balance(member)
+        });
+        assert_eq!(handset(&scenario, &simulation, BEN).takings().len(), 1);
+        assert_eq!(spent, 500, "she is below her limit");
+        assert_eq!(covered, 0, "{:?}", simulation.take_stock().troubles);
+    }
+}
+
 /// The newcomer pays Ben and writes to him.
 #[test]
 fn a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it() {
@@ -277,16 +321,7 @@ fn a_handset_that_missed_an_admission_names_the_newcomer_who_pays_it() {
     let comes = [(0, Verb::Destroy { node: "h3".into() }), (2000, Verb::Recover { handset: "h3".into() })];
     let deeds = [(2001, pay("m3", "m1")), (2001, text("m3", "m1"))];
     let scenario = found(&draft([&deaf("h1", 1, 1900)[..], &comes, &deeds].concat()), 0);
-    let mut founding = (*scenario.charter).clone();
-    let vacancy = founding.members.at_mut(newcomer.index());
-    (vacancy.name, vacancy.key) = (String::new(), Secret::from_seed(&[0; 32]).enrol().key);
-
-    let (limit, application) = (1000.try_into().unwrap(), scenario.member_words(newcomer).apply());
-    let admit = Change::Admit { member: newcomer, name: "m3".into(), limit, application };
-    let mut mischief = amendments(&scenario, [(20, admit)]);
-    mischief.pranks.push((Time::from_secs(30), scenario.handset_of(newcomer), Prank::Refit));
-    let mut simulation =
-        Simulation::new(&scenario, Mischief { founding: Some(founding.into()), ..mischief }, Names);
+    let mut simulation = Simulation::new(&scenario, admitting_m3(&scenario, 1000, []), Names);
     play_until(&mut simulation, 6000);
     let [ben, payer] = [BEN, newcomer].map(|it| simulation.handset(scenario.handset_of(it)).unwrap());
     assert_eq!((ben.takings().len(), ben.inbox().len(), ben.is_balance_checked(BEN)), (1, 1, true));

@@ -197,7 +197,7 @@ impl Answerer {
             }
             Question::Position { member, since, ward } => {
                 let witness =
-                    witness_of(ward).filter(|_| charter.leavers().any(|it| it == (member, since)))?;
+                    witness_of(ward).filter(|_| charter.halted().any(|it| it == (member, since)))?;
                 Answer::Position { member, since, ward, position: witness.net_position(member, charter)? }
             }
         })

@@ -2,10 +2,10 @@
 //!
 //! One amendment takes it from one account and gives it to another, so the balances sum to zero in every edition.
 //!
-//! The account whose balance falls may have spent the sum, and witnesses that lack the amendment still let it. So the limit
-//! that [binds](Charter::binding_limit) it rises by as much as the balance falls, and all that any edition allowed stays
-//! lawful. The same amendment lowers the limit again, which binds once it has been heeded, as any lower limit does. Five
-//! witnesses hold the amendment by then, and the three honest ones among them stop any payment by the old balance.
+//! The desk signs it only while the account whose balance falls is frozen, and the wards have shown that its limit covers the
+//! fall. A witness cannot check that, and one that lacks the freeze still goes by the old balance. So the limit that
+//! [binds](Charter::binding_limit) the account rises by as much as the balance falls, and all that any edition allowed stays
+//! lawful. The same amendment lowers the limit again, which binds once it has been heeded, as any lower limit does.
 
 use super::amendment::AmendmentError::{self, *};
 use super::amendment::demand;
@@ -27,16 +27,39 @@ impl Charter {
         demand([from, to].iter().all(|&it| self.membership(it) == Membership::Staying), NotStaying)?;
         let is_covered = i128::from(self.member(to).credit_limit) + i128::from(opening.hundredths) >= 0;
         demand(is_covered || !self.is_member(to), LimitBelowDebt)?;
-        self.allow_fall(
-            number,
-            if opening.hundredths > 0 { from } else { to },
-            opening.hundredths.unsigned_abs(),
-        )?;
+        let (member, hundredths) = self.fall_of(from, to);
+        self.allow_fall(number, member, hundredths)?;
         // Earlier audits show the balance under the vacancy's number, so it keeps the name and is given to nobody else.
         let kept_for = opening.kept_for.clone().filter(|_| !self.is_member(from));
         self.openings.insert(from, OpeningBalance { hundredths: 0, kept_for });
         self.openings.insert(to, opening);
         Ok(())
+    }
+
+    /// The account whose balance a reassignment lowers, and by how many hundredths.
+    pub fn fall_of(&self, from: MemberId, to: MemberId) -> (MemberId, u64) {
+        let hundredths = self.openings.get(from).map_or(0, |it| it.hundredths);
+        (if hundredths > 0 { from } else { to }, hundredths.unsigned_abs())
+    }
+
+    /// The members whose balances the desk may need to know, each with the amendment that stopped their payments: those who
+    /// are leaving, and those who are frozen and whose opening balances may move.
+    pub fn halted(&self) -> impl Iterator<Item = (MemberId, u32)> {
+        let may_fall =
+            |&&it: &&MemberId| self.membership(it) == Membership::Staying && self.opening_may_move(it);
+        let frozen = self.stewardship.frozen.iter().filter(may_fall).filter_map(|&member| {
+            let freeze = Change::Freeze { member, is_frozen: true };
+            Some((member, self.amendments().iter().rfind(|it| it.change == freeze)?.number))
+        });
+        self.leavers().chain(frozen)
+    }
+
+    /// The account in which the founding put the opening balance that this one has.
+    pub fn first_holder(&self, holder: MemberId) -> MemberId {
+        self.amendments().iter().rev().fold(holder, |holder, it| match it.change {
+            Change::Reassign { from, to } if to == holder => from,
+            _ => holder,
+        })
     }
 
     /// Whether a later edition may give the member another opening balance.

@@ -3,8 +3,9 @@
 mod names;
 
 use harrow_charter::keys::Words;
-use harrow_charter::stewardship::{Slip, Steward};
-use harrow_charter::{Charter, HandsetId, OpeningBalance};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Slip, Steward};
+use harrow_charter::{Charter, HandsetId, MemberId, OpeningBalance};
 use harrow_daemon::expected::Awaited;
 use harrow_daemon::{Client, ClientError, run_handset, write_charter};
 use serde_json::{Value, json};
@@ -59,10 +60,13 @@ impl Desk {
         self.client.visit().upload("/v1/steward/import?accept=true", sheet.into()).await
     }
 
+    async fn charter(&self) -> Charter {
+        Charter::from_file(&self.client.visit().download("/v1/charter").await.unwrap()).unwrap()
+    }
+
     /// The opening balances of these members. All that there are must sum to zero.
     async fn openings<const N: usize>(&self, names: [&str; N]) -> [i128; N] {
-        let charter =
-            Charter::from_file(&self.client.visit().download("/v1/charter").await.unwrap()).unwrap();
+        let charter = self.charter().await;
         assert_eq!(charter.opening_balances().values().sum::<i128>(), 0);
         names.map(|name| charter.opening_balance(charter.named(name).unwrap()))
     }
@@ -105,30 +109,67 @@ async fn a_name_that_is_nearly_one_for_which_a_balance_waits_is_refused_at_every
 async fn a_member_who_was_admitted_under_a_nickname_is_given_their_balance_and_then_their_name() {
     let desk = Desk::open().await;
     desk.admit("Paddy").await.unwrap();
-    let rename = || desk.post("rename", json!({ "member": "Paddy", "name": PAT }));
-    let give = |member| desk.post("opening", json!({ "listed": PAT, "member": member }));
+    let listed = "Mary-Ann Day";
+    let rename = || desk.post("rename", json!({ "member": "Paddy", "name": listed }));
+    let give = |member| desk.post("opening", json!({ "listed": listed, "member": member }));
     assert!(rename().await.unwrap_err().to_string().contains("harrow steward opening"));
     assert!(give("Bruno").await.unwrap_err().to_string().contains("founding member"));
-    assert_eq!(give("Paddy").await.unwrap()["opening"], -8000);
+    assert_eq!(give("Paddy").await.unwrap()["opening"], 5000);
     assert!(give("Paddy").await.unwrap_err().to_string().contains("nothing to do"));
-    assert!(!get(&desk.client, "/v1/steward/expected").await.to_string().contains(PAT));
+    assert!(!get(&desk.client, "/v1/steward/expected").await.to_string().contains(listed));
     rename().await.unwrap();
-    assert_eq!(desk.openings([PAT]).await, [-8000]);
+    assert_eq!(desk.openings([listed]).await, [5000]);
+}
+
+#[tokio::test]
+async fn no_balance_is_lowered_until_its_member_is_frozen_and_the_wards_have_answered() {
+    let (desk, [one, other]) = (Desk::open().await, [PAT, "Lê Hùng"]);
+    for name in [one, other, "Paddy"] {
+        desk.admit(name).await.unwrap();
+    }
+    let refusal = async |listed, member: Option<&str>| {
+        desk.post("opening", json!({ "listed": listed, "member": member })).await.unwrap_err().to_string()
+    };
+    assert!(refusal(one, Some(other)).await.contains("take that back first"));
+    for (listed, member, loser) in [(other, None, other), (one, Some("Paddy"), "Paddy")] {
+        assert!(refusal(listed, member).await.contains(&format!("{loser}, who may be spending it: freeze")));
+        desk.post("freeze", json!({ "member": loser, "frozen": true })).await.unwrap();
+        assert!(refusal(listed, member).await.contains("the wards have yet to agree"));
+    }
+    assert_eq!(desk.openings([one, other, "Paddy"]).await, [-8000, 3000, 0]);
+    assert!(!get(&desk.client, "/v1/steward/members").await.to_string().contains("wards_left"));
+}
+
+/// As a desk would sign them that its wards had answered.
+fn reassigned(charter: Charter, moves: &[(MemberId, MemberId)]) -> Charter {
+    moves.iter().fold(charter, |charter, &(from, to)| {
+        let amendment = Amendment::sign(Change::Reassign { from, to }, &steward(), &charter);
+        charter.amended(&amendment, &Pairings).unwrap()
+    })
 }
 
 #[tokio::test]
 async fn two_members_who_have_each_others_balances_get_their_own() {
-    let (desk, [one, other]) = (Desk::open().await, [PAT, "Lê Hùng"]);
-    for name in [one, other] {
+    let (desk, names) = (Desk::open().await, [PAT, "Lê Hùng"]);
+    for name in names {
         desk.admit(name).await.unwrap();
     }
-    let give =
-        |listed, member: Option<&str>| desk.post("opening", json!({ "listed": listed, "member": member }));
-    assert!(give(one, Some(other)).await.unwrap_err().to_string().contains("take that back first"));
-    for (listed, member) in [(other, None), (one, Some(other)), (other, Some(one))] {
-        give(listed, member).await.unwrap();
-    }
-    assert_eq!(desk.openings([one, other]).await, [3000, -8000]);
+    let charter = desk.charter().await;
+    let ([one, other], free) =
+        (names.map(|it| charter.named(it).unwrap()), charter.vacancies().next().unwrap().0);
+    let charter = reassigned(charter, &[(other, free), (one, other), (free, one)]);
+    assert_eq!([one, other, free].map(|it| charter.opening_balance(it)), [3000, -8000, 0]);
+    assert_eq!([one, other].map(|it| charter.first_holder(it)), [other, one]);
+}
+
+#[tokio::test]
+async fn a_balance_that_waits_again_has_its_listed_limit() {
+    let desk = Desk::open().await;
+    desk.admit("Lê Hùng").await.unwrap();
+    let charter = desk.charter().await;
+    let taken_back = (charter.named("Lê Hùng").unwrap(), charter.vacancies().next().unwrap().0);
+    let awaited = Awaited::read(&desk.client.0, &reassigned(charter, &[taken_back])).unwrap();
+    assert_eq!(awaited.find("Lê Hùng").unwrap().map(|it| (it.balance, it.limit)), Some((3000, 10_000)));
 }
 
 /// All that a successor's handset has of the list is in the charter.

@@ -4,8 +4,11 @@
 //! amendment, and so has stopped voting for new payments from or to them, and only while it has no such vote open.
 //! Six of each ward must give the same answer. Any certificate then has an honest voter among the six, so it is
 //! counted. And the seventh, with one liar, cannot give a new payment the three votes that would let it be finished.
+//!
+//! The same question gives the balance of a frozen member whose opening balance is to be corrected. That can only rise.
 
 use alloc::collections::BTreeMap;
+use alloc::string::String;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, RelayId, SEATS, WardId};
@@ -31,6 +34,25 @@ pub enum Departure {
     Settled { balance: i128 },
 }
 
+/// Why an opening balance cannot be corrected yet. Each names the member whose balance would fall.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FallError {
+    #[error(
+        "this lowers the balance of {0}, who may be spending it: freeze them first, and thaw them afterwards"
+    )]
+    NotFrozen(String),
+    #[error(
+        "the wards have yet to agree on the balance of {0}: try again in a few minutes. It takes six relays of each ward, and no payment half done"
+    )]
+    Checking(String),
+    #[error(
+        "{name} would owe {}.{:02}, which is more than their limit: have them earn it back, or raise their limit. If they have been paid since they were frozen, try again in a few minutes",
+        debt / 100,
+        debt % 100
+    )]
+    BelowLimit { name: String, debt: i128 },
+}
+
 struct Poll {
     /// The opening balance, in the poll of the member's own ward.
     opening: i128,
@@ -53,7 +75,7 @@ impl Poll {
     }
 }
 
-/// The polls, by member, the amendment that said that they are leaving, and ward. Nothing is saved: a desk that
+/// The polls, by member, the amendment that halted them, and ward. Nothing is saved: a desk that
 /// restarts asks again.
 #[derive(Default)]
 pub struct Departures(BTreeMap<(MemberId, u32, WardId), Poll>);
@@ -62,20 +84,15 @@ impl Departures {
     /// Begins and drops polls, to match the charter.
     pub fn follow(&mut self, turn: &Turn) {
         let charter = turn.charter;
-        self.0.retain(|&(member, since, _), _| charter.leavers().any(|leaver| leaver == (member, since)));
-        for (member, since) in charter.leavers() {
+        self.0.retain(|&(member, since, _), _| charter.halted().any(|it| it == (member, since)));
+        for (member, since) in charter.halted() {
             for ward in (0..charter.wards.len()).map(WardId::at) {
                 let due = turn.now + WARD_PACE * (1 + u32::from(ward.0));
-                self.0.entry((member, since, ward)).or_insert(Poll {
-                    opening: if ward == charter.member(member).ward {
-                        charter.opening_balance(member)
-                    } else {
-                        0
-                    },
-                    answers: BTreeMap::new(),
-                    due,
-                    tries: 0,
-                });
+                let poll = Poll { opening: 0, answers: BTreeMap::new(), due, tries: 0 };
+                let poll = self.0.entry((member, since, ward)).or_insert(poll);
+                if ward == charter.member(member).ward {
+                    poll.opening = charter.opening_balance(member);
+                }
             }
         }
     }
@@ -117,7 +134,30 @@ impl Departures {
         self.0.values().filter(|poll| poll.agreed().is_none()).map(|poll| poll.due).min()
     }
 
-    /// `None` unless the member is leaving.
+    /// Lets a correction lower an account's balance by so much only if its limit is known to cover that.
+    pub fn allow_fall(
+        &mut self,
+        turn: &Turn,
+        (member, hundredths): (MemberId, u64),
+    ) -> Result<(), FallError> {
+        let name = turn.charter.member(member).name.into();
+        let balance = match self.of(member) {
+            _ if !turn.charter.is_member(member) => return Ok(()),
+            None => return Err(FallError::NotFrozen(name)),
+            Some(Departure::Checking { .. }) => return Err(FallError::Checking(name)),
+            Some(Departure::Settled { balance }) => balance,
+        };
+        let debt = i128::from(hundredths) - balance;
+        if debt <= turn.charter.credit_limit(member).into() {
+            return Ok(());
+        }
+        // They may have been paid since the wards answered.
+        self.0.retain(|&(of, ..), _| of != member);
+        self.follow(turn);
+        Err(FallError::BelowLimit { name, debt })
+    }
+
+    /// `None` unless the member is [halted](harrow_charter::Charter::halted).
     pub fn of(&self, member: MemberId) -> Option<Departure> {
         let nets = || self.0.iter().filter(|((of, ..), _)| *of == member).map(|(_, poll)| poll.agreed());
         nets().next().map(|_| match nets().sum() {

@@ -100,7 +100,7 @@ pub(super) async fn reassign(steward: Steward, form: Form<forms::Reassignment>) 
         None => {
             let mut vacant = charter.openings.iter().filter(|it| !charter.is_member(it.0));
             let emptied = vacant.find(|it| it.1.kept_for.as_ref() == Some(&listed));
-            let home = charter.handset(charter.member(from).handset).home;
+            let home = charter.handset(charter.member(charter.first_holder(from)).handset).home;
             emptied.map_or_else(|| free_vacancy(home, "member", &charter), |it| Ok(it.0))?
         }
     };

@@ -295,7 +295,8 @@ impl Member {
         let member = charter.member(id);
         let village = charter.survey.site(charter.handset(member.handset).home).village.clone();
         let (limit, frozen) = (member.credit_limit.hundredths(), charter.is_frozen(id));
-        let leaving = desk.departure(id).map(|departure| match departure {
+        let departure = desk.departure(id).filter(|_| charter.membership(id) == Membership::Leaving);
+        let leaving = departure.map(|departure| match departure {
             Departure::Checking { wards_left } => Leaving { wards_left, balance: None },
             Departure::Settled { balance } => Leaving { wards_left: 0, balance: Some(balance) },
         });

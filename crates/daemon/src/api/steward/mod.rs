@@ -249,6 +249,7 @@ fn problem(error: TaskError) -> Problem {
         | TaskError::SeatChanging(_)
         | TaskError::NoticeWaiting
         | TaskError::NoDate
+        | TaskError::Fall(_)
         | TaskError::NotAtZero => (StatusCode::CONFLICT, ""),
         TaskError::BadNotice => (StatusCode::UNPROCESSABLE_ENTITY, "body: "),
         TaskError::Amendment(

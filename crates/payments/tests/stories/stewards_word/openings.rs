@@ -115,14 +115,3 @@ fn a_handset_that_starts_without_the_correction_calls_no_balance_checked() {
         assert!(exchange.is_balance_checked(handset(ANN), ANN));
     }
 }
-
-#[test]
-#[should_panic(expected = "below her limit")]
-fn a_correction_takes_nobody_below_their_limit() {
-    let [(mut exchange, correction), _] = mistakes();
-    exchange.pay(ANN, CAT, room(&exchange, ANN));
-    exchange.settle();
-    amend(&mut exchange, correction, &[]);
-    exchange.settle();
-    assert!(exchange.balance(ANN) >= -i128::from(LIMIT), "she is below her limit");
-}
