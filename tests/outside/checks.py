@@ -440,7 +440,7 @@ def the_statement_and_the_room_add_up(history):
     for look in history.at_the_end("/v1/statement"):
         account, statement = history.last[look["node"], look["member"], "/v1/account"]["answer"], look["answer"]
         total = sum(line["amount"] for line in statement["lines"] if line["moved"]) + statement["opening"] + statement["unlisted"]
-        room = 0 if account["frozen"] else max(account["balance"] + account["credit_limit"] - account["pending"], 0)
+        room = 0 if account["frozen"] or account.get("departure") else max(account["balance"] + account["credit_limit"] - account["pending"], 0)
         if account["checked"] and history.ending["settled"]:
             yield (total, room) == (account["balance"], account["room"]), f"{look['member']}: the statement comes to {total}, beside {account}"
             yield from ((line["moved"] == (line["state"] in ("completed", "unreceipted")), f"{look['member']}: {line}") for line in statement["lines"])

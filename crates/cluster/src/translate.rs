@@ -57,7 +57,7 @@ fn relay(charter: &Charter, name: &str) -> Result<RelayId> {
 
 pub fn dated(charter: &Charter, entry: forms::Entry) -> Result<Dated> {
     let notice = match entry.notice {
-        forms::Notice::Stored(forms::Text { sender, recipient, body }) => Notice::Stored(Text {
+        forms::Notice::Stored { text: forms::Text { sender, recipient, body }, .. } => Notice::Stored(Text {
             sender: member(charter, &sender)?,
             recipient: member(charter, &recipient)?,
             body,

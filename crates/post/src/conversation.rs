@@ -173,8 +173,8 @@ impl Conversation {
                 }
             }
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
-            Message::Proof { lineage, unacked, .. } => {
-                self.incoming.handle_proof(now, lineage, unacked, effects);
+            Message::Proof { lineage, unacked, backlog, .. } => {
+                self.incoming.handle_proof(now, lineage, unacked, backlog, effects);
                 return Ok(Heard::Turned);
             }
         }

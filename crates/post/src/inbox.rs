@@ -8,8 +8,9 @@ use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
 
 use crate::incoming::Arrival;
+use crate::keys::Keys;
 use crate::lineage::{Life, Order, Origin};
-use crate::store::{ARRIVED, DATES, INBOX, Pair, Stored, UNORDERED};
+use crate::store::{ARRIVED, DATES, HEARD_LATE, INBOX, Pair, Stored, UNORDERED};
 use crate::{Effects, Folder, Heading, InboxEntry, Notice, Text};
 
 pub struct Inbox {
@@ -31,9 +32,9 @@ impl Inbox {
         Ok(Self { texts, arrived, date: None, dated, unordered: UNORDERED.load(disk)? })
     }
 
-    pub fn store(&mut self, now: Time, pair: Pair, arrival: Arrival, effects: &mut Effects) {
-        let Arrival { origin, order, body } = arrival;
-        if order == Order::Unknown {
+    pub fn store(&mut self, now: Time, pair: Pair, arrival: Arrival, keys: &Keys, effects: &mut Effects) {
+        let Arrival { origin, order, is_late, has_key, body } = arrival;
+        if order == Order::Unknown || has_key && self.may_hold_first_try(pair, origin, &body, keys) {
             self.unordered.insert((pair, origin), ());
             UNORDERED.put(&mut effects.writes, &(pair, origin), &());
         }
@@ -44,7 +45,22 @@ impl Inbox {
         self.arrived += 1;
         if self.dated.insert((pair, origin.author)) {
             DATES.put(&mut effects.writes, &(pair, origin.author), &self.date);
+            if is_late {
+                HEARD_LATE.put(&mut effects.writes, &(pair, origin.author), &());
+            }
         }
+    }
+
+    /// Whether a text with these words bore no key, and came from a disk that its sender has since lost. A position that
+    /// has been used again shows such a loss.
+    fn may_hold_first_try(&self, pair: Pair, repeat: Origin, body: &str, keys: &Keys) -> bool {
+        let mut lowest_since = repeat.position;
+        let texts = self.texts.values().rev().filter(|stored| stored.pair == pair);
+        texts.filter_map(|stored| Some((stored.origin?, &stored.body))).any(|(origin, words)| {
+            let is_forgotten = lowest_since <= origin.position;
+            lowest_since = lowest_since.min(origin.position);
+            is_forgotten && words == body && keys.tries_of(origin).is_empty()
+        })
     }
 
     pub fn move_to(&mut self, folder: Folder, number: u64, writes: &mut Writes) {
@@ -73,10 +89,20 @@ impl Inbox {
         self.texts.keys().map(|&number| self.entry(number))
     }
 
+    pub fn unordered(&self) -> impl Iterator<Item = InboxEntry> {
+        self.texts
+            .iter()
+            .filter(|(_, stored)| self.is_unordered(stored))
+            .map(|(&number, _)| self.entry(number))
+    }
+
+    fn is_unordered(&self, stored: &Stored) -> bool {
+        stored.origin.is_some_and(|origin| self.unordered.contains_key(&(stored.pair, origin)))
+    }
+
     pub fn entry(&self, number: u64) -> InboxEntry {
         let stored = &self.texts[&number];
-        let unordered =
-            stored.origin.is_some_and(|origin| self.unordered.contains_key(&(stored.pair, origin)));
+        let unordered = self.is_unordered(stored);
         InboxEntry { number, folder: stored.folder, text: stored.text(), stored_at: stored.at, unordered }
     }
 

@@ -8,7 +8,7 @@
 //!    than one it has stored, and tells the sender so. One that it cannot place it takes, and tells the reader.
 //! 3. It acknowledges only what lies behind it, and names the life, so an ack cannot fit another text.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -17,15 +17,19 @@ use harrow_charter::Urgency;
 use rand::Rng;
 
 use crate::Effects;
+use crate::keys::Keys;
 use crate::lineage::{Life, Lineage, Order, Origin, Reached, Run};
 use crate::pace::{Pace, REPEAT_GAP};
 use crate::store::{IdempotencyKey, KEYS_STORED, Pair, REACHED};
-use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
+use crate::wire::{Backlog, Chain, Mark, Message, Unacked, WINDOW};
 
 /// A text whose turn has come.
 pub struct Arrival {
     pub origin: Origin,
     pub order: Order,
+    /// The life that wrote it has ended.
+    pub is_late: bool,
+    pub has_key: bool,
     pub body: String,
 }
 
@@ -34,12 +38,14 @@ pub struct Incoming {
     /// The post moves these to the inbox in the same write as `reached`.
     pub arrived: Vec<Arrival>,
     pub reached: Reached,
-    /// Those of the texts that have been stored.
-    pub keys: BTreeSet<IdempotencyKey>,
+    pub keys: Keys,
     listening: Option<Listening>,
     /// When the handset started, or last turned to a life.
     turned_at: Time,
-    nonce: Option<u32>,
+    /// When the handset started, or last stored a text.
+    stored_by: Time,
+    /// With when it was first sent.
+    nonce: Option<(u32, Time)>,
     challenged_at: Option<Time>,
     challenge_due: Option<Time>,
     next_report: Time,
@@ -54,6 +60,8 @@ struct Listening {
     sent: u64,
     /// Texts that came before their turn: less than a window of them.
     early: BTreeMap<u64, (String, Option<IdempotencyKey>)>,
+    /// Those below this position may have been written before a text from another of the sender's handsets was stored.
+    passed: u64,
     /// The last ack that travelled as fast as a text.
     acked_promptly: u64,
     ack_due: Option<Time>,
@@ -69,6 +77,7 @@ impl Listening {
             next: 0,
             sent: 0,
             early,
+            passed: 0,
             acked_promptly: 0,
             ack_due: None,
             report_due: None,
@@ -84,6 +93,21 @@ impl Listening {
         (self.next..self.sent.min(self.next + WINDOW))
             .filter(|position| !self.early.contains_key(position))
             .fold(0, |wanted, position| wanted | 1 << (position - self.next))
+    }
+
+    /// Places the next text. The latest proves nothing against it, if that may be a repeat of one which this text follows.
+    fn order(&self, reached: &Reached, keys: &Keys) -> Order {
+        let is_repeat = |latest| keys.has_try_of(latest, &self.lineage, self.next);
+        match reached.order(&self.lineage, self.next, is_repeat) {
+            Order::Latest if self.next < self.passed => Order::Unknown,
+            order => order,
+        }
+    }
+
+    /// Only the text itself can show that it is no repeat of one that has been stored.
+    fn is_overtaken(&self, reached: &Reached, keys: &Keys) -> bool {
+        self.early.get(&self.next).is_some_and(|(_, key)| !key.is_some_and(|key| keys.contains(key)))
+            && self.order(reached, keys) == Order::Overtaken
     }
 
     /// Whether the sender's window may soon close for want of an ack.
@@ -103,9 +127,10 @@ impl Incoming {
             pair,
             arrived: Vec::new(),
             reached: Reached::default(),
-            keys: BTreeSet::new(),
+            keys: Keys::default(),
             listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
             turned_at: started,
+            stored_by: started,
             nonce: None,
             challenged_at: None,
             challenge_due: None,
@@ -127,7 +152,7 @@ impl Incoming {
     }
 
     pub fn nonce(&self) -> Option<u32> {
-        self.nonce
+        self.nonce.map(|(nonce, _)| nonce)
     }
 
     /// Whether the proof that we hold says who wrote the text that is due next.
@@ -180,11 +205,26 @@ impl Incoming {
     pub fn poll_challenge(&mut self, now: Time, dice: &mut Dice) -> Option<Message> {
         self.challenge_due.take_if(|due| *due <= now)?;
         self.challenged_at = Some(now);
-        Some(Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) })
+        Some(Message::Challenge { nonce: self.nonce.get_or_insert_with(|| (dice.random(), now)).0 })
     }
 
-    pub fn handle_proof(&mut self, now: Time, lineage: Lineage, unacked: Unacked, effects: &mut Effects) {
-        self.turn(now, lineage);
+    pub fn handle_proof(
+        &mut self,
+        now: Time,
+        lineage: Lineage,
+        unacked: Unacked,
+        backlog: Backlog,
+        effects: &mut Effects,
+    ) {
+        // The proof was made after its challenge, so this compares only lengths of time, and no two clocks.
+        let asked_at = self.nonce.map_or(Time::ZERO, |(_, at)| at);
+        let may_be_passed = self.reached.has_forked_from(&lineage)
+            && asked_at < self.stored_by + Duration::from_secs(backlog.waited_s.into());
+        let first_own = lineage.earlier.last().map_or(0, |run| run.end).max(unacked.first);
+        let listening = self.turn(now, lineage);
+        if may_be_passed {
+            listening.passed = first_own + u64::from(backlog.count);
+        }
         self.handle_probe(now, unacked, false, effects);
     }
 
@@ -231,33 +271,39 @@ impl Incoming {
 
     fn store_in_order(&mut self, now: Time, effects: &mut Effects) {
         let Some(listening) = &mut self.listening else { return };
-        let mut last = None;
+        let (mut has_advanced, mut has_stored) = (false, false);
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
             let Some(run) = listening.lineage.run_at(listening.next) else { break };
-            let order = self.reached.order(&listening.lineage, listening.next);
-            if order == Order::Overtaken {
+            if listening.is_overtaken(&self.reached, &self.keys) {
                 listening.report_by(now.max(self.next_report));
                 break;
             }
             let Some((body, key)) = listening.early.remove(&listening.next) else { break };
-            let is_new = key.is_none_or(|key| self.keys.insert(key));
-            if is_new {
-                key.inspect(|&key| KEYS_STORED.put(&mut effects.writes, &(self.pair, key), &()));
-                let origin = Origin { author: run.life, position: listening.next };
-                self.arrived.push(Arrival { origin, order, body });
+            let origin = Origin { author: run.life, position: listening.next };
+            // A repeat was first written at some earlier time, so it leaves the record of their order as it is.
+            if !key.is_some_and(|key| self.keys.contains(key)) {
+                let order = listening.order(&self.reached, &self.keys);
+                self.reached.note(&listening.lineage, listening.next + 1);
+                if order == Order::Unknown {
+                    self.reached.doubt_latest();
+                }
+                let is_late = run.life != listening.lineage.life;
+                self.arrived.push(Arrival { origin, order, is_late, has_key: key.is_some(), body });
+                (self.stored_by, has_stored) = (now, true);
             }
-            // A repeat was first written at some earlier time, so it overtakes nothing.
-            last = Some(if is_new { order } else { Order::Unknown });
+            if let Some(key) = key {
+                self.keys.insert(key, origin);
+                KEYS_STORED.put(&mut effects.writes, &(self.pair, origin), &key);
+            }
             listening.next += 1;
+            has_advanced = true;
         }
         listening.early = listening.early.split_off(&listening.next);
-        if let Some(last) = last {
-            self.reached.note(&listening.lineage, listening.next);
-            if last == Order::Unknown {
-                self.reached.doubt_latest();
-            }
+        if has_stored {
             REACHED.put(&mut effects.writes, &self.pair, &self.reached);
+        }
+        if has_advanced {
             let due = if listening.is_window_filling() { now } else { now + self.pace.ack_hold() };
             listening.ack_due = Some(listening.ack_due.map_or(due, |earlier| earlier.min(due)));
         }
@@ -278,11 +324,10 @@ impl Incoming {
             self.next_report = now + REPEAT_GAP;
             let wanted = listening.wanted();
             let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
-            match self.reached.order(&listening.lineage, listening.next) {
-                Order::Overtaken => (Message::Overtaken(listening.mark()), true),
-                Order::Latest | Order::Unknown => {
-                    (Message::Report { ack: listening.mark(), wanted }, is_prompt)
-                }
+            if listening.is_overtaken(&self.reached, &self.keys) {
+                (Message::Overtaken(listening.mark()), true)
+            } else {
+                (Message::Report { ack: listening.mark(), wanted }, is_prompt)
             }
         } else if listening.ack_due.is_some_and(|due| due <= now) {
             (Message::Ack(listening.mark()), false)

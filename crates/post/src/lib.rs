@@ -11,6 +11,7 @@ pub mod compress;
 mod conversation;
 mod inbox;
 mod incoming;
+mod keys;
 mod lineage;
 mod outgoing;
 mod pace;
@@ -77,7 +78,7 @@ pub struct InboxEntry {
     pub folder: Folder,
     pub text: Text,
     pub stored_at: Time,
-    /// A disk was lost or put back, and this may have been written before a text that is listed ahead of it.
+    /// Its sender has had two disks, and this may have been written before a text that is listed ahead of it, or repeat one.
     pub unordered: bool,
 }
 

@@ -137,36 +137,42 @@ impl Reached {
     }
 
     /// Places the new text at `position`. It is overtaken if a stored text follows it in this lineage, or in one that gave
-    /// it up, or if its life was heard from before that of the latest. It is the latest if its life is still running, or
-    /// follows that of the latest.
-    pub fn order(&self, lineage: &Lineage, position: u64) -> Order {
+    /// it up, or if its life was heard from before that of the latest, unless that `is_repeat`. It is the latest if its life is
+    /// still running, or follows that of the latest.
+    pub fn order(&self, lineage: &Lineage, position: u64, is_repeat: impl Fn(Origin) -> bool) -> Order {
         let mut runs = lineage.runs().skip_while(|run| run.end <= position);
         let (Some(&latest), Some(author)) = (self.0.last(), runs.next()) else { return Order::Latest };
         if self.knows(author.life.overtaken()) || runs.any(|later| self.knows(later.life)) {
             Order::Overtaken
-        } else if author.life == lineage.life || lineage.runs().any(|run| run.life == latest.life) {
+        } else if author.life == lineage.life || !self.has_forked_from(lineage) {
             Order::Latest
-        } else if self.knows(author.life) && latest != UNKNOWN {
+        } else if self.knows(author.life)
+            && latest != UNKNOWN
+            && !is_repeat(Origin { author: latest.life, position: latest.end.saturating_sub(1) })
+        {
             Order::Overtaken
         } else {
             Order::Unknown
         }
     }
 
+    /// Whether the latest text comes from outside this lineage, or may.
+    pub fn has_forked_from(&self, lineage: &Lineage) -> bool {
+        self.latest().is_some_and(|latest| lineage.runs().all(|run| run.life != latest.life))
+    }
+
     fn knows(&self, life: Life) -> bool {
         self.0.iter().any(|known| known.life == life)
     }
 
-    /// The lives whose texts [`Self::add`] would order by a guess: each record has some that the other lacks, and no
-    /// relay dated one of those.
-    pub fn unordered_with(&self, other: &Self, dates: impl Fn(Life) -> Option<Option<Time>>) -> Vec<Life> {
-        let sides = [(self, other), (other, self)].map(|(one, other)| {
-            let lives = one.0.iter().map(|run| run.life);
-            Vec::from_iter(lives.filter(|&life| !other.knows(life) && dates(life).is_some()))
+    /// The pairs of lives that only their dates can order: each record lacks one, and no life of both stands between them.
+    pub fn unlinked_with(&self, other: &Self) -> Vec<[Life; 2]> {
+        let [own, others] = [(self, other), (other, self)]
+            .map(|(one, other)| Vec::from_iter(one.0.split(|run| *run != UNKNOWN && other.knows(run.life))));
+        let pairs = own.into_iter().zip(others).flat_map(|(own, others)| {
+            own.iter().flat_map(move |one| others.iter().map(|other| [one.life, other.life]))
         });
-        let is_guess = sides.iter().all(|lives| !lives.is_empty())
-            && sides.iter().flatten().any(|&life| dates(life) == Some(None));
-        if is_guess { sides.concat() } else { Vec::new() }
+        pairs.collect()
     }
 
     /// Where a text stands in the order of writing, if it has been stored at some time.

@@ -12,7 +12,7 @@ use harrow_charter::Urgency;
 use crate::lineage::{Life, Lineage, Origin};
 use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
 use crate::store::{ACKED, IdempotencyKey, KEYS_SENT, OUTBOX, Pair, Written, fingerprint};
-use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
+use crate::wire::{Backlog, Chain, Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
 pub struct Outgoing {
@@ -195,7 +195,11 @@ impl Outgoing {
         let unacked = self.unacked()?;
         self.probe_soon(now);
         let lineage = Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked);
-        Some(Message::Proof { nonce, lineage, unacked })
+        let own = self.outbox[self.acked as usize..].iter().filter(|written| written.life == self.life);
+        let waited =
+            own.clone().next().map_or(0, |first| now.since(first.at).as_micros().div_ceil(1_000_000));
+        let backlog = Backlog { count: own.count() as u32, waited_s: waited.try_into().unwrap_or(u32::MAX) };
+        Some(Message::Proof { nonce, lineage, unacked, backlog })
     }
 
     pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {

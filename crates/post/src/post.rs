@@ -116,10 +116,10 @@ impl Post {
         for (pair, reached) in REACHED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
             self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
         }
-        for ((pair, key), ()) in
-            KEYS_STORED.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), ())| is_kept(pair))
+        for ((pair, origin), key) in
+            KEYS_STORED.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| is_kept(pair))
         {
-            self.real_conversation(pair).ok_or(KEYS_STORED.damaged())?.incoming.keys.insert(key);
+            self.real_conversation(pair).ok_or(KEYS_STORED.damaged())?.incoming.keys.insert(key, origin);
         }
         Ok(())
     }
@@ -234,7 +234,7 @@ impl Post {
             Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
         }
         for arrival in conversation.incoming.arrived.drain(..) {
-            self.inbox.store(now, pair, arrival, &mut self.effects);
+            self.inbox.store(now, pair, arrival, &conversation.incoming.keys, &mut self.effects);
         }
         self.handle_timeout(now);
     }

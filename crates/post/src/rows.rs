@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use crate::Folder;
 use crate::lineage::{Origin, Reached};
 use crate::store::{
-    ACKED, ARRIVED, DATES, INBOX, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, Stored, UNORDERED,
-    WRITTEN_AFTER, Written, claim_id,
+    ACKED, ARRIVED, DATES, HEARD_LATE, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED,
+    Stored, UNORDERED, WRITTEN_AFTER, Written, claim_id,
 };
 
 /// Picks the rows that hold one member's texts, and the inbox's count. It must be shown a disk's rows in their order.
@@ -40,7 +40,8 @@ impl Sieve {
             || ACKED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
             || UNORDERED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || KEYS_SENT.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
-            || KEYS_STORED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
+            || KEYS_STORED.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
+            || HEARD_LATE.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || REACHED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
             || DATES.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || INBOX.read(key, value)?.is_some_and(|(_, stored)| is_own(stored.pair))
@@ -120,7 +121,8 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     }
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
     copy(&KEYS_SENT, backup, &mut writes, |(pair, _), _| fits(pair))?;
-    copy(&KEYS_STORED, backup, &mut writes, |_, ()| true)?;
+    copy(&KEYS_STORED, backup, &mut writes, |_, _| true)?;
+    copy(&HEARD_LATE, backup, &mut writes, |_, ()| true)?;
     copy(&UNORDERED, backup, &mut writes, |_, ()| true)?;
     let fits_all = backed_up.keys().all(fits);
     drop(fitting);
@@ -147,11 +149,20 @@ fn add_reached(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<BTreeM
         DATES.put(writes, &key, first);
     }
     let (own, mut merged) = (REACHED.load::<BTreeMap<_, _>>(disk)?, REACHED.load::<BTreeMap<_, _>>(backup)?);
+    let late = HEARD_LATE.rows(disk).chain(HEARD_LATE.rows(backup)).collect::<Result<BTreeMap<_, _>, _>>()?;
     let mut unordered = BTreeSet::new();
     for (&pair, reached) in &mut merged {
         if let Some(own) = own.get(&pair) {
             let date = |life| dates.get(&(pair, life)).copied();
-            let guessed = reached.unordered_with(own, date);
+            let mut guessed = BTreeSet::new();
+            for mut lives in reached.unlinked_with(own) {
+                lives.sort_by_key(|&life| date(life));
+                match date(lives[0]) {
+                    Some(None) => guessed.extend(lives),
+                    Some(_) => guessed.extend(late.contains_key(&(pair, lives[1])).then_some(lives[1])),
+                    None => {}
+                }
+            }
             reached.add(own, date);
             if reached.latest().is_some_and(|latest| guessed.contains(&latest.life)) {
                 reached.doubt_latest();
@@ -180,7 +191,12 @@ fn add_inbox(
     writes: &mut Writes,
     added: &mut Disk,
 ) -> Result<(), Damaged> {
-    let (own, backed_up) = (inbox(disk)?, inbox(backup)?);
+    let (mut own, backed_up) = (inbox(disk)?, inbox(backup)?);
+    match_repeats(
+        &mut own,
+        &backed_up,
+        KEYS_STORED.rows(disk).chain(KEYS_STORED.rows(backup)).collect::<Result<_, _>>()?,
+    );
     let own_copies = BTreeMap::from_iter(own.iter().map(|(number, it)| (gist(it), (*number, it.folder))));
     let shared = backed_up.iter().map(|(number, stored)| Some((*number, own_copies.get(&gist(stored))?.0)));
     let own_counts = WRITTEN_AFTER.load::<BTreeMap<_, _>>(disk)?;
@@ -241,6 +257,19 @@ fn add_inbox(
     }
     places.iter().for_each(|(request, place)| WRITTEN_AFTER.insert(added, request, place));
     Ok(())
+}
+
+/// Gives each of the `own` texts the origin of the backup's text with its key, so that the two are known for one.
+fn match_repeats(
+    own: &mut [(u64, Stored)],
+    backed_up: &[(u64, Stored)],
+    keys: BTreeMap<(Pair, Origin), IdempotencyKey>,
+) {
+    let key = |stored: &Stored| Some((stored.pair, *keys.get(&(stored.pair, stored.origin?))?));
+    let origins = BTreeMap::from_iter(backed_up.iter().filter_map(|(_, it)| Some((key(it)?, it.origin))));
+    for (_, stored) in own {
+        stored.origin = key(stored).and_then(|key| origins.get(&key).copied()).unwrap_or(stored.origin);
+    }
 }
 
 /// The `own` texts that a backup lacks, in their new order, each with the number in the backup that it goes before and its

@@ -67,8 +67,10 @@ pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
 pub const UNORDERED: Table<(Pair, Origin), ()> = Table::new(0x38);
 /// The keys that unacknowledged texts bear.
 pub const KEYS_SENT: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x39);
-/// The keys of the texts that have been stored, deleted ones too.
-pub const KEYS_STORED: Table<(Pair, IdempotencyKey), ()> = Table::new(0x3a);
+/// The keys of the texts that have been stored, deleted ones too, and of their repeats.
+pub const KEYS_STORED: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x3a);
+/// The lives that had ended by the time in [`DATES`], and so may be older than that by any amount.
+pub const HEARD_LATE: Table<(Pair, Life), ()> = Table::new(0x3b);
 
 /// What a recipient knows a request by, when its sender's disk may have forgotten it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

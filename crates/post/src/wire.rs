@@ -16,6 +16,7 @@ const POSITION_BITS: u32 = (2 * WINDOW).ilog2();
 /// An ack that tells the sender anything new lies within its window.
 const ACK_BITS: u32 = WINDOW.ilog2();
 const NUMBER_ORDER: u32 = 2;
+const WAIT_ORDER: u32 = 6;
 /// In place of a report's wanted texts, which have a bit for each place in the window.
 const OVERTAKEN: u64 = 1 << WINDOW;
 
@@ -31,6 +32,14 @@ pub struct Mark {
 pub struct Unacked {
     pub first: u64,
     pub count: u64,
+}
+
+/// The unacknowledged texts that the life which is speaking has written itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Backlog {
+    pub count: u32,
+    /// Since the first of them was written, rounded up.
+    pub waited_s: u32,
 }
 
 /// How a text follows those before it in its sender's outbox. The tag covers this, so a reader whose disk ends just there
@@ -58,7 +67,7 @@ pub enum Message {
     /// "I cannot read you. Which life are you in?"
     Challenge { nonce: u32 },
     /// The answer to a challenge, and a probe as well.
-    Proof { nonce: u32, lineage: Lineage, unacked: Unacked },
+    Proof { nonce: u32, lineage: Lineage, unacked: Unacked, backlog: Backlog },
     /// An ack, and "the next is older than one that I have stored, so I will not take it."
     Overtaken(Mark),
 }
@@ -139,10 +148,11 @@ impl Message {
                 out.fixed(0b111100, 6);
                 out.fixed((*nonce).into(), 32);
             }
-            Self::Proof { nonce: _, lineage, unacked } => {
+            Self::Proof { nonce: _, lineage, unacked, backlog } => {
                 out.fixed(0b1111010, 7);
                 emit_lineage(lineage, out);
                 unacked.emit(out);
+                backlog.emit(out);
             }
         }
     }
@@ -181,6 +191,7 @@ impl Message {
                 nonce: context.nonce.ok_or(Unreadable::Useless)?,
                 lineage: parse_lineage(input)?,
                 unacked: Unacked::parse(input)?,
+                backlog: Backlog::parse(input)?,
             },
         })
     }
@@ -246,6 +257,20 @@ impl Unacked {
     fn parse(input: &mut Reader) -> Result<Self, Malformed> {
         let (first, count) = (parse_position(input)?, u64::from(input.small::<u8>(0)?) + 1);
         if count <= WINDOW { Ok(Self { first, count }) } else { Err(Malformed) }
+    }
+}
+
+impl Backlog {
+    fn emit(self, out: &mut Writer) {
+        out.number(self.count.into(), 0);
+        if self.count > 0 {
+            out.number(self.waited_s.into(), WAIT_ORDER);
+        }
+    }
+
+    fn parse(input: &mut Reader) -> Result<Self, Malformed> {
+        let count = input.small(0)?;
+        Ok(Self { count, waited_s: if count > 0 { input.small(WAIT_ORDER)? } else { 0 } })
     }
 }
 

@@ -103,12 +103,11 @@ fn a_repeat_overtakes_no_text() {
         valley.write_or_repeat(ANN, BOB, "Eggs");
         valley.run(HOUR);
         valley.restore(ANN);
-        assert_eq!(shown(&mut valley), ["Eggs", "?Milk"]);
+        assert_eq!(shown(&mut valley), ["Eggs", "Milk"]);
     }
 }
 
 #[test]
-#[should_panic(expected = "a text was given up")]
 fn nor_does_one_whose_first_try_never_arrived() {
     for mut valley in valleys() {
         send(&mut valley, "Hello");
@@ -119,12 +118,11 @@ fn nor_does_one_whose_first_try_never_arrived() {
         valley.write_or_repeat(ANN, BOB, "Eggs");
         valley.run(HOUR);
         valley.restore(ANN);
-        assert_eq!(shown(&mut valley).len(), 3);
+        assert_eq!(shown(&mut valley), ["Hello", "Eggs", "?Milk"]);
     }
 }
 
 #[test]
-#[should_panic(expected = "the old text came last")]
 fn a_repeat_does_not_undo_an_order_that_the_reader_could_prove() {
     for mut valley in valleys() {
         valley.write_or_repeat(ANN, BOB, "Hello");
@@ -139,5 +137,98 @@ fn a_repeat_does_not_undo_an_order_that_the_reader_could_prove() {
         valley.restore(ANN);
         valley.run(HOUR);
         assert_eq!(valley.inbox(BOB), ["Hello", "Not at noon"], "the old text came last");
+    }
+}
+
+#[test]
+fn a_backup_that_holds_the_first_try_of_a_repeat_leaves_one_text() {
+    for mut valley in valleys() {
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        send(&mut valley, "Milk");
+        valley.back_up(BOB);
+        [ANN, BOB].into_iter().for_each(|member| valley.go_blank(member));
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        valley.add_backup(BOB);
+        assert_eq!(valley.inbox(BOB), ["Eggs", "Milk"]);
+    }
+}
+
+/// Its first try came from 0.4.0, or from a client that sent `start` then and not now.
+fn repeat_a_text_that_bore_no_key(valley: &mut Valley) -> Vec<String> {
+    send(valley, "Eggs");
+    valley.go_blank(ANN);
+    ["One", "Two"].into_iter().for_each(|body| send(valley, body));
+    valley.restart(ANN);
+    valley.write_by(harrow_post::Post::write_or_repeat, ANN, BOB, "Eggs");
+    shown(valley)
+}
+
+#[test]
+fn a_repeat_whose_first_try_bore_no_key_says_so() {
+    for mut valley in valleys() {
+        assert_eq!(repeat_a_text_that_bore_no_key(&mut valley), ["Eggs", "One", "Two", "?Eggs"]);
+    }
+}
+
+/// Nothing tells it from a new text with the same words.
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn and_is_stored_once() {
+    for mut valley in valleys() {
+        assert_eq!(repeat_a_text_that_bore_no_key(&mut valley).len(), 3, "it is stored twice");
+    }
+}
+
+#[test]
+fn a_backups_text_says_that_it_is_unordered_though_its_reader_adds_his_own_backup_afterwards() {
+    for mut valley in valleys() {
+        valley.date = Some;
+        valley.write(ANN, BOB, "First");
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "Second");
+        valley.back_up(BOB);
+        valley.go_blank(BOB);
+        valley.forget_what_was_stored();
+        valley.restore(ANN);
+        valley.run(HOUR);
+        valley.add_backup(BOB);
+        assert_eq!(shown(&mut valley), ["Second", "?First"]);
+    }
+}
+
+/// Her first handset writes these out of earshot, and comes back once her second has delivered a later text.
+fn write_from_two_handsets(valley: &mut Valley, early: &[String]) -> Vec<String> {
+    early.iter().for_each(|body| valley.write(ANN, BOB, body.trim_start_matches('?')));
+    valley.wait(HOUR);
+    valley.take_air();
+    valley.swap_with_spare(ANN);
+    send(valley, "Later");
+    valley.swap_with_spare(ANN);
+    valley.run(24 * HOUR);
+    send(valley, "Last");
+    shown(valley)
+}
+
+#[test]
+fn texts_that_a_second_handset_has_passed_say_so() {
+    for (mut valley, count) in valleys().into_iter().chain(valleys()).zip([1, 20, 20, 1]) {
+        let early = Vec::from_iter((0..count).map(|number| format!("?{number}")));
+        let expected = [&["Later".into()], &early[..], &["Last".into()]].concat();
+        assert_eq!(write_from_two_handsets(&mut valley, &early), expected);
+    }
+}
+
+#[test]
+fn two_handsets_that_take_turns_leave_no_text_unordered() {
+    for mut valley in valleys() {
+        let bodies = ["One", "Two", "Three", "Four"];
+        for body in bodies {
+            send(&mut valley, body);
+            valley.swap_with_spare(ANN);
+        }
+        assert_eq!(shown(&mut valley), bodies);
     }
 }

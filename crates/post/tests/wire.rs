@@ -38,7 +38,7 @@ fn a_probe_a_challenge_a_proof_a_report_and_the_text_again() {
         &[
             "e49c99228750",
             "f3c088a1f00cbe6ff0",
-            "f51ad909b7400000001644ab1362d2",
+            "f51ad909b740000000167335ff961a",
             "ec59a34dd2b5",
             "f81676154a6138",
             "8f9f9efe8b",

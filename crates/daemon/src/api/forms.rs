@@ -281,11 +281,24 @@ impl Taking {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "saw", rename_all = "lowercase")]
 pub enum Notice {
-    Stored(Text),
-    Acked { id: u64 },
-    Signed { id: u64, seq: u32 },
+    Stored {
+        #[serde(flatten)]
+        text: Text,
+        #[serde(default)]
+        unordered: bool,
+    },
+    Acked {
+        id: u64,
+    },
+    Signed {
+        id: u64,
+        seq: u32,
+    },
     Received(Taking),
-    Shown { id: u64, state: State },
+    Shown {
+        id: u64,
+        state: State,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -297,10 +310,13 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(charter: &Charter, dated: Dated) -> Self {
+    pub fn new(charter: &Charter, dated: Dated, unordered: &[InboxEntry]) -> Self {
         use harrow_node::Notice as Own;
         let notice = match dated.notice {
-            Own::Stored(text) => Notice::Stored(Text::new(charter, text)),
+            Own::Stored(text) => Notice::Stored {
+                unordered: unordered.iter().any(|it| it.stored_at == dated.at && it.text == text),
+                text: Text::new(charter, text),
+            },
             Own::Acked(request) => Notice::Acked { id: request.0 },
             Own::Signed { request, seq } => Notice::Signed { id: request.0, seq },
             Own::Received(taking) => Notice::Received(Taking::new(charter, taking)),

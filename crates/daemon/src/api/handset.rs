@@ -232,10 +232,11 @@ async fn feed(
     let ask = move |turn: Turn<Handset>| {
         let notices =
             turn.store.notices_where(after, FEED_PAGE_NOTICES, is_shown(turn.node, sees, sees_all))?;
-        Ok::<_, Problem>((turn.store.last_notice(), notices, turn.node.charter().clone()))
+        let unordered = turn.node.post().map(|post| post.unordered()).unwrap_or_default();
+        Ok::<_, Problem>((turn.store.last_notice(), notices, unordered, turn.node.charter().clone()))
     };
-    let (last, notices, charter) = caller.handle.ask(ask).await??;
-    let notices = notices.into_iter().map(|dated| forms::Entry::new(&charter, dated)).collect();
+    let (last, notices, unordered, charter) = caller.handle.ask(ask).await??;
+    let notices = notices.into_iter().map(|dated| forms::Entry::new(&charter, dated, &unordered)).collect();
     Ok(Json(forms::Feed { last, notices }))
 }
 

@@ -117,7 +117,7 @@ function bubble({ name, body, at_s, progress, request, unordered }) {
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
     request && answer(request),
-    unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, "May be out of order, or a repeat: a handset was replaced or restored."))),
+    unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, "May be out of order, or a repeat: a handset was replaced or restored, or two are in use."))),
     h("small", {}, time(at_s), progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]));
 }
 

@@ -30,6 +30,11 @@ impl Post {
         self.inbox.entries().collect()
     }
 
+    /// Those of the inbox that are marked.
+    pub fn unordered(&self) -> Vec<InboxEntry> {
+        self.inbox.unordered().collect()
+    }
+
     /// Oldest first.
     pub fn outbox(&self) -> Vec<OutboxEntry> {
         self.sent(|_| true).iter().map(|heading| self.outbox_entry(heading)).collect()

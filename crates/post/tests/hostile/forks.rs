@@ -36,6 +36,8 @@ struct Written {
     was_overtaken: bool,
 }
 
+type Write = fn(&mut Post, Time, RequestId, Text) -> Result<(), harrow_post::TextError>;
+
 struct World {
     now: Time,
     dice: Dice,
@@ -46,6 +48,7 @@ struct World {
     air: Vec<(usize, Parcel, Time)>,
     cuts_next_write: bool,
     ages: Ages,
+    write: Write,
     /// What a relay in earshot gives as the date, at each true time.
     date: fn(Time) -> Option<Time>,
 }
@@ -63,6 +66,7 @@ impl World {
             cuts_next_write: false,
             date: Some,
             ages: Ages::Unknown,
+            write: Post::write,
         };
         for household in 0..households {
             let device = world.boot(household, Saved::default());
@@ -193,7 +197,8 @@ impl World {
         let text = Text { sender, recipient, body: body.clone() };
         self.by_body.insert(body, id);
         self.written.push(Written { text: text.clone(), elders, was_stored: false, was_overtaken: false });
-        if self.act(device, |post, now| post.write(now, RequestId(id as u64), text).unwrap()) {
+        let write = self.write;
+        if self.act(device, |post, now| write(post, now, RequestId(id as u64), text).unwrap()) {
             self.devices[device].saved.outbox.push(id);
         }
     }
@@ -472,9 +477,13 @@ fn a_newer_backup_that_adds_only_a_reply_puts_it_in_its_place() {
 
 /// With `edits_rows`, backups are also added to disks that are in use, and damaged disks are salvaged.
 fn play(seed: u64, edits_rows: bool, ages: Ages) {
+    play_with(Post::write, seed, edits_rows, ages);
+}
+
+fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) {
     let mut dice = Dice::seed_from_u64(!seed);
     let households = *[2, 2, 3].choose(&mut dice).unwrap();
-    let mut world = World { ages, ..World::new(seed, households) };
+    let mut world = World { ages, write, ..World::new(seed, households) };
     if seed % 3 == 2 {
         // The promise must hold though the date is now missing and now wrong.
         world.date = |now| (now.as_micros() % 7 > 0).then(|| Time::from_micros(now.as_micros() % 999_983));
@@ -579,4 +588,9 @@ fn forked_and_merged_disks_keep_their_order_though_fresh_texts_skip_the_handshak
 #[test]
 fn false_ages_neither_disorder_an_inbox_nor_double_or_lose_a_text() {
     crate::play_seeds("0..600", |seed| play(seed, seed % 2 == 0, Ages::Forged));
+}
+
+#[test]
+fn forked_and_merged_disks_keep_their_order_though_every_text_bears_a_key() {
+    crate::play_seeds("0..300", |seed| play_with(Post::write_or_repeat, seed, seed % 2 == 0, Ages::True));
 }

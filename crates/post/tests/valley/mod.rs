@@ -130,6 +130,8 @@ pub struct Valley {
     /// The story is one in which no handset can know the order, so a text may break it if the inbox says so.
     pub allows_unordered: bool,
     handsets: Vec<Handset>,
+    /// A second handset of some household, which runs on out of earshot.
+    spare: Option<Handset>,
     requests: Vec<Request>,
     dice: Dice,
 }
@@ -153,6 +155,7 @@ impl Valley {
             cuts_next_write: false,
             allows_unordered: false,
             handsets,
+            spare: None,
             requests: Vec::new(),
             dice,
         }
@@ -177,7 +180,7 @@ impl Valley {
         }
     }
 
-    fn write_by(
+    pub fn write_by(
         &mut self,
         write: fn(&mut Post, Time, RequestId, Text) -> Result<(), TextError>,
         sender: MemberId,
@@ -273,6 +276,25 @@ impl Valley {
         }
     }
 
+    /// Adds the backup's texts to those on the disk.
+    pub fn add_backup(&mut self, member: MemberId) {
+        let Handset { saved, backup, .. } = &mut self.handsets[handset_of(member)];
+        assert_eq!(harrow_post::rows::add_backup(&mut saved.disk, &backup.as_ref().unwrap().disk), Ok(true));
+        self.restart(member);
+    }
+
+    /// This handset changes places with the spare, which is blank at first.
+    pub fn swap_with_spare(&mut self, member: MemberId) {
+        let index = handset_of(member);
+        let spare = self.spare.take().unwrap_or_else(|| Handset {
+            post: start(index, &Disk::new(), Start::Restart, &mut self.dice, self.now),
+            saved: Saved::default(),
+            backup: None,
+            clock_ahead: Duration::ZERO,
+        });
+        self.spare = Some(std::mem::replace(&mut self.handsets[index], spare));
+    }
+
     /// A blank handset takes the place of this one. The backup is kept.
     pub fn go_blank(&mut self, member: MemberId) {
         self.replace_disk(handset_of(member), Saved::default());
@@ -290,6 +312,11 @@ impl Valley {
             self.requests[request].was_erased |= !self.handsets[index].saved.outbox.contains(&request);
         }
         self.restart_handset(index);
+    }
+
+    /// For a story whose reader cannot know, until later, what a lost disk of theirs had stored.
+    pub fn forget_what_was_stored(&mut self) {
+        self.requests.iter_mut().for_each(|request| request.was_stored = false);
     }
 
     pub fn inbox(&mut self, member: MemberId) -> Vec<String> {
@@ -359,7 +386,8 @@ impl Valley {
                 );
             }
         }
-        for earlier in &self.requests[..place] {
+        let is_away = |request| self.spare.iter().any(|spare| spare.saved.outbox.contains(&request));
+        for (_, earlier) in self.requests[..place].iter().enumerate().filter(|(it, _)| !is_away(*it)) {
             let is_same_pair = (earlier.text.sender, earlier.text.recipient) == (text.sender, text.recipient);
             assert!(
                 !is_same_pair || earlier.was_stored || earlier.was_erased,
