@@ -79,8 +79,10 @@ test("a corrected name reaches a client's copy of the texts, and the former one 
   await expect.poll(async () => (await changes()).items).toHaveLength(1);
   const [{ cursor }, receipt] = [await changes(), test.info().outputPath("receipt.json")];
   writeFileSync(receipt, await valley.cli("Bruno", ["receipt", "Ada", (await valley.api("Bruno", "/v1/takings")).body[0].seq]));
+  const chat = await valley.open("Bruno", "chat?name=Ada");
   await steward(valley, "rename", "Ada", "Adah");
   await knows(valley, "Bruno", "Adah");
+  await expect.soft(chat.getByRole("log")).toContainText("Adah:Any cheddar?");
   expect.soft(await changes(cursor)).toMatchObject({ keep: 0, items: [{ sender: "Adah" }] });
   expect.soft(await valley.cli("Bruno", ["verify", receipt]).catch(String)).toMatch(/^genuine/);
   expect.soft(await valley.cli("Bruno", ["delete-texts", "adah"]).catch(String)).toContain('write it as "Adah"');

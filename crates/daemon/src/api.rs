@@ -14,7 +14,7 @@ pub mod handset;
 mod household;
 pub mod locks;
 pub mod lodger;
-mod muting;
+pub(crate) mod muting;
 pub mod names;
 mod phone_guard;
 pub mod phones;

@@ -5,6 +5,7 @@ use std::fs;
 
 use anyhow::Result;
 
+use crate::api::muting;
 use crate::driver::say;
 use crate::folder::{LATER_CHARTER, TOKEN};
 use crate::phones::{self, Phones};
@@ -21,6 +22,7 @@ pub(crate) fn mend(folder: &Folder, is_handset: bool) -> Result<()> {
             "its amendments are fetched again",
         ),
         (TOKEN, folder.token().is_ok(), "programs and links need the new one"),
+        (muting::FILE, muting::load(folder).is_ok(), "mute them again"),
         (phones::FILE, Phones::load(folder).is_ok(), "pair each phone again"),
         (
             pins::FILE,

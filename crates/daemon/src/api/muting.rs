@@ -10,9 +10,9 @@ use harrow_charter::MemberId;
 use serde::Deserialize;
 
 use super::{Caller, Household, Reply};
-use crate::write_durably;
+use crate::{Folder, write_durably};
 
-const FILE: &str = "muted.json";
+pub(crate) const FILE: &str = "muted.json";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,14 +26,17 @@ pub fn routes() -> Router<Arc<Household>> {
     Router::new().route("/v1/muted", get(async |caller| list(caller, None).await).post(change))
 }
 
+pub(crate) fn load(folder: &Folder) -> anyhow::Result<BTreeMap<MemberId, BTreeSet<MemberId>>> {
+    folder.json(FILE, "restart the handset, and mute them again")
+}
+
 async fn list(caller: Caller, change: Option<Muting>) -> Reply<Vec<String>> {
     let (own, folder) = (caller.own("member", None)?, caller.folder.clone());
     let change =
         change.map(|it| caller.anyone("sender", &it.sender).map(|sender| (sender, it.muted))).transpose()?;
     // On the node's thread, so that no two changes overlap.
     let muted = caller.handle.ask(move |_| {
-        let mut all: BTreeMap<MemberId, BTreeSet<MemberId>> =
-            folder.json(FILE, "remove it, and mute them again")?;
+        let mut all = load(&folder)?;
         if let Some((sender, is_muted)) = change {
             let muted = all.entry(own).or_default();
             _ = if is_muted { muted.insert(sender) } else { muted.remove(&sender) };

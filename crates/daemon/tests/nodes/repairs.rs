@@ -230,7 +230,7 @@ async fn a_handset_starts_though_its_small_files_are_empty_and_then_only_words_o
     let (charter, folder) = (with_steward(&valley), folder(&valley, "payer"));
     let charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
     harrow_daemon::write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
-    for name in ["token", "phones.json", "pins.json", "later-charter.bin"] {
+    for name in ["token", "phones.json", "pins.json", "muted.json", "later-charter.bin"] {
         fs::write(folder.path().join(name), "").unwrap();
     }
     let client = Client(folder.clone());
@@ -245,4 +245,5 @@ async fn a_handset_starts_though_its_small_files_are_empty_and_then_only_words_o
     let ann = crate::support::unlock(&client, "Ann").await;
     let account: serde_json::Value = ann.get("/v1/account?member=Ann").await.unwrap();
     assert!(account["loss"].as_str().unwrap().contains("pair each phone again"), "{account}");
+    assert_eq!(ann.get::<Vec<String>>("/v1/muted").await.unwrap(), [""; 0]);
 }

@@ -1,6 +1,6 @@
 // The member who has unlocked the handset, and the small parts that several views draw.
 
-import { download } from "../shared/api.js";
+import { download, get } from "../shared/api.js";
 import { badge, h, theirs } from "../shared/dom.js";
 import { when } from "../shared/format.js";
 
@@ -10,6 +10,10 @@ const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 export const me = { name: null, hasPin: false, sellsOnly: false, muted: [], clock: null, account: null, inbox: [] };
 
 export const time = (seconds) => when(seconds, me.clock);
+
+/** What a name in an address has been corrected to since. One that is nobody's stays, for the request that uses it to refuse. */
+export const nameToday = (name) =>
+  get("/v1/member", { name }).then(({ member }) => member, (refusal) => (refusal.status ? name : Promise.reject(refusal)));
 
 export const ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 

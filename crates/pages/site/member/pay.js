@@ -56,21 +56,42 @@ async function startOfFirstTry(id) {
   return tries.get(id);
 }
 
+/** How many payments this order may be a repeat of, and the words that say so. */
+async function repeatsOf({ id, payee, amount, sale }) {
+  const { now_s } = me.account;
+  const listed = (await paymentsTo(payee)).reverse();
+  // The handset lists a payment only once it has taken it, which can wait for a relay's answer.
+  const sent = unanswered("/v1/payments").filter((it) => it.payee === payee && listed.every((made) => made.id !== it.id));
+  const others = [...sent.map((it) => ({ ...it, state: "pending" })), ...listed].filter((made) => made.id !== id);
+  const twins = others.filter((made) => made.amount === amount &&
+    (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
+  const forSale = others.filter((made) => sale != null && made.sale === sale && !["refused", "released"].includes(made.state));
+  const count = new Set([...twins, ...forSale]).size;
+  if (twins[0]?.state === "pending") return { count, words: "The same payment is already pending. If you go on, you pay twice." };
+  if (twins[0]) return { count, words: `You paid them the same amount ${duration(now_s - twins[0].keyed_s)} ago. If you go on, you pay again.` };
+  return { count, words: count ? `You have already put ${money(sumOf(forSale))} towards this sale. The till shows what is left to pay.` : "" };
+}
+
 export async function confirm(values) {
   const sale = values.sale ? Number(values.sale) : null;
   const order = { id: Number(values.id), payee: values.payee ?? "", amount: Number(values.amount), note: values.note ?? "", sale };
   const { id, payee, amount, note } = order;
-  const { room, now_s, checked, frozen } = me.account;
-  // The handset lists a payment only once it has taken it, which can wait for a relay's answer.
-  const sent = unanswered("/v1/payments").filter((it) => it.id !== id && it.payee === payee).map((it) => ({ ...it, state: "pending" }));
-  const earlier = (await paymentsTo(payee)).reverse();
-  if (earlier.some((made) => made.id === id)) go("payment", { id }, { replace: true });
-  const twin = [...sent, ...earlier].find((made) => made.amount === amount &&
-    (made.state === "pending" || (["completed", "unreceipted"].includes(made.state) && (now_s - made.keyed_s < REPEAT_S || (sale != null && made.sale === sale)))));
-  const forSale = [...sent, ...earlier].filter((made) => sale != null && made.sale === sale && !["refused", "released"].includes(made.state));
+  const { room, checked, frozen } = me.account;
+  if ((await paymentsTo(payee)).some((made) => made.id === id)) go("payment", { id }, { replace: true });
+  const warning = h("p.note.waiting");
+  let warned = 0;
+  /** Returns whether there is a payment that the member has yet to be warned of. */
+  const refresh = async () => {
+    const { count, words } = await repeatsOf(order);
+    Object.assign(warning, { hidden: !words, textContent: words });
+    const isNews = count > warned;
+    warned = count;
+    return isNews;
+  };
 
   const wait = h("p.note.waiting", { hidden: true }, "Please wait. The handset may be asking a relay for news from the steward, which takes up to 20 seconds.");
   const submit = async () => {
+    if (await refresh()) throw new Error("Nothing was paid by that tap, since another payment has just been made. Read the note above.");
     const timer = setTimeout(() => (wait.hidden = false), PATIENCE_MS);
     try {
       await post("/v1/payments", { ...order, start: await startOfFirstTry(id) });
@@ -85,12 +106,10 @@ export async function confirm(values) {
     title: "Check and pay",
     back,
     tab: "pay",
+    refresh,
     body: [
       h("div.card.centred", {}, h("span.soft", {}, "You are paying"), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note))),
-      twin && h("p.note.waiting", {}, twin.state === "pending"
-        ? "The same payment is already pending. If you go on, you pay twice."
-        : `You paid them the same amount ${duration(now_s - twin.keyed_s)} ago. If you go on, you pay again.`),
-      !twin && forSale.length > 0 && h("p.note.waiting", {}, `You have already put ${money(sumOf(forSale))} towards this sale. The till shows what is left to pay.`),
+      warning,
       frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one."),
       checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),
       form(submit, h("button.large", {}, `Pay ${money(amount)}`)),

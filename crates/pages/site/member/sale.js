@@ -6,7 +6,7 @@ import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
-import { me, personRow, verdict } from "./me.js";
+import { me, nameToday, personRow, verdict } from "./me.js";
 
 const SETTLED = ["paid", "received"];
 const ONLY_RECEIVED = "The money is yours, but the air was too busy for the till to prove that this payment is new. It is, unless another handset takes payments for you, or this one’s memory card was put back from a copy.";
@@ -46,7 +46,10 @@ export async function ask({ id, amount, customer }) {
   }
   const next = await nextRequest(Number(id));
   const replaced = next.earlier?.state === "waiting" && next.earlier;
+  const isSame = next.earlier?.amount === Number(amount) && next.earlier.customer === await nameToday(customer);
+  if (isSame && next.earlier.payments.length > 0) go("sale", { id: next.earlier.id }, { replace: true });
   const send = async ({ note }) => {
+    if (replaced && isSame && replaced.note === note) return go("till");
     await post("/v1/sales", { id: next.id, amount: Number(amount), customer, note });
     if (replaced) await post(`/v1/sales/${replaced.id}/cancel`);
     go("till");

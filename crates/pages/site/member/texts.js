@@ -7,7 +7,7 @@ import { dropDraft, withDraft } from "../shared/drafts.js";
 import { money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
-import { me, personRow, stateBadge, time } from "./me.js";
+import { me, nameToday, personRow, stateBadge, time } from "./me.js";
 import { paymentsTo } from "./paid.js";
 import { unreadTexts } from "./unread.js";
 
@@ -54,7 +54,7 @@ function textFollower(query) {
       progress: progress(text), isOver: text.delivered || text.overtaken,
     }));
     // An empty name is left out of the request, and must not stand for everyone.
-    const all = [...got, ...sent].filter(({ name }) => name === (query.with ?? name)).sort((one, other) => one.place - other.place);
+    const all = (query.with === "" ? [] : [...got, ...sent]).sort((one, other) => one.place - other.place);
     return { all, hasOlder: inbox.earlier + outbox.earlier > 0 || all.length > query.last };
   };
 }
@@ -124,13 +124,26 @@ function bubble({ name, body, at_s, progress, request, unordered }) {
 /** The status with which a handset says that it may have forgotten the first try. */
 const CANNOT_TELL = 409;
 
+/** Gives the form, and a function to call with the conversation. */
 function composer(name) {
   const key = JSON.stringify(["text", me.name, name]);
   // A try that went unanswered may have been taken, so the same words go again under the same id, even after a reload.
   const tryKey = `try of ${key}`;
-  const send = async ({ body }, element) => {
+  const lastTry = () => JSON.parse(sessionStorage.getItem(tryKey));
+  const finish = ({ body }) => {
+    sessionStorage.removeItem(tryKey);
+    if (element.elements.body.value !== body) return;
+    element.reset();
+    element.querySelector(".problem").textContent = "";
+    dropDraft(key);
+  };
+  const see = (texts) => {
+    const last = lastTry();
+    if (last && !element.ariaBusy && texts.some(({ id }) => id === last.id)) finish(last);
+  };
+  const send = async ({ body }) => {
     if (!body.trim()) return;
-    const last = JSON.parse(sessionStorage.getItem(tryKey));
+    const last = lastTry();
     const text = last?.body === body ? last : { id: freshId(), recipient: name, body, start: (await get("/v1/status")).start };
     sessionStorage.setItem(tryKey, JSON.stringify(text));
     await post("/v1/texts", text).catch((refusal) => {
@@ -138,11 +151,7 @@ function composer(name) {
       if (refusal.status === CANNOT_TELL) sessionStorage.removeItem(tryKey);
       throw refusal;
     });
-    sessionStorage.removeItem(tryKey);
-    if (element.elements.body.value === body) {
-      element.reset();
-      dropDraft(key);
-    }
+    finish(text);
     wake();
   };
   const onkeydown = (event) => {
@@ -150,9 +159,10 @@ function composer(name) {
     event.preventDefault();
     event.target.form.requestSubmit();
   };
-  return withDraft(key, withCounter(TEXT_BYTES_MAX, form(send, h("div.composer", {},
+  const element = withDraft(key, withCounter(TEXT_BYTES_MAX, form(send, h("div.composer", {},
     h("textarea", { name: "body", rows: 1, "aria-label": "Message", placeholder: "Message", autofocus: true, dir: "auto", onkeydown }),
     h("button", { "aria-label": "Send" }, icon(SEND))))));
+  return { element, see };
 }
 
 export function chat({ name = "", archived }) {
@@ -164,17 +174,19 @@ export function chat({ name = "", archived }) {
     wake();
   };
   const older = h("button.plain.small", { onclick }, "Show older");
+  const writing = composer(name);
   return {
     title: theirs(name),
     back: link("texts", { archived }),
     tab: "texts",
     body: [
       h("a.tidy-link", { href: link("tidy", { name, archived }) }, archived ? "Bring back or delete" : "Archive or delete, or mute"),
-      h("div.scroller", {}, log, older), !archived && composer(name)],
+      h("div.scroller", {}, log, older), !archived && writing.element],
     async refresh() {
-      if (!archived) showUnread(name);
       const { last, next } = shown;
       const { all, hasOlder } = await next();
+      if (!archived) showUnread(all[0]?.name);
+      writing.see(all);
       if (all.some(isRequest)) markRequests(all, await paymentsTo(name));
       showEach(log, all.slice(-last), bubble);
       older.hidden = !hasOlder;
@@ -188,7 +200,7 @@ export async function tidy({ name = "", archived }) {
   const received = all.filter((text) => !text.progress).map((text) => text.number);
   const sent = all.filter((text) => text.isOver).map((text) => text.id);
   const count = received.length + sent.length;
-  const isMuted = me.muted.includes(name);
+  const isMuted = me.muted.includes(await nameToday(name));
   const move = (to) => change("/v1/texts/move", { to, received, sent });
   const change = (path, body) => async () => {
     await post(path, body);

@@ -1,0 +1,53 @@
+// A page that has missed an answer, or has stood open, goes by what the handset holds now.
+
+import { expect, heading, press, problem, test } from "./valley.js";
+
+const loseAnswer = (page, path) => page.route(`**${path}`, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+
+test("the same words are a new text once the conversation has shown the try whose answer was lost", async ({ valley }) => {
+  const ada = await valley.open("Ada", "chat?name=Bruno");
+  await loseAnswer(ada, "/v1/texts");
+  await ada.getByLabel("Message").fill("Yes");
+  await press(ada, "Send");
+  await expect(ada.getByRole("log")).toContainText("Delivered");
+  await expect.soft(ada.getByLabel("Message")).toHaveValue("");
+  await ada.getByLabel("Message").fill("Yes");
+  await press(ada, "Send");
+  await expect(ada.getByLabel("Message")).toHaveValue("");
+  expect((await valley.api("Ada", "/v1/texts")).body).toHaveLength(2);
+});
+
+test("a tab that stands open warns of a payment that was made since, and a tap before that pays nothing", async ({ valley }) => {
+  const ada = await valley.open("Ada", "pay?payee=Bruno&amount=4.50");
+  await expect(heading(ada, "Check and pay")).toBeVisible();
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 450 });
+  await expect(ada.getByText(/If you go on, you pay/)).toBeVisible();
+
+  const stale = await valley.open("Ada", "pay?payee=Edith&amount=2");
+  await expect(heading(stale, "Check and pay")).toBeVisible();
+  await new Promise((stall) => stale.route("**/v1/feed*", stall));
+  await valley.api("Ada", "/v1/payments", { id: 2, payee: "Edith", amount: 200 });
+  await press(stale, "Pay 2.00");
+  await expect(problem(stale)).toContainText("Nothing was paid");
+  expect((await valley.api("Ada", "/v1/payments")).body).toHaveLength(2);
+  await press(stale, "Pay 2.00");
+  await expect.poll(async () => (await valley.api("Ada", "/v1/payments")).body).toHaveLength(3);
+});
+
+test("a request whose answer is lost asks its customer once, and leads to its sale when that is paid", async ({ valley }) => {
+  const bruno = await valley.open("Bruno", "ask?id=7&amount=450&customer=Ada");
+  await loseAnswer(bruno, "/v1/sales");
+  await press(bruno, "Send the request");
+  await expect(problem(bruno)).toContainText("safe to try again");
+  const asking = bruno.url();
+  await bruno.reload();
+  await press(bruno, "Send the request");
+  await expect(heading(bruno, "Till")).toBeVisible();
+  expect((await valley.api("Bruno", "/v1/texts")).body).toHaveLength(1);
+
+  const sale = async () => (await valley.api("Bruno", "/v1/sales/7")).body;
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 450, sale: (await sale()).number });
+  await expect.poll(async () => (await sale()).state).toBe("paid");
+  await bruno.goto(asking);
+  await expect(heading(bruno, "Paid")).toBeVisible();
+});
