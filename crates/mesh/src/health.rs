@@ -59,6 +59,10 @@ pub enum Trouble {
     },
     /// A witness has yet to get back all the records and history that its ward keeps.
     CatchingUp,
+    /// A witness holds up these members' payments, since it may have voted on them if its disk is an old image.
+    InDoubt {
+        payers: Vec<String>,
+    },
     /// The steward has given this relay's place to another key.
     Replaced,
     /// The handset holds a key from before this member's account was moved.
@@ -108,6 +112,7 @@ impl Trouble {
             }
             Self::NotVoting { .. } => "voting".into(),
             Self::CatchingUp => "catching up".into(),
+            Self::InDoubt { .. } => "doubts".into(),
             Self::Replaced => "replaced".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
             Self::Deadlock { name } => ["deadlock ", name].concat(),
@@ -151,6 +156,12 @@ impl fmt::Display for Trouble {
             Self::CatchingUp => write!(
                 out,
                 "This relay is catching up: it is still fetching its wards' records. Wipe no other relay of those wards."
+            ),
+            Self::InDoubt { payers } => write!(
+                out,
+                "This relay cannot tell whether it voted on a half-done payment of {}, who may be unable to pay \
+                 meanwhile. See \"A relay in doubt\" in the guide to setting up a relay.",
+                payers.join(", ")
             ),
             Self::Replaced => write!(
                 out,

@@ -38,6 +38,7 @@ pub enum Fault {
     NotVoting,
     BatteryLow,
     GaugeStale,
+    InDoubt,
 }
 
 /// A node in earshot that speaks another version of the protocol.

@@ -1,4 +1,4 @@
-//! One part of a witness's lock, stated in full for a peer that has lost its own.
+//! One part of a witness's lock, stated in full for a peer that may have lost its own.
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId};
@@ -37,7 +37,7 @@ impl Pledge {
         if let Self::DirectVote(order) | Self::ClearedVote(_, order) = self { Some(order) } else { None }
     }
 
-    fn backed(&self) -> Option<&Order> {
+    pub fn backed(&self) -> Option<&Order> {
         if let Self::Prevote(_, order) = self { Some(order) } else { self.vote() }
     }
 

@@ -1,8 +1,9 @@
-//! What a witness that has lost its memory may have pledged, and could not take up again.
+//! What a witness may have pledged before it started, and could not take up again.
 //!
-//! Its peers may be evenly split between two orders, a cheat may have hidden a paper behind another's name, or the steward
-//! may have overtaken the order. So the peers also state their locks in full. A pledge that three of them lack has
-//! no quorum behind it. Any other that the witness does not hold is a *doubt*: it signs nothing that would go against one.
+//! Its peers may be evenly split between two orders, a cheat may have hidden a paper behind another's name, the steward
+//! may have overtaken the order, or the proof of its funds may be gone. So the peers also state their locks in full.
+//! A pledge that enough seats [deny](Denials) has no quorum behind it. Any other that the witness does not hold is a
+//! *doubt*: it signs nothing that would go against one. That goes for every start, since an old image looks like the latest.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -10,28 +11,87 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{MemberId, QUORUM, WardId};
 
+use super::catch_up::{Memory, includes_a_signer};
 use crate::papers::{Order, Pledge, Seat, Seats};
-use crate::rules::{Objection, Report, Round, Seq, VOUCHERS};
+use crate::rules::{Objection, Report, Round, Seq};
 
+/// With the witness's own seat, if its disk has no trace of the pledge and is not known to be old.
 const DOUBTS: Table<(WardId, Pledge), Seats> = Table::new(0x1e);
+
+/// What a peer has said of the open numbers since the witness started.
+pub struct Testimony<'a> {
+    pub peer: Seat,
+    pub memory: Memory,
+    /// What it holds, or doubts after a loss of memory.
+    pub pledges: &'a [Pledge],
+    /// What it doubts only because its disk may be an old image.
+    pub untraced: &'a [Pledge],
+}
+
+/// What the seats have said of one pledge.
+#[derive(Clone, Copy, Default)]
+pub struct Denials {
+    /// Those that know that they never gave it.
+    sure: Seats,
+    /// Those too that have no trace of it, and have not lost their memory as far as they know.
+    traceless: Seats,
+    /// The others, but for those that have yet to wake from a loss of memory.
+    pub bearers: Seats,
+}
+
+impl Denials {
+    /// Those that a witness begins with.
+    pub fn own(seat: Seat, memory: Memory) -> Self {
+        Self { traceless: (memory != Memory::Lost).then_some(seat).into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn with(mut self, pledge: &Pledge, testimonies: &[Testimony]) -> Self {
+        let is_among = |stated: &[Pledge]| stated.iter().any(|it| it.bears_out(pledge));
+        for it in testimonies.iter().filter(|it| it.memory != Memory::Lost) {
+            if is_among(it.pledges) {
+                self.bearers = self.bearers.with(it.peer);
+                continue;
+            }
+            self.traceless = self.traceless.with(it.peer);
+            if it.memory >= Memory::Current && !is_among(it.untraced) {
+                self.sure = self.sure.with(it.peer);
+            }
+        }
+        self
+    }
+
+    pub fn rule_out_a_quorum(self) -> bool {
+        includes_a_signer(self.sure.count(), self.traceless.count())
+    }
+}
 
 pub struct Doubts {
     ward: WardId,
-    /// Each with the peers that have been found to lack it.
-    lacked_by: BTreeMap<Pledge, Seats>,
-    /// And those that have borne it out since the start.
-    borne_by: BTreeMap<Pledge, Seats>,
+    seat: Seat,
+    /// Denials are not saved. After a start, those that are on the disk may be older than the pledge.
+    denials: BTreeMap<Pledge, Denials>,
 }
 
 impl Doubts {
-    pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
+    pub fn load(ward: WardId, seat: Seat, disk: &Disk) -> Result<Self, Damaged> {
         let rows = DOUBTS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == ward);
-        let lacked_by = rows.map(|((_, pledge), seats)| (pledge, seats)).collect();
-        Ok(Self { ward, lacked_by, borne_by: BTreeMap::new() })
+        let memory = |seats: Seats| if seats.contains(seat) { Memory::Unchecked } else { Memory::Lost };
+        let denials = rows.map(|((_, pledge), seats)| (pledge, Denials::own(seat, memory(seats)))).collect();
+        Ok(Self { ward, seat, denials })
     }
 
     pub fn pledges(&self) -> impl Iterator<Item = &Pledge> {
-        self.lacked_by.keys()
+        self.denials.keys()
+    }
+
+    /// Those that it has only because its disk may be an old image.
+    pub fn untraced(&self) -> impl Iterator<Item = &Pledge> {
+        self.pledges().filter(|it| self.denials[it].traceless.contains(self.seat))
+    }
+
+    /// The others.
+    pub fn after_a_loss(&self) -> impl Iterator<Item = &Pledge> {
+        self.pledges().filter(|it| !self.denials[it].traceless.contains(self.seat))
     }
 
     /// Asked before every vote and prevote.
@@ -51,7 +111,7 @@ impl Doubts {
     /// It owns to a single doubted vote that four peers bear out, since no three are then left to end that doubt.
     pub fn amend(&self, payer: MemberId, seq: Seq, report: Report<Order>) -> Option<Report<Order>> {
         let votes = self.pledges().filter(|it| it.vote().is_some() && it.number() == (payer, seq));
-        let is_vouched = |doubt| self.borne_by.get(doubt).is_some_and(|seats| seats.count() >= QUORUM - 1);
+        let is_vouched = |doubt| self.denials[doubt].bearers.count() >= QUORUM - 1;
         match Vec::from_iter(votes)[..] {
             [] => Some(report),
             [doubt @ Pledge::DirectVote(order)] if report.vote.is_none() && is_vouched(doubt) => {
@@ -61,27 +121,25 @@ impl Doubts {
         }
     }
 
-    /// Weighs the doubts that there are, and some `new` ones, against all the pledges of these peers.
-    pub fn weigh(&mut self, new: Vec<Pledge>, peers: &[(Seat, &[Pledge])], writes: &mut Writes) {
-        for pledge in new {
-            self.lacked_by.entry(pledge).or_default();
-        }
-        for (pledge, lacked_by) in &mut self.lacked_by {
-            let borne_by = self.borne_by.entry(*pledge).or_default();
-            for &(peer, held) in peers {
-                let is_borne_out = held.iter().any(|it| it.bears_out(pledge));
-                let seats = if is_borne_out { &mut *borne_by } else { &mut *lacked_by };
-                *seats = seats.with(peer);
-            }
-            DOUBTS.put(writes, &(self.ward, *pledge), lacked_by);
+    /// As it wakes. A doubt from a loss of memory stays one.
+    pub fn raise(&mut self, new: Vec<Pledge>, memory: Memory, writes: &mut Writes) {
+        let own = Denials::own(self.seat, memory);
+        let new = new.into_iter().filter(|it| !self.denials.contains_key(it));
+        for pledge in Vec::from_iter(new.chain(self.untraced().copied())) {
+            self.denials.insert(pledge, own);
+            DOUBTS.put(writes, &(self.ward, pledge), &own.traceless);
         }
     }
 
-    /// Drops those that are moot, or that enough peers lack.
+    pub fn weigh(&mut self, testimonies: &[Testimony]) {
+        self.denials.iter_mut().for_each(|(pledge, it)| *it = it.with(pledge, testimonies));
+    }
+
+    /// Drops those that are moot, or that enough seats deny.
     pub fn end(&mut self, is_moot: impl Fn(&Pledge) -> bool, writes: &mut Writes) {
-        for (pledge, _) in self.lacked_by.extract_if(.., |it, seats| seats.count() >= VOUCHERS || is_moot(it))
+        for (pledge, _) in
+            self.denials.extract_if(.., |it, denials| denials.rule_out_a_quorum() || is_moot(it))
         {
-            self.borne_by.remove(&pledge);
             DOUBTS.remove(writes, &(self.ward, pledge));
         }
     }

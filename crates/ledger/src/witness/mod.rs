@@ -93,7 +93,7 @@ impl WitnessCore {
         start: Start,
     ) -> Result<Self, Damaged> {
         let books = Books::load(ward, disk, context.charter)?;
-        let locks = Locks::load(ward, disk)?;
+        let locks = Locks::load(ward, seat, disk)?;
         let seats = context.charter.ward(ward).seats;
         let was_replaced = context.charter.was_replaced(seats[seat]);
         let is_successor = was_replaced && books.stretch(0, None).next().is_none();

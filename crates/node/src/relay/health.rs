@@ -1,6 +1,6 @@
 //! How a relay is doing, for its keeper and for the steward.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::Time;
@@ -73,7 +73,10 @@ impl Relay {
             let awaited = witness.awaited().map(name).collect();
             Some(Trouble::NotVoting { awaited, forgetful: sources.heard - sources.sound })
         });
+        let doubted = BTreeSet::from_iter(self.witnesses.iter().flat_map(|it| it.overdue_doubts(now)));
+        let payers = Vec::from_iter(doubted.into_iter().map(|it| self.charter().member(it).name.into()));
         let others = [
+            (!payers.is_empty()).then_some(Trouble::InDoubt { payers }),
             (self.chassis.atlas.charter().relay(self.id).key != self.key).then_some(Trouble::Replaced),
             waking.clone(),
             (waking.is_none() && self.witnesses.iter().any(|it| it.core().is_missing_records()))
@@ -94,6 +97,7 @@ impl Relay {
         let faults = self.look_over(now).into_iter().filter_map(|trouble| match trouble {
             Trouble::Deaf => Some(Fault::Deaf),
             Trouble::NotVoting { .. } => Some(Fault::NotVoting),
+            Trouble::InDoubt { .. } => Some(Fault::InDoubt),
             Trouble::BatteryLow { .. } => Some(Fault::BatteryLow),
             Trouble::GaugeStale => Some(Fault::GaugeStale),
             _ => None,

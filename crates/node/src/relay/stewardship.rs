@@ -46,6 +46,8 @@ impl Relay {
         if let Some(charter) = amended {
             self.chassis.adopt(charter);
             self.retire_if_replaced();
+            self.chassis
+                .with_turn(now, |turn| self.witnesses.iter_mut().for_each(|it| it.handle_amendment(turn)));
         }
         true
     }

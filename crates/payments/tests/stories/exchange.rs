@@ -694,10 +694,9 @@ impl Exchange {
         self.stale = unaware.iter().map(|&node| (node, self.charter.clone())).collect();
         self.charter = charter;
         for node in Vec::from_iter(self.running.keys().copied()) {
-            self.with_machine(node, |machine, turn| {
-                if let Machine::Wallet(wallet) = machine {
-                    wallet.handle_amendment(turn);
-                }
+            self.with_machine(node, |machine, turn| match machine {
+                Machine::Wallet(wallet) => wallet.handle_amendment(turn),
+                _ => machine.witness().handle_amendment(turn),
             });
         }
     }

@@ -1,5 +1,7 @@
 //! Three witnesses are wiped or put back after they have voted, and before any of them has learnt of a certificate.
 
+mod old_images;
+
 use std::collections::BTreeMap;
 
 use harrow_base::disk::Disk;
@@ -153,12 +155,15 @@ fn nor_do_they_say_that_its_accounts_are_at_rest() {
     assert_eq!(is_at_rest, [false, false, true]);
 }
 
-/// Only the two had voted, and it takes five that did not to release the payment.
+/// Only the two had voted, and it takes five that did not to release the payment. The two that come back were off at
+/// the freeze, so their disks are those of signers that were put back, until a keeper says otherwise.
 #[test]
-fn a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote() {
+fn a_doubt_ends_once_a_third_peer_is_known_to_lack_the_vote() {
     let (mut exchange, request) = release_after_a_freeze(&[3, 4], &[2]);
     assert_eq!(exchange.outcome(request), None);
-    exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    exchange.vouch_for_disk(witnesses[5]);
     exchange.wait_s(6 * 3600);
     assert_eq!(exchange.outcome(request), Some(Released));
 }
@@ -361,7 +366,6 @@ fn a_payment_that_was_half_done_when_three_relays_were_wiped_is_finished_under_a
 
 /// Only the seat that is down has the certificate. The three would see the same if they had voted for its rival.
 #[test]
-#[should_panic(expected = "a number is certified twice")]
 fn three_restored_witnesses_keep_to_their_votes_though_a_cheat_has_split_their_peers() {
     let mut exchange = exchange();
     let (witnesses, [first, second]) = (exchange.witnesses(ANN), rivals(&exchange, false));

@@ -53,6 +53,7 @@ impl Finding {
             }
             Self::Forked => ("Other amendments", "wipe it, and give it today's charter"),
             Self::Fault(Fault::Deaf) => ("Deaf", "check its aerial, its cable and its forwarder"),
+            Self::Fault(Fault::InDoubt) => ("Holds up a member's payments", "see `harrow status` on it"),
             Self::Fault(Fault::NotVoting) => ("Not voting", "see `harrow status` on it"),
             Self::Fault(Fault::BatteryLow) => ("Battery low", "check its panel"),
             Self::Fault(Fault::GaugeStale) => ("Battery gauge stale", "check the script that reads it"),

@@ -105,14 +105,17 @@ impl WitnessCore {
         if !question.is_waking {
             (open, overtaken) = Default::default();
         }
-        let mut pledges = if question.wants_pledges { self.locks.pledges() } else { Vec::new() };
+        let (mut pledges, mut untraced) = match question.wants_pledges {
+            true => (self.locks.pledges(), Vec::from_iter(self.locks.untraced().copied())),
+            false => Default::default(),
+        };
         let place_of = |pledge: &Pledge| {
             let [_, place @ ..] = pledge.number().0.0.to_be_bytes();
             Reference(place)
         };
         let mut places: Vec<_> =
             overtaken.iter().flat_map(|it| it.0.map(|_| it.0[0])).chain(open.iter().copied()).collect();
-        for pledge in &pledges {
+        for pledge in pledges.iter().chain(&untraced) {
             places.extend(pledge.to_bytes(charter).chunks(size_of::<Reference>()).map(|_| place_of(pledge)));
         }
         places.retain(|&place| Some(place) >= question.holding.locks_from);
@@ -123,7 +126,8 @@ impl WitnessCore {
         open.retain(|&name| is_on_page(name));
         overtaken.retain(|it| is_on_page(it.0[0]));
         pledges.retain(|it| is_on_page(place_of(it)));
-        Lacks { open, overtaken, pledges, locks_rest, ..Lacks::default() }
+        untraced.retain(|it| is_on_page(place_of(it)));
+        Lacks { open, overtaken, pledges, untraced, locks_rest, ..Lacks::default() }
     }
 
     pub(super) fn answer_tag(

@@ -25,6 +25,7 @@ pub struct Comparison {
     pub listed: Vec<Reference>,
     pub overtaken: Vec<Fingerprint>,
     pub pledges: Vec<Pledge>,
+    pub untraced: Vec<Pledge>,
     /// Where that list goes on.
     locks_from: Option<Reference>,
     /// What the peer has and this witness has yet to get.
@@ -46,6 +47,7 @@ impl Comparison {
             listed: Vec::new(),
             overtaken: Vec::new(),
             pledges: Vec::new(),
+            untraced: Vec::new(),
             locks_from: None,
             records: Vec::new(),
             papers: Vec::new(),
@@ -101,6 +103,7 @@ impl Comparison {
             self.listed.extend(&lacks.open);
             self.overtaken.extend(lacks.overtaken);
             self.pledges.extend(lacks.pledges);
+            self.untraced.extend(lacks.untraced);
             (self.papers, self.locks_from) = (lacks.open, lacks.locks_rest);
             if self.locks_from.is_some() {
                 return;

@@ -34,7 +34,7 @@ pub struct Question {
     pub is_waking: bool,
     /// The asker's memory is [`Memory::Lost`], which it may have found out since it last answered.
     pub has_forgotten: bool,
-    /// The asker has lost its memory, or has doubts left from that, and wants the peer's locks in full.
+    /// The asker is waking, or has doubts left from that, and wants the peer's locks in full.
     pub wants_pledges: bool,
     /// Who is to answer.
     pub of: Seats,
@@ -89,9 +89,12 @@ pub struct Lacks {
     /// With those: the orders that it has voted for and that the steward has since overtaken, or that rest on other wards' payments,
     /// and its promises of the last round.
     pub overtaken: Vec<Fingerprint>,
-    /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have.
+    /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have
+    /// before it lost its memory.
     pub pledges: Vec<Pledge>,
-    /// Where to ask again from, if there are too many of the three to name. No records are named until the last of them.
+    /// And what it may have pledged if its disk is an old image.
+    pub untraced: Vec<Pledge>,
+    /// Where to ask again from, if there are too many of the four to name. No records are named until the last of them.
     pub locks_rest: Option<Reference>,
     /// That of the one who answers.
     pub memory: Memory,
@@ -133,16 +136,17 @@ impl Wire for Lacks {
         self.open.emit(to, charter);
         self.overtaken.emit(to, charter);
         self.pledges.emit(to, charter);
+        self.untraced.emit(to, charter);
         self.locks_rest.emit(to, charter);
         to.fixed(self.memory as u64, 2);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
-        let (open, (overtaken, pledges)) = Wire::parse(from, charter)?;
+        let ((open, overtaken), (pledges, untraced)) = Wire::parse(from, charter)?;
         let (locks_rest, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
         let memory = [Memory::Lost, Memory::Unchecked, Memory::Current, Memory::Checked][memory];
-        Ok(Self { records, rest, open, overtaken, pledges, locks_rest, memory })
+        Ok(Self { records, rest, open, overtaken, pledges, untraced, locks_rest, memory })
     }
 }
 

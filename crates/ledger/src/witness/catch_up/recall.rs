@@ -8,8 +8,7 @@ use core::cmp::Reverse;
 use super::{Fingerprint, Memory};
 use crate::Context;
 use crate::papers::{
-    Certificate, Opening, Order, Phase, Pledge, Record, RecordKey, Reference, Seat, Seats, Submission,
-    Verified,
+    Certificate, Opening, Order, Phase, Pledge, Record, RecordKey, Reference, Seats, Submission, Verified,
 };
 use crate::rules::{LAST_ROUND, Round, Seq, VOUCHERS};
 use crate::witness::WitnessCore;
@@ -22,24 +21,6 @@ const RECENT_RECORDS: usize = 200;
 const RECENT_NUMBERS: Seq = 4;
 /// So many peers' votes make an order under way already. On fewer, a waking witness could be the one that makes it so.
 const RECALLERS_MIN: usize = VOUCHERS;
-
-impl super::CatchUp {
-    /// Only a peer that remembers can say that it lacks a pledge.
-    fn peers_pledges(&self) -> Vec<(Seat, &[Pledge])> {
-        let sound = self.comparisons.iter().filter(|(_, it)| it.is_done() && !it.was_in_vain());
-        sound.map(|(&peer, it)| (peer, &it.pledges[..])).collect()
-    }
-
-    /// If the witness has lost its memory: the pledges that too few peers lack, and how many bear each out.
-    fn unrefuted(&self) -> BTreeMap<Pledge, usize> {
-        let peers = if self.memory == Memory::Lost { self.peers_pledges() } else { Vec::new() };
-        let stated: BTreeSet<_> = peers.iter().flat_map(|(_, held)| *held).collect();
-        let bearers =
-            |pledge| peers.iter().filter(|(_, held)| held.iter().any(|it| it.bears_out(pledge))).count();
-        let weighed = stated.into_iter().map(|pledge| (*pledge, bearers(pledge)));
-        weighed.filter(|(_, bearers)| peers.len() - bearers < VOUCHERS).collect()
-    }
-}
 
 impl WitnessCore {
     /// Keeps a paper if a peer has listed it and it is genuine, and says whether it did.
@@ -151,21 +132,11 @@ impl WitnessCore {
         orders.iter().map(|it| (it.payer, it.seq)).collect::<BTreeSet<_>>().len() < orders.len()
     }
 
-    /// Whether it would wake with a doubt on the word of no more peers than can be lying. Others may end that.
-    pub(super) fn doubts_on_hearsay(&self) -> bool {
-        self.catch_up.unrefuted().values().any(|&bearers| bearers < VOUCHERS)
-    }
-
-    /// After a comparison.
-    pub(super) fn weigh_doubts(&mut self, context: &mut Context) {
-        let (new, peers) = (self.catch_up.unrefuted().into_keys().collect(), self.catch_up.peers_pledges());
-        self.locks.weigh_doubts(new, &peers, &self.books, context.writes);
-    }
-
     /// Rivals that may each have five votes without a clearance, on the same conditions. Only a cheat signs such a pair.
-    /// The witness sides with neither, since it could not take its vote back if that proved to be the smaller side.
+    /// A wiped witness sides with neither, since it could not take its vote back if that proved to be the smaller side.
+    /// After a restart it sides with most, and doubts the other.
     fn contested(&self) -> BTreeSet<Order> {
-        let unrefuted = self.catch_up.unrefuted();
+        let unrefuted = if self.catch_up.memory == Memory::Lost { self.unrefuted() } else { BTreeMap::new() };
         let is_open = |order: &&Order| self.books.settled(order.payer, order.seq) != Some(order);
         let mut rivals: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for chain in

@@ -3,6 +3,7 @@
 //! The papers are kept so that a peer which has lost its disk can take the same locks without having
 //! to trust anyone.
 
+mod pledges;
 mod promises;
 
 use alloc::collections::BTreeMap;
@@ -117,7 +118,7 @@ pub struct Locks {
 }
 
 impl Locks {
-    pub(super) fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
+    pub(super) fn load(ward: WardId, seat: Seat, disk: &Disk) -> Result<Self, Damaged> {
         fn of_ward<K: Ord, V>(ward: WardId, rows: Vec<((WardId, K), V)>) -> BTreeMap<K, V> {
             rows.into_iter()
                 .filter(|((of, _), _)| *of == ward)
@@ -128,7 +129,7 @@ impl Locks {
             ward,
             open: of_ward(ward, LOCKS.load(disk)?),
             papers: of_ward(ward, PAPERS.load(disk)?),
-            doubts: Doubts::load(ward, disk)?,
+            doubts: Doubts::load(ward, seat, disk)?,
         };
         Ok(locks)
     }
@@ -309,40 +310,6 @@ impl Locks {
         self.learn_claims(books, writes);
         self.drop_unused_papers(writes);
         self.end_moot_doubts(books, writes);
-    }
-
-    pub fn has_doubts(&self) -> bool {
-        self.doubts.pledges().next().is_some()
-    }
-
-    pub(super) fn weigh_doubts(
-        &mut self,
-        new: Vec<Pledge>,
-        peers: &[(Seat, &[Pledge])],
-        books: &Books,
-        writes: &mut Writes,
-    ) {
-        self.doubts.weigh(new, peers, writes);
-        self.end_moot_doubts(books, writes);
-    }
-
-    fn end_moot_doubts(&mut self, books: &Books, writes: &mut Writes) {
-        let is_moot = |doubt: &Pledge| {
-            let (payer, seq) = doubt.number();
-            let held =
-                self.open.get(&payer).map(|open| open.pledges(payer, &self.papers)).unwrap_or_default();
-            let direct = books.direct_round(payer, seq);
-            seq < books.account(payer).next
-                || doubt.round() < direct
-                || held.iter().chain([&Pledge::Promise(direct, payer, seq)]).any(|it| it.covers(doubt))
-        };
-        self.doubts.end(is_moot, writes);
-    }
-
-    /// All that it has pledged at open numbers, or may have.
-    pub fn pledges(&self) -> Vec<Pledge> {
-        let held = self.open.iter().flat_map(|(&payer, open)| open.pledges(payer, &self.papers));
-        held.chain(self.doubts.pledges().copied()).collect()
     }
 
     /// The account's next number. A certified claim there is in the log, and takes no row of its own.

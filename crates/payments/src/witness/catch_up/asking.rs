@@ -91,7 +91,7 @@ impl Witness {
             self.catch_up.end(turn, was_waking);
             if was_waking && !self.core.has_recent_records() {
                 self.catch_up.next_at = turn.now;
-            } else if !self.core.has_recent_records() {
+            } else if !self.core.has_recent_records() || was_waking && self.core.locks().has_doubts() {
                 self.catch_up.suspect_gap(turn);
             }
             return;

@@ -11,7 +11,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::SEATS;
+use harrow_charter::{MemberId, SEATS};
 use harrow_ledger::witness::Sources;
 
 use self::answers::Gist;
@@ -48,6 +48,7 @@ struct Wait {
 pub struct CatchUp {
     /// When a witness that is still waking tells its keeper why.
     overdue_at: Option<Time>,
+    woke_at: Time,
     /// One for each of the core's comparisons.
     waits: BTreeMap<Seat, Wait>,
     /// The peer that is sending things, and their names.
@@ -68,6 +69,7 @@ impl CatchUp {
     pub fn new(turn: &mut Turn, is_awake: bool) -> Self {
         Self {
             overdue_at: (!is_awake).then_some(turn.now + TROUBLE_AFTER),
+            woke_at: turn.now,
             waits: BTreeMap::new(),
             fetching: None,
             fetched: 0,
@@ -114,6 +116,9 @@ impl CatchUp {
     }
 
     fn end(&mut self, turn: &mut Turn, was_waking: bool) {
+        if was_waking {
+            self.woke_at = turn.now;
+        }
         self.in_vain = if was_waking || self.fetched > 0 { 0 } else { self.in_vain.saturating_add(1) };
         (self.waits, self.fetching, self.fetched) = (BTreeMap::new(), None, 0);
         (self.next_at, self.overdue_at) = (turn.after_about(ROUTINE_GAP), None);
@@ -135,6 +140,12 @@ impl Witness {
         self.core.unheard().iter().filter(move |peer| !has_answered(peer))
     }
 
+    /// The accounts that it has long held up, only because its disk may be an old image.
+    pub fn overdue_doubts(&self, now: Time) -> impl Iterator<Item = MemberId> {
+        let is_overdue = self.is_awake() && now.since(self.catch_up.woke_at) > TROUBLE_AFTER;
+        self.core.locks().untraced().filter(move |_| is_overdue).map(|it| it.number().0)
+    }
+
     fn checkpoint_name(&self) -> Option<Reference> {
         self.core.books().checkpoint().map(|it| it.body.totals.name())
     }
@@ -150,9 +161,13 @@ impl Witness {
         }
     }
 
+    pub fn handle_amendment(&mut self, turn: &mut Turn) {
+        self.core.note_edition(&mut turn.context());
+    }
+
     /// See [`WitnessCore::vouch_for_disk`](harrow_ledger::witness::WitnessCore::vouch_for_disk).
     pub fn vouch_for_disk(&mut self, turn: &mut Turn) {
-        self.core.vouch_for_disk();
+        self.core.vouch_for_disk(turn.context().writes);
         if !self.is_awake() && !self.catch_up.waits.is_empty() {
             self.go_on_comparing(turn);
         }
@@ -161,6 +176,10 @@ impl Witness {
     /// A peer that had lost its memory is worth comparing with again, and so is any that was to be asked again later.
     pub(super) fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
         self.catch_up.note_waking(turn, peer, false);
+        // Its word may now end a doubt.
+        if self.is_awake() && self.core.locks().has_doubts() {
+            self.catch_up.suspect_gap(turn);
+        }
         if let Some(wait) = self.catch_up.waits.get_mut(&peer)
             && self.core.is_worth_asking_again(peer)
             && (wait.until.is_some() || self.core.comparisons()[&peer].was_in_vain())

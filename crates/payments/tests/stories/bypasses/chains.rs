@@ -1,7 +1,7 @@
 //! Orders that were chained to an undecided one.
 
 use harrow_ledger::audit::{certificates, chained_votes, open_votes};
-use harrow_ledger::papers::{Mark, Order, Record};
+use harrow_ledger::papers::{Mark, Order, Record, Stamp, Submission};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Refused};
 
@@ -31,18 +31,24 @@ fn witnesses_that_are_put_back_in_turn_take_up_the_votes_that_were_chained_to_an
     }
 }
 
-/// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has dropped the first, it can
-/// prove only 100 to a peer. The `theft` comes before that.
-fn after_takings_were_closed_on(theft: impl Fn(&mut Exchange)) -> Exchange {
+fn with_a_checkpoint() -> Exchange {
     let mut exchange = exchange();
     exchange.switch_off(handset(ANN));
-    let witnesses = exchange.witnesses(ANN);
     // A ward closes its books only when there is enough to drop.
     for _ in 0..40 {
         exchange.pay(BEN, VENDOR, 5);
         exchange.wait_s(100);
     }
-    for wait_s in [HOUR_S, 4 * 24 * HOUR_S] {
+    exchange.wait_s(HOUR_S);
+    exchange
+}
+
+/// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has dropped the first, it can
+/// prove only 100 to a peer. The `theft` comes before that.
+fn after_takings_were_closed_on(theft: impl Fn(&mut Exchange)) -> Exchange {
+    let mut exchange = with_a_checkpoint();
+    let witnesses = exchange.witnesses(ANN);
+    for wait_s in [0, 4 * 24 * HOUR_S] {
         exchange.wait_s(wait_s);
         exchange.pay(VENDOR, ANN, 100);
         exchange.wait_s(600);
@@ -99,6 +105,24 @@ fn a_waking_witness_takes_up_an_ordinary_vote_though_a_closing_has_dropped_the_t
         half_steal(exchange, &[(DAN, LIMIT + 200)], FOUR);
     };
     votes_after_takings_were_closed_on(theft, order(ANN, 0, DAN, LIMIT + 200));
+}
+
+#[test]
+fn three_of_its_five_voters_that_are_put_back_together_vote_for_no_rival() {
+    let mut exchange = after_takings_were_closed_on(|exchange| {
+        exchange.switch_off(handset(DAN));
+        half_steal(exchange, &[(DAN, LIMIT + 200)], &[2, 3, 4, 5, 6]);
+    });
+    let images = with_a_checkpoint().disks;
+    let witnesses = exchange.witnesses(ANN);
+    witnesses[2..5].iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
+    exchange.wait_s(HOUR_S);
+    assert!(witnesses.iter().all(|&it| exchange.is_awake(it)));
+    let rival = order(ANN, 0, CAT, 1).sign(&secret(ANN), &exchange.charter);
+    let rival = Submission::gather(&[rival], Stamp::at(exchange.now), &exchange.charter).unwrap();
+    exchange.insist(GUEST, witnesses[0], rival);
+    exchange.wait_s(600);
+    assert_eq!(exchange.audit().balances[&CAT], 0, "a number is certified twice");
 }
 
 #[test]

@@ -1,0 +1,125 @@
+//! Which of its peers' pledges a waking witness may have given too, and so must doubt unless it takes them up.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_charter::stewardship::{Change, Membership, Move};
+use harrow_charter::{Charter, MemberId, WardId};
+
+use super::{CatchUp, Memory};
+use crate::Context;
+use crate::papers::{Order, Pledge};
+use crate::rules::VOUCHERS;
+use crate::witness::WitnessCore;
+use crate::witness::doubts::{Denials, Testimony};
+use crate::witness::paper::Paper;
+
+/// The latest edition that the witness has held while it was awake. Whatever its disk lacks, it signed under that one
+/// or a later one. The charter will not tell, since an old image may be given today's.
+const AWAKE_UNDER: Table<WardId, u32> = Table::new(0x08);
+
+pub fn awake_under(disk: &Disk, ward: WardId) -> Result<u32, Damaged> {
+    Ok(AWAKE_UNDER.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or(0))
+}
+
+/// Whether this edition and every later one [bars](Charter::bars) the payment.
+fn is_barred_since(edition: u32, order: &Order, charter: &Charter) -> bool {
+    let has_stood = |is_bar: &dyn Fn(&Change) -> Option<bool>| {
+        let words = charter.amendments().iter().rev().filter_map(|it| Some((it.number, is_bar(&it.change)?)));
+        words.take_while(|&(_, is_bar)| is_bar).any(|(number, _)| number <= edition)
+    };
+    let is_frozen = has_stood(&|change| match *change {
+        Change::Freeze { member, is_frozen } if member == order.payer => Some(is_frozen),
+        Change::Move(Move { member, .. }) if member == order.payer => Some(false),
+        _ => None,
+    });
+    let is_gone = |party: MemberId| {
+        has_stood(&|change| match *change {
+            Change::Membership { member, membership } if member == party => {
+                Some(membership != Membership::Staying)
+            }
+            _ => None,
+        })
+    };
+    order.payment().is_some_and(|(payee, _)| is_frozen || is_gone(order.payer) || is_gone(payee))
+}
+
+impl CatchUp {
+    fn testimonies(&self) -> Vec<Testimony<'_>> {
+        let done = self.comparisons.iter().filter(|(_, it)| it.is_done());
+        done.map(|(&peer, it)| Testimony {
+            peer,
+            memory: it.memory,
+            pledges: &it.pledges,
+            untraced: &it.untraced,
+        })
+        .collect()
+    }
+}
+
+impl WitnessCore {
+    /// After each amendment.
+    pub fn note_edition(&mut self, context: &mut Context) {
+        if self.is_awake() && self.catch_up.awake_under != context.charter.edition() {
+            self.catch_up.awake_under = context.charter.edition();
+            AWAKE_UNDER.put(context.writes, &self.ward, &self.catch_up.awake_under);
+        }
+    }
+
+    /// While it wakes on a disk that nobody has vouched for: the stated pledges that may have a quorum, and that its
+    /// locks neither hold nor exclude.
+    pub(super) fn unrefuted(&self) -> BTreeMap<Pledge, Denials> {
+        let memory = self.catch_up.memory;
+        let heard = if memory < Memory::Current { self.catch_up.testimonies() } else { Vec::new() };
+        let stated = BTreeSet::from_iter(heard.iter().flat_map(|it| it.pledges.iter().chain(it.untraced)));
+        let is_excluded = |it: &Pledge| memory != Memory::Lost && self.locks.exclude(it);
+        let unknown =
+            stated.into_iter().filter(|it| !self.locks.is_moot(it, &self.books) && !is_excluded(it));
+        let weighed = unknown.map(|it| (*it, Denials::own(self.seat, memory).with(it, &heard)));
+        weighed.filter(|(_, denials)| !denials.rule_out_a_quorum()).collect()
+    }
+
+    /// Whether it would wake with a doubt on the word of no more peers than can be lying. Others may end that.
+    /// A restart does not wait for them where it has a signed paper to take up.
+    pub(super) fn doubts_on_hearsay(&self) -> bool {
+        let is_behind = |paper: &Paper, pledge: &Pledge| match (paper, *pledge) {
+            (Paper::Opening(it), _) => *pledge == Pledge::Promise(it.round, it.payer, it.seq),
+            (_, Pledge::Promise(round, payer, seq)) => paper
+                .orders()
+                .iter()
+                .any(|it| (it.round.max(paper.turn().0), it.payer, it.seq) == (round, payer, seq)),
+            (_, Pledge::Prevote(_, order) | Pledge::DirectVote(order) | Pledge::ClearedVote(_, order)) => {
+                paper.orders().contains(&order)
+            }
+        };
+        let is_on_paper = |pledge| {
+            self.catch_up.memory != Memory::Lost
+                && self.catch_up.papers.iter().any(|it| is_behind(it, pledge))
+        };
+        let unrefuted = self.unrefuted();
+        unrefuted.iter().any(|(pledge, it)| it.bearers.count() < VOUCHERS && !is_on_paper(pledge))
+    }
+
+    /// Asked before it takes up any lock, which would then pass for its disk's word.
+    pub(super) fn may_have_pledged(&self, charter: &Charter) -> Vec<Pledge> {
+        let was_barred = |pledge: &Pledge| matches!(pledge, Pledge::DirectVote(it) if is_barred_since(self.catch_up.awake_under, it, charter));
+        // Such a vote cannot be taken up, and the upgrade restarts every relay, so all would doubt it for good.
+        let cleared = BTreeSet::from_iter(self.catch_up.papers.iter().flat_map(Paper::cleared));
+        let predates_prevotes = |pledge: &Pledge| {
+            pledge.vote().is_some_and(|it| {
+                it.mark.is_some_and(|it| it.is_legacy) && !cleared.contains(&(pledge.round(), *it))
+            })
+        };
+        let is_lost = self.catch_up.memory == Memory::Lost;
+        self.unrefuted()
+            .into_keys()
+            .filter(|it| is_lost || !was_barred(it) && !predates_prevotes(it))
+            .collect()
+    }
+
+    /// After a comparison.
+    pub(super) fn weigh_doubts(&mut self, context: &mut Context) {
+        self.locks.weigh_doubts(&self.catch_up.testimonies(), &self.books, context.writes);
+    }
+}

@@ -1,0 +1,75 @@
+//! Locks stated in full, and how they bear on the witness's doubts.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use harrow_base::disk::Writes;
+
+use super::Locks;
+use crate::papers::Pledge;
+use crate::witness::Memory;
+use crate::witness::books::Books;
+use crate::witness::doubts::Testimony;
+
+impl Locks {
+    /// All that it has pledged at open numbers, or may have before it lost its memory.
+    pub fn pledges(&self) -> Vec<Pledge> {
+        let held = self.open.iter().flat_map(|(&payer, open)| open.pledges(payer, &self.papers));
+        held.chain(self.doubts.after_a_loss().copied()).collect()
+    }
+
+    /// What else it may have pledged, if its disk is an old image.
+    pub fn untraced(&self) -> impl Iterator<Item = &Pledge> {
+        self.doubts.untraced()
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        self.doubts.pledges().next().is_some()
+    }
+
+    /// Whether it makes no difference by now if the witness gave this pledge.
+    pub(in crate::witness) fn is_moot(&self, pledge: &Pledge, books: &Books) -> bool {
+        let (payer, seq) = pledge.number();
+        let held = self.open.get(&payer).map(|open| open.pledges(payer, &self.papers)).unwrap_or_default();
+        let direct = books.direct_round(payer, seq);
+        seq < books.account(payer).next
+            || pledge.round() < direct
+            || held.iter().chain([&Pledge::Promise(direct, payer, seq)]).any(|it| it.covers(pledge))
+    }
+
+    /// Whether a witness with these locks cannot have gone on to give this pledge. A chained vote may yet be dropped,
+    /// and so excludes nothing.
+    pub(in crate::witness) fn exclude(&self, pledge: &Pledge) -> bool {
+        let (payer, seq) = pledge.number();
+        let open = self.open.get(&payer).filter(|open| open.seq == seq);
+        let is_cleared = matches!(pledge, Pledge::ClearedVote(..));
+        open.zip(pledge.backed()).is_some_and(|(open, order)| {
+            open.pledges(payer, &self.papers).iter().any(|it| it.forbids(pledge.round(), order, is_cleared))
+        })
+    }
+
+    pub(in crate::witness) fn doubt(&mut self, pledges: Vec<Pledge>, memory: Memory, writes: &mut Writes) {
+        self.doubts.raise(pledges, memory, writes);
+    }
+
+    pub(in crate::witness) fn weigh_doubts(
+        &mut self,
+        heard: &[Testimony],
+        books: &Books,
+        writes: &mut Writes,
+    ) {
+        self.doubts.weigh(heard);
+        self.end_moot_doubts(books, writes);
+    }
+
+    pub(super) fn end_moot_doubts(&mut self, books: &Books, writes: &mut Writes) {
+        let moot = BTreeSet::from_iter(self.doubts.pledges().filter(|it| self.is_moot(it, books)).copied());
+        self.doubts.end(|it| moot.contains(it), writes);
+    }
+
+    /// On a keeper's word that the disk is no old image.
+    pub(in crate::witness) fn trust_disk(&mut self, writes: &mut Writes) {
+        let untraced = BTreeSet::from_iter(self.untraced().copied());
+        self.doubts.end(|it| untraced.contains(it), writes);
+    }
+}
