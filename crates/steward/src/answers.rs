@@ -216,6 +216,7 @@ fn report(
         recovery: match () {
             () if witnesses.iter().all(Witness::has_caught_up) => Recovery::CaughtUp,
             () if witnesses.iter().all(Witness::is_awake) => Recovery::Refilling,
+            () if witnesses.iter().any(|it| it.core().is_missing_records()) => Recovery::Lost,
             () => Recovery::Waking,
         },
         airtime_left_percent,

@@ -247,11 +247,17 @@ pub enum Recovery {
     CaughtUp,
     /// It votes, but has yet to fetch some of the records or history that its ward keeps.
     Refilling,
+    /// It is waking, and knows that its disk lacks something, as after a wipe.
+    Lost,
 }
 
 impl Report {
     pub fn is_awake(&self) -> bool {
-        self.recovery != Recovery::Waking
+        matches!(self.recovery, Recovery::CaughtUp | Recovery::Refilling)
+    }
+
+    pub fn is_missing_records(&self) -> bool {
+        matches!(self.recovery, Recovery::Lost | Recovery::Refilling)
     }
 
     pub fn has_caught_up(&self) -> bool {

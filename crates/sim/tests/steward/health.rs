@@ -126,7 +126,6 @@ fn a_replaced_relay_that_runs_on_its_retired_key_says_so() {
 
 /// Five are wiped, so that they stay behind for as long as the test needs.
 #[test]
-#[should_panic(expected = "it was signed")]
 fn a_relay_is_not_replaced_while_wiped_peers_are_catching_up() {
     let nodes = || (1..=5).map(|seat| format!("m1.w{seat}"));
     let wipes = nodes().flat_map(|it| {

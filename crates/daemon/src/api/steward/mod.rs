@@ -247,6 +247,7 @@ fn problem(error: TaskError) -> Problem {
         TaskError::NotTheSteward | TaskError::NotTheDeputy => (StatusCode::FORBIDDEN, ""),
         TaskError::CatchingUp
         | TaskError::SeatChanging(_)
+        | TaskError::PeerRefilling(_)
         | TaskError::NoticeWaiting
         | TaskError::NoDate
         | TaskError::Fall(_)
