@@ -2,12 +2,13 @@
 //!
 //! It first fetches the records that its peers keep, by comparing logs, and then copies the history. Archived orders bear
 //! no signature, and the witness will sign for them in a reissue, so it believes each on the word of three peers.
+//! Two will do where the other four say that they have lost it too: if both lied, the ward would have no sound seat at all.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::{Charter, QUORUM, WardId};
+use harrow_charter::{Charter, QUORUM, SEATS, WardId};
 
 use super::books::{Ending, Found, Span, Stretch};
 use super::{Salt, WitnessCore};
@@ -48,8 +49,10 @@ pub struct Excerpt {
     pub held: Stretch,
     /// The span's numbers before this were closed by a release that kept no history.
     pub origin: Seq,
+    /// It lacks some of the later ones, and is refilling too.
+    pub is_lost: bool,
 }
-wire_fields!(Excerpt { held, origin });
+wire_fields!(Excerpt { held, origin, is_lost });
 
 /// One pass over the gaps in the archive, from the last account's latest number down.
 #[derive(Default)]
@@ -131,7 +134,9 @@ impl WitnessCore {
                     _ => stamp.0 ^= 1 << 20,
                 }
             }
-            Excerpt { held, origin: self.books.history_origin(span.member).clamp(span.from, span.until) }
+            let origin = self.books.history_origin(span.member).clamp(span.from, span.until);
+            let is_lost = self.is_missing_records() && (origin..span.until).any(|seq| held.at(seq).is_none());
+            Excerpt { held, origin, is_lost }
         };
         let excerpts = query.spans.iter().map(excerpt).collect();
         let tag = self.excerpts_tag(peer, self.seat, query, &excerpts, charter);
@@ -181,13 +186,11 @@ impl WitnessCore {
             |(place, &span)| Verdict::on(span, search.answers.values().map(|it| &it[place]).collect());
         let verdicts = Vec::from_iter(query.spans.iter().enumerate().map::<Verdict, _>(weigh));
         let is_last_word = search.answers.len() >= PEERS_MIN && absent.iter().all(|it| silent.contains(it));
-        if !is_last_word
-            && verdicts.iter().any(|it| it.most_givers_of_a_gap.is_some() || it.is_stamp_disputed)
-        {
+        if !is_last_word && verdicts.iter().any(|it| it.shortfall.is_some() || it.is_stamp_disputed) {
             return false;
         }
-        for Verdict { span, origin, found, most_givers_of_a_gap, .. } in verdicts {
-            search.leaves_remainder |= most_givers_of_a_gap.is_some_and(|it| it + absent.count() >= VOUCHERS);
+        for Verdict { span, origin, found, shortfall, .. } in verdicts {
+            search.leaves_remainder |= shortfall.is_some_and(|it| it <= absent.count());
             let is_at_origin = span.from < origin && !found.contains_key(&(span.member, span.from));
             if span.from < origin {
                 self.books.raise_origin(span.member, origin, writes);
@@ -205,8 +208,8 @@ struct Verdict {
     span: Span,
     origin: Seq,
     found: Found,
-    /// If they agree on no ending for some number, how many gave the same for it. Nobody need have any before the origin.
-    most_givers_of_a_gap: Option<usize>,
+    /// If they agree on no ending for some number, the fewest more that would do. Nobody need have any before the origin.
+    shortfall: Option<usize>,
     /// Fewer than three gave some order the stamp that was found, so it may be two liars'.
     is_stamp_disputed: bool,
 }
@@ -217,19 +220,21 @@ impl Verdict {
         origins.sort_unstable();
         let origin = origins.iter().nth_back(VOUCHERS - 1).copied().unwrap_or(0);
         let mut verdict =
-            Self { span, origin, found: Found::new(), most_givers_of_a_gap: None, is_stamp_disputed: false };
+            Self { span, origin, found: Found::new(), shortfall: None, is_stamp_disputed: false };
         for seq in span.from..span.until {
             // Sound seats can hold different certificates for one order, so its stamp is the median of theirs.
             let mut given = Vec::from_iter(excerpts.iter().filter_map(|it| it.held.at(seq)));
             given.sort();
             let alike = given.chunk_by(|one, other| one.0 == other.0 && one.1.is_like(&other.1));
             let most = alike.max_by_key(|it| it.len()).unwrap_or_default();
-            if most.len() >= VOUCHERS {
+            let losers = excerpts.iter().filter(|it| it.is_lost && it.held.at(seq).is_none()).count();
+            let needed = if losers + 1 >= QUORUM { SEATS - QUORUM } else { VOUCHERS };
+            if most.len() >= needed {
                 let median = &most[most.len() / 2];
                 verdict.is_stamp_disputed |= most.iter().filter(|it| *it == median).count() < VOUCHERS;
                 verdict.found.insert((span.member, seq), median.clone());
             } else if seq >= origin || !most.is_empty() {
-                verdict.most_givers_of_a_gap = verdict.most_givers_of_a_gap.max(Some(most.len()));
+                verdict.shortfall = verdict.shortfall.into_iter().chain([needed - most.len()]).min();
             }
         }
         verdict

@@ -152,9 +152,8 @@ fn nor_do_five_that_were_wiped_in_haste_while_the_other_two_are_away() {
     assert_cat_gets_every_certificate(&mut exchange);
 }
 
-/// The certificates have been dropped by then, and two peers' word for an archived order could be two liars'.
+/// The certificates have been dropped by then, and only two peers are left to vouch for an archived order.
 #[test]
-#[should_panic(expected = "the history is lost")]
 fn five_that_were_wiped_in_haste_get_the_history_back_from_the_other_two() {
     let mut exchange = with_a_long_history();
     let [wiped, .., whole] = exchange.witnesses(ANN);
