@@ -7,8 +7,8 @@
 
 use alloc::collections::BTreeMap;
 
-use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Time};
 use harrow_charter::{SEATS, WardId};
 
 use crate::Context;
@@ -19,6 +19,14 @@ use crate::rules::VOUCHERS;
 type Losses = [Option<Stamp>; SEATS];
 
 const LOSSES: Table<WardId, Losses> = Table::new(0x06);
+
+/// How far a stamp may be ahead of its first voter's date. A ward pauses for as long after a third loss.
+const LEAD_MAX: Duration = Duration::from_secs(120);
+
+/// Such a batch gets no first vote, or it could pass for one from after a later loss.
+pub fn is_postdated(stamp: Stamp, context: &Context) -> bool {
+    context.has_date && stamp.time() > context.date + LEAD_MAX
+}
 
 pub struct Fence {
     ward: WardId,
@@ -37,8 +45,10 @@ impl Fence {
 
     /// A loss that lies ahead of the date was noted by a wrong clock, and must not bar all that is stamped until then.
     pub fn bars(&self, stamp: Stamp, signers: Seats, date: Time) -> bool {
-        let is_lost =
-            |seat: &Seat| self.losses[*seat].is_some_and(|it| (stamp..=Stamp::at(date)).contains(&it));
-        (0..SEATS).filter(is_lost).count() >= VOUCHERS || signers.iter().any(|seat| is_lost(&seat))
+        let is_lost = |seat: Seat, lead| {
+            self.losses[seat].is_some_and(|it| it <= Stamp::at(date) && stamp.time() <= it.time() + lead)
+        };
+        (0..SEATS).filter(|&seat| is_lost(seat, LEAD_MAX)).count() >= VOUCHERS
+            || signers.iter().any(|seat| is_lost(seat, Duration::ZERO))
     }
 }

@@ -43,11 +43,12 @@ use harrow_charter::{MemberId, RelayId, SEATS, WardId};
 pub use self::books::{Books, Conflicts, Ending, NUMBERS_PER_QUERY, Span, Stretch, position};
 use self::catch_up::CatchUp;
 pub use self::catch_up::{
-    Comparison, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt, Sources,
-    doubt_seats, keep_only_ward, open_seats, revive_seat, trust_seat,
+    Comparison, EarlyCurb, Fingerprint, Holding, LOG_END, Lacks, Memory, Need, Position, Question, Salt,
+    Sources, doubt_seats, keep_only_ward, open_seats, revive_seat, trust_seat,
 };
 use self::checks::Freshness;
 use self::fence::Fence;
+pub use self::fence::is_postdated;
 pub use self::locks::Locks;
 use self::lost_numbers::LostNumbers;
 pub use self::paper::Paper;

@@ -6,6 +6,7 @@ use harrow_base::Time;
 use harrow_charter::Charter;
 
 use super::WitnessCore;
+use super::fence::is_postdated;
 use super::terms::Footing;
 use crate::Context;
 use crate::papers::{DAY, Objections, Order, Phase, Seats, Submission, Tally, Verified};
@@ -57,7 +58,7 @@ impl WitnessCore {
         Cast { objections, is_new_tally }
     }
 
-    /// Takes the locks, and returns what it turned down. `None` while it is waking, and for a batch that is fenced off.
+    /// Takes the locks, and returns what it turned down. `None` while it is waking, and for a batch that is postdated or fenced off.
     fn weigh(
         &mut self,
         context: &mut Context,
@@ -67,6 +68,7 @@ impl WitnessCore {
     ) -> Option<Objections> {
         if self.is_lying()
             || !self.is_awake()
+            || signers.count() == 0 && is_postdated(submission.batch.stamp, context)
             || self.fence.bars(submission.batch.stamp, signers, context.date)
         {
             return None;
@@ -75,7 +77,8 @@ impl WitnessCore {
         let is_barred =
             |it: &&Order| !it.is_claim() && self.lost_numbers.bars(context, it.payer, &self.books);
         let is_open = |it: &&Order| it.seq >= self.books.account(it.payer).next;
-        let barred = BTreeSet::from_iter(orders.iter().filter(is_open).filter(is_barred));
+        let mut barred = BTreeSet::from_iter(orders.iter().filter(is_open).filter(is_barred));
+        barred.extend(self.abstentions(submission, context.charter));
         let footing = |order: &Order| if barred.contains(order) { Footing::Hearsay } else { Footing::Signed };
         let (books, Context { charter, writes, .. }) = (&mut self.books, context);
         let mut objections = match phase {

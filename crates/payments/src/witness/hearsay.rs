@@ -8,11 +8,12 @@ use core::cell::OnceCell;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, QUORUM, Urgency};
 use harrow_ledger::witness::Books;
+use harrow_ledger::witness::is_postdated;
 
 use super::Witness;
 use crate::message::{Message, Want};
 use crate::papers::{
-    Certificate, Record, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally, Verified,
+    Batch, Certificate, Record, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally, Verified,
 };
 
 use crate::turn::{Backoff, Turn};
@@ -154,20 +155,23 @@ impl Witness {
         true
     }
 
-    /// A till would take a misdated payment for an earlier one. So the first voter tells the aggregator the date, once, in
-    /// place of voting. Says whether it did. Behind queues the batch is more likely to be that old.
+    /// A till would take a misdated payment for an earlier one, and a postdated batch gets no vote. So the first voter tells
+    /// the aggregator the date, once, in place of voting.
+    /// Says whether it did. Behind queues the batch is more likely to be that old.
     pub(super) fn sends_back_misdated(&mut self, turn: &mut Turn, batch: Reference) -> bool {
         let is_sure = self.is_awake()
             && turn.carrier.knows_date()
             && !turn.is_backlogged()
             && !turn.is_any_jam_on()
             && !self.totals.is_market_on(turn.now);
+        let is_misdated = |it: &Batch, turn: &mut Turn| {
+            let is_far_out = turn.date().abs_diff(it.stamp.time()) > STAMP_ERROR_MAX;
+            is_postdated(it.stamp, &turn.context())
+                || is_sure && is_far_out && !it.has_two_phases() && !it.is_from_market()
+        };
         if let Some(Rumour { submission: Some((submission, clerk)), was_sent_back, .. }) =
             self.hearsay.rumours.get_mut(&batch)
-            && is_sure
-            && !submission.batch.has_two_phases()
-            && !submission.batch.is_from_market()
-            && turn.date().abs_diff(submission.batch.stamp.time()) > STAMP_ERROR_MAX
+            && is_misdated(&submission.batch, turn)
             && !core::mem::replace(was_sent_back, true)
         {
             turn.send(*clerk, Urgency::Payment, &Message::Misdated { batch, stamp: Stamp::at(turn.date()) });

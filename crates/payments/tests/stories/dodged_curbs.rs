@@ -194,16 +194,31 @@ fn an_old_question_that_is_played_again_after_a_restart_lifts_no_freeze() {
 }
 
 #[test]
-fn a_wiped_witness_does_not_vote_until_it_has_the_curbs_that_its_peers_hold_ahead_of_the_log() {
-    let mut exchange = exchange();
-    let [wiped, restarted, ..] = exchange.witnesses(ANN);
-    let curbed = exchange.charter.with_curbs_ahead(vec![Curb { number: 9, member: ANN, limit: None }]);
-    exchange.adopt(curbed.clone(), &[wiped, restarted]);
-    exchange.switch_on(restarted);
-    exchange.restart_from(wiped, Disk::new());
-    exchange.wait_s(3600);
-    assert_eq!([wiped, restarted].map(|it| exchange.is_awake(it)), [false, true]);
-    exchange.adopt(curbed, &[restarted]);
-    exchange.wait_s(3600);
-    assert!(exchange.is_awake(wiped));
+fn a_witness_that_starts_votes_for_nothing_against_the_curbs_that_its_peers_hold_ahead_of_the_log() {
+    for (limit, hundredths, is_allowed) in [(None, 1, false), (Some(100), 101, false), (Some(100), 100, true)]
+    {
+        let mut exchange = exchange();
+        let [wiped, restarted, ..] = exchange.witnesses(ANN);
+        // More than one answer can state.
+        let others = (10..400).map(|number| Curb {
+            number,
+            member: [BEN, CAT, DAN][number as usize % 3],
+            limit: None,
+        });
+        let curbs = others.chain([Curb { number: 9, member: ANN, limit: limit.map(amount) }]);
+        exchange.adopt(exchange.charter.with_curbs_ahead(curbs.collect()), &[wiped, restarted]);
+        exchange.switch_on(restarted);
+        exchange.restart_from(wiped, Disk::new());
+        exchange.wait_s(3600);
+        exchange.lose(|from, _, _| from != GUEST);
+        for witness in [wiped, restarted] {
+            assert!(exchange.is_awake(witness));
+            for payer in [ANN, BEN, CAT, DAN] {
+                let submission = submission(&exchange, order(payer, 0, VENDOR, hundredths), payer);
+                exchange.insist(GUEST, witness, submission);
+                exchange.wait_s(120);
+            }
+            assert_eq!(open_votes(&exchange.disks[&witness]).unwrap().len(), is_allowed.into());
+        }
+    }
 }

@@ -137,6 +137,7 @@ struct Network {
     clock_lag: Duration,
     date_set_back: Duration,
     is_date_known: bool,
+    has_time: bool,
 }
 
 impl Carrier for Network {
@@ -179,6 +180,10 @@ impl Carrier for Network {
 
     fn date(&self, reading: Time) -> Time {
         reading + self.clock_lag - self.date_set_back
+    }
+
+    fn has_time(&self) -> bool {
+        self.has_time
     }
 
     fn knows_date(&self) -> bool {
@@ -249,6 +254,8 @@ pub struct Exchange {
     pub date_set_back: Duration,
     /// Whether a relay has borne the date out.
     pub is_date_known: bool,
+    /// A node that has only its own clock to go by.
+    timeless: Option<Address>,
     pub disks: BTreeMap<Address, Disk>,
     /// Every message sent, lost or not.
     pub said: Vec<(Address, Address, Message)>,
@@ -310,6 +317,7 @@ impl Exchange {
             clock_lags: BTreeMap::new(),
             date_set_back: Duration::ZERO,
             is_date_known: true,
+            timeless: None,
             disks: BTreeMap::new(),
             said: Vec::new(),
             last_urgency: BTreeMap::new(),
@@ -445,6 +453,7 @@ impl Exchange {
                 clock_lag,
                 date_set_back: self.date_set_back,
                 is_date_known: self.is_date_known,
+                has_time: self.timeless != Some(node),
             },
             dice,
             effects: &mut effects,
@@ -601,13 +610,21 @@ impl Exchange {
     }
 
     /// Submits a batch as a cheat would: again and unchanged, if it is sent back for its date.
-    pub fn insist(&mut self, clerk: Address, witness: Address, submission: Submission) {
+    pub fn submit_stubbornly(&mut self, clerk: Address, witness: Address, submission: Submission) {
         let (said, message) = (self.said.len(), Message::Submit { submission });
         self.say(clerk, witness, message.clone());
         self.wait_s(0);
         if self.said[said..].iter().any(|(.., it)| matches!(it, Message::Misdated { .. })) {
             self.say(clerk, witness, message);
         }
+    }
+
+    /// The same, while that witness has no time by radio, and so votes even for a postdated batch.
+    pub fn insist(&mut self, clerk: Address, witness: Address, submission: Submission) {
+        self.timeless = Some(witness);
+        self.submit_stubbornly(clerk, witness, submission);
+        self.wait_s(0);
+        self.timeless = None;
     }
 
     /// Ann's altered handset is its own clerk, and dates the batch as it likes. Returns what would show it to the payee.

@@ -5,7 +5,7 @@ mod old_images;
 use std::collections::BTreeMap;
 
 use harrow_base::disk::Disk;
-use harrow_base::{RequestId, Start};
+use harrow_base::{Duration, RequestId, Start};
 use harrow_charter::{Address, MemberId, Parcel};
 use harrow_ledger::audit::{certificates, open_prevotes, open_votes};
 use harrow_ledger::papers::{Batch, Clearance, Grounds, Order, Pledge, Stamp, Submission, Wire};
@@ -344,10 +344,36 @@ fn and_though_the_third_is_started_only_after_the_tour_has_gone_on() {
     assert_eq!(findings_after_late_starts(false, lose_disks, &[2]), [""; 0]);
 }
 
-/// The five see just what they would if there had been no first tour. See `journal/bugs/01-forgetful-wards.md`.
+/// Each of the three is asked in turn to vote first. Whatever lead they accept, the fence covers.
+#[test]
+fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {
+    for lead_s in [0, 100, 200, 1400, 80_000] {
+        let mut exchange = exchange();
+        let (witnesses, [mut first, mut second]) = (exchange.witnesses(ANN), rivals(&exchange, false));
+        first.batch.stamp = Stamp::at(exchange.now + Duration::from_secs(lead_s));
+        let gather = |exchange: &mut Exchange, seats: &[Address]| {
+            exchange.lose(|from, _, _| from != GUEST);
+            seats.iter().for_each(|&it| exchange.submit_stubbornly(GUEST, it, first.clone()));
+            exchange.wait_s(1);
+            seats.iter().filter(|it| !open_votes(&exchange.disks[it]).unwrap().is_empty()).count()
+        };
+        let early = gather(&mut exchange, &witnesses[..3]);
+        assert!(lead_s > 100 || early == 3);
+        wipe(&mut exchange, &[0, 1, 2]);
+        exchange.heal();
+        exchange.wait_s(lead_s + 300);
+        assert!(early + gather(&mut exchange, &witnesses[3..5]) < 5, "five votes, {lead_s} s ahead");
+        kill(&mut exchange, &[3, 4]);
+        second.batch.stamp = Stamp::at(exchange.now);
+        submit_among(&mut exchange, &witnesses, &second);
+        assert_eq!(exchange.audit().balances[&CAT], 3, "the five must go on paying");
+    }
+}
+
+/// The two late voters see a batch that is new, and the five see no first tour. See `docs/safety.md`.
 #[test]
 #[should_panic(expected = "second certificate")]
-fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {
+fn and_though_its_first_voter_had_no_date_to_check_that_by() {
     let findings = findings_after_unheard_votes(true, |exchange| wipe(exchange, &[0, 1, 2]));
     assert_eq!(findings, [""; 0], "a number is certified twice");
 }

@@ -4,6 +4,7 @@ use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::stewardship::Curb;
 use harrow_payments::wallet::Outcome::Completed;
+use itertools::Itertools;
 
 use crate::dead_witnesses::replace;
 use crate::exchange::*;
@@ -45,9 +46,8 @@ fn a_successor_does_not_wake_three_restored_relays() {
     assert_eq!((audit.findings, audit.balances[&BEN]), (vec![], LIMIT.into()));
 }
 
-/// The six see a power cut with one relay dead and one wiped.
+/// A wiped relay tells no more than a successor does.
 #[test]
-#[should_panic(expected = "a number is spent twice")]
 fn nor_does_a_fourth_signer_that_was_wiped() {
     spend_again_after(|it, seat| it.restart_from(it.witnesses(ANN)[seat], Disk::new()));
 }
@@ -73,6 +73,20 @@ fn a_waiting_ward_and_a_successor_go_on_once_a_relay_returns_or_three_are_vouche
         assert_eq!(exchange.outcome(request), Some(Completed));
         assert!(exchange.is_awake(witnesses[5]));
     }
+}
+
+/// Its peers have heard it awake since it took the seat, so its predecessor holds nothing that they must wait for.
+#[test]
+fn a_relay_that_was_replaced_long_ago_counts_as_any_other_once_it_is_wiped() {
+    let mut exchange = stewards_word::exchange();
+    let witnesses = exchange.witnesses(ANN);
+    replace(&mut exchange, 0);
+    exchange.wait_s(48 * 3600);
+    witnesses[4..].iter().for_each(|&it| exchange.switch_on(it));
+    witnesses[..4].iter().for_each(|&it| exchange.restart_from(it, Disk::new()));
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(1800);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
 /// The seats date their loss before the two payments that the survivors missed.
@@ -118,7 +132,6 @@ fn a_ward_returns_from_a_power_cut_though_its_one_dead_relay_was_the_only_link_t
 }
 
 #[test]
-#[should_panic(expected = "a frozen member has paid")]
 fn an_early_freeze_that_three_witnesses_hold_outlives_the_wiping_of_one() {
     let mut exchange = stewards_word::exchange();
     let (witnesses, plain) = (exchange.witnesses(ANN), exchange.charter.clone());
@@ -130,4 +143,55 @@ fn an_early_freeze_that_three_witnesses_hold_outlives_the_wiping_of_one() {
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(3600);
     assert_ne!(exchange.outcome(request), Some(Completed), "a frozen member has paid");
+}
+
+/// So many seats hold an early freeze of Ann's. The first few then come back without it, an hour apart.
+fn shed_an_early_freeze(holders: &[usize], shedders: usize, is_wiped: bool) -> Exchange {
+    let mut exchange = stewards_word::exchange();
+    let (witnesses, plain, images) =
+        (exchange.witnesses(ANN), exchange.charter.clone(), exchange.disks.clone());
+    let frozen = plain.with_curbs_ahead(vec![Curb { number: 9, member: ANN, limit: None }]);
+    let holders = Vec::from_iter(holders.iter().map(|&seat| witnesses[seat]));
+    for (place, witness) in holders[..shedders].iter().enumerate() {
+        exchange.adopt(frozen.clone(), &[]);
+        exchange.adopt(plain.clone(), &holders[place + 1..]);
+        exchange.restart_from(*witness, if is_wiped { Disk::new() } else { images[witness].clone() });
+        exchange.wait_s(3600);
+        assert!(exchange.is_awake(*witness), "it waits for the desk");
+    }
+    exchange
+}
+
+#[test]
+fn whichever_three_they_are() {
+    for holders in (0..7).combinations(3) {
+        let mut exchange = shed_an_early_freeze(&holders, 1, true);
+        exchange.pay(ANN, BEN, 100);
+        exchange.wait_s(3600);
+        assert_eq!(exchange.audit().balances[&BEN], 0, "{holders:?}");
+    }
+}
+
+#[test]
+fn one_that_five_hold_outlives_three_lost_or_old_disks_and_holds_up_nobody_else() {
+    for is_wiped in [true, false] {
+        let mut exchange = shed_an_early_freeze(&[0, 1, 2, 5, 6], 3, is_wiped);
+        let requests = [ANN, DAN].map(|payer| exchange.pay(payer, BEN, 100));
+        exchange.wait_s(6 * 3600);
+        assert_eq!(requests.map(|it| exchange.outcome(it) == Some(Completed)), [false, true]);
+    }
+}
+
+/// A single holder may be a liar.
+#[test]
+fn a_freeze_that_is_only_heard_of_ends_once_five_peers_lack_it() {
+    let mut exchange = shed_an_early_freeze(&[0, 1, 2], 1, true);
+    let (witnesses, plain) = (exchange.witnesses(ANN), exchange.charter.clone());
+    exchange.adopt(plain.with_curbs_ahead(vec![Curb { number: 9, member: ANN, limit: None }]), &[]);
+    exchange.adopt(plain, &witnesses[2..3]);
+    exchange.wait_s(2 * 3600);
+    exchange.switch_off(witnesses[6]);
+    let request = exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }

@@ -4,12 +4,12 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::bits::Writer;
-use harrow_charter::Charter;
+use harrow_charter::{Charter, MemberId};
 
 use super::comparison::{SKETCH_LENGTH_MAX, name};
 use super::{Fingerprint, Holding, Lacks, Memory, Question, sketch};
 use crate::Context;
-use crate::papers::{Nonce, Order, Pledge, Record, Reference, Seat, Wire};
+use crate::papers::{Nonce, Order, Record, Reference, Seat, Wire};
 use crate::witness::WitnessCore;
 use crate::witness::books::position;
 use crate::witness::paper::Paper;
@@ -84,7 +84,7 @@ impl WitnessCore {
         Some(Lacks { records, rest, memory: self.catch_up.memory.min(most), ..locks })
     }
 
-    /// Names, fingerprints and pledges go in one order: a fingerprint by its first part, and a pledge by its payer.
+    /// All go in one order: a fingerprint by its first part, and a pledge or a curb by its member.
     /// Each takes as many places as it is names long.
     fn page_of_locks(&self, question: &Question, charter: &Charter) -> Lacks {
         let mut open = self.locks.names();
@@ -105,18 +105,23 @@ impl WitnessCore {
         if !question.is_waking {
             (open, overtaken) = Default::default();
         }
-        let (mut pledges, mut untraced) = match question.wants_pledges {
-            true => (self.locks.pledges(), Vec::from_iter(self.locks.untraced().copied())),
+        let (mut pledges, mut untraced, mut curbs) = match question.wants_pledges {
+            true => (
+                self.locks.pledges(),
+                Vec::from_iter(self.locks.untraced().copied()),
+                self.early_curbs(charter),
+            ),
             false => Default::default(),
         };
-        let place_of = |pledge: &Pledge| {
-            let [_, place @ ..] = pledge.number().0.0.to_be_bytes();
+        let place_of = |member: MemberId| {
+            let [_, place @ ..] = member.0.to_be_bytes();
             Reference(place)
         };
         let mut places: Vec<_> =
             overtaken.iter().flat_map(|it| it.0.map(|_| it.0[0])).chain(open.iter().copied()).collect();
-        for pledge in pledges.iter().chain(&untraced) {
-            places.extend(pledge.to_bytes(charter).chunks(size_of::<Reference>()).map(|_| place_of(pledge)));
+        let stated = pledges.iter().chain(&untraced).map(|it| (it.number().0, it.to_bytes(charter)));
+        for (member, bytes) in stated.chain(curbs.iter().map(|it| (it.curb.member, it.to_bytes(charter)))) {
+            places.extend(bytes.chunks(size_of::<Reference>()).map(|_| place_of(member)));
         }
         places.retain(|&place| Some(place) >= question.holding.locks_from);
         places.sort();
@@ -125,9 +130,10 @@ impl WitnessCore {
             |place| Some(place) >= question.holding.locks_from && locks_rest.is_none_or(|rest| place < rest);
         open.retain(|&name| is_on_page(name));
         overtaken.retain(|it| is_on_page(it.0[0]));
-        pledges.retain(|it| is_on_page(place_of(it)));
-        untraced.retain(|it| is_on_page(place_of(it)));
-        Lacks { open, overtaken, pledges, untraced, locks_rest, ..Lacks::default() }
+        pledges.retain(|it| is_on_page(place_of(it.number().0)));
+        untraced.retain(|it| is_on_page(place_of(it.number().0)));
+        curbs.retain(|it| is_on_page(place_of(it.curb.member)));
+        Lacks { open, overtaken, pledges, untraced, curbs, locks_rest, ..Lacks::default() }
     }
 
     pub(super) fn answer_tag(
@@ -144,14 +150,7 @@ impl WitnessCore {
         // The log says nothing of what has been dropped from it, so the two must have the same checkpoint.
         (self.ward, self.books.checkpoint().map(|it| it.body.totals)).emit(&mut asked, charter);
         question.emit(&mut asked, charter);
-        if question.has_forgotten {
-            let members = &charter.ward(self.ward).members;
-            let curbs = charter.curbs_ahead().filter(|curb| members.binary_search(&curb.member).is_ok());
-            BTreeSet::from_iter(curbs.map(|curb| curb.number))
-                .iter()
-                .for_each(|it| it.emit(&mut asked, charter));
-        }
-        // Only peers with the same amendments, and those curbs, agree on the tag. So nobody wakes having forgotten a freeze.
+        // Only peers with the same amendments agree on the tag. So nobody wakes having forgotten a freeze.
         let speaker = [&[answerer as u8][..], &charter.edition().to_be_bytes()].concat();
         Nonce::tag(&key, &[speaker, asked.finish(), lacks.to_bytes(charter)].concat())
     }

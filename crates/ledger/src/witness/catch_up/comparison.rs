@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use super::sketch::sketch;
-use super::{Fingerprint, Holding, Lacks, Memory, Position};
+use super::{EarlyCurb, Fingerprint, Holding, Lacks, Memory, Position};
 use crate::papers::{Nonce, Pledge, RecordKey, Reference};
 use crate::witness::books::{Books, position};
 
@@ -26,6 +26,7 @@ pub struct Comparison {
     pub overtaken: Vec<Fingerprint>,
     pub pledges: Vec<Pledge>,
     pub untraced: Vec<Pledge>,
+    pub curbs: Vec<EarlyCurb>,
     /// Where that list goes on.
     locks_from: Option<Reference>,
     /// What the peer has and this witness has yet to get.
@@ -33,8 +34,8 @@ pub struct Comparison {
     pub papers: Vec<Reference>,
     /// The least that the peer has said for its own memory.
     pub memory: Memory,
-    /// Whether the peer's seat has had another holder.
-    pub(super) was_replaced: bool,
+    /// Whether the peer has taken over its seat since that was last heard to remember.
+    pub(super) is_successor: bool,
 }
 
 impl Comparison {
@@ -48,11 +49,12 @@ impl Comparison {
             overtaken: Vec::new(),
             pledges: Vec::new(),
             untraced: Vec::new(),
+            curbs: Vec::new(),
             locks_from: None,
             records: Vec::new(),
             papers: Vec::new(),
             memory: Memory::Checked,
-            was_replaced: false,
+            is_successor: false,
         }
     }
 
@@ -104,6 +106,7 @@ impl Comparison {
             self.overtaken.extend(lacks.overtaken);
             self.pledges.extend(lacks.pledges);
             self.untraced.extend(lacks.untraced);
+            self.curbs.extend(lacks.curbs);
             (self.papers, self.locks_from) = (lacks.open, lacks.locks_rest);
             if self.locks_from.is_some() {
                 return;

@@ -3,9 +3,8 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::stewardship::{Change, Membership, Move};
-use harrow_charter::{Charter, MemberId, WardId};
+use harrow_charter::{Charter, MemberId};
 
 use super::{CatchUp, Memory};
 use crate::Context;
@@ -14,14 +13,6 @@ use crate::rules::VOUCHERS;
 use crate::witness::WitnessCore;
 use crate::witness::doubts::{Denials, Testimony};
 use crate::witness::paper::Paper;
-
-/// The latest edition that the witness has held while it was awake. Whatever its disk lacks, it signed under that one
-/// or a later one. The charter will not tell, since an old image may be given today's.
-const AWAKE_UNDER: Table<WardId, u32> = Table::new(0x08);
-
-pub fn awake_under(disk: &Disk, ward: WardId) -> Result<u32, Damaged> {
-    Ok(AWAKE_UNDER.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or(0))
-}
 
 /// Whether this edition and every later one [bars](Charter::bars) the payment.
 fn is_barred_since(edition: u32, order: &Order, charter: &Charter) -> bool {
@@ -59,14 +50,6 @@ impl CatchUp {
 }
 
 impl WitnessCore {
-    /// After each amendment.
-    pub fn note_edition(&mut self, context: &mut Context) {
-        if self.is_awake() && self.catch_up.awake_under != context.charter.edition() {
-            self.catch_up.awake_under = context.charter.edition();
-            AWAKE_UNDER.put(context.writes, &self.ward, &self.catch_up.awake_under);
-        }
-    }
-
     /// While it wakes on a disk that nobody has vouched for: the stated pledges that may have a quorum, and that its
     /// locks neither hold nor exclude.
     pub(super) fn unrefuted(&self) -> BTreeMap<Pledge, Denials> {
@@ -103,7 +86,7 @@ impl WitnessCore {
 
     /// Asked before it takes up any lock, which would then pass for its disk's word.
     pub(super) fn may_have_pledged(&self, charter: &Charter) -> Vec<Pledge> {
-        let was_barred = |pledge: &Pledge| matches!(pledge, Pledge::DirectVote(it) if is_barred_since(self.catch_up.awake_under, it, charter));
+        let was_barred = |pledge: &Pledge| matches!(pledge, Pledge::DirectVote(it) if is_barred_since(self.catch_up.editions.of(self.seat), it, charter));
         // Such a vote cannot be taken up, and the upgrade restarts every relay, so all would doubt it for good.
         let cleared = BTreeSet::from_iter(self.catch_up.papers.iter().flat_map(Paper::cleared));
         let predates_prevotes = |pledge: &Pledge| {

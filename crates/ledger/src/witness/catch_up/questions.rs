@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId};
 
+use super::EarlyCurb;
 use crate::papers::{Nonce, Order, Pledge, Reference, Seats, Wire};
 use crate::rules::Seq;
 use crate::wire_fields;
@@ -94,7 +95,9 @@ pub struct Lacks {
     pub pledges: Vec<Pledge>,
     /// And what it may have pledged if its disk is an old image.
     pub untraced: Vec<Pledge>,
-    /// Where to ask again from, if there are too many of the four to name. No records are named until the last of them.
+    /// With those: the curbs that it heeds ahead of the log.
+    pub curbs: Vec<EarlyCurb>,
+    /// Where to ask again from, if there are too many of all these to name. No records are named until the last of them.
     pub locks_rest: Option<Reference>,
     /// That of the one who answers.
     pub memory: Memory,
@@ -137,6 +140,7 @@ impl Wire for Lacks {
         self.overtaken.emit(to, charter);
         self.pledges.emit(to, charter);
         self.untraced.emit(to, charter);
+        self.curbs.emit(to, charter);
         self.locks_rest.emit(to, charter);
         to.fixed(self.memory as u64, 2);
     }
@@ -144,9 +148,9 @@ impl Wire for Lacks {
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (records, rest) = (Wire::parse(from, charter)?, parse_position(from)?);
         let ((open, overtaken), (pledges, untraced)) = Wire::parse(from, charter)?;
-        let (locks_rest, memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
+        let ((curbs, locks_rest), memory) = (Wire::parse(from, charter)?, from.fixed(2)? as usize);
         let memory = [Memory::Lost, Memory::Unchecked, Memory::Current, Memory::Checked][memory];
-        Ok(Self { records, rest, open, overtaken, pledges, untraced, locks_rest, memory })
+        Ok(Self { records, rest, open, overtaken, pledges, untraced, curbs, locks_rest, memory })
     }
 }
 

@@ -59,7 +59,7 @@ impl Witness {
         if self.is_awake() {
             peers.retain(|&peer| turn.carrier.price_of(self.seats[peer]).is_some());
             // Any one peer may be the third that lacks a doubted pledge, or may lack recent records itself.
-            if !self.core.locks().has_doubts() && self.core.has_recent_records() {
+            if !self.core.has_doubts() && self.core.has_recent_records() {
                 peers =
                     peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
             }
@@ -91,7 +91,7 @@ impl Witness {
             self.catch_up.end(turn, was_waking);
             if was_waking && !self.core.has_recent_records() {
                 self.catch_up.next_at = turn.now;
-            } else if !self.core.has_recent_records() || was_waking && self.core.locks().has_doubts() {
+            } else if !self.core.has_recent_records() || was_waking && self.core.has_doubts() {
                 self.catch_up.suspect_gap(turn);
             }
             return;
@@ -185,7 +185,7 @@ impl Witness {
         lacks: Option<Lacks>,
         tag: Nonce,
     ) {
-        let Some((question, furthest)) = self.core.hear_answer(peer, lacks, tag, turn.charter) else {
+        let Some((question, furthest)) = self.core.hear_answer(&mut turn.context(), peer, lacks, tag) else {
             return;
         };
         let state = &mut self.catch_up;

@@ -177,7 +177,7 @@ impl Witness {
     pub(super) fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
         self.catch_up.note_waking(turn, peer, false);
         // Its word may now end a doubt.
-        if self.is_awake() && self.core.locks().has_doubts() {
+        if self.is_awake() && self.core.has_doubts() {
             self.catch_up.suspect_gap(turn);
         }
         if let Some(wait) = self.catch_up.waits.get_mut(&peer)

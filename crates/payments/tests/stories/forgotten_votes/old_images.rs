@@ -9,11 +9,11 @@ fn frozen_with_votes_of(voters: &[usize], off: &[usize]) -> (Exchange, RequestId
     let mut exchange = stewards_word::exchange();
     let images = exchange.disks.clone();
     let request = half_pay(&mut exchange, voters);
-    exchange.switch_off(handset(ANN));
+    [ANN, BEN].into_iter().for_each(|it| exchange.switch_off(handset(it)));
     kill(&mut exchange, off);
     amend(&mut exchange, freeze(true), &[]);
     exchange.heal();
-    restart(&mut exchange, off);
+    off.iter().for_each(|&seat| exchange.switch_on(exchange.witnesses(ANN)[seat]));
     (exchange, request, images)
 }
 
