@@ -167,3 +167,23 @@ fn a_plain_is_covered_as_a_valley_is() {
     let wards = Valley::new(&grid(11, 1.7), &grid(9, 2.1), &[(8.0, 8.0)]).wards();
     assert!(wards.len() <= 9, "three by three squares of homes would do, and this has {}", wards.len());
 }
+
+/// The market's four relays are the cheapest to seat, and one relay joins them to the seven in the village.
+#[test]
+fn no_ward_hangs_on_one_relay_where_other_seats_are_to_be_had() {
+    let village = [(0.0, 0.0), (-1.5, 0.0), (-1.0, 1.5), (-1.0, -1.5), (0.5, 1.5), (0.5, -1.5), (-2.5, 1.0)];
+    let road = [(2.5, 0.0), (5.5, 0.0), (5.7, 0.2), (5.7, -0.2), (5.9, 0.0)];
+    let valley = Valley::new(&[&village[..], &road].concat(), &[(0.2, 0.2)], &[(6.0, 0.2)]);
+    let backbone = wards::Backbone::of(&valley.survey, &BAND, valley.relays);
+    let [ward] = &valley.wards()[..] else { panic!("one home has one ward") };
+    assert_eq!(Vec::from_iter(backbone.weak_links(&ward.seats)), [], "{:?}", ward.seats);
+}
+
+#[test]
+fn a_hamlet_on_a_chain_has_a_ward_and_its_weak_links_are_named() {
+    let chain = Vec::from_iter((0..7).map(|place| (3.0 * f64::from(place), 0.0)));
+    let valley = Valley::new(&chain, &[(9.0, 0.2)], &[]);
+    let backbone = wards::Backbone::of(&valley.survey, &BAND, valley.relays);
+    let weak_links = Vec::from_iter(backbone.weak_links(&valley.wards()[0].seats));
+    assert_eq!(weak_links, [1, 2, 3, 4, 5].map(RelayId::at));
+}

@@ -8,6 +8,7 @@ use harrow_plan::{HILLS_DB, Plan};
 use serde::Serialize;
 
 use crate::Proposal;
+use crate::layout::Layout;
 
 /// What the map shows. It is quick to work out, and an unfinished proposal has one too.
 #[derive(Serialize)]
@@ -61,14 +62,28 @@ impl Proposal {
         Coverage { obstacles: self.obstacles(), links, cut_off, faint }
     }
 
+    /// Each account's home, and the wards.
+    fn draw_wards(&self, layout: &Layout) -> (Vec<SiteId>, Vec<harrow_charter::Ward>) {
+        let homes = Vec::from_iter(layout.accounts.iter().map(|(_, handset)| layout.homes[handset.index()]));
+        let wards =
+            wards::draw(&layout.survey, &self.terms.radio, layout.relays, self.terms.nearby_km, &homes);
+        (homes, wards)
+    }
+
+    /// The relays without any one of which some ward could not return by itself from a power cut. The plan must be workable.
+    pub fn weak_links(&self) -> BTreeSet<String> {
+        let layout = self.layout();
+        let backbone = wards::Backbone::of(&layout.survey, &self.terms.radio, layout.relays);
+        let (_, wards) = self.draw_wards(&layout);
+        let relays = wards.iter().flat_map(|ward| backbone.weak_links(&ward.seats));
+        relays.map(|relay| layout.survey.site(relay.into()).name.clone()).collect()
+    }
+
     /// It is refused if the plan cannot work.
     pub fn review(&self) -> Result<Review> {
         let (plan, layout) = (Plan::make(&self.scenario()?)?, self.layout());
-        let homes: Vec<_> =
-            layout.accounts.iter().map(|(_, handset)| layout.homes[handset.index()]).collect();
+        let (homes, drawn) = self.draw_wards(&layout);
         let name = |site: SiteId| layout.survey.site(site).name.clone();
-        let drawn =
-            wards::draw(&layout.survey, &self.terms.radio, layout.relays, self.terms.nearby_km, &homes);
         let wards = drawn.iter().map(|ward| Ward {
             villages: ward.members.iter().map(|member| name(homes[member.index()])).collect(),
             members: ward.members.len(),

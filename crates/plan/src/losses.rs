@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_charter::QUORUM;
+use harrow_charter::wards::Backbone;
 use serde::Serialize;
 
-use crate::valley::{Hop, Valley};
+use crate::valley::Valley;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Loss {
@@ -15,26 +16,35 @@ pub struct Loss {
     pub members_cut_off: usize,
     /// Those who could no longer reach five of their witnesses, from home or from their market.
     pub members_without_quorum: usize,
+    /// Those whose ward could not return by itself from a power cut.
+    pub members_halted_by_a_power_cut: usize,
 }
 
 /// The worst first.
 pub fn find(valley: &Valley) -> Vec<Loss> {
-    let hops = valley.hops();
-    let before = Harm::without(valley, &hops, None);
+    let backbone = Backbone::of(&valley.survey, &valley.band, valley.relays);
+    let before = Harm::without(valley, &backbone, None);
     let mut losses: Vec<_> = (0..valley.relays)
         .map(|relay| {
-            let after = Harm::without(valley, &hops, Some(relay));
+            let after = Harm::without(valley, &backbone, Some(relay));
             let cut_off = || after.cut_off.difference(&before.cut_off);
             let village =
                 |&member: &usize| valley.survey.sites[valley.site(valley.homes[member])].village.clone();
+            let fragile = valley
+                .wards
+                .iter()
+                .filter(|ward| backbone.weak_links(&ward.seats).any(|it| it.index() == relay));
             Loss {
                 relay: valley.survey.sites[relay].name.clone(),
                 villages: cut_off().map(village).collect(),
                 members_cut_off: cut_off().count(),
                 members_without_quorum: after.without_quorum.difference(&before.without_quorum).count(),
+                members_halted_by_a_power_cut: fragile.map(|ward| ward.members.len()).sum(),
             }
         })
-        .filter(|loss| loss.members_cut_off + loss.members_without_quorum > 0)
+        .filter(|loss| {
+            loss.members_cut_off + loss.members_without_quorum + loss.members_halted_by_a_power_cut > 0
+        })
         .collect();
     losses.sort_by_key(|loss| std::cmp::Reverse((loss.members_without_quorum, loss.members_cut_off)));
     losses
@@ -48,10 +58,11 @@ struct Harm {
 }
 
 impl Harm {
-    fn without(valley: &Valley, hops: &[Vec<Hop>], lost: Option<usize>) -> Self {
-        let islands = islands(valley.relays, hops, lost);
+    fn without(valley: &Valley, backbone: &Backbone, lost: Option<usize>) -> Self {
+        let islands = backbone.islands(lost);
         let island = |relay: usize| islands.get(relay).copied().flatten();
-        let reaches = |site: usize, goal| hops[site].iter().any(|hop| island(hop.to) == Some(goal));
+        let reaches =
+            |site: usize, goal| backbone.neighbours[site].iter().any(|&relay| island(relay) == Some(goal));
         let mainland = commonest(islands.iter().copied().flatten()).map(|(island, _)| island);
         let markets = valley.survey.markets();
 
@@ -74,21 +85,6 @@ impl Harm {
         }
         harm
     }
-}
-
-/// For each working relay, the lowest-numbered one that it can reach.
-fn islands(relays: usize, hops: &[Vec<Hop>], lost: Option<usize>) -> Vec<Option<usize>> {
-    let mut islands = vec![None; relays];
-    for first in 0..relays {
-        let mut waiting = vec![first];
-        while let Some(site) = waiting.pop() {
-            if site < relays && Some(site) != lost && islands[site].is_none() {
-                islands[site] = Some(first);
-                waiting.extend(hops[site].iter().map(|hop| hop.to));
-            }
-        }
-    }
-    islands
 }
 
 /// The island that comes up most, and how often.

@@ -4,10 +4,9 @@
 use std::collections::BTreeSet;
 
 use harrow_base::radio::{Band, SpreadingFactor};
+use harrow_charter::wards::DELIVERY_MIN;
 use harrow_charter::{Charter, Link, SEATS, SiteId, Survey};
 use harrow_scenario::ScenarioError;
-
-use crate::valley::DELIVERY_MIN;
 
 /// Hills commonly put a link this far below its estimate from distance.
 pub const HILLS_DB: f32 = 5.0;

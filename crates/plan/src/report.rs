@@ -36,6 +36,9 @@ impl Display for Plan {
                 let villages = Vec::from_iter(loss.villages.iter().map(String::as_str)).join(", ");
                 write!(out, "; {} cut off at home, in {villages}", loss.members_cut_off)?;
             }
+            if loss.members_halted_by_a_power_cut > loss.members_without_quorum {
+                write!(out, "; {} unable to pay after a power cut", loss.members_halted_by_a_power_cut)?;
+            }
             writeln!(out)?;
         }
 

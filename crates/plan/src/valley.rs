@@ -1,12 +1,11 @@
 //! The part of a charter that decides where traffic goes.
 
 use harrow_base::radio::{Band, SpreadingFactor};
+use harrow_charter::wards::DELIVERY_MIN;
 use harrow_charter::{Charter, Link, Site, SiteId, Survey, Ward, wards};
 
 /// The size at which spreading factors are compared: between a vote's and a batch's.
 const TYPICAL_BYTES: usize = 100;
-/// A link counts if at least this share of frames cross it, each way, at some spreading factor.
-pub const DELIVERY_MIN: f32 = 0.5;
 
 /// A spot's place among the spots. Unlike its `SiteId`, it stays the same when a relay is added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

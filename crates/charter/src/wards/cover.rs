@@ -7,8 +7,8 @@ use alloc::vec::Vec;
 
 use fixedbitset::FixedBitSet;
 
-use super::Home;
 use super::seating::{Seating, Seats};
+use super::{Backbone, Home};
 use crate::{MemberId, SEATS, Survey};
 
 /// How many part-made drawings are carried on from each home. See `journal/wards.md`.
@@ -40,6 +40,7 @@ struct Drawing {
 /// Each ward's seats and members.
 pub fn choose(
     survey: &Survey,
+    backbone: &Backbone,
     seating: &Seating,
     homes: &[Home],
     seated: &[Seats],
@@ -62,8 +63,12 @@ pub fn choose(
         .collect();
     let mut wards = sweep(seating, &candidates, &homes);
     rebalance(seating, &mut wards, &homes);
-    reseat(seating, &mut wards, &homes, seated);
+    reseat(&mut wards, &homes, seated, |ward, pool, others| seating.improve(ward.seats, pool, others).1);
     rebalance(seating, &mut wards, &homes);
+    reseat(&mut wards, &homes, seated, |ward, pool, others| {
+        let cost = |seats: &Seats| seating.cost(seats) + Seating::sharing(seats, others);
+        without_weak_links(backbone, ward, &homes, pool, cost).unwrap_or(ward.seats)
+    });
     let members = |ward: &Draft| BTreeSet::from_iter(ward.homes.ones().flat_map(|home| &homes[home].members));
     wards.iter().map(|ward| (ward.seats, members(ward).into_iter().copied().collect())).collect()
 }
@@ -154,14 +159,45 @@ fn rebalance(seating: &Seating, wards: &mut Vec<Draft>, homes: &[&Home]) {
     wards.retain(|ward| !ward.homes.is_clear());
 }
 
-/// Candidates were seated without regard to each other. Now each ward moves its seats out of its
-/// neighbours' way, as far as its homes allow.
-fn reseat(seating: &Seating, wards: &mut [Draft], homes: &[&Home], seated: &[Seats]) {
+/// Candidates were seated without regard to each other. Now each ward chooses its seats again, from the relays
+/// that its homes allow and beside its neighbours' seats.
+fn reseat(
+    wards: &mut [Draft],
+    homes: &[&Home],
+    seated: &[Seats],
+    choose: impl Fn(&Draft, &FixedBitSet, &[Seats]) -> Seats,
+) {
     for ward in 0..wards.len() {
         let others = wards[..ward].iter().chain(&wards[ward + 1..]).map(|other| other.seats);
         let others: Vec<_> = others.chain(seated.iter().copied()).collect();
         let pools = wards[ward].homes.ones().map(|home| homes[home].nearby.clone());
         let pool = pools.reduce(|pool, other| &pool & &other).expect("a ward has a home");
-        wards[ward].seats = seating.improve(wards[ward].seats, &pool, &others).1;
+        wards[ward].seats = choose(&wards[ward], &pool, &others);
     }
+}
+
+/// Other seats for a ward that has weak links, unless they would put some home behind one instead.
+fn without_weak_links(
+    backbone: &Backbone,
+    ward: &Draft,
+    homes: &[&Home],
+    pool: &FixedBitSet,
+    cost: impl Fn(&Seats) -> f32,
+) -> Option<Seats> {
+    if backbone.shortfall(&ward.seats) == 0 {
+        return None;
+    }
+    let sites = Vec::from_iter(ward.homes.ones().map(|home| homes[home].site));
+    let harms_no_home = |seats: &Seats| {
+        sites.iter().all(|&site| backbone.strandings(seats, site) <= backbone.strandings(&ward.seats, site))
+    };
+    // Swaps alone would always end on the side that has most seats now.
+    let sides = backbone.sides(&ward.seats).map(|side| &side & pool);
+    let starts = sides.filter_map(|side| {
+        let outside = ward.seats.into_iter().filter(|&seat| !side.contains(seat));
+        Vec::from_iter(side.ones().chain(outside)).first_chunk().copied()
+    });
+    let found = starts.map(|start| Seating::descend(start, pool, |it| (backbone.shortfall(it), cost(it))));
+    let sound = found.filter(|((shortfall, _), seats)| *shortfall == 0 && harms_no_home(seats));
+    sound.min_by(|a, b| a.0.1.total_cmp(&b.0.1)).map(|(_, seats)| seats)
 }

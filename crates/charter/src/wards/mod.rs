@@ -4,11 +4,12 @@
 //! few wards, with seats that stand as near the market as the rule allows and hear each other well.
 //! But a ward has one channel for its orders and seven relays for its votes, so none may be too large.
 //! `ways` prices the air, `seating` picks the best seven out of a pool of relays, and `cover` picks
-//! the cheapest sevens that leave no home out.
+//! the cheapest sevens that leave no home out. A ward with `weak_links` then takes dearer seats that have none, if there are any.
 
 mod cover;
 mod seating;
 mod ways;
+mod weak_links;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -19,6 +20,7 @@ use harrow_base::radio::Band;
 use crate::{MemberId, RelayId, SiteId, Survey, Ward};
 use seating::{Seating, Seats};
 use ways::Ways;
+pub use weak_links::{Backbone, DELIVERY_MIN, WAKING_SEATS};
 
 /// Where fewer relays than this stand within reach of a home, the nearest ones count as nearby.
 const CHOICES_MIN: usize = 14;
@@ -39,6 +41,7 @@ pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: 
     let (members, homes) = (homes.len(), gather(survey, relays, nearby_km, homes));
     let markets = survey.markets();
     let ways = Ways::price(survey, band, relays, &markets, &homes);
+    let backbone = Backbone::of(survey, band, relays);
 
     // Batches gather at a market, so a ward that spanned two would only pay for two streams of them.
     let mut catchments: BTreeMap<Option<usize>, Vec<Home>> = BTreeMap::new();
@@ -50,7 +53,7 @@ pub fn draw(survey: &Survey, band: &Band, relays: usize, nearby_km: f64, homes: 
     for (market, homes) in catchments {
         let spots = market.map(|market| &markets[market][..]);
         let seating = Seating::new(&ways, spots, members);
-        for (seats, members) in cover::choose(survey, &seating, &homes, &seated) {
+        for (seats, members) in cover::choose(survey, &backbone, &seating, &homes, &seated) {
             wards.push(Ward {
                 seats: seating.nearest_first(&seats),
                 members: members.into(),

@@ -113,8 +113,16 @@ impl<'a> Seating<'a> {
     }
 
     /// Swaps one seat at a time for as long as that pays.
-    pub fn improve(&self, mut seats: Seats, pool: &FixedBitSet, seated: &[Seats]) -> (f32, Seats) {
-        let cost = |seats: &Seats| self.cost(seats) + Self::sharing(seats, seated);
+    pub fn improve(&self, seats: Seats, pool: &FixedBitSet, seated: &[Seats]) -> (f32, Seats) {
+        Self::descend(seats, pool, |seats| self.cost(seats) + Self::sharing(seats, seated))
+    }
+
+    /// The same, by any cost.
+    pub fn descend<C: PartialOrd>(
+        mut seats: Seats,
+        pool: &FixedBitSet,
+        cost: impl Fn(&Seats) -> C,
+    ) -> (C, Seats) {
         seats.sort_unstable();
         let mut best = (cost(&seats), seats);
         loop {

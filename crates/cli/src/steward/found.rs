@@ -71,6 +71,11 @@ fn at_once(folder: &Path, start_unix_s: u64) -> Result<()> {
         proposal.terms.name,
         out.display()
     ));
+    for relay in proposal.weak_links() {
+        output::report(&format!(
+            "If {relay} fails, a ward cannot return by itself from a power cut: add a relay near it.\n"
+        ));
+    }
     if let Some(made) = made {
         let (steward, made) = (&proposal.terms.steward, words::of(&made));
         output::print(&format!(

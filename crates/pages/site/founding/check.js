@@ -15,9 +15,10 @@ const ward = ({ villages, members, witnesses }) =>
   h("li", {}, h("div.row", {}, h("div.grow", {},
     h("strong.wraps", {}, names(villages)), h("small.wraps", {}, `Up to ${plural(members, "member")}, witnessed by `, names(witnesses)))));
 
-const loss = ({ relay, villages, members_cut_off, members_without_quorum }) =>
+const loss = ({ relay, villages, members_cut_off, members_without_quorum: stopped, members_halted_by_a_power_cut: halted }) =>
   h("p.note.waiting", {}, "If ", theirs(relay), " fails, ",
-    members_cut_off ? ["it cuts off ", names(villages)] : `${plural(members_without_quorum, "member")} cannot pay`, ". Put another relay near it.");
+    members_cut_off ? ["it cuts off ", names(villages)] : `${plural(stopped || halted, "member")} cannot pay${stopped ? "" : " after a power cut"}`,
+    ". Put another relay near it.");
 
 function weakPlaces({ faint, losses }) {
   const found = [
