@@ -1,5 +1,5 @@
 # 204. Relays that were wiped in haste caught up on each other, without the old certificates
-**State:** partly fixed. Records come back from any one holder. Archived history still needs three.
+**State:** fixed while two seats hold the history. See *Later*.
 
 ## How it showed
 The outside check lost an absent payee's certificates when relays were wiped as soon as the last voted. In a story, such relays said that they had caught up while the two holders were away, which tells keepers that those may be wiped.
@@ -20,3 +20,7 @@ A hash of the history in each checkpoint would mend it, and was not tried. Nothi
 
 ## Cost
 Such relays say that they are catching up until a holder is back.
+
+## Later
+A peer now says when it lacks part of a span because it is refilling too. Where four do, the other two are believed. If both lied then, the ward would have no sound seat at all. The test passes, at one bit for each span.
+One holder is not believed, since a single liar could then have an order reissued. So six that are wiped in haste still lose it.

@@ -1,5 +1,5 @@
 # 209. Doing what a waiting ward advised spent a completed payment twice
-**State:** fixed for a replacement. Open where a fourth signer is wiped.
+**State:** fixed. See *Later*.
 
 **How it showed.** A model, testing bug [200](200-waking-peers-were-trusted.md)'s fix on real processes. Three signers were put back to images and two were off. The ward said to replace one, and then certified the number again.
 
@@ -13,3 +13,8 @@ Each witness reads that from its charter, so no frame or row changed. The troubl
 **Cost.** A ward that loses power with two seats dead or newly replaced needs three keepers' words. A relay that was replaced long ago, and is wiped, counts as a successor too.
 
 **What is left.** A wiped relay still counts as the sixth, and `nor_does_a_fourth_signer_that_was_wiped` is expected to fail. Leaving it out would halt a ward after a power cut with one relay dead and one wiped, which is within the fault envelope. That was not tried.
+
+## Later
+A wiped relay is none of the six either (`includes_a_signer`), and `nor_does_a_fourth_signer_that_was_wiped` passes.
+The cost: after a power cut with one relay dead and one wiped, a ward waits for three keepers, as it does with two dead. No rule gives both, since the six see the same.
+`a_ward_returns_by_itself…with_one_dead_and_up_to_two_wiped` required the bug. Two tests take its place: one with keepers, and one with up to four wiped and none dead.

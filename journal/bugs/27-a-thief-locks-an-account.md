@@ -201,3 +201,8 @@ Peers now list such an order in full, and a waking witness takes it up on the wo
 No limit can be passed by that: taking a vote up signs nothing, and every signature follows a fresh check of the funds.
 The two tests that end `…though_a_closing_has_dropped_the_takings_that_covered_it` failed first. The cost is 15 bytes for each such order in an answer to a waking witness, which asks all six peers if only one or two list it.
 With fewer than three of its voters in reach, an old disk still wakes without such a vote, as it does without a curbed one. It then counts as one of the two faults.
+
+## Later
+A model read both proofs again, and found no gap. Histories B and C stay within two liars, and the payee who holds a certificate need never speak.
+The same argument covers what K14 adds. No figure for the payer is true in A, B and C alike, so the handset gives the least, and an audit counts certificates. Those payees cannot be shown to be at rest.
+What lies outside it is only that the handset does not show the sum that is held back apart from what was spent. That was not built: the history gives a recovered handset one sum for both.

@@ -6,6 +6,8 @@
 //! must stay lawful. So the limit that *binds* comes down only at a number of the account, by a deed that
 //! gets five votes only while the balance is within it.
 
+use alloc::vec::Vec;
+
 use harrow_charter::Charter;
 
 use super::books::Books;
@@ -20,11 +22,17 @@ pub enum Footing {
     /// The witness is waking, and three peers have voted for it. So it may have too, before any curb or move.
     /// For a prevote, one peer is enough.
     Recalled,
+    /// The witness is waking, may have voted for it, and had heard of no curb or move against it when it stopped.
+    Uncurbed,
     /// One or two have, under a key since moved, and they may be liars in league with the thief. Or more have voted for a rival.
     Hearsay,
 }
 
 impl Footing {
+    pub(super) fn predates_curbs(self) -> bool {
+        matches!(self, Self::Recalled | Self::Uncurbed)
+    }
+
     /// A recalled order was covered when a sound peer voted for it, and the proof may since have been dropped.
     /// Taking a vote up signs nothing, so the funds are judged again before the order can get a certificate.
     pub(super) fn excuse(self, verdict: Result<(), Objection>) -> Result<(), Objection> {
@@ -39,6 +47,12 @@ impl Books {
         order.payment().is_some_and(|(payee, _)| {
             charter.bars(order.payer, payee) || charter.credit_limit(order.payer) < binding
         })
+    }
+
+    /// The orders of this batch that are chained before `order`, and are still open.
+    pub(super) fn chain_before(&self, order: &Order, batch: &[Order]) -> Vec<Order> {
+        let open = self.account(order.payer).next..order.seq;
+        batch.iter().filter(|it| it.payer == order.payer && open.contains(&it.seq)).copied().collect()
     }
 
     /// Asked before every vote, in every round. `chain` is what the witness has just voted for at the

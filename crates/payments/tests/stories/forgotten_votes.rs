@@ -496,3 +496,19 @@ fn witnesses_that_are_put_back_in_turn_keep_to_a_vote_though_another_payer_of_it
         assert_eq!(open_votes(&exchange.disks[&witness]).unwrap(), orders.map(|it| (0, it)));
     }
 }
+
+#[test]
+fn after_a_move_a_wiped_witness_takes_up_a_vote_whichever_three_peers_hold_it() {
+    for holders in (1..7).combinations(3) {
+        let mut exchange = stewards_word::exchange();
+        half_pay(&mut exchange, &holders);
+        [ANN, BEN].into_iter().for_each(|it| exchange.switch_off(handset(it)));
+        move_key(&mut exchange, 1..=1);
+        exchange.heal();
+        wipe(&mut exchange, &[0]);
+        exchange.wait_s(60);
+        let [wiped, holder] =
+            [0, holders[0]].map(|seat| open_votes(&exchange.disks[&exchange.witnesses(ANN)[seat]]).unwrap());
+        assert!(wiped.len() == 1 && wiped == holder, "{holders:?}");
+    }
+}

@@ -3,38 +3,13 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_charter::stewardship::{Change, Membership, Move};
-use harrow_charter::{Charter, MemberId};
-
 use super::{CatchUp, Memory};
 use crate::Context;
-use crate::papers::{Order, Pledge};
+use crate::papers::Pledge;
 use crate::rules::VOUCHERS;
 use crate::witness::WitnessCore;
 use crate::witness::doubts::{Denials, Testimony};
 use crate::witness::paper::Paper;
-
-/// Whether this edition and every later one [bars](Charter::bars) the payment.
-fn is_barred_since(edition: u32, order: &Order, charter: &Charter) -> bool {
-    let has_stood = |is_bar: &dyn Fn(&Change) -> Option<bool>| {
-        let words = charter.amendments().iter().rev().filter_map(|it| Some((it.number, is_bar(&it.change)?)));
-        words.take_while(|&(_, is_bar)| is_bar).any(|(number, _)| number <= edition)
-    };
-    let is_frozen = has_stood(&|change| match *change {
-        Change::Freeze { member, is_frozen } if member == order.payer => Some(is_frozen),
-        Change::Move(Move { member, .. }) if member == order.payer => Some(false),
-        _ => None,
-    });
-    let is_gone = |party: MemberId| {
-        has_stood(&|change| match *change {
-            Change::Membership { member, membership } if member == party => {
-                Some(membership != Membership::Staying)
-            }
-            _ => None,
-        })
-    };
-    order.payment().is_some_and(|(payee, _)| is_frozen || is_gone(order.payer) || is_gone(payee))
-}
 
 impl CatchUp {
     fn testimonies(&self) -> Vec<Testimony<'_>> {
@@ -85,8 +60,9 @@ impl WitnessCore {
     }
 
     /// Asked before it takes up any lock, which would then pass for its disk's word.
-    pub(super) fn may_have_pledged(&self, charter: &Charter) -> Vec<Pledge> {
-        let was_barred = |pledge: &Pledge| matches!(pledge, Pledge::DirectVote(it) if is_barred_since(self.catch_up.editions.of(self.seat), it, charter));
+    pub(super) fn may_have_pledged(&self, context: &Context) -> Vec<Pledge> {
+        let was_barred =
+            |pledge: &Pledge| matches!(pledge, Pledge::DirectVote(it) if self.was_forbidden(it, context));
         // Such a vote cannot be taken up, and the upgrade restarts every relay, so all would doubt it for good.
         let cleared = BTreeSet::from_iter(self.catch_up.papers.iter().flat_map(Paper::cleared));
         let predates_prevotes = |pledge: &Pledge| {

@@ -112,10 +112,7 @@ impl WitnessCore {
         }
         let curbed = charter.with_curbs_ahead(heeded);
         let is_forbidden = |order: &&Order| {
-            let open = self.books.account(order.payer).next..order.seq;
-            let chain = Vec::from_iter(
-                orders.iter().filter(|it| it.payer == order.payer && open.contains(&it.seq)).copied(),
-            );
+            let chain = self.books.chain_before(order, orders);
             [charter, &curbed].map(|it| self.books.admits(order, &chain, submission.is_under_way(), it))
                 == [Ok(()), Err(Objection::Funds)]
         };

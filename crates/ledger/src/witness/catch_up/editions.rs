@@ -11,26 +11,49 @@ use harrow_charter::{SEATS, WardId};
 use crate::Context;
 use crate::papers::Seat;
 
-const EDITIONS: Table<WardId, [u32; SEATS]> = Table::new(0x08);
+/// Each one's amendment, and its member.
+type EarlyCurbs = BTreeSet<(u32, MemberId)>;
+
+const EDITIONS: Table<WardId, ([u32; SEATS], EarlyCurbs)> = Table::new(0x08);
 
 pub struct Editions {
     ward: WardId,
     by_seat: [u32; SEATS],
+    /// Those that the witness held beside its own edition.
+    early_curbs: EarlyCurbs,
 }
 
 impl Editions {
     pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
-        Ok(Self { ward, by_seat: EDITIONS.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or_default() })
+        let (by_seat, early_curbs) = EDITIONS.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or_default();
+        Ok(Self { ward, by_seat, early_curbs })
     }
 
     pub fn of(&self, seat: Seat) -> u32 {
         self.by_seat[seat]
     }
 
+    pub fn had_early_curb(&self, amendment: u32, member: MemberId) -> bool {
+        self.early_curbs.contains(&(amendment, member))
+    }
+
     pub fn note(&mut self, context: &mut Context, seat: Seat) {
         if self.by_seat[seat] != context.charter.edition() {
             self.by_seat[seat] = context.charter.edition();
-            EDITIONS.put(context.writes, &self.ward, &self.by_seat);
+            self.save(context);
         }
+    }
+
+    pub fn note_own(&mut self, context: &mut Context, seat: Seat) {
+        self.note(context, seat);
+        let early_curbs = context.charter.curbs_ahead().map(|it| (it.number, it.member)).collect();
+        if self.early_curbs != early_curbs {
+            self.early_curbs = early_curbs;
+            self.save(context);
+        }
+    }
+
+    fn save(&self, context: &mut Context) {
+        EDITIONS.put(context.writes, &self.ward, &(self.by_seat, self.early_curbs.clone()));
     }
 }

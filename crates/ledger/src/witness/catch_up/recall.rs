@@ -156,7 +156,9 @@ impl WitnessCore {
     }
 
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
+    /// It doubts the rest.
     pub(super) fn take_peers_locks(&mut self, context: &mut Context) {
+        let (pledges, memory) = (self.may_have_pledged(context), self.catch_up.memory);
         let (voters, contested) = (self.voters(), self.contested());
         let mut papers = core::mem::take(&mut self.catch_up.papers);
         papers.sort_by_key(|paper| {
@@ -188,6 +190,9 @@ impl WitnessCore {
             let footing = |order: &Order| match recalled.contains(order) {
                 _ if is_first_round && (is_outvoted(order) || contested.contains(order)) => Footing::Hearsay,
                 true => Footing::Recalled,
+                false if memory != Memory::Lost && pledges.iter().any(|it| it.vote() == Some(order)) => {
+                    Footing::Uncurbed
+                }
                 false => alone,
             };
             match paper {
@@ -211,5 +216,6 @@ impl WitnessCore {
             self.locks.prevote(&submission, footing, &self.books, context.charter, context.writes);
             self.locks.take_up_claims(&submission, &self.books, context.charter, context.writes);
         }
+        self.locks.doubt(pledges, memory, context.writes);
     }
 }

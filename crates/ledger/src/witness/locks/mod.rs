@@ -202,7 +202,7 @@ impl Locks {
                 }
                 _ => self.doubts.allow(round, order, submission.is_cleared(place.into())),
             };
-            let is_under_way = footing(order) == Footing::Recalled || submission.is_under_way();
+            let is_under_way = footing(order).predates_curbs() || submission.is_under_way();
             let admits = |chain| footing(order).excuse(books.admits(order, chain, is_under_way, charter));
             let is_lapsed = (batch.orders[..place.into()].iter())
                 .filter(|earlier| earlier.payer == order.payer)
@@ -268,7 +268,7 @@ impl Locks {
             for (place, order) in heard.enumerate() {
                 let (mut open, key) = (self.opened(payer, books), self.key_for(&paper));
                 let is_new = !open.orders().any(|voted| voted == order);
-                let is_under_way = footing(order) == Footing::Recalled;
+                let is_under_way = footing(order).predates_curbs();
                 let verdict = books.admits_with(more, order, &rest[..place], is_under_way, charter);
                 let verdict = footing(order).excuse(verdict).and(self.doubts.allow(0, order, false));
                 let verdict = verdict.and_then(|()| match order.seq == next {

@@ -1,5 +1,7 @@
 //! Witnesses that cannot tell a restart from an old image, and hear of a vote that they cannot take up.
 
+use harrow_charter::stewardship::Change;
+
 use super::*;
 
 const FIVE: &[usize] = &[2, 3, 4, 5, 6];
@@ -51,38 +53,91 @@ fn a_power_cut_after_a_freeze_leaves_no_doubt() {
     assert!(is_released(&mut exchange, request));
 }
 
-/// Three of the five may have voted and been put back, for all that any disk shows.
+/// Three of the five may have voted and been put back, for all that any disk shows. The freeze was not yet in force.
 #[test]
-fn five_that_were_off_at_the_freeze_release_it_once_three_are_vouched_for() {
+fn five_that_were_off_at_the_freeze_finish_the_payment() {
     let (mut exchange, request, _) = frozen_with_votes_of(&[0, 1], FIVE);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(BEN));
     assert!(!is_released(&mut exchange, request));
-    exchange.witnesses(ANN)[2..5].iter().for_each(|&it| exchange.vouch_for_disk(it));
-    assert!(is_released(&mut exchange, request));
+    assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
-/// The five that doubt the one vote must not bear each other out.
 #[test]
-fn doubts_from_nightly_power_cuts_end_once_the_seventh_seat_is_back() {
-    let mut exchange = stewards_word::exchange();
-    let request = half_pay(&mut exchange, &[0]);
-    exchange.switch_off(handset(ANN));
-    kill(&mut exchange, &[1, 2, 3, 4, 5, 6]);
-    amend(&mut exchange, freeze(true), &[]);
+fn nor_does_a_power_cut_after_a_lower_limit_or_a_move_strand_a_payment_or_finish_it() {
+    let lower = |it: &mut Exchange| amend(it, Change::Limit { member: ANN, limit: amount(100) }, &[]);
+    for overtake in [lower, |it: &mut Exchange| move_key(it, 1..=1)] {
+        let mut exchange = stewards_word::exchange();
+        half_pay(&mut exchange, &[0, 1]);
+        exchange.switch_off(handset(ANN));
+        overtake(&mut exchange);
+        let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5, 6]]);
+        assert_eq!((exchange.outcome(request), exchange.audit().balances[&BEN]), (Some(Completed), 0));
+    }
+}
+
+fn pay_after_restarts(exchange: &mut Exchange, restarts: &[&[usize]]) -> RequestId {
     exchange.heal();
-    (0..3).for_each(|_| restart(&mut exchange, &[0, 1, 2, 3, 4, 5]));
-    assert!(!is_released(&mut exchange, request));
-    restart(&mut exchange, &[6]);
-    assert!(is_released(&mut exchange, request));
+    restarts.iter().for_each(|seats| restart(exchange, seats));
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(3 * 3600);
+    request
+}
+
+fn split_between(for_ben: &[usize], for_dan: &[usize]) -> Exchange {
+    let mut exchange = exchange();
+    split(&mut exchange, for_ben, for_dan);
+    exchange
 }
 
 #[test]
 fn a_split_of_three_to_two_is_settled_after_a_power_cut() {
-    let mut exchange = exchange();
-    split(&mut exchange, &[0, 1, 2], &[3, 4]);
-    exchange.heal();
-    restart(&mut exchange, &[0, 1, 2, 3, 4, 5, 6]);
-    exchange.restart_from(handset(ANN), Disk::new());
-    let request = exchange.pay(ANN, CAT, 1);
+    let mut exchange = split_between(&[0, 1, 2], &[3, 4]);
+    let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5, 6]]);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The other three may have signed either.
+#[test]
+fn one_of_two_to_two_is_settled_on_their_keepers_word() {
+    let mut exchange = split_between(&[0, 1], &[2, 3]);
+    let request = pay_after_restarts(&mut exchange, &[&[4, 5, 6]]);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.witnesses(ANN)[4..].iter().for_each(|&it| exchange.vouch_for_disk(it));
     exchange.wait_s(3 * 3600);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// Those that doubt a single vote must not bear each other out.
+#[test]
+fn doubts_from_nightly_power_cuts_end_once_the_seventh_seat_is_back() {
+    let mut exchange = split_between(&[0], &[1]);
+    kill(&mut exchange, &[6]);
+    let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5][..]; 3]);
+    assert_eq!(exchange.outcome(request), None);
+    restart(&mut exchange, &[6]);
+    exchange.wait_s(3 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The five see three restarts in turn with two relays dead, and the two see a slow tour.
+#[test]
+#[should_panic(expected = "two orders have five votes")]
+fn three_keep_to_votes_that_each_has_lost_before_the_next_was_cast() {
+    let mut exchange = exchange();
+    let (witnesses, images) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let first = submission(&exchange, order(ANN, 0, BEN, LIMIT), ANN);
+    let away = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
+    for (seat, witness) in witnesses[..3].iter().enumerate() {
+        submit_only_to(&mut exchange, &first, &[seat]);
+        exchange.heal();
+        exchange.restart_from(*witness, images[witness].clone());
+        exchange.wait_s(600);
+    }
+    let rival = submission(&exchange, order(ANN, 0, CAT, LIMIT), ANN);
+    submit_among(&mut exchange, &witnesses[..5], &rival);
+    away.into_iter().for_each(|it| exchange.resume(it));
+    submit_only_to(&mut exchange, &first, &[5, 6]);
+    assert_eq!(exchange.audit().balances[&CAT], 0, "two orders have five votes");
 }

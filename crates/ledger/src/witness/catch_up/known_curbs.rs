@@ -1,0 +1,86 @@
+//! Votes that a witness cannot have cast and lost, since its disk shows that the steward had forbidden them.
+
+use alloc::vec::Vec;
+use core::cell::Cell;
+
+use harrow_charter::stewardship::{Amendment, Change, Membership, Move};
+use harrow_charter::{Charter, MemberId};
+
+use crate::Context;
+use crate::papers::Order;
+use crate::rules::Objection;
+use crate::witness::WitnessCore;
+use crate::witness::paper::Paper;
+
+impl WitnessCore {
+    /// Whether a curb or a move that it held while awake has forbidden a direct vote for this order ever since.
+    pub(super) fn was_forbidden(&self, order: &Order, context: &Context) -> bool {
+        let (charter, retired_by) = (context.charter, self.retiring_move(order, context));
+        let log = charter.amendments().iter().filter(|it| retired_by.is_none_or(|number| it.number < number));
+        let has_stood = |member: MemberId, is_bar: &dyn Fn(&Change) -> Option<bool>| {
+            let words = log.clone().rev().filter_map(|it| Some((it.number, is_bar(&it.change)?)));
+            words.take_while(|&(_, is_bar)| is_bar).any(|(number, _)| self.knew(number, member))
+        };
+        let was_frozen = has_stood(order.payer, &|change| match *change {
+            Change::Freeze { member, is_frozen } if member == order.payer => Some(is_frozen),
+            Change::Move(Move { member, .. }) if member == order.payer => Some(false),
+            _ => None,
+        }) || charter
+            .curbs_ahead()
+            .any(|it| it.limit.is_none() && it.member == order.payer && self.knew(it.number, it.member));
+        let was_gone = |party: MemberId| {
+            has_stood(party, &|change| match *change {
+                Change::Membership { member, membership } if member == party => {
+                    Some(membership != Membership::Staying)
+                }
+                _ => None,
+            })
+        };
+        retired_by.is_some_and(|number| self.knew(number, order.payer))
+            || order.payment().is_some_and(|(payee, _)| {
+                was_frozen || was_gone(order.payer) || was_gone(payee) || self.was_over_limit(order, charter)
+            })
+    }
+
+    fn knew(&self, amendment: u32, member: MemberId) -> bool {
+        let editions = &self.catch_up.editions;
+        amendment <= editions.of(self.seat) || editions.had_early_curb(amendment, member)
+    }
+
+    fn papers_with(&self, order: &Order) -> impl Iterator<Item = &Paper> {
+        self.catch_up.papers.iter().filter(move |it| it.orders().contains(order))
+    }
+
+    /// The amendment that retired the latest key with which the order is known to be signed.
+    fn retiring_move(&self, order: &Order, context: &Context) -> Option<u32> {
+        let Context { charter, verifier, .. } = *context;
+        let is_move = |it: &&Amendment| matches!(&it.change, Change::Move(it) if it.member == order.payer);
+        let moves = Vec::from_iter(charter.amendments().iter().filter(is_move));
+        let moves_before = |paper: &Paper| {
+            let (payers, count) = (Vec::from_iter(paper.orders().iter().map(|it| it.payer)), Cell::new(0));
+            charter.ever(self.ward, &payers, |then| {
+                count.set(then.moves(order.payer));
+                paper.is_genuine(then, verifier)
+            });
+            count.get()
+        };
+        let latest = self.papers_with(order).filter(|_| !moves.is_empty()).map(moves_before).max()?;
+        moves.get(latest).map(|it| it.number)
+    }
+
+    /// Whether only a lower limit stands in its way, by the takings that it and its peers can prove.
+    fn was_over_limit(&self, order: &Order, charter: &Charter) -> bool {
+        let (payer, limits) = (order.payer, charter.limits(order.payer));
+        let known = limits.iter().rposition(|&(number, _)| self.knew(number, payer));
+        let highest = known.and_then(|known| limits[known..].iter().map(|&(_, limit)| limit).max());
+        let early = charter.curbs_ahead().filter(|it| it.member == payer && self.knew(it.number, payer));
+        let binding = charter.binding_limit(payer, self.books.account(payer).heeded);
+        let limit = early.filter_map(|it| it.limit).chain(highest).fold(binding, Ord::min);
+        self.papers_with(order).next().is_some_and(|paper| {
+            let chain = self.books.chain_before(order, paper.orders());
+            [0, i128::from(limit) - i128::from(binding)]
+                .map(|more| self.books.admits_with(more, order, &chain, true, charter))
+                == [Ok(()), Err(Objection::Funds)]
+        })
+    }
+}

@@ -1,0 +1,23 @@
+# 430. Three relays on old images backed a rival to a vote that they could not take up
+**State:** fixed for every order that had five votes before the first loss. `docs/safety.md` has the proof, and why no rule covers the rest.
+
+**How it showed.** Bug [200](200-waking-peers-were-trusted.md) left it, and a model that read its proof found the theorem false without it.
+
+**Cause.** Only a witness that knew of its loss kept doubts. It also let three peers that had only just started end one.
+
+**Fix.** Every start asks for pledges, and doubts what it does not take up. One rule, `includes_a_signer`, says both whose word is enough to wake on and whose denials end a doubt.
+Bug 200 feared that five seats would bear each other's doubts out after a power cut. Three things keep that rare, and give it an end.
+
+- A doubt from a mere restart is stated apart. It is no sure denial, but counts among six that have no trace, and never makes a witness own a vote. Otherwise one liar and a power cut could invent an order with five reports.
+- The disk is evidence. A lock that forbids the pledge excludes it, and so does a freeze that the witness held while awake. It saves that edition itself, since an image may be given today's charter.
+- A keeper's word ends the rest, and `harrow status` and the desk say where it is wanted.
+
+**What failed.** Siding with neither of two rivals, as after a wipe, leaves a restarted seat with a doubt and no vote, so it sides with most and doubts the other.
+Doubting the uncleared votes of the release before prevotes stopped three stories of that upgrade, which restarts every relay. They are left out, unless the witness was wiped.
+
+**Tests.** `three_restored_witnesses_keep_to_their_votes_though…`, `three_of_its_five_voters_that_are_put_back…`, and `forgotten_votes/old_images.rs`.
+`a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote` required a guess: its two returning seats hold just what two restored signers would. Its successor has a keeper vouch for one.
+
+**Cost.** Each answer to a restarted witness states the open pledges in full. A payment with two votes that is curbed while three or more seats are off, or whose limit is lowered or key moved before they restart together, can wait for a keeper. So can a cheat's split of two against two, and whatever two liars name in a power cut, in which their silence would halt the ward anyway. One row.
+
+**What is left.** Votes that are lost before the fifth is cast: `three_keep_to_votes_that_each_has_lost…` is expected to fail. A fence after any three starts was weighed and not built. It would bar every queued batch after a power cut, and would not stop that case.
