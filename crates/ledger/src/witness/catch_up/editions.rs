@@ -3,10 +3,10 @@
 //! For a peer, that tells a wiped relay from a new one in its seat. For the witness itself it dates the disk: whatever that
 //! lacks was signed under this edition or a later one. The charter will not tell, since an old image may be given today's.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::{SEATS, WardId};
+use harrow_charter::{MemberId, SEATS, WardId};
 
 use crate::Context;
 use crate::papers::Seat;
