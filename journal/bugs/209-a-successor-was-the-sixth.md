@@ -18,3 +18,4 @@ Each witness reads that from its charter, so no frame or row changed. The troubl
 A wiped relay is none of the six either (`includes_a_signer`), and `nor_does_a_fourth_signer_that_was_wiped` passes.
 The cost: after a power cut with one relay dead and one wiped, a ward waits for three keepers, as it does with two dead. No rule gives both, since the six see the same.
 `a_ward_returns_by_itself…with_one_dead_and_up_to_two_wiped` required the bug. Two tests take its place: one with keepers, and one with up to four wiped and none dead.
+Seeds 39, 115, 126, 151 and 162 of the first 200 of `--deaths` halt so. That mode now has keepers there too, but they vouch only for a ward with fewer than three awake.

@@ -9,15 +9,17 @@
 Bug 200 feared that five seats would bear each other's doubts out after a power cut. Three things keep that rare, and give it an end.
 
 - A doubt from a mere restart is stated apart. It is no sure denial, but counts among six that have no trace, and never makes a witness own a vote. Otherwise one liar and a power cut could invent an order with five reports.
-- The disk is evidence. A lock that forbids the pledge excludes it, and so does a freeze that the witness held while awake. It saves that edition itself, since an image may be given today's charter.
+- The disk is evidence. A lock that forbids the pledge excludes it, and so does a curb or a move that the witness held while awake. One that it did not hold does not stop it from taking the vote up. It saves that edition itself, since an image may be given today's charter.
 - A keeper's word ends the rest, and `harrow status` and the desk say where it is wanted.
 
-**What failed.** Siding with neither of two rivals, as after a wipe, leaves a restarted seat with a doubt and no vote, so it sides with most and doubts the other.
+**What failed.** At first only a known freeze excluded a vote, and any other curbed one was doubted. Seeds 10 and 28 of `--steward` then left a payment pending with all seven up.
+Three promises meet there: such a payment ends, two liars cannot finish it, and three restored relays spend nothing twice. The disk's edition tells their histories apart, but for votes that were cast after a lower limit on takings that only the three knew, or after a move on the same order signed again. There the first two promises, which are within the fault envelope, were kept.
+Siding with neither of two rivals, as after a wipe, leaves a restarted seat with a doubt and no vote, so it sides with most and doubts the other.
 Doubting the uncleared votes of the release before prevotes stopped three stories of that upgrade, which restarts every relay. They are left out, unless the witness was wiped.
 
 **Tests.** `three_restored_witnesses_keep_to_their_votes_though…`, `three_of_its_five_voters_that_are_put_back…`, and `forgotten_votes/old_images.rs`.
 `a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote` required a guess: its two returning seats hold just what two restored signers would. Its successor has a keeper vouch for one.
 
-**Cost.** Each answer to a restarted witness states the open pledges in full. A payment with two votes that is curbed while three or more seats are off, or whose limit is lowered or key moved before they restart together, can wait for a keeper. So can a cheat's split of two against two, and whatever two liars name in a power cut, in which their silence would halt the ward anyway. One row.
+**Cost.** Each answer to a restarted witness states the open pledges in full. A payment with two votes that is curbed while three or more seats are off is finished, where it was refused, and a curb is in force only once its restarted holders are awake. After three restart together, a keeper can be needed for a cheat's split of two against two, for two votes whose funds nobody else can prove, and for whatever two liars name in a power cut, in which their silence would halt the ward anyway. One row.
 
 **What is left.** Votes that are lost before the fifth is cast: `three_keep_to_votes_that_each_has_lost…` is expected to fail. A fence after any three starts was weighed and not built. It would bar every queued batch after a power cut, and would not stop that case.

@@ -79,16 +79,23 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::Task(task) => self.play_task(id, task),
             Prank::Refresh => self.press(id, Handset::refresh_charter),
             Prank::CallRoll(member) => self.press(id, |handset, now| handset.call_roll(member, now)),
-            Prank::Vouch => {
-                let clock = station.clock(self.now);
-                if let Some(Machine::Relay(relay)) = station.running() {
-                    relay.vouch_for_disk(clock);
-                    self.drive(id);
-                }
-            }
+            Prank::Vouch => self.vouch(id),
             Prank::Refit => self.refit(id),
             Prank::Sell(offer) => self.sell(id, offer),
             Prank::Refund { seller, customer } => self.refund(id, seller, customer),
+        }
+    }
+
+    /// A ward with three relays awake needs nobody's word.
+    fn vouch(&mut self, id: NodeId) {
+        let is_awake = |&&seat: &&NodeId| self.relay(seat).is_some_and(|it| it.is_awake());
+        let mut wards = self.scenario.charter.wards.iter().map(|ward| ward.seats.map(NodeId::from));
+        let is_halted = wards.any(|seats| seats.contains(&id) && seats.iter().filter(is_awake).count() < 3);
+        let station = &mut self.stations[id.index()];
+        let clock = station.clock(self.now);
+        if let Some(Machine::Relay(relay)) = station.running().filter(|_| is_halted) {
+            relay.vouch_for_disk(clock);
+            self.drive(id);
         }
     }
 

@@ -2,6 +2,8 @@
 //! then blows through what is left. Every ward keeps five honest witnesses, so every promise must still be kept.
 //! Where two are dead, that may take the keepers: three that restart together cannot rule out that their disks are old.
 
+use std::collections::BTreeSet;
+
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::{Charter, MemberId, SEATS};
 use harrow_scenario::draft::{Line, Verb};
@@ -50,10 +52,17 @@ pub fn add(draft: &mut Draft, has_old_copies: bool, dice: &mut Dice) -> usize {
     dead.len()
 }
 
-/// A minute after the storm, every relay is vouched for.
-pub fn send_keepers(scenario: &Scenario, coin_at: Time, mischief: &mut Mischief) {
+/// A minute after the storm, if two seats have died or lost their disks, keepers stand by to vouch for the others.
+pub fn send_keepers(scenario: &Scenario, dead: usize, coin_at: Time, mischief: &mut Mischief) {
+    let forgetful = BTreeSet::from_iter(scenario.events.iter().filter_map(|event| match event.action {
+        Action::Wipe(node) | Action::Restore(node) if scenario.is_relay(node) => Some(node),
+        _ => None,
+    }));
+    if dead == 0 || dead + forgetful.len() < 2 {
+        return;
+    }
     let at = coin_at - Duration::from_secs(CATCH_UP_S as u64 - 60);
-    let relays = scenario.node_ids().filter(|&node| scenario.is_relay(node));
+    let relays = scenario.node_ids().filter(|node| scenario.is_relay(*node) && !forgetful.contains(node));
     mischief.pranks.extend(relays.map(|relay| (at, relay, Prank::Vouch)));
     mischief.pranks.sort_by_key(|&(at, ..)| at);
 }

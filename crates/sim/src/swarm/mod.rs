@@ -233,9 +233,7 @@ impl Trial {
         let mut mischief = pranks::draw(&scenario, coin_at, &mut dice);
         mischief.is_warm = business != Business::None && hardship.is_none();
         mischief.cheats_skip_claims = hardship == Some(Hardship::Splits);
-        if dead > 1 {
-            deaths::send_keepers(&scenario, coin_at, &mut mischief);
-        }
+        deaths::send_keepers(&scenario, dead, coin_at, &mut mischief);
         plot.iter().for_each(|plot| plot.stage(&mut scenario, &mut mischief));
         if let Some((growth, founding)) = growth.as_ref().zip(founding) {
             growth.stage(&scenario, founding, &mut mischief);

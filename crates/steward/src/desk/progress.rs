@@ -9,6 +9,7 @@ use super::departures::AGREEING_MIN;
 use super::own_ward;
 use super::reports::Reports;
 use crate::curbs::Class;
+use crate::message::Recovery;
 
 /// How far an amendment has got.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,8 +56,14 @@ impl<'a> Holdings<'a> {
         let (charter, number) = (self.charter, amendment.number);
         let class = charter.curb_of(amendment).as_ref().map(Class::of);
         let edition = |seat: RelayId| self.held[seat.index()].0;
+        // A witness that has restarted takes up its peers' votes in spite of a curb that it had not heard of.
+        let may_take_up_votes = |seat: RelayId| {
+            !self.reports.has_woken(seat, number)
+                && self.reports.last(seat).is_some_and(|(_, it)| it.recovery == Recovery::Waking)
+        };
         let heeds = |seat: RelayId| {
             number <= class.map_or(edition(seat), |it| self.held[seat.index()].1[it as usize])
+                && (class.is_none() || !may_take_up_votes(seat))
         };
         let wards = wards_concerned(&amendment.change, charter).into_iter();
         let wards = Vec::from_iter(wards.map(|ward| charter.ward(ward).seats));

@@ -7,8 +7,7 @@ use harrow_charter::stewardship::{Amendment, Change, Membership, Move};
 use harrow_charter::{Charter, MemberId};
 
 use crate::Context;
-use crate::papers::Order;
-use crate::rules::Objection;
+use crate::papers::{Order, Pledge};
 use crate::witness::WitnessCore;
 use crate::witness::paper::Paper;
 
@@ -70,17 +69,34 @@ impl WitnessCore {
 
     /// Whether only a lower limit stands in its way, by the takings that it and its peers can prove.
     fn was_over_limit(&self, order: &Order, charter: &Charter) -> bool {
+        let verdicts = Vec::from_iter(self.papers_with(order).map(|it| self.is_covered(order, it, charter)));
+        verdicts.contains(&[true, false]) && !verdicts.contains(&[true, true])
+    }
+
+    /// The orders on this paper that it may have voted for, by these `pledges`, before it heard of a curb or a move.
+    pub(super) fn uncurbed(&self, paper: &Paper, pledges: &[Pledge], charter: &Charter) -> Vec<Order> {
+        let is_direct = |order: &&Order| {
+            pledges.contains(&Pledge::DirectVote(**order))
+                && order.payment().is_none_or(|(payee, _)| charter.is_member(payee))
+                && self.is_covered(order, paper, charter) != [true, false]
+        };
+        let cleared = paper
+            .cleared()
+            .into_iter()
+            .filter(|&(round, it)| pledges.contains(&Pledge::ClearedVote(round, it)));
+        paper.orders().iter().filter(is_direct).copied().chain(cleared.map(|(_, order)| order)).collect()
+    }
+
+    /// By the binding limit, and by the highest that has stood since it stopped.
+    fn is_covered(&self, order: &Order, paper: &Paper, charter: &Charter) -> [bool; 2] {
         let (payer, limits) = (order.payer, charter.limits(order.payer));
         let known = limits.iter().rposition(|&(number, _)| self.knew(number, payer));
         let highest = known.and_then(|known| limits[known..].iter().map(|&(_, limit)| limit).max());
         let early = charter.curbs_ahead().filter(|it| it.member == payer && self.knew(it.number, payer));
         let binding = charter.binding_limit(payer, self.books.account(payer).heeded);
         let limit = early.filter_map(|it| it.limit).chain(highest).fold(binding, Ord::min);
-        self.papers_with(order).next().is_some_and(|paper| {
-            let chain = self.books.chain_before(order, paper.orders());
-            [0, i128::from(limit) - i128::from(binding)]
-                .map(|more| self.books.admits_with(more, order, &chain, true, charter))
-                == [Ok(()), Err(Objection::Funds)]
-        })
+        let chain = self.books.chain_before(order, paper.orders());
+        [0, i128::from(limit) - i128::from(binding)]
+            .map(|more| self.books.admits_with(more, order, &chain, true, charter).is_ok())
     }
 }

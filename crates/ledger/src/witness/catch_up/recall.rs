@@ -186,13 +186,12 @@ impl WitnessCore {
             };
             let recalled: Vec<_> =
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
+            let uncurbed = self.uncurbed(&paper, &pledges, context.charter);
             let is_first_round = paper.turn().0 == 0;
             let footing = |order: &Order| match recalled.contains(order) {
                 _ if is_first_round && (is_outvoted(order) || contested.contains(order)) => Footing::Hearsay,
                 true => Footing::Recalled,
-                false if memory != Memory::Lost && pledges.iter().any(|it| it.vote() == Some(order)) => {
-                    Footing::Uncurbed
-                }
+                false if memory != Memory::Lost && uncurbed.contains(order) => Footing::Uncurbed,
                 false => alone,
             };
             match paper {
