@@ -26,13 +26,16 @@ pub fn excuse_deadlock<W: Watcher>(
 ) {
     let charter = &scenario.charter;
     let troubles = |node| simulation.handset(node).map(|it| it.troubles(simulation.clock(node)));
-    let deadlocked = scenario.node_ids().filter_map(troubles).flatten().filter_map(|it| match it {
-        Trouble::Deadlock { name } => charter.named(&name),
+    let shown =
+        scenario.node_ids().flat_map(|node| troubles(node).into_iter().flatten().map(move |it| (node, it)));
+    let deadlocked = shown.filter_map(|(node, it)| match it {
+        Trouble::Deadlock { name } => Some((node, charter.named(&name)?)),
         _ => None,
     });
     let mut excuse =
         |promise: &str, case: &str| failures.retain(|it| *it != format!("broken: {promise} ({case})"));
-    for payer in deadlocked {
+    for (device, payer) in deadlocked {
+        excuse("every node settles", &scenario.node(device).name);
         excuse("every account can pay again", charter.member(payer).name);
         let mut members = BTreeSet::from([payer]);
         for &relay in charter.witnesses(payer) {
