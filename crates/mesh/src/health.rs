@@ -148,8 +148,8 @@ impl fmt::Display for Trouble {
                 out,
                 "This relay does not vote yet: it has caught up with {} of the six other witnesses, of which \
                  {forgetful} have lost their records. It waits for {}. Bring back any that are off or out of reach, \
-                 and wipe none. A replacement does not end the wait. If they are running and in reach, switch the \
-                 steward's handset on. See \"A ward that waits\" in the guide to setting up a relay.",
+                 and wipe none. A replacement does not end the wait. See \"A ward that waits\" in the guide to \
+                 setting up a relay.",
                 SEATS - 1 - awaited.len(),
                 awaited.join(", ")
             ),
