@@ -257,6 +257,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Archive {
             ward,
             excerpts: vec![Excerpt {
+                is_lost: true,
                 held: Stretch {
                     first: seq,
                     spent_before: total,
@@ -334,7 +335,7 @@ fn a_piece_of_history_fits_in_a_parcel() {
     };
     let held =
         Stretch { first: seq, spent_before: 1 << 53, endings: vec![Ending::Settled(order, Stamp::at(NOW))] };
-    let excerpts = vec![Excerpt { held, origin: seq }; NUMBERS_PER_QUERY];
+    let excerpts = vec![Excerpt { is_lost: true, held, origin: seq }; NUMBERS_PER_QUERY];
     let bytes = Message::Archive { ward: WARD, excerpts, tag: Nonce(0) }.to_bytes(&CHARTER).len();
     assert!(bytes <= Parcel::BYTES_MAX, "{bytes}");
 }

@@ -218,7 +218,7 @@ fn a_witness_that_starts_votes_for_nothing_against_the_curbs_that_its_peers_hold
                 exchange.insist(GUEST, witness, submission);
                 exchange.wait_s(120);
             }
-            assert_eq!(open_votes(&exchange.disks[&witness]).unwrap().len(), is_allowed.into());
+            assert_eq!(open_votes(&exchange.disks[&witness]).unwrap().len(), usize::from(is_allowed));
         }
     }
 }
