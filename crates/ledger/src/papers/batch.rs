@@ -9,7 +9,7 @@ use harrow_charter::signature::{Signature, Verifier};
 use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Clearance, Grounds, Order, PaidFor, SaleNumber, SignedOrder, Tally, Wire, stored};
+use super::{Clearance, Grounds, Order, SignedOrder, Tally, Wire};
 use crate::rules::{Round, Seq, VOUCHERS};
 use crate::wire_fields;
 
@@ -145,42 +145,6 @@ impl Batch {
     pub fn has_two_phases(&self) -> bool {
         self.round > 0
     }
-}
-
-/// On the air it is written as it is stored, but for the sales' tags. At a market nearly every order has one, so they
-/// follow in a column of their own, where each takes 16 bits and not 24.
-impl Wire for Batch {
-    fn emit(&self, to: &mut Writer, charter: &Charter) {
-        let mut bare = self.clone();
-        let tags = Vec::from_iter(bare.orders.iter_mut().filter_map(|order| {
-            let tag = order.paid_for.sale().filter(|sale| sale.is_challenge());
-            order.paid_for = tag.map_or(order.paid_for, |_| PaidFor::Anything);
-            can_be_tagged(order).then_some(tag)
-        }));
-        stored::emit_batch(&bare, to, charter);
-        let has_tags = tags.iter().any(Option::is_some);
-        to.flag(has_tags);
-        for tag in tags.into_iter().filter(|_| has_tags) {
-            to.flag(tag.is_some());
-            tag.inspect(|tag| to.fixed(tag.random().into(), SaleNumber::RANDOM_BITS));
-        }
-    }
-
-    fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
-        let mut batch = stored::parse_batch(from, charter)?;
-        let has_tags = from.flag()?;
-        for order in batch.orders.iter_mut().filter(|order| has_tags && can_be_tagged(order)) {
-            if from.flag()? {
-                order.paid_for =
-                    PaidFor::Sale(SaleNumber::new(from.fixed(SaleNumber::RANDOM_BITS)? as u16, true));
-            }
-        }
-        Ok(batch)
-    }
-}
-
-fn can_be_tagged(order: &Order) -> bool {
-    order.payment().is_some() && order.paid_for == PaidFor::Anything
 }
 
 /// A batch as it is put to the witnesses.

@@ -1,6 +1,7 @@
 //! Everything that is signed, and how it is written on the air. `stored` has the one encoding that never changes.
 
 mod batch;
+mod batch_wire;
 mod bypass;
 mod certificate;
 mod check;

@@ -92,7 +92,7 @@ impl Deliveries {
     pub(super) fn hear_receipt(&mut self, cx: &mut Context, tag: Nonce) -> Option<Receipted> {
         let (&seq, delivery) = self.0.iter_mut().find(|(_, delivery)| delivery.receipt.contains(tag))?;
         let (number, request) = ((delivery.order.payer, seq), delivery.request.take());
-        if delivery.link.is_none() || tag == delivery.receipt.with_link {
+        if delivery.receipt.covers(tag, delivery.link.as_ref().map(|(memo, _)| memo)) {
             self.remove(cx, seq);
         } else if request.is_some() {
             DELIVERIES.put(cx.writes, &number, &delivery.row());

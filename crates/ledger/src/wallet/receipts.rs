@@ -5,17 +5,16 @@ use core::ops::Deref;
 use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Charter, MemberId};
 
-use crate::papers::{Nonce, Order};
+use crate::papers::{Memo, Nonce, Order};
 
 /// A payment that [`Takings`](super::Takings) have counted. No other can be given a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Counted(pub(super) Order);
 
 impl Counted {
-    /// `has_link` if the payee also holds the order's sale link.
-    pub fn receipt(&self, has_link: bool, payees_key: &AgreementKey, charter: &Charter) -> Nonce {
-        let tags = ReceiptTags::of(self, payees_key, self.payer, charter);
-        if has_link { tags.with_link } else { tags.without_link }
+    /// `link` is what the order's sale link says, if the payee holds that too.
+    pub fn receipt(&self, link: Option<&Memo>, payees_key: &AgreementKey, charter: &Charter) -> Nonce {
+        ReceiptTags::of(self, payees_key, self.payer, charter).0[extent(link)]
     }
 }
 
@@ -27,22 +26,29 @@ impl Deref for Counted {
     }
 }
 
-/// The two receipts that an order can have. Which one is sent acknowledges the sale link, at no cost in bytes.
-#[derive(Clone, Copy)]
-pub(super) struct ReceiptTags {
-    without_link: Nonce,
-    pub with_link: Nonce,
+/// How much a receipt covers: the certificate alone, a link too, or a link with a note.
+fn extent(link: Option<&Memo>) -> usize {
+    link.map_or(0, |memo| 1 + usize::from(!memo.note.is_empty()))
 }
+
+/// The receipts that an order can have, by their [`extent`]. Which one is sent acknowledges the sale link, at no cost in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct ReceiptTags([Nonce; 3]);
 
 impl ReceiptTags {
     /// `key` is either party's, and `other` the other party.
     pub fn of(order: &Order, key: &AgreementKey, other: MemberId, charter: &Charter) -> Self {
         let key = key.shared_with(charter.member(other).key, "harrow 2027 receipt");
         let tag = |suffix: &[u8]| Nonce::tag(&key, &[&charter.id[..], &order.canonical(), suffix].concat());
-        Self { without_link: tag(&[]), with_link: tag(&[1]) }
+        Self([tag(&[]), tag(&[1]), tag(&[2])])
     }
 
     pub fn contains(self, tag: Nonce) -> bool {
-        tag == self.without_link || tag == self.with_link
+        self.0.contains(&tag)
+    }
+
+    /// Whether the receipt says that its payee holds this link.
+    pub fn covers(self, tag: Nonce, link: Option<&Memo>) -> bool {
+        self.0[extent(link)..].contains(&tag)
     }
 }

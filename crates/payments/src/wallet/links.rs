@@ -1,6 +1,6 @@
 //! The sale links that one member's till holds. A link may come before its certificate, after it, or never.
 //!
-//! The link of a certified order is kept for as long as the taking, and nothing replaces it. Any other can safely be
+//! The link of a certified order is kept for as long as the taking, and can only gain its note. Any other can safely be
 //! dropped, since the payer sends it again until a receipt covers it.
 //!
 //! A chain can break after its links were sent, and a later request can then make the same order as one of them. But whoever
@@ -8,6 +8,7 @@
 //! the certificate also has the chain from its head, with no such order in it.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::string::String;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
@@ -17,7 +18,7 @@ use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
 use super::sales::SALES_KEPT;
-use crate::papers::{Certificate, Memo, Order, SaleNumber};
+use crate::papers::{Certificate, Memo, Order, PaidFor, SaleNumber};
 use crate::rules::Seq;
 
 /// By payee, payer and number.
@@ -37,6 +38,12 @@ pub struct LinkedOrder {
 }
 
 impl LinkedOrder {
+    /// What a taking's own order says that it is for.
+    pub(super) fn implied_by(order: Order, arrived: Tick) -> Self {
+        let memo = Memo { paid_for: order.paid_for, note: String::new() };
+        Self { order, memo, heard: arrived, certified: Some(arrived) }
+    }
+
     pub fn sale(&self) -> Option<SaleNumber> {
         self.memo.paid_for.sale()
     }
@@ -81,8 +88,8 @@ impl Links {
         self.all.get(&(payer, seq))
     }
 
-    pub fn holds(&self, order: &Order) -> bool {
-        self.all.get(&(order.payer, order.seq)).is_some_and(|linked| linked.order == *order)
+    pub fn memo_of(&self, order: &Order) -> Option<&Memo> {
+        self.get(order.payer, order.seq).filter(|linked| linked.order == *order).map(|linked| &linked.memo)
     }
 
     /// Whether another order is in hand at this one's number. It can never be paid if this one is certified.
@@ -144,6 +151,26 @@ impl Links {
             }
             Some(_) => self.remove(writes, order.payer, order.seq),
             None => {}
+        }
+    }
+
+    /// Lets a certified order that says what it is for stand as its own link, if none has come.
+    pub fn imply(&mut self, writes: &mut Writes, order: &Order, arrived: Tick) {
+        if order.paid_for != PaidFor::Anything && self.memo_of(order).is_none() {
+            self.add(writes, LinkedOrder::implied_by(*order, arrived), order.seq);
+        }
+    }
+
+    /// An order that stands as its own link lacks only the payer's note.
+    pub fn add_note(&mut self, writes: &mut Writes, order: &Order, note: String) {
+        let lacks_it = |it: &&mut LinkedOrder| {
+            it.certified.is_some_and(|arrived| **it == LinkedOrder::implied_by(*order, arrived))
+        };
+        if let Some(linked) = self.all.get_mut(&(order.payer, order.seq)).filter(lacks_it)
+            && !note.is_empty()
+        {
+            linked.memo.note = note;
+            LINKS.put(writes, &(self.payee, order.payer, order.seq), linked);
         }
     }
 

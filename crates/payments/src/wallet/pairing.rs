@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
-use crate::papers::{Certificate, Memo, Order, SaleNumber};
+use crate::papers::{Certificate, Order, SaleNumber};
 use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
@@ -196,9 +196,7 @@ fn implied_link(held: &Held, sales: &BTreeMap<SaleNumber, &Sale>, charter: &Char
     let order = order_of(&held.taking, charter)?;
     let sale = order.paid_for.sale().and_then(|number| sales.get(&number));
     let pays_sale = sale.is_some_and(|sale| sale.needs_no_link(&order));
-    let memo = Memo { paid_for: order.paid_for, note: String::new() };
-    let linked = LinkedOrder { order, memo, heard: held.arrived, certified: Some(held.arrived) };
-    (pays_sale || order.paid_for.refund_of().is_some()).then_some(linked)
+    (pays_sale || order.paid_for.refund_of().is_some()).then(|| LinkedOrder::implied_by(order, held.arrived))
 }
 
 /// One member's trade, each list oldest first.

@@ -121,7 +121,7 @@ impl Receipts {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn, secret: &AgreementKey, links: &Links) {
         let (now, charter) = (turn.now, turn.charter);
-        let tag = |order: &Counted| order.receipt(links.holds(order), secret, charter);
+        let tag = |order: &Counted| order.receipt(links.memo_of(order), secret, charter);
         let say = |turn: &mut Turn, to, orders: &[Counted]| {
             let paid = orders.iter().map(|order| Paid { payer: order.payer, tag: tag(order) }).collect();
             turn.send(to, Urgency::Payment, &Message::Receipts { paid });

@@ -25,7 +25,7 @@ use super::suspicion::Suspicion;
 use super::today::Today;
 use super::{Heard, Memory, SaleOpening};
 use crate::message::Message;
-use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink};
+use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink, Stamp};
 use crate::parameters::checks::PROMPTED_GAP;
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
@@ -170,7 +170,7 @@ impl Till {
             };
             let is_new = matches!(arrival, Some(Arrival::New(_)));
             let counted = match arrival {
-                Some(Arrival::New(taking)) => self.store(turn, taking, order, certificate),
+                Some(Arrival::New(taking)) => self.store(turn, taking, order, heard),
                 Some(Arrival::Held(counted)) => counted,
                 Some(Arrival::Archived(counted)) => {
                     // If its number was bypassed, the ward has yet to count it. A notice then brings the sum.
@@ -199,9 +199,12 @@ impl Till {
             it.order_of(order.payer, order.seq).is_some_and(|(_, it)| it == order)
                 && is_borne_out(&it, order, head)
         };
-        if self.certificate(turn, order.payer, order.seq).is_none_or(is_true)
-            && !self.links.is_superseded(order, head)
-        {
+        if !self.certificate(turn, order.payer, order.seq).is_none_or(is_true) {
+            return;
+        }
+        if self.links.is_superseded(order, head) {
+            self.links.add_note(turn.writes(), order, memo.note);
+        } else {
             let (heard, certified) =
                 (self.ticker.tick(turn), self.held(order.payer, order.seq).map(|held| held.arrived));
             self.links.add(turn.writes(), LinkedOrder { order: *order, memo, heard, certified }, head);
@@ -210,7 +213,7 @@ impl Till {
 
     /// For a link that has come after its certificate.
     pub fn acknowledge_link(&mut self, turn: &Turn, from: Address, order: &Order) {
-        let is_held = self.links.holds(order) && matches!(from, Address::InEarshot(_));
+        let is_held = self.links.memo_of(order).is_some() && matches!(from, Address::InEarshot(_));
         if let Some(order) = is_held.then(|| self.counted(turn, order.payer, order.seq)).flatten() {
             self.receipts.send(turn.now, order, from);
         }
@@ -288,13 +291,8 @@ impl Till {
         }
     }
 
-    fn store(
-        &mut self,
-        turn: &mut Turn,
-        taking: NewTaking,
-        order: &Order,
-        certificate: &Certificate,
-    ) -> Counted {
+    fn store(&mut self, turn: &mut Turn, taking: NewTaking, order: &Order, heard: &Heard) -> Counted {
+        let certificate = heard.certificate;
         let (ward, stamp, tick) = (certificate.batch.ward, certificate.batch.stamp, self.ticker.tick(turn));
         let drawer = &mut self.drawers[ward.index()];
         // One that the base has counted is older than every sale and day.
@@ -308,6 +306,12 @@ impl Till {
             may_be_refunded: self.suspicion.may_have_paid(order.payer)
                 && (is_old || !self.suspicion.is_cleared(ward)),
         };
+        // Beside a tag, a link says only that the payment is being made now. What backfill brings from the relays may be an
+        // old payment, or another handset's, of a sale with the same number.
+        let is_since_start = Stamp::at(turn.carrier.date(self.started_at)) <= stamp;
+        if is_since_start && !matches!(heard.from, Address::Relay(_)) {
+            self.links.imply(turn.writes(), order, arrived);
+        }
         if drawer.backfill.note_arrival(turn.now, (order.payer, order.seq)) {
             drawer.backfilled += order.amount();
         }

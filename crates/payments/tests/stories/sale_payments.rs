@@ -1,7 +1,9 @@
 //! A sale shows every payment that was made for it, and no order that has come to nothing.
 
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Batch, Deed, Order, SaleNumber, Wire};
+use harrow_ledger::papers::{Batch, Deed, Mark, Order, Reason, SaleNumber, Wire};
+use harrow_ledger::rules::Round;
+use harrow_payments::message::Message;
 use harrow_payments::wallet::{Outcome, PaidFor};
 
 use crate::exchange::*;
@@ -55,6 +57,42 @@ fn an_order_that_was_released_is_no_longer_in_hand() {
 }
 
 #[test]
+fn nor_is_one_that_was_chained_behind_it() {
+    let mut exchange = Exchange::new();
+    let sales = [VENDOR, BEN].map(|seller| (seller, exchange.open_sale(seller).1));
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    let requests = sales.map(|(seller, sale)| {
+        exchange.key_in(handset(ANN), purchase(ANN, seller, 450, PaidFor::Sale(sale))).unwrap()
+    });
+    exchange.wait_s(600);
+    assert_eq!(exchange.wallet(BEN).linked_orders(BEN).len(), 1);
+    requests.into_iter().for_each(|request| exchange.release(ANN, request));
+    exchange.lose(|_, _, message| matches!(message, Message::Cry { .. }));
+    exchange.wait_s(3600);
+    assert_eq!(exchange.wallet(BEN).linked_orders(BEN), []);
+}
+
+#[test]
+fn a_till_that_was_told_of_no_order_is_shown_no_void() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    exchange.pay(ANN, BEN, 1);
+    let [refused, released] = [5_000_000, 450].map(|sum| buy(&mut exchange, ANN, sum, sale.1));
+    exchange.release(ANN, released);
+    exchange.settle();
+    assert_eq!(
+        [refused, released].map(|it| exchange.outcome(it)),
+        [Outcome::Refused, Outcome::Released].map(Some)
+    );
+    let shown = exchange
+        .said
+        .iter()
+        .filter(|(_, to, it)| *to == handset(VENDOR) && matches!(it, Message::Show { .. }));
+    assert_eq!(shown.count(), 0);
+}
+
+#[test]
 fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
     for is_checked in [true, false] {
         let mut exchange = Exchange::with_market(150);
@@ -75,7 +113,7 @@ fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
 }
 
 #[test]
-fn a_tag_takes_sixteen_bits_of_a_batch_on_the_air() {
+fn a_tag_takes_fifteen_bits_of_a_batch_on_the_air() {
     let charter = charter();
     let batch_for = |subjects: [PaidFor; 8]| {
         let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
@@ -91,7 +129,30 @@ fn a_tag_takes_sixteen_bits_of_a_batch_on_the_air() {
         bytes.len()
     };
     let sale = |number| PaidFor::Sale(SaleNumber(number));
-    assert_eq!(batch_for([sale(u16::MAX); 8]) - batch_for([PaidFor::Anything; 8]), 8 * 2);
+    assert_eq!(batch_for([sale(u16::MAX); 8]) - batch_for([PaidFor::Anything; 8]), 15);
     let [none, refund] = [PaidFor::Anything, PaidFor::Refund(3)];
     batch_for([sale(32_768), none, sale(7), refund, sale(40_000), refund, none, sale(u16::MAX)]);
+}
+
+#[test]
+fn every_kind_of_entry_crosses_the_air_beside_every_other() {
+    let charter = charter();
+    let plain = Order::plain(ANN, 5, Deed::Pay { payee: VENDOR, amount: amount(450) });
+    let (own, guests) = (Mark::new(9), Mark { is_guest: true, ..Mark::new(9) });
+    let mut kinds = vec![];
+    for (all_receipted, round) in [(true, 0), (false, 0), (true, 1), (false, Round::MAX)] {
+        for mark in [None, Some(own), Some(guests)] {
+            let order = Order { all_receipted, round, mark, ..plain };
+            kinds.extend(
+                [plain.deed, Deed::Claim, Deed::Void(Reason::Fence)].map(|deed| Order { deed, ..order }),
+            );
+            let subjects = [PaidFor::Sale(SaleNumber(40_000)), PaidFor::Refund(3)];
+            kinds.extend(subjects.map(|paid_for| Order { paid_for, ..order }));
+        }
+    }
+    for (&first, &second) in kinds.iter().flat_map(|first| kinds.iter().map(move |second| (first, second))) {
+        let orders = vec![first, Order { seq: 6, ..second }];
+        let batch = Batch { ward: charter.member(ANN).ward, stamp: Default::default(), round: 0, orders };
+        assert_eq!(Batch::from_bytes(&batch.to_bytes(&charter), &charter), Ok(batch));
+    }
 }

@@ -13,9 +13,10 @@ use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::signature::Signature;
-use harrow_charter::{Charter, SEATS, WardId};
+use harrow_charter::{Charter, MemberId, SEATS, WardId};
 
 pub(super) use self::columns::Columns;
+pub(super) use self::orders::{emit_amount, parse_amount};
 pub(super) use self::row::OrderRow;
 use super::{Batch, Certificate, Objections, Order, SignedOrder, Stamp, Tally, listed};
 use crate::rules::Objection;
@@ -38,21 +39,37 @@ impl Certificate {
     }
 }
 
-pub(super) fn emit_batch(batch: &Batch, to: &mut Writer, charter: &Charter) {
-    to.number(batch.ward.0.into(), 2);
-    to.number(batch.stamp.0.into(), 20);
-    to.number(batch.round.into(), 0);
-    to.number(batch.orders.len() as u64 - 1, 2);
+fn emit_batch(batch: &Batch, to: &mut Writer, charter: &Charter) {
     let gaps = gaps(batch, charter);
     let columns = Columns::fit(&batch.orders, &gaps, charter);
-    columns.emit(to);
+    emit_heading(batch, columns, to);
     for (order, gap) in batch.orders.iter().zip(gaps) {
         to.ladder(gap, columns.gap);
         order.emit_after_payer(to, columns, charter);
     }
 }
 
-pub(super) fn parse_batch(from: &mut Reader, charter: &Charter) -> Result<Batch, Malformed> {
+fn parse_batch(from: &mut Reader, charter: &Charter) -> Result<Batch, Malformed> {
+    parse_batch_with(from, charter, |from, members, columns, _| {
+        let payer = parse_payer(from, members, columns)?;
+        Order::parse_after_payer(from, payer, columns, charter)
+    })
+}
+
+pub(super) fn emit_heading(batch: &Batch, columns: Columns, to: &mut Writer) {
+    to.number(batch.ward.0.into(), 2);
+    to.number(batch.stamp.0.into(), 20);
+    to.number(batch.round.into(), 0);
+    to.number(batch.orders.len() as u64 - 1, 2);
+    columns.emit(to);
+}
+
+/// `parse_order` is given the ward's list from the last payer on, and the last order.
+pub(super) fn parse_batch_with(
+    from: &mut Reader,
+    charter: &Charter,
+    parse_order: impl Fn(&mut Reader, &mut &[MemberId], Columns, Option<&Order>) -> Result<Order, Malformed>,
+) -> Result<Batch, Malformed> {
     let (ward, stamp, round) =
         (WardId::at(listed(from.small(2)?, charter.wards.len())?), Stamp(from.small(20)?), from.small(0)?);
     let count = listed(from.small(2)?, Batch::ORDERS_MAX)? + 1;
@@ -60,9 +77,7 @@ pub(super) fn parse_batch(from: &mut Reader, charter: &Charter) -> Result<Batch,
     let mut members = &charter.ward(ward).members[..];
     let mut orders = Vec::with_capacity(count);
     for _ in 0..count {
-        members = members.get(from.ladder(columns.gap)?..).ok_or(Malformed)?;
-        let payer = *members.first().ok_or(Malformed)?;
-        orders.push(Order::parse_after_payer(from, payer, columns, charter)?);
+        orders.push(parse_order(from, &mut members, columns, orders.last())?);
     }
     let batch = Batch { ward, stamp, round, orders };
     let is_chain = |chain: &[Order]| {
@@ -71,8 +86,17 @@ pub(super) fn parse_batch(from: &mut Reader, charter: &Charter) -> Result<Batch,
     if batch.chains().all(is_chain) { Ok(batch) } else { Err(Malformed) }
 }
 
+pub(super) fn parse_payer(
+    from: &mut Reader,
+    members: &mut &[MemberId],
+    columns: Columns,
+) -> Result<MemberId, Malformed> {
+    *members = members.get(from.ladder(columns.gap)?..).ok_or(Malformed)?;
+    members.first().copied().ok_or(Malformed)
+}
+
 /// How far down the ward's list each payer is from the one before.
-fn gaps(batch: &Batch, charter: &Charter) -> Vec<u64> {
+pub(super) fn gaps(batch: &Batch, charter: &Charter) -> Vec<u64> {
     let members = &charter.ward(batch.ward).members;
     let mut first = 0;
     let gap = |order: &Order| {

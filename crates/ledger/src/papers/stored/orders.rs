@@ -135,7 +135,7 @@ fn parse_mark(from: &mut Reader, is_legacy: bool) -> Result<Option<Mark>, Malfor
         .transpose()
 }
 
-fn emit_amount(to: &mut Writer, amount: Amount) {
+pub fn emit_amount(to: &mut Writer, amount: Amount) {
     let amount = amount.hundredths();
     let place = if amount.is_multiple_of(100) {
         1
@@ -152,7 +152,7 @@ fn emit_amount(to: &mut Writer, amount: Amount) {
     to.ladder(amount / scale, order);
 }
 
-fn parse_amount(from: &mut Reader) -> Result<Amount, Malformed> {
+pub fn parse_amount(from: &mut Reader) -> Result<Amount, Malformed> {
     let (scale, order) = SCALES[if from.flag()? { 1 + usize::from(from.flag()?) } else { 0 }];
     from.ladder::<u64>(order)?.saturating_mul(scale).try_into().map_err(|_| Malformed)
 }

@@ -68,16 +68,14 @@ impl Purse {
     /// Says whether the certificate settled the open number.
     fn settle(&mut self, turn: &mut Turn, certificate: Verified<&Certificate>, bustle: &Bustle) -> bool {
         let (was_current, was_walking) = (self.is_current(), self.is_walking());
-        let (signed, first) = (self.payer.account().signed, self.payer.payments().first_in_line().unzip().0);
+        self.telling.note_orders(&self.payer);
         let Some(settled @ Settled { order, request, .. }) =
             self.payer.settle(&mut turn.context(), certificate)
         else {
             return false;
         };
         self.attempt = None;
-        let voided = request.filter(|_| order.payment().is_none());
-        let displaced = first.filter(|_| signed.is_some_and(|it| it.payment().is_some() && it != order));
-        voided.into_iter().chain(displaced).for_each(|it| self.retract_link(turn, it, &certificate));
+        self.telling.retract_rivals_of(turn, &order, &certificate);
         self.deliveries.begin(turn, &self.payer, order.seq, self.finishing != Some(order), bustle);
         if order.payment().is_none() || request.is_none() {
             self.keep_spare(turn, &certificate);

@@ -1,11 +1,12 @@
 //! Telling a payee of an order that is still pending, so that the till can show it as in hand, and that it has come to nothing.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use harrow_base::{RequestId, Time};
+use harrow_base::Time;
 use harrow_charter::{Address, Urgency};
+use harrow_ledger::wallet::Payer;
 
-use super::Purse;
 use crate::message::Message;
 use crate::papers::{Certificate, Order, Record, SaleLink};
 use crate::rules::Seq;
@@ -37,6 +38,8 @@ struct Pending {
 #[derive(Default)]
 pub struct Telling {
     links: Vec<Pending>,
+    /// The orders for sales that tills may have in hand. Those of a broken chain stay until their own numbers are settled.
+    told: BTreeSet<Order>,
     retractions: Vec<Retraction>,
 }
 
@@ -45,7 +48,22 @@ impl Telling {
         self.links.push_mut(Pending { order, link, sendings: 0, due: turn.now }).send(turn);
     }
 
-    pub fn retract(&mut self, now: Time, till: Address, certificate: &Certificate) {
+    /// Before a number is settled, which may end all that is signed.
+    pub fn note_orders(&mut self, payer: &Payer) {
+        let signed = payer.chain().zip(payer.payments().line());
+        self.told.extend(signed.filter(|(_, (_, it))| it.purchase.sale().is_some()).map(|(order, _)| *order));
+    }
+
+    /// Shows the certificate to each till that was told of another order at the number which it has settled.
+    pub fn retract_rivals_of(&mut self, turn: &Turn, settled: &Order, certificate: &Certificate) {
+        let ended = Vec::from_iter(self.told.extract_if(.., |it| it.seq <= settled.seq));
+        let rivals = ended.iter().filter(|it| it.seq == settled.seq && *it != settled);
+        for (payee, _) in rivals.filter_map(Order::payment) {
+            self.retract(turn.now, Address::Handset(turn.charter.member(payee).handset), certificate);
+        }
+    }
+
+    fn retract(&mut self, now: Time, till: Address, certificate: &Certificate) {
         if !self.retractions.iter().any(|it| it.till == till && it.certificate == *certificate) {
             self.retractions.push(Retraction {
                 certificate: certificate.clone(),
@@ -77,20 +95,13 @@ impl Telling {
     }
 }
 
-impl Purse {
-    /// The certificate has taken the number of this request's order. If a till was told of that order, it is shown so.
-    pub(super) fn retract_link(&mut self, turn: &Turn, request: RequestId, certificate: &Certificate) {
-        if let Some(keyed) = self.payer.payments().get(request).filter(|it| it.purchase.sale().is_some()) {
-            let till = Address::Handset(turn.charter.member(keyed.purchase.payee).handset);
-            self.telling.retract(turn.now, till, certificate);
-        }
-    }
-}
-
 impl Pending {
     fn send(&mut self, turn: &mut Turn) {
         // A repeat must not take the airtime that the order itself is waiting for.
-        if let Some((payee, _)) = self.order.payment().filter(|_| self.sendings == 0 || !turn.is_dry()) {
+        if self.sendings > 0 && turn.is_dry() {
+            return self.due = turn.now + AGAIN.first;
+        }
+        if let Some((payee, _)) = self.order.payment() {
             let message = Message::Link { order: self.order, link: self.link.clone(), wants_receipt: false };
             turn.send(Address::InEarshot(turn.charter.member(payee).handset), Urgency::Payment, &message);
         }

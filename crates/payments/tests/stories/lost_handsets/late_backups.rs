@@ -33,16 +33,19 @@ fn a_backup_that_replaces_a_blank_wallet_keeps_its_takings_and_counts_each_once(
 #[test]
 fn a_late_backup_that_has_a_taking_without_its_link_is_given_the_link() {
     let mut exchange = Exchange::new();
-    // Only an unchecked till needs the link.
+    // Only an unchecked till needs the link, and only for a payment from before its start.
     exchange.switch_on(handset(VENDOR));
     let sale = exchange.open_sale(VENDOR);
     exchange.lose(|from, to, message| {
         matches!(message, Message::Link { .. })
             || (from, to.handset()) == (handset(VENDOR), handset(BEN).handset())
     });
+    exchange.switch_off(handset(VENDOR));
     exchange.key_in(handset(BEN), purchase(BEN, VENDOR, 450, PaidFor::Sale(sale.1))).unwrap();
     exchange.wait_s(60);
-    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(600);
+    assert_eq!((exchange.takings(VENDOR).len(), exchange.verdict_on(VENDOR, sale, 450)), (1, None));
     let mut backup = exchange.copy_disk(VENDOR);
     exchange.settle_from(VENDOR, Disk::new());
     assert!(exchange.wallet(VENDOR).linked_orders(VENDOR)[0].certified.is_some());

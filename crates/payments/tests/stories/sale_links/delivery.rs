@@ -3,7 +3,7 @@
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
-use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Wire};
+use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Stamp, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
 use harrow_payments::wallet::{PaidFor, Purchase};
@@ -78,6 +78,82 @@ fn a_till_that_missed_a_link_still_shows_the_order_in_hand_while_the_ward_is_out
     buy(&mut exchange, handset(ANN), 7);
     exchange.wait_s(60);
     assert_eq!(links(&mut exchange), [(0, 7, false)]);
+}
+
+#[test]
+fn and_does_so_though_the_payer_had_no_airtime_for_a_repeat_at_first() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, _, _| true);
+    exchange.dry = Some(handset(ANN));
+    buy(&mut exchange, handset(ANN), 7);
+    exchange.wait_s(600);
+    exchange.dry = None;
+    exchange.lose(|_, _, message| !is_link(message));
+    exchange.wait_s(60);
+    assert_eq!(links(&mut exchange), [(0, 7, false)]);
+}
+
+#[test]
+fn a_tagged_payment_needs_no_link_once_it_is_receipted_whatever_its_sum() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|_, _, message| is_link(message));
+    let requests = [0; 2].map(|_| buy(&mut exchange, handset(ANN), sale.1.0));
+    exchange.wait_s(600);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed); 2]);
+    let since = exchange.said.len();
+    exchange.wait_s(7200);
+    assert!(!exchange.said[since..].iter().any(|(.., it)| is_link(it)));
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 800), Some(true));
+}
+
+#[test]
+fn but_its_note_is_sent_until_the_till_has_it() {
+    let mut exchange = Exchange::new();
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|_, _, message| is_link(message));
+    let noted = Purchase { note: "eggs".into(), ..purchase(ANN, VENDOR, 450, PaidFor::Sale(sale.1)) };
+    let request = exchange.key_in(handset(ANN), noted).unwrap();
+    exchange.wait_s(600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+    exchange.switch_on(handset(VENDOR));
+    exchange.settle();
+    exchange.switch_on(handset(VENDOR));
+    assert_eq!(exchange.till_with(VENDOR, sale, 450).paid[0].payers_note, "eggs");
+}
+
+/// Ann has paid the lost handset for a sale with the same number, and anyone can show that certificate again.
+#[test]
+fn a_tag_from_before_a_blank_tills_start_does_not_stand_for_a_link() {
+    for seconds_before in [60, 7200] {
+        let mut exchange = Exchange::new();
+        exchange.switch_off(handset(ANN));
+        let order = Order { paid_for: PaidFor::Sale(exchange.open_sale(VENDOR).1), ..anns_order(0) };
+        let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
+        exchange.wait_s(seconds_before);
+        exchange.restart_from(handset(VENDOR), Disk::new());
+        let sale = exchange.open_sale(VENDOR);
+        exchange.say(handset(ANN), handset(VENDOR), show);
+        exchange.wait_s(600);
+        assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
+    }
+}
+
+/// Another handset with the vendor's key has taken it.
+#[test]
+fn nor_does_one_that_a_witness_shows_it() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    let sale = exchange.open_sale(VENDOR);
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    exchange.wait_s(60);
+    let order = Order { paid_for: PaidFor::Sale(sale.1), ..anns_order(0) };
+    let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
+    exchange.heal();
+    exchange.say(exchange.witnesses(ANN)[0], handset(VENDOR), show);
+    exchange.wait_s(600);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
 }
 
 #[test]
@@ -159,15 +235,11 @@ fn a_sale_whose_link_was_lost_with_its_payers_handset_is_not_called_unpaid() {
         pay_and_lose_the_link(&mut exchange, sale.1);
         let later = exchange.open_sale(VENDOR);
         let verdicts = [sale, other, later].map(|it| exchange.verdict_on(VENDOR, it, 450));
-        assert_eq!(
-            verdicts,
-            [(is_tagged && is_checked).then_some(true), is_tagged.then_some(false), Some(false)]
-        );
+        assert_eq!(verdicts, [is_tagged.then_some(true), is_tagged.then_some(false), Some(false)]);
     }
 }
 
 #[test]
-#[should_panic(expected = "the till cannot tell")]
 fn and_is_shown_as_paid_though_it_was_opened_before_the_till_was_checked() {
     let mut exchange = Exchange::new();
     exchange.switch_on(handset(VENDOR));
