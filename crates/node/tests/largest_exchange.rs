@@ -179,6 +179,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 all_until: u32::MAX,
                 ids: vec![tag],
                 alike: vec![(member, 500)],
+                sales: vec![(member, u16::MAX)],
                 payees: vec![member],
             },
             attempt,

@@ -15,7 +15,7 @@ use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
 use serde::Deserialize;
 
 use super::forms::{self, NewRefund};
-use super::handset::{amount, key_in_payment, retired_key, taken};
+use super::handset::{amount, retired_key, taken};
 use super::till::load_till;
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
@@ -80,8 +80,9 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
     }
     let (taking, given_id, wanted) =
         (paid.taking, form.id.map(RequestId), form.amount.map(amount).transpose()?);
+    let refunded = taking.clone();
     let decide = move |turn: &Turn<Handset>| match (
-        plan(&taking, given_id, wanted, turn.node.payments())?,
+        plan(&refunded, given_id, wanted, turn.node.payments())?,
         retired_key(turn, taking.payee),
     ) {
         (Plan::New(_), Some(retired)) => Err(Problem::invalid(retired.to_string())),
@@ -101,7 +102,12 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
                     Ok::<_, Problem>((payment, is_another))
                 }
                 Plan::New(purchase) => {
-                    let payment = key_in_payment(turn, id, purchase, terms, Novelty::MayBeRepeat)?;
+                    let made = turn.node.pay_as(turn.now, id, purchase, terms, Novelty::MayBeRepeat);
+                    made.map_err(|error| Problem::invalid(error.to_string()))?;
+                    // With no `amount` it takes the sum of its first try.
+                    let Plan::Repeat(payment) = plan(&taking, Some(id), wanted, turn.node.payments())? else {
+                        return Err(taken(id));
+                    };
                     // Only a first try on a lost disk can have moved the money already.
                     let was_made = super::account::is_spent(&payment);
                     Ok((payment, was_made))

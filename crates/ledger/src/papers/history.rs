@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Charter, MemberId};
 
-use super::{Nonce, Order, Stamp, Wire};
+use super::{Nonce, Order, SaleNumber, Stamp, Wire};
 use crate::rules::{Round, Seq};
 use crate::wire_fields;
 
@@ -24,10 +24,12 @@ pub struct HistoryQuery {
     pub ids: Vec<Nonce>,
     /// Payments of these sums to these payees are wanted, unless they [name their requests](Order::names_its_request).
     pub alike: Vec<(MemberId, i128)>,
+    /// So are all payments to these payees for the sales with these numbers.
+    pub sales: Vec<(MemberId, u16)>,
     /// The last payment to each of these is wanted.
     pub payees: Vec<MemberId>,
 }
-wire_fields!(HistoryQuery { member, from, until, all_until, ids, alike, payees });
+wire_fields!(HistoryQuery { member, from, until, all_until, ids, alike, sales, payees });
 
 impl HistoryQuery {
     /// To the head of the account, seeking nothing in particular.
@@ -39,6 +41,7 @@ impl HistoryQuery {
             all_until: 0,
             ids: Vec::new(),
             alike: Vec::new(),
+            sales: Vec::new(),
             payees: Vec::new(),
         }
     }
@@ -48,6 +51,10 @@ impl HistoryQuery {
         order.seq < self.all_until
             || order.paid_for.refund_of().is_some()
             || order.mark.is_some_and(|mark| self.ids.iter().any(|id| mark.names(id.0)))
+            || self
+                .sales
+                .iter()
+                .any(|&(payee, sale)| order.pays(payee) && order.paid_for.sale() == Some(SaleNumber(sale)))
             || order.payment().is_some_and(|(payee, sum)| self.alike.contains(&(payee, sum.into())))
                 && !order.names_its_request()
     }

@@ -47,6 +47,8 @@ pub enum Binding {
     Id,
     /// The one at this number in this epoch. No other request is ever bound to that.
     Slot(Epoch, Seq),
+    /// It is a repeat, and has been ended by the order of its first try, which another disk made.
+    FirstTry,
 }
 
 impl Binding {

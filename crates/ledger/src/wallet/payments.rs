@@ -69,15 +69,10 @@ impl Keyed {
         self.mark ^ Mark::LAPSE
     }
 
-    /// Whether the order pays just what was asked, or pays nothing.
-    pub(super) fn fits(&self, order: &Order) -> bool {
-        order.payment().is_none_or(|sum| sum == self.purchase.payment())
-    }
-
     /// Whether this order of this epoch stands for it.
     pub(super) fn is_ended_by(&self, order: &Order, epoch: Epoch) -> bool {
         let is_bound = || order.payment().is_some() && self.binding == Binding::Slot(epoch, order.seq);
-        self.fits(order) && order.mark.map_or_else(is_bound, |mark| mark.names(self.mark))
+        self.purchase.fits(order) && order.mark.map_or_else(is_bound, |mark| mark.names(self.mark))
     }
 
     /// Its order may lack its id only before this number.
@@ -209,18 +204,20 @@ impl Payments {
     }
 
     /// Another disk had the request by this date, so a repeat does not move it to a later day.
-    pub(super) fn backdate(&mut self, cx: &mut Context, request: RequestId, date: Time) {
+    pub(super) fn note_first_try(&mut self, cx: &mut Context, request: RequestId, date: Time) {
         let Some(keyed) = self.all.get_mut(&request) else { return };
         keyed.keyed_at = keyed.keyed_at.min(cx.now - cx.date.since(date));
         keyed.keyed_on = Some(keyed.keyed_on.map_or(date, |it| it.min(date)));
+        keyed.binding = Binding::FirstTry;
         PAYMENTS.put(cx.writes, &request, keyed);
     }
 
     /// An order that stands for the request has been certified.
     pub(super) fn end_by(&mut self, cx: &mut Context, request: RequestId, order: &Order) {
-        if let Some(stage) = self.get(request).map(|keyed| keyed.stage_after(order)) {
-            self.move_to(cx, request, stage);
-        }
+        let Some(keyed) = self.all.get_mut(&request) else { return };
+        keyed.purchase.amount = order.payment().map_or(keyed.purchase.amount, |(_, amount)| amount);
+        let stage = keyed.stage_after(order);
+        self.move_to(cx, request, stage);
     }
 
     pub fn get(&self, request: RequestId) -> Option<&Keyed> {

@@ -6,7 +6,7 @@ use harrow_base::RequestId;
 use harrow_charter::{Amount, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::papers::{Mark, Memo, PaidFor, SaleNumber};
+use crate::papers::{Mark, Memo, Order, PaidFor, SaleNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purchase {
@@ -26,10 +26,28 @@ impl Purchase {
 
     /// The mark that every device gives this request. Certified orders bear it, so the way to work it out must never change.
     pub(super) fn mark(&self, request: RequestId) -> u32 {
-        let fields = (request, self.payer, self.payee, self.amount, &self.note, self.paid_for);
+        // A client may leave a refund's sum to the disk, and two disks can differ.
+        let amount = if self.paid_for.refund_of().is_some() { Amount::ZERO } else { self.amount };
+        let fields = (request, self.payer, self.payee, amount, &self.note, self.paid_for);
         let bytes = postcard::to_allocvec(&fields).expect("a request is plain data");
         let [a, b, c, d, ..] = blake3::derive_key("harrow 2027 mark", &bytes);
         u32::from_be_bytes([a, b, c, d]) & !Mark::TAKEOVER
+    }
+
+    /// Whether an order that names this request can stand for it: it pays what was asked, or pays nothing.
+    pub(super) fn fits(&self, order: &Order) -> bool {
+        order.payment().is_none_or(|it| it == self.payment())
+            || order.names_its_request() && self.paid_for.refund_of().is_some() && self.has_subject_of(order)
+    }
+
+    /// Whether the order pays the same member for the same sale, or refunds the same taking.
+    pub(super) fn has_subject_of(&self, order: &Order) -> bool {
+        self.paid_for != PaidFor::Anything && order.paid_for == self.paid_for && order.pays(self.payee)
+    }
+
+    /// The sale that its order will name.
+    pub(super) fn tag(&self) -> Option<SaleNumber> {
+        self.sale().filter(|it| it.is_challenge())
     }
 
     pub fn sale(&self) -> Option<SaleNumber> {

@@ -52,8 +52,7 @@ impl Payer {
                 // What would hold even a request that has just been made must not be skipped.
                 let unheld = || self.payments.open().filter(|(_, it)| it.stage != Stage::Held);
                 query.payees = Vec::from_iter(BTreeSet::from_iter(unheld().map(|(_, it)| it.purchase.payee)));
-                let alike = unheld().filter(|&(request, it)| self.may_be_repeat(request, it));
-                query.alike = alike.map(|(_, it)| (it.purchase.payee, it.purchase.amount.into())).collect();
+                unheld().for_each(|(request, it)| self.seek_duplicates(request, it, &mut query));
             }
         }
         HistoryReader::of(&mut self.reader, query)

@@ -9,7 +9,6 @@ use alloc::vec::Vec;
 use harrow_base::{Duration, RequestId, Time};
 
 use super::Payer;
-use super::tracing::may_be_first_try;
 use crate::papers::{Order, Stamp};
 use crate::wallet::{Context, Keyed, Stage};
 
@@ -68,7 +67,7 @@ impl Payer {
             Some(asked_at) => may_replace && !asked_at.is_after(cx, date),
             None => may_replace || is_rivals && order.is_unique(),
         };
-        is_sign || may_be_first_try(order, &keyed.purchase) && self.may_be_repeat(request, keyed)
+        is_sign || self.may_be_duplicate(request, keyed, order)
     }
 
     /// Whether a client may have repeated it, and the member has not said otherwise.

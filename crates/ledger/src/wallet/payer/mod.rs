@@ -227,11 +227,13 @@ impl Payer {
         let is_refused =
             (!awaits_fence || self.is_retired) && self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.draw_mark(cx);
-        let binding = if is_refused || awaits_fence { Binding::Id } else { self.bind() };
+        let stage =
+            is_refused.then_some(Stage::Done(Outcome::Refused)).or(self.first_stage(&purchase, false));
+        let binding = if stage.is_some() || awaits_fence { Binding::Id } else { self.bind() };
         self.take(cx, request, purchase, mark, binding);
-        // This refusal is saved with the request itself, so no backup can hold one without the other.
-        if is_refused {
-            self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));
+        // A refusal is saved with the request itself, so no backup can hold one without the other.
+        if let Some(stage) = stage {
+            self.payments.move_to(cx, request, stage);
         }
     }
 

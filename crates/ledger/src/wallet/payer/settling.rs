@@ -73,6 +73,9 @@ impl Payer {
         if let Some(certificate) = order.payment().and(certificate) {
             self.owe(cx, request, order, certificate);
         }
+        if let Some(request) = request.filter(|&it| !keeps_epoch && self.is_repeat_of(it, dates.likely)) {
+            self.payments.note_first_try(cx, request, dates.likely);
+        }
         request.inspect(|&request| self.payments.end_by(cx, request, &order));
         let may_hide_refund = is_foreign && self.may_be_unnamed_refund(&order);
 
@@ -111,7 +114,7 @@ impl Payer {
         let is_in_turn = order.mark.is_none() && epoch == Epoch::First && !self.account.last_was_foreign;
         let in_turn =
             || self.payments.oldest_open().filter(|(_, it)| is_in_turn && it.binding == Binding::LegacyTurn);
-        named.or_else(|| in_turn().filter(|(_, it)| order.payment().is_some() && it.fits(order)))
+        named.or_else(|| in_turn().filter(|(_, it)| order.payment().is_some() && it.purchase.fits(order)))
     }
 
     /// Owes a payment's certificate to its payee.

@@ -3,7 +3,8 @@
 //! A client may repeat a request that only a lost disk knew. So unless a request is known to be new, its mark is worked out from
 //! the client's id, its order always bears it, and it is signed only once no earlier order can bear it too.
 //!
-//! A pending request is traced in the same way if the witnesses who hold its numbers were out of reach as the device passed them.
+//! A payment that names a sale is traced too, and held if that sale has been paid. A pending request is traced in the same way if the
+//! witnesses who hold its numbers were out of reach as the device passed them.
 
 use alloc::vec::Vec;
 
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catching_up::IDS_MAX;
 use super::{Payer, TakingsBounds};
-use crate::papers::{HistoryAnswer, HistoryQuery, Nonce, Order};
+use crate::papers::{HistoryAnswer, HistoryQuery, Nonce, Order, Stamp};
 use crate::rules::Seq;
 use crate::wallet::history::{Agreed, Gap};
 use crate::wallet::{Binding, Context, Epoch, HistoryReader, Keyed, Outcome, Purchase, Stage};
@@ -35,35 +36,62 @@ impl Payer {
     /// The order of an earlier try at this request and its date, if the device has seen one.
     pub fn first_try(&self, request: RequestId, purchase: &Purchase) -> Option<(Order, Time)> {
         let mark = purchase.mark(request);
-        let fits = |order: &Order| order.payment().is_none_or(|it| it == purchase.payment());
-        self.past.orders().find(|(it, _)| it.mark.is_some_and(|it| it.names(mark)) && fits(it)).copied()
+        self.past
+            .orders()
+            .find(|(it, _)| it.mark.is_some_and(|it| it.names(mark)) && purchase.fits(it))
+            .copied()
     }
 
-    /// As [`Self::key_in`], for a request that may be a repeat.
+    /// Whether an order of this date, which stands for the request, is older than this disk's record of it.
+    pub(super) fn is_repeat_of(&self, request: RequestId, date: Time) -> bool {
+        let is_older = |keyed: &Keyed| keyed.keyed_on.is_none_or(|on| date + Stamp::UNIT <= on);
+        self.payments.get(request).is_some_and(|it| it.may_be_repeat(request) && is_older(it))
+    }
+
+    /// As [`Self::key_in`], for a request that may be a repeat. If it `may_omit_id`, its order is as short as any other,
+    /// and a repeat of it on another disk is held.
     pub fn key_in_repeatable(
         &mut self,
         cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
         takings: TakingsBounds,
+        may_omit_id: bool,
     ) {
-        let (first_try, unseen) = (self.first_try(request, &purchase), self.past.unlisted_span());
-        let is_doubtful = self.past.orders().any(|(order, _)| may_be_first_try(order, &purchase));
+        let (first_try, stage) = (self.first_try(request, &purchase), self.first_stage(&purchase, true));
         // A refusal takes a void, which the next try must find. A retired key can neither sign one nor pay that try.
         let is_refused = self.is_retired && self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.flag_takeover(purchase.mark(request));
-        self.take(cx, request, purchase, mark, Binding::Id);
+        let joins_line = first_try.is_none() && !is_refused && stage.is_none();
+        let binding = if may_omit_id && joins_line { self.bind() } else { Binding::Id };
+        self.take(cx, request, purchase, mark, binding);
         if let Some((order, date)) = first_try {
-            self.payments.backdate(cx, request, date);
-            self.adopt(cx, request, &order);
-        } else if is_refused {
-            self.payments.move_to(cx, request, Stage::Done(Outcome::Refused));
-        } else if let Some((from, until)) = unseen {
-            let trace = Trace { was_pending: false, from, until, epoch: Epoch::Unknown, is_doubtful };
-            self.payments.move_to(cx, request, Stage::Tracing(trace));
-        } else if is_doubtful {
-            self.hold(cx, request);
+            self.adopt(cx, request, &order, date);
+        } else if let Some(stage) = is_refused.then_some(Stage::Done(Outcome::Refused)).or(stage) {
+            self.payments.move_to(cx, request, stage);
         }
+    }
+
+    /// That of a new request which cannot join the line, since an order that the device has passed may duplicate it.
+    pub(super) fn first_stage(&self, purchase: &Purchase, may_be_repeat: bool) -> Option<Stage> {
+        let is_doubtful = self.past.orders().any(|(order, _)| may_duplicate(order, purchase, may_be_repeat));
+        let unseen = self.past.unlisted_span().filter(|_| may_be_repeat || purchase.tag().is_some());
+        let trace =
+            |(from, until)| Trace { was_pending: false, from, until, epoch: Epoch::Unknown, is_doubtful };
+        unseen.map(trace).map(Stage::Tracing).or(is_doubtful.then_some(Stage::Held))
+    }
+
+    /// For an order that the disk does not know, unless the member has said that the request is wanted all the same.
+    pub(super) fn may_be_duplicate(&self, request: RequestId, keyed: &Keyed, order: &Order) -> bool {
+        !self.confirmed.contains_key(&request)
+            && may_duplicate(order, &keyed.purchase, keyed.may_be_repeat(request))
+    }
+
+    /// Has the query seek every such order.
+    pub(super) fn seek_duplicates(&self, request: RequestId, keyed: &Keyed, query: &mut HistoryQuery) {
+        let Purchase { payee, amount, .. } = keyed.purchase;
+        query.alike.extend(self.may_be_repeat(request, keyed).then_some((payee, amount.into())));
+        query.sales.extend(keyed.purchase.tag().map(|sale| (payee, sale.0)));
     }
 
     /// The stage of a request that may have ended between the open number and this one, which the device is about to skip.
@@ -102,13 +130,13 @@ impl Payer {
     /// The next query, if any request is being traced.
     pub fn trace(&mut self) -> Option<&mut HistoryReader> {
         let mut query = HistoryQuery::new(self.member, self.next_traced().next()?.2.from);
-        for (_, keyed, trace) in self.next_traced() {
+        for (request, keyed, trace) in self.next_traced() {
             query.until = query.until.max(Some(trace.until.min(self.account.next)));
             query.all_until = query.all_until.max(keyed.bound_until());
             query.ids.push(Nonce(keyed.mark));
-            query
-                .alike
-                .extend((!trace.is_doubtful).then(|| (keyed.purchase.payee, keyed.purchase.amount.into())));
+            if !trace.is_doubtful {
+                self.seek_duplicates(request, keyed, &mut query);
+            }
         }
         Some(HistoryReader::of(&mut self.tracer, query))
     }
@@ -123,8 +151,8 @@ impl Payer {
         let mut has_moved = false;
         for (request, keyed, trace) in Vec::from_iter(self.next_traced().map(|it| (it.0, it.1.clone(), it.2)))
         {
-            match self.read_page(cx, &keyed, trace, &agreed) {
-                Reading::Found(order) => self.adopt(cx, request, &order),
+            match self.read_page(cx, (request, &keyed), trace, &agreed) {
+                Reading::Found(order, date) => self.adopt(cx, request, &order, date),
                 Reading::Next(stage) if stage == keyed.stage => continue,
                 Reading::Next(stage) => self.payments.move_to(cx, request, stage),
             }
@@ -134,18 +162,24 @@ impl Payer {
         has_moved
     }
 
-    fn read_page(&self, cx: &Context, keyed: &Keyed, mut trace: Trace, agreed: &Agreed) -> Reading {
+    fn read_page(
+        &self,
+        cx: &Context,
+        (request, keyed): (RequestId, &Keyed),
+        mut trace: Trace,
+        agreed: &Agreed,
+    ) -> Reading {
         let Agreed { gap, first, page, has_more, .. } = agreed;
         // A page that ends where it begins has met a bypassed number, whose order may have been this request's.
         let is_bypassed = page.until == *first && *has_more && *first < trace.until;
         let mut is_unknowable = is_bypassed;
-        for order in &page.orders {
+        for (order, dates) in page.orders.iter().zip(&agreed.dates) {
             trace.epoch = if order.seq == trace.from { trace.epoch } else { Epoch::Unknown }.after(order);
             trace.from = order.seq.saturating_add(1);
             if keyed.is_ended_by(order, trace.epoch) {
-                return Reading::Found(*order);
+                return Reading::Found(*order, dates.likely);
             } else if self.past.is_foreign(order.seq) {
-                trace.is_doubtful |= may_be_first_try(order, &keyed.purchase);
+                trace.is_doubtful |= self.may_be_duplicate(request, keyed, order);
                 is_unknowable |= self.may_stand_for(order, keyed, cx.charter);
             }
         }
@@ -173,7 +207,8 @@ impl Payer {
     }
 
     /// An order at a number that the device has passed turns out to stand for this request.
-    fn adopt(&mut self, cx: &mut Context, request: RequestId, order: &Order) {
+    fn adopt(&mut self, cx: &mut Context, request: RequestId, order: &Order, date: Time) {
+        self.payments.note_first_try(cx, request, date);
         self.past.forget(cx, order.seq);
         self.payments.end_by(cx, request, order);
         if order.payment().is_some() {
@@ -183,11 +218,13 @@ impl Payer {
 }
 
 enum Reading {
-    Found(Order),
+    Found(Order, Time),
     Next(Stage),
 }
 
-/// For an order that the disk does not know: it pays just the same, and does not say under which id it was asked for.
-pub(super) fn may_be_first_try(order: &Order, purchase: &Purchase) -> bool {
-    order.payment() == Some(purchase.payment()) && !order.names_its_request()
+/// For an order that the disk does not know: it pays the same sale, or it pays just the same and does not say under which id
+/// it was asked for.
+fn may_duplicate(order: &Order, purchase: &Purchase, may_be_repeat: bool) -> bool {
+    purchase.sale().is_some() && purchase.has_subject_of(order)
+        || may_be_repeat && order.payment() == Some(purchase.payment()) && !order.names_its_request()
 }

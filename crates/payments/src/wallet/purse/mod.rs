@@ -188,7 +188,11 @@ impl Purse {
         if novelty == Novelty::New && !is_repeat {
             self.payer.key_in(&mut turn.context(), request, purchase, takings, self.fence_at.is_some());
         } else {
-            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings);
+            // A market jams if all its orders bear ids. Refunds are few, and one that is held cannot be confirmed.
+            let may_omit_id = turn.carrier.is_in_crowd()
+                && self.fence_at.is_none()
+                && purchase.paid_for.refund_of().is_none();
+            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings, may_omit_id);
         }
         if self.payer.payments().get(request).is_some_and(|it| it.stage == Stage::Done(Outcome::Refused)) {
             self.note_obstacle(turn, request, 0);

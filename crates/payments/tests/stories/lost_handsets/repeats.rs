@@ -2,7 +2,8 @@
 
 use harrow_base::RequestId;
 use harrow_base::disk::Disk;
-use harrow_ledger::papers::{Deed, Mark, Order, Stamp};
+use harrow_ledger::audit::certificates;
+use harrow_ledger::papers::{Deed, Mark, Order, SaleNumber, Stamp};
 use harrow_payments::wallet::Outcome::{self, Completed, Released};
 use harrow_payments::wallet::{Novelty, PaidFor, Purchase, Terms};
 use itertools::iproduct;
@@ -208,7 +209,6 @@ fn a_repeat_keeps_the_date_of_its_first_try() {
 }
 
 #[test]
-#[should_panic(expected = "it has moved to another day")]
 fn and_so_does_one_that_comes_before_the_past_is_listed() {
     repeat_a_week_later(0);
 }
@@ -227,4 +227,75 @@ fn a_programs_regular_payment_is_held_only_once_after_a_recovery() {
     pay_cat(&mut exchange, OTHER_ID, 100);
     exchange.settle();
     assert_eq!(listed(&mut exchange, OTHER_ID), Some(Completed), "she is asked again");
+}
+
+/// A client asks for "the rest", and each disk works that out from the refunds that it knows of.
+#[test]
+fn a_refund_of_the_rest_ends_as_its_first_try_did_though_an_old_disk_makes_it_another_sum() {
+    for (is_released, wait_s) in iproduct!([false, true], [0, 3600]) {
+        let mut exchange = Exchange::in_use();
+        exchange.pay(BEN, ANN, 1000);
+        exchange.wait_s(300);
+        let (backup, refund) = (exchange.copy_disk(ANN), |sum| purchase(ANN, BEN, sum, PaidFor::Refund(0)));
+        exchange.mute(handset(ANN));
+        send(&mut exchange, ID, refund(700));
+        exchange.wait_s(1);
+        if is_released {
+            exchange.release(ANN, ID);
+        }
+        exchange.settle();
+        exchange.restart_from(handset(ANN), backup);
+        exchange.wait_s(wait_s);
+        send(&mut exchange, ID, refund(1000));
+        exchange.settle();
+        let expected = if is_released { (Some(Released), -1000) } else { (Some(Completed), -300) };
+        assert_eq!((listed(&mut exchange, ID), exchange.balance(BEN)), expected);
+        assert!(is_released || exchange.payments(ANN).pop().unwrap().purchase == refund(700));
+    }
+}
+
+#[test]
+fn a_sale_that_a_lost_disk_has_paid_is_not_paid_again_unasked() {
+    let buy = |exchange: &mut Exchange, number| {
+        exchange.key_in(handset(ANN), purchase(ANN, CAT, 100, PaidFor::Sale(number))).unwrap()
+    };
+    let mut tagged = (0..=u16::MAX).map(SaleNumber).filter(|it| it.is_challenge());
+    let [paid, unpaid] = [(); 2].map(|()| tagged.next().unwrap());
+    after_each_loss(
+        |exchange| _ = buy(exchange, paid),
+        |exchange| {
+            let [again, _] = [paid, unpaid].map(|number| buy(exchange, number));
+            exchange.settle();
+            assert_eq!(exchange.balance(CAT), 200, "the sale was paid twice");
+            exchange.answer(handset(ANN), &[again], &[]);
+            assert_eq!(exchange.balance(CAT), 300);
+        },
+    );
+}
+
+#[test]
+fn in_a_crowd_an_order_bears_no_id_and_the_member_is_asked_about_its_repeat() {
+    let first_try = |exchange: &mut Exchange| {
+        exchange.market = Some(0.0);
+        pay_cat(exchange, ID, 100);
+        exchange.wait_s(600);
+        exchange.market = None;
+        let held = certificates(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap();
+        let order = held.iter().flat_map(|it| &it.batch.orders).find(|it| it.pays(CAT)).unwrap();
+        assert_eq!(order.mark, None, "it is longer than one with a start");
+    };
+    after_each_loss(first_try, |exchange| {
+        pay_cat(exchange, ID, 100);
+        exchange.settle();
+        assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![ID], 100));
+    });
+}
+
+#[test]
+fn a_blank_handset_lists_each_earlier_payment_at_its_own_time() {
+    let mut exchange = Exchange::in_use();
+    let made_at = exchange.payments(ANN)[0].keyed_at;
+    exchange.wait_s(5 * 3600);
+    exchange.settle_from(ANN, Disk::new());
+    assert!(exchange.wallet(ANN).past_payments(ANN)[0].1.abs_diff(made_at) <= Stamp::UNIT);
 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use harrow_base::Dice;
 use harrow_base::disk::Disk;
+use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
 use harrow_payments::wallet::pairing::Sums;
-use harrow_payments::wallet::{Day, PaidFor, add_takings, has_own_past};
+use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_takings, has_own_past};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -82,6 +82,26 @@ fn a_refund_that_was_made_since_the_backup_is_taken_off_the_restored_day() {
     exchange.settle();
     exchange.settle_from(BEN, noticed(backup));
     assert_eq!((nets(&mut exchange), today(&mut exchange)), (vec![600], (1000, false)));
+}
+
+#[test]
+fn a_refund_that_is_repeated_on_a_replacement_is_in_no_second_day() {
+    let mut exchange = stall();
+    let refund = |exchange: &mut Exchange| {
+        let (id, refund) = (RequestId(77), purchase(BEN, ANN, 900, PaidFor::Refund(0)));
+        exchange
+            .with_wallet(BEN, |it, turn| it.pay_as(turn, id, refund, Terms::Current, Novelty::MayBeRepeat))
+            .unwrap();
+        exchange.settle();
+    };
+    take(&mut exchange, ANN, 1000);
+    refund(&mut exchange);
+    exchange.wait_s(3 * DAY_S);
+    exchange.settle_from(BEN, Disk::new());
+    take(&mut exchange, CAT, 50);
+    refund(&mut exchange);
+    exchange.switch_on(handset(BEN));
+    assert_eq!(nets(&mut exchange).iter().sum::<i128>(), 50);
 }
 
 /// Customers pay a sale in parts, some of which are given back.

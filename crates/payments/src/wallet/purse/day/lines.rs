@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::Table;
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Charter, MemberId};
-use harrow_ledger::wallet::{Held, Purchase, Taking, Tick};
+use harrow_ledger::wallet::{Binding, Held, Purchase, Taking, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::book::{Booking, DayLine, Entry};
@@ -132,7 +132,10 @@ impl Purse {
                 continue;
             };
             // Another device's refund counts if its taking does.
-            let is_counted = matches!(source, Source::Request(_))
+            let is_own = |request| {
+                self.payer.payments().get(request).is_some_and(|it| it.binding != Binding::FirstTry)
+            };
+            let is_counted = matches!(source, Source::Request(it) if is_own(it))
                 || (self.till.held(entry.customer, entry.seq))
                     .is_some_and(|it| self.booking_of(it, charter) == Booking::Counted);
             let booking = if is_counted { Booking::Counted } else { Booking::Earlier };
