@@ -1,5 +1,5 @@
 # 385. A repeat after a restore moved a refund to today in the statement
-**State:** partly fixed. Found by a model, testing the payer on real processes.
+**State:** fixed, with [bug 454](454-a-repeated-refund-in-a-second-day.md). Found by a model, testing the payer on real processes.
 
 ## How it showed
 A refund of day 10 was repeated on day 12. It was then dated day 12, and `repeated` was false.
@@ -10,10 +10,8 @@ The fix of [bug 222](222-a-repeated-id.md) caused it. The new request took the p
 ## Fix
 A repeat whose first try is already listed takes that order's date, and such a refund is called repeated.
 
-**Left open:** a first try that is found only after the repeat was answered. Backdating that was written and taken out, since `keyed_s` would change under a client that has read it. It needs a second saved date.
-
 ## Tests
-`a_repeat_keeps_the_date_of_its_first_try`. `and_so_does_one_that_comes_before_the_past_is_listed` is expected to fail.
+`a_repeat_keeps_the_date_of_its_first_try`.
 
 ## Cost
 None.
