@@ -102,7 +102,7 @@ impl WitnessCore {
             Start::Founding => Memory::Checked,
             Start::Restart => catch_up::memory_on(disk, ward, is_successor)?,
         };
-        let catch_up = CatchUp::load(ward, memory, disk, context.writes)?;
+        let catch_up = CatchUp::load(context, ward, seat, memory, disk)?;
         Ok(Self {
             ward,
             seat,

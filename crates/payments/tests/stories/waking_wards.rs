@@ -3,10 +3,11 @@
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::stewardship::Curb;
+use harrow_ledger::audit::open_votes;
 use harrow_payments::wallet::Outcome::Completed;
 use itertools::Itertools;
 
-use crate::dead_witnesses::replace;
+use crate::dead_witnesses::{half_pay, replace};
 use crate::exchange::*;
 use crate::forgetful_wards::copy_for_revival;
 use crate::stewards_word;
@@ -194,4 +195,20 @@ fn a_freeze_that_is_only_heard_of_ends_once_five_peers_lack_it() {
     let request = exchange.pay(ANN, BEN, 100);
     exchange.wait_s(600);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// That would be the third vote, on which the payment can be finished.
+#[test]
+fn a_wiped_holder_does_not_take_up_the_votes_of_the_two_that_lack_the_freeze() {
+    let mut exchange = stewards_word::exchange();
+    let witnesses = exchange.witnesses(ANN);
+    half_pay(&mut exchange, &[5, 6]);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    let frozen = exchange.charter.with_curbs_ahead(vec![Curb { number: 9, member: ANN, limit: None }]);
+    exchange.adopt(frozen, &witnesses[4..]);
+    exchange.restart_from(witnesses[4], Disk::new());
+    exchange.wait_s(600);
+    assert!(exchange.is_awake(witnesses[4]));
+    assert_eq!((open_votes(&exchange.disks[&witnesses[4]]).unwrap(), exchange.audit().payments), (vec![], 0));
 }

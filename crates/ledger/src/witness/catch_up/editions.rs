@@ -24,9 +24,15 @@ pub struct Editions {
 }
 
 impl Editions {
-    pub fn load(ward: WardId, disk: &Disk) -> Result<Self, Damaged> {
-        let (by_seat, early_curbs) = EDITIONS.load::<BTreeMap<_, _>>(disk)?.remove(&ward).unwrap_or_default();
-        Ok(Self { ward, by_seat, early_curbs })
+    /// A disk from an earlier release has only its charter to go by.
+    pub fn load(context: &mut Context, ward: WardId, seat: Seat, disk: &Disk) -> Result<Self, Damaged> {
+        if let Some((by_seat, early_curbs)) = EDITIONS.load::<BTreeMap<_, _>>(disk)?.remove(&ward) {
+            return Ok(Self { ward, by_seat, early_curbs });
+        }
+        let mut editions = Self { ward, by_seat: [0; SEATS], early_curbs: EarlyCurbs::new() };
+        editions.note_own(context, seat);
+        editions.save(context);
+        Ok(editions)
     }
 
     pub fn of(&self, seat: Seat) -> u32 {

@@ -187,11 +187,18 @@ impl WitnessCore {
             let recalled: Vec<_> =
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
             let uncurbed = self.uncurbed(&paper, &pledges, context.charter);
+            let abstentions = match &paper {
+                Paper::Submission(it) => {
+                    Vec::from_iter(self.abstentions(it, context.charter).into_iter().copied())
+                }
+                Paper::Opening(_) => Vec::new(),
+            };
             let is_first_round = paper.turn().0 == 0;
             let footing = |order: &Order| match recalled.contains(order) {
                 _ if is_first_round && (is_outvoted(order) || contested.contains(order)) => Footing::Hearsay,
                 true => Footing::Recalled,
                 false if memory != Memory::Lost && uncurbed.contains(order) => Footing::Uncurbed,
+                false if abstentions.contains(order) => Footing::Hearsay,
                 false => alone,
             };
             match paper {

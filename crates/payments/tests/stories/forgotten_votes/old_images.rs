@@ -53,6 +53,15 @@ fn a_power_cut_after_a_freeze_leaves_no_doubt() {
     assert!(is_released(&mut exchange, request));
 }
 
+/// An earlier release saved no edition, and the freeze may have been in force for months.
+#[test]
+fn nor_does_an_upgrade() {
+    let (mut exchange, request, _) = frozen_with_votes_of(&[0, 1], &[]);
+    exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| key[0] != 0x08));
+    restart(&mut exchange, &[0, 1, 2, 3, 4, 5, 6]);
+    assert!(is_released(&mut exchange, request));
+}
+
 /// Three of the five may have voted and been put back, for all that any disk shows. The freeze was not yet in force.
 #[test]
 fn five_that_were_off_at_the_freeze_finish_the_payment() {
