@@ -241,3 +241,17 @@ fn a_plan_that_the_model_passes_and_that_jams_is_not_passed() {
     assert_eq!(Plan::estimate(&draft).unwrap().verdict.outlook, Outlook::Copes);
     assert_ne!(Plan::make(&draft).unwrap().verdict.outlook, Outlook::Copes);
 }
+
+/// Five relays are in the west, one on the pass, and one beyond it.
+#[test]
+fn a_relay_whose_loss_leaves_a_bare_quorum_is_a_weak_point() {
+    let mut draft = two_towns();
+    let is_gone = |site: &str| {
+        (5..14).any(|it| site == format!("west{it}")) || (1..14).any(|it| site == format!("east{it}"))
+    };
+    draft.sites.retain(|it| !is_gone(&it.site));
+    draft.links.retain(|it| !is_gone(&it.from) && !is_gone(&it.to));
+    draft.handsets.iter_mut().for_each(|it| it.home = "west-green".into());
+    let plan = Plan::estimate(&draft).unwrap().to_string();
+    assert!(plan.contains("pass: 0 members without a quorum; 3 unable to pay after a power cut"), "{plan}");
+}

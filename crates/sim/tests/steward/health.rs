@@ -138,3 +138,19 @@ fn a_relay_is_not_replaced_while_wiped_peers_are_catching_up() {
         "it was signed: {troubles:?}"
     );
 }
+
+/// The two that have only restarted may yet take up a vote against it. The five wiped ones keep them from waking.
+#[test]
+fn a_freeze_is_not_in_force_while_a_holder_is_waking() {
+    let restarts = (1..=7).flat_map(|seat| {
+        let node = || format!("m1.w{seat}");
+        [
+            Some(Verb::Off { node: node() }),
+            (seat <= 5).then(|| Verb::Wipe { node: node() }),
+            Some(Verb::On { node: node() }),
+        ]
+    });
+    let scenario = scenario(restarts.flatten().map(|verb| (DEATH, verb)));
+    let tasks = [(DEATH + HOUR, freeze(BEN)), (DEATH + HOUR + 10, limit(u32::MAX.into()))];
+    assert_eq!(in_force(&scenario, &play(&scenario, &tasks, DEATH + 6 * HOUR)), [false, true]);
+}

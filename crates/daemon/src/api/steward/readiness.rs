@@ -254,7 +254,10 @@ impl Ward {
         let cure = match self.waits_for.join(", ") {
             names if names.is_empty() || self.witnesses >= QUORUM => String::new(),
             names => {
-                format!(" Those that have restarted wait for {names}: bring them back, or replace them.")
+                format!(
+                    " Those that have restarted wait for {names}: bring one back, or have three keepers make \
+                 the file `not-restored`. Do not replace them meanwhile: they may be the only ones that hold a payment."
+                )
             }
         };
         (self.witnesses < SEATS).then(|| {
@@ -281,9 +284,10 @@ fn examine(
     } else if let Some(((heard_at, report), sample)) = desk.report(relay).zip(desk.vitals(relay)) {
         let [least_s, most_s] = sample.clock_ahead_s();
         let is_short = report.airtime_left_percent < AIRTIME_SHORT_PERCENT;
+        let is_behind = !report.has_caught_up() || report.edition < charter.edition();
         let checks = [
             (!report.agrees_with(charter), Finding::Forked),
-            (!report.has_caught_up() || report.edition < charter.edition(), Finding::CatchingUp),
+            (is_behind && !found.contains(&Finding::Fault(Fault::NotVoting)), Finding::CatchingUp),
             (is_short && now.since(heard_at) < AIRTIME_REPORT_LIFE, Finding::ShortOfAirtime),
             (sample.vitals.version < own_version(), Finding::Outdated),
             (least_s > CLOCK_ERROR_MAX_S || most_s < -CLOCK_ERROR_MAX_S, Finding::ClockWrong),
@@ -291,4 +295,17 @@ fn examine(
         found.extend(checks.into_iter().filter_map(|(holds, finding)| holds.then_some(finding)));
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_steward_is_told_not_to_replace_the_relays_that_a_ward_waits_for() {
+        let ward =
+            Ward { villages: Default::default(), witnesses: 0, waits_for: vec!["r1".into(), "r6".into()] };
+        let warning = ward.warning().unwrap();
+        assert!(warning.contains("`not-restored`") && warning.contains("Do not replace"), "{warning}");
+    }
 }

@@ -39,7 +39,9 @@ fn three_do_not_swear_against_a_frozen_payment_that_they_may_have_signed() {
         for (place, witness) in exchange.witnesses(ANN)[2..5].iter().enumerate() {
             exchange
                 .restart_from(*witness, if place < wiped { Disk::new() } else { images[witness].clone() });
-            exchange.wait_s(gap_s);
+            if gap_s > 0 {
+                exchange.wait_s(gap_s);
+            }
         }
         assert!(!is_released(&mut exchange, request), "{wiped} wiped, {dead:?} dead, {gap_s} s apart");
     }
