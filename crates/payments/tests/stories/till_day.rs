@@ -172,7 +172,6 @@ fn total_at_a_replacement(lead_s: u64) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "a new payment is in no day's total")]
 fn a_replacement_till_counts_a_payment_that_is_stamped_twenty_minutes_ahead() {
     assert_eq!(total_at_a_replacement(0), 700);
     assert_eq!(total_at_a_replacement(1200), 700, "a new payment is in no day's total");

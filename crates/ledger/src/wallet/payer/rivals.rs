@@ -54,7 +54,7 @@ impl Payer {
     }
 
     /// Whether it has yet to have a takeover certified.
-    pub(crate) fn is_behind(&self) -> bool {
+    pub fn is_behind(&self) -> bool {
         self.rivals.behind_from.is_some()
     }
 

@@ -1,6 +1,6 @@
 //! What a device makes of a certificate for its open number, whoever signed the order.
 
-use harrow_base::RequestId;
+use harrow_base::{RequestId, Time};
 
 use super::holding::Elsewhere;
 use super::{Account, Payer};
@@ -12,6 +12,8 @@ use crate::wallet::{Binding, Context, Epoch, Keyed};
 #[derive(Clone, Copy)]
 pub struct Settled {
     pub order: Order,
+    /// The date of its stamp.
+    pub date: Time,
     /// The request that the order has ended, if this device knows it.
     pub request: Option<RequestId>,
     /// It was made on this device since the start.
@@ -98,7 +100,7 @@ impl Payer {
         if is_foreign {
             self.hold_doubtful(cx, Elsewhere::Order(&order, dates.latest));
         }
-        Settled { order, request, is_fresh, is_foreign, is_rivals, may_hide_refund }
+        Settled { order, date: dates.likely, request, is_fresh, is_foreign, is_rivals, may_hide_refund }
     }
 
     /// For an order at the open number. Before claims, a refund did not name its payment. A guest never made one.

@@ -1,7 +1,7 @@
 //! A till's days. One begins when the relays give another date, or when the stallholder ends the last by hand.
 //!
-//! A taking or a refund belongs to the day that was open when the till learned that its money had moved. A date only labels
-//! a day, so no wrong clock can have anything counted twice.
+//! A taking or a refund belongs to the day that was open when the till learned that its money had moved. It is counted
+//! there unless a lost day may have had it. A date only labels a day, so no wrong clock can have anything counted twice.
 
 mod book;
 mod lines;
@@ -59,6 +59,10 @@ pub(super) struct Days {
     last_dated: Option<(Time, Time)>,
     book: Book,
     whole_from: Option<Time>,
+    /// At the start the disk was blank or restored, or had met an order of another of the member's handsets. A guest has no days.
+    has_started_behind: bool,
+    /// Whether the disk was known to be behind the account, when the date was last known.
+    was_behind: bool,
     refunds: BTreeMap<Source, RefundTicks>,
     /// How many payments there were when they were last searched for refunds.
     payments_noted: Option<usize>,
@@ -67,7 +71,7 @@ pub(super) struct Days {
 }
 
 impl Days {
-    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+    pub fn load(member: MemberId, disk: &Disk, has_started_behind: bool) -> Result<Self, Damaged> {
         let refunds = REFUND_TICKS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == member);
         let sales = SALES.load::<Vec<_>>(disk)?.into_iter().filter(|(_, sale)| sale.seller == member);
         Ok(Self {
@@ -76,6 +80,8 @@ impl Days {
             book: Book::load(member, disk)?,
             whole_from: WHOLE_FROM.load::<BTreeMap<_, _>>(disk)?.remove(&member),
             refunds: refunds.map(|((_, source), ticks)| (source, ticks)).collect(),
+            has_started_behind,
+            was_behind: false,
             payments_noted: None,
             sales: sales.map(|(_, sale)| sale.number).collect(),
         })
@@ -158,7 +164,10 @@ impl Purse {
         }
         let date = turn.date();
         let expected = self.days.last_dated.replace((turn.now, date)).map(|(at, on)| on + turn.now.since(at));
-        let has_just_lost_days = self.till.is_known_stale && expected.is_none();
+        let is_behind = self.payer.is_behind();
+        let was_behind = core::mem::replace(&mut self.days.was_behind, is_behind);
+        let has_just_lost_days =
+            is_behind && !was_behind || self.days.has_started_behind && expected.is_none();
         if has_just_lost_days || self.days.whole_from.is_none() && self.may_lack_days() {
             WHOLE_FROM.put(turn.writes(), &self.member, self.days.whole_from.insert(date));
         }
@@ -260,7 +269,7 @@ impl Purse {
     }
 
     fn may_lack_days(&self) -> bool {
-        self.till.is_known_stale || self.payer.may_have_rival()
+        self.days.has_started_behind || self.payer.may_have_rival()
     }
 
     /// For a disk with no saved day: it is new, or upgraded.

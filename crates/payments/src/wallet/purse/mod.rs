@@ -117,7 +117,7 @@ impl Purse {
             handover: None,
             deliveries: Deliveries::default(),
             till,
-            days: day::Days::load(member, disk)?,
+            days: day::Days::load(member, disk, payer.is_behind())?,
             obstacles: refusals::load(member, disk)?,
             refusal_query: None,
             evidence: Evidence::default(),

@@ -89,7 +89,10 @@ impl Purse {
 
     /// For each number that the device has passed, by its certificate or by the history.
     pub(super) fn follow_settling(&mut self, turn: &mut Turn, settled: Settled, was_current: bool) {
-        let Settled { order, request, is_fresh, is_foreign, is_rivals, may_hide_refund } = settled;
+        let Settled { order, date, request, is_fresh, is_foreign, is_rivals, may_hide_refund } = settled;
+        if let Some(request) = request.filter(|_| !is_fresh) {
+            self.date_refund(turn, request, date);
+        }
         if is_rivals {
             self.meet_rival(turn, &order, was_current);
         }

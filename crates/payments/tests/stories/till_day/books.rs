@@ -1,14 +1,16 @@
 //! The days of a till add up, and stay as they ended, whatever befalls it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::catch_unwind;
 
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
-use harrow_payments::wallet::pairing::Sums;
-use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_takings, has_own_past};
+use harrow_payments::wallet::pairing::{Booking, Sums};
+use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_takings, has_own_past, midnight_before};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 
 use super::{DAY_S, day_book, take, today};
 use crate::exchange::*;
@@ -104,6 +106,83 @@ fn a_refund_that_is_repeated_on_a_replacement_is_in_no_second_day() {
     assert_eq!(nets(&mut exchange).iter().sum::<i128>(), 50);
 }
 
+#[test]
+fn a_refund_that_a_lost_day_has_counted_is_not_taken_off_today() {
+    for is_pending_in_backup in [false, true] {
+        let mut exchange = stall();
+        take(&mut exchange, ANN, 4000);
+        let before = exchange.copy_disk(BEN);
+        exchange.wait_s(DAY_S);
+        exchange.key_in(handset(BEN), purchase(BEN, ANN, 1500, PaidFor::Refund(0))).unwrap();
+        let backup = if is_pending_in_backup { exchange.copy_disk(BEN) } else { before };
+        exchange.wait_s(2 * DAY_S);
+        assert_eq!(nets(&mut exchange), [4000, -1500, 0]);
+        exchange.settle_from(BEN, noticed(backup));
+        let Sums { refunded, earlier, .. } = day_book(&mut exchange).open.sums();
+        assert_eq!((refunded, earlier), (0, -1500), "pending in the backup: {is_pending_in_backup}");
+    }
+}
+
+/// Release 0.4.0 saved only where the open day began.
+fn upgrade_after(exchange: &mut Exchange, off_s: u64) {
+    exchange.switch_off(handset(BEN));
+    let mut disk = exchange.copy_disk(BEN);
+    disk.retain(|key, _| !matches!(key[0], 0x61..=0x63));
+    exchange.wait_s(off_s);
+    exchange.restart_from(handset(BEN), disk);
+}
+
+#[test]
+fn an_upgrade_leaves_a_refund_in_its_day_though_that_has_no_taking() {
+    for (off_s, due) in [(0, &[4000, -1500][..]), (2 * DAY_S, &[4000, -1500, 0])] {
+        let mut exchange = stall();
+        take(&mut exchange, ANN, 4000);
+        exchange.wait_s(DAY_S);
+        let mut ticks = exchange.copy_disk(BEN);
+        exchange.key_in(handset(BEN), purchase(BEN, ANN, 1500, PaidFor::Refund(0))).unwrap();
+        exchange.settle();
+        // That release gave a refund no tick.
+        exchange.disks.get_mut(&handset(BEN)).unwrap().extend(ticks.take_table(0x28));
+        upgrade_after(&mut exchange, off_s);
+        assert_eq!(nets(&mut exchange), due);
+    }
+}
+
+#[test]
+fn a_guests_payment_costs_the_members_own_till_no_day() {
+    let mut exchange = stall();
+    exchange.pay(ANN, CAT, 1);
+    exchange.pay(CAT, ANN, 1);
+    exchange.settle();
+    exchange.switch_on(GUEST);
+    // Her own handset is shown the guest's order, and is switched off before it has had one of its own certified.
+    exchange.lose(|from, to, _| from == handset(ANN) && to != GUEST);
+    exchange.pay_from(GUEST, ANN, ANN, 10);
+    exchange.wait_s(600);
+    assert_eq!(exchange.wallet(ANN).takings().len(), 2);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    exchange.pay(BEN, ANN, 900);
+    exchange.wait_s(DAY_S);
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(6 * 3600);
+    let book = exchange.with_wallet(ANN, |wallet, turn| wallet.day_book(turn, ANN)).unwrap();
+    assert_eq!(book.open.sums(), Sums { count: 1, total: 900, ..Sums::default() });
+}
+
+#[test]
+fn a_replacement_that_notices_a_later_rollback_counts_no_forgotten_day_today() {
+    let mut exchange = stall();
+    exchange.settle_from(BEN, Disk::new());
+    take(&mut exchange, CAT, 7);
+    let image = exchange.copy_disk(BEN);
+    take(&mut exchange, ANN, 100);
+    exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(DAY_S);
+    exchange.settle_from(BEN, image);
+    assert_eq!(today(&mut exchange).0, 0);
+}
+
 /// Customers pay a sale in parts, some of which are given back.
 fn sell(exchange: &mut Exchange, dice: &mut Dice, random: u16) {
     exchange.settle();
@@ -124,12 +203,14 @@ fn sell(exchange: &mut Exchange, dice: &mut Dice, random: u16) {
     }
 }
 
-fn play(seed: u64) {
+/// The kinds of step from 16 on are a program's refunds, its repeats of them after a restore, and upgrades.
+fn play(seed: u64, kinds: i32) {
     let (mut exchange, mut dice) = (stall(), Dice::seed_from_u64(seed));
     let (mut ended, mut has_lost_days, opening) = (Vec::<Day>::new(), false, exchange.balance(BEN));
     let mut backup = (exchange.copy_disk(BEN), Vec::new());
+    let (mut asked, mut first_listed) = (Vec::new(), BTreeMap::new());
     for step in 0..40 {
-        match dice.random_range(0..16) {
+        match dice.random_range(0..kinds) {
             0..3 => sell(&mut exchange, &mut dice, step),
             3..5 => take(&mut exchange, CAT, 9),
             5..8 => {
@@ -166,6 +247,21 @@ fn play(seed: u64) {
                 ended.retain(|day| !day.lines.is_empty());
                 ended.extend(backup.1.clone());
             }
+            16..19 => {
+                let taking = exchange.wallet(BEN).takings().pop();
+                let refund = taking.map(|it| purchase(BEN, it.payer, 1, PaidFor::Refund(it.seq)));
+                asked.extend(refund.map(|it| (RequestId(9000 + u64::from(step)), it)));
+                for (id, refund) in asked.clone() {
+                    _ = exchange.with_wallet(BEN, |it, turn| {
+                        it.pay_as(turn, id, refund, Terms::Current, Novelty::MayBeRepeat)
+                    });
+                }
+                exchange.settle();
+            }
+            19 => {
+                upgrade_after(&mut exchange, dice.random_range(0..2 * DAY_S));
+                ended.clear();
+            }
             _ => exchange.wait_s(dice.random_range(0..DAY_S / 2)),
         }
         let book = day_book(&mut exchange);
@@ -179,6 +275,15 @@ fn play(seed: u64) {
         let entries =
             Vec::from_iter(book.ended.iter().chain([&book.open]).flat_map(|it| &it.lines).map(|it| it.entry));
         assert_eq!(BTreeSet::from_iter(&entries).len(), entries.len(), "a line is in two days");
+        for day in book.ended.iter().chain([&book.open]) {
+            for line in &day.lines {
+                let first = *first_listed.entry(line.entry).or_insert(exchange.now);
+                assert!(
+                    line.booking != Booking::Counted || midnight_before(day.began_on) <= first,
+                    "step {step} counts {line:?} on a later date than some disk has listed it"
+                );
+            }
+        }
         ended = book.ended;
     }
     exchange.settle();
@@ -200,8 +305,7 @@ fn play(seed: u64) {
 
 #[test]
 fn every_payment_and_refund_is_in_one_day_and_an_ended_day_never_changes() {
-    for seed in 0..48 {
-        println!("seed {seed}");
-        play(seed);
-    }
+    let fails = |&seed: &u64| catch_unwind(|| play(seed, if seed < 48 { 16 } else { 20 })).is_err();
+    let failed: Vec<_> = (0..80).into_par_iter().filter(fails).collect();
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }

@@ -6,11 +6,12 @@ use alloc::vec::Vec;
 use harrow_base::disk::Table;
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Charter, MemberId};
-use harrow_ledger::wallet::{Binding, Held, Purchase, Taking, Tick};
+use harrow_ledger::wallet::{Binding, Held, Keyed, Purchase, Taking, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::book::{Booking, DayLine, Entry};
 use super::{Purse, midnight_before};
+use crate::papers::DAY;
 use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::pairing::order_of;
@@ -32,6 +33,8 @@ pub struct RefundTicks {
     pub asked: Tick,
     /// When the till learned that it was final, with the date by radio. One that is older than the day book has tick 0.
     pub moved: Option<(Tick, Time)>,
+    /// The date of its stamp, if another device or a forgotten life may have seen it move.
+    pub made_on: Option<Time>,
 }
 
 /// A refund that has moved money, or still may.
@@ -51,41 +54,77 @@ impl Entry {
 impl Purse {
     /// Gives each refund a tick when it is asked for, and another when its money moves.
     pub(super) fn note_refunds(&mut self, turn: &mut Turn) {
-        let (payments, noted) = (self.payer.payments(), &self.days.refunds);
+        self.note_new_refunds(turn);
+        let pending = self.days.refunds.iter().filter(|(_, ticks)| ticks.moved.is_none());
+        for (source, mut ticks) in Vec::from_iter(pending.map(|(&source, &ticks)| (source, ticks))) {
+            if let Source::Request(request) = source {
+                let Some(keyed) = self.payer.payments().get(request).filter(|it| it.is_paid()) else {
+                    continue;
+                };
+                if keyed.binding == Binding::FirstTry {
+                    ticks.made_on = ticks.made_on.or(keyed.keyed_on);
+                    ticks = self.take_first_try(turn, ticks.made_on).unwrap_or(ticks);
+                }
+            }
+            ticks.moved.get_or_insert_with(|| (self.till.tick(turn), turn.date()));
+            self.save_refund(turn, source, ticks);
+        }
+    }
+
+    fn note_new_refunds(&mut self, turn: &mut Turn) {
+        let payments = self.payer.payments();
         let counted = self.days.payments_noted.replace(payments.count());
-        // What a start finds with no ticks, an earlier release has saved. That put a refund in the day when it was keyed in.
-        let (is_start, current) = (counted.is_none(), self.days.recent.last());
-        let last = Tick(self.till.first_tick().0.saturating_sub(1));
-        let is_last_today = is_start && current.is_some_and(|it| it.first_tick <= last);
-        let mut news = Vec::new();
-        if counted != Some(payments.count()) && self.till.drawers.iter().any(|it| !it.held.is_empty()) {
-            for (request, keyed) in payments.oldest_first() {
-                let is_old =
-                    is_start && keyed.is_paid() && current.is_none_or(|it| keyed.place < it.payments_before);
-                let date =
-                    is_old.then(|| keyed.keyed_on.unwrap_or_else(|| turn.carrier.date(keyed.keyed_at)));
-                news.extend(keyed.purchase.paid_for.refund_of().and(Some((Source::Request(request), date))));
+        // What a start finds with no ticks, an earlier release has saved. That goes by its date.
+        let (is_start, mut news) = (counted.is_none(), Vec::new());
+        let may_have_any = self.may_lack_days() || self.till.drawers.iter().any(|it| !it.held.is_empty());
+        if counted != Some(payments.count()) && may_have_any {
+            let is_refund = |(_, it): &(_, &Keyed)| it.purchase.paid_for.refund_of().is_some();
+            for (request, keyed) in payments.oldest_first().into_iter().filter(is_refund) {
+                let old_date = (is_start && keyed.is_paid()).then(|| self.date_of_unticked(turn, keyed));
+                news.push((Source::Request(request), old_date, None));
             }
         }
         let past = self.payer.past_payments().filter(|(order, _)| order.paid_for.refund_of().is_some());
-        news.extend(past.map(|(order, date)| (Source::Past(order.seq), is_start.then_some(*date))));
-        news.retain(|(source, _)| !noted.contains_key(source));
-        for (source, old_date) in news {
+        news.extend(past.map(|&(it, date)| (Source::Past(it.seq), is_start.then_some(date), Some(date))));
+        news.retain(|(source, ..)| !self.days.refunds.contains_key(source));
+        let last = Tick(self.till.first_tick().0.saturating_sub(1));
+        for (source, old_date, made_on) in news {
             let asked = if is_start { last } else { self.till.tick(turn) };
             let moved = old_date.map(|date| (Tick::default(), date));
-            REFUND_TICKS.put(turn.writes(), &(self.member, source), &RefundTicks { asked, moved });
-            self.days.refunds.insert(source, RefundTicks { asked, moved });
+            self.save_refund(turn, source, RefundTicks { asked, moved, made_on });
         }
-        for (&source, ticks) in self.days.refunds.iter_mut().filter(|(_, ticks)| ticks.moved.is_none()) {
-            let has_moved = match source {
-                Source::Request(request) => self.payer.payments().get(request).is_some_and(|it| it.is_paid()),
-                Source::Past(_) => true,
-            };
-            if has_moved {
-                ticks.moved = Some((if is_last_today { last } else { self.till.tick(turn) }, turn.date()));
-                REFUND_TICKS.put(turn.writes(), &(self.member, source), ticks);
-            }
+    }
+
+    /// An earlier release put a refund in the day that was open when it was keyed in, whatever the date was then.
+    fn date_of_unticked(&self, turn: &Turn, keyed: &Keyed) -> Time {
+        let date = keyed.keyed_on.unwrap_or_else(|| turn.carrier.date(keyed.keyed_at));
+        let began_on =
+            self.days.recent.last().filter(|it| keyed.place >= it.payments_before).map(|it| it.began_on);
+        began_on.filter(|&it| !(it..midnight_before(it) + DAY).contains(&date)).unwrap_or(date)
+    }
+
+    /// A request has turned out to repeat an order of this date, and has taken its place in the wallet. So it does here.
+    fn take_first_try(&mut self, turn: &mut Turn, made_on: Option<Time>) -> Option<RefundTicks> {
+        let is_replaced = |seq| self.payer.past_payments().all(|(order, _)| order.seq != seq);
+        let (&source, _) = self.days.refunds.iter().find(|&(&source, ticks)| {
+            ticks.made_on == made_on && matches!(source, Source::Past(seq) if is_replaced(seq))
+        })?;
+        REFUND_TICKS.remove(turn.writes(), &(self.member, source));
+        self.days.refunds.remove(&source)
+    }
+
+    /// For a request whose order may have been certified before this start.
+    pub(in crate::wallet) fn date_refund(&mut self, turn: &mut Turn, request: RequestId, date: Time) {
+        self.note_new_refunds(turn);
+        let source = Source::Request(request);
+        if let Some(&ticks) = self.days.refunds.get(&source) {
+            self.save_refund(turn, source, RefundTicks { made_on: Some(date), ..ticks });
         }
+    }
+
+    fn save_refund(&mut self, turn: &mut Turn, source: Source, ticks: RefundTicks) {
+        REFUND_TICKS.put(turn.writes(), &(self.member, source), &ticks);
+        self.days.refunds.insert(source, ticks);
     }
 
     /// Those that have moved come first, oldest first.
@@ -135,9 +174,10 @@ impl Purse {
             let is_own = |request| {
                 self.payer.payments().get(request).is_some_and(|it| it.binding != Binding::FirstTry)
             };
-            let is_counted = matches!(source, Source::Request(it) if is_own(it))
+            let is_trade = matches!(source, Source::Request(it) if is_own(it))
                 || (self.till.held(entry.customer, entry.seq))
                     .is_some_and(|it| self.booking_of(it, charter) == Booking::Counted);
+            let is_counted = is_trade && !ticks.made_on.is_some_and(|it| self.may_be_in_lost_day(it, date));
             let booking = if is_counted { Booking::Counted } else { Booking::Earlier };
             lines.extend(
                 charter.is_member(entry.customer).then_some((DayLine { entry, tick, booking }, date)),
@@ -172,12 +212,15 @@ impl Purse {
     /// For a taking that seems to have been made before the start. It counts unless a day that the book is known to lack
     /// may have had it, or a forgotten refund may have undone it.
     fn counts_late_taking(&self, held: &Held) -> bool {
-        let whole_from = self.days.whole_from.or(self.may_lack_days().then_some(held.received_on));
-        let is_since = |date: Time| {
-            (midnight_before(date.min(held.received_on))..=held.received_on + STAMP_LEAD_MAX)
-                .contains(&held.stamp.time())
-        };
-        let may_be_undone = held.may_be_refunded || self.till.is_known_stale && self.payer.is_unfenced();
-        whole_from.is_none_or(is_since) && !may_be_undone
+        let may_be_undone = held.may_be_refunded || self.days.has_started_behind && self.payer.is_unfenced();
+        !self.may_be_in_lost_day(held.stamp.time(), held.received_on) && !may_be_undone
+    }
+
+    /// Whether a day that the book is known to lack may have had a taking or a refund with this stamp. One that is of a
+    /// later date than that on which the till learned of it is false, and may hide any date.
+    fn may_be_in_lost_day(&self, made_on: Time, learned_on: Time) -> bool {
+        let whole_from = self.days.whole_from.or(self.may_lack_days().then_some(learned_on));
+        let end = midnight_before(learned_on + STAMP_LEAD_MAX) + DAY;
+        whole_from.is_some_and(|from| !(midnight_before(from.min(learned_on))..end).contains(&made_on))
     }
 }
