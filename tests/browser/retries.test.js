@@ -51,3 +51,25 @@ test("a request whose answer is lost asks its customer once, and leads to its sa
   await bruno.goto(asking);
   await expect(heading(bruno, "Paid")).toBeVisible();
 });
+
+test("a request goes by a cancellation in another folder, and not by a payment from before it", async ({ valley }) => {
+  const inbox = async () => (await valley.api("Ada", "/v1/inbox")).body;
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 100, sale: 40000 });
+  await valley.cli("Bruno", ["text", "Ada", "Please pay 1.00 (sale 40000)"]);
+  await expect.poll(inbox).toHaveLength(1);
+  await valley.cli("Ada", ["archive", "Bruno"]);
+  const log = (await valley.open("Ada", "chat?name=Bruno&archived=true")).getByRole("log");
+  await expect(log).toContainText("Please pay");
+  expect(await log.getByRole("link", { name: "Pay 1.00" }).count()).toBe(1);
+  await expect(log).toContainText("before this request came");
+  await valley.cli("Bruno", ["text", "Ada", "Cancelled: do not pay 1.00 (sale 40000)"]);
+  await expect(log.getByRole("link")).toHaveCount(0);
+});
+
+test("a hidden tab reads no text", async ({ valley }) => {
+  const ada = await valley.open("Ada", "chat?name=Bruno");
+  await ada.evaluate(() => Object.defineProperty(document, "hidden", { value: true }).hidden);
+  await valley.cli("Bruno", ["text", "Ada", "Eggs?"]);
+  await expect(ada.getByRole("log")).toContainText("Eggs?");
+  await expect(ada.locator("nav [data-view=texts]")).toHaveAttribute("data-count", "1");
+});

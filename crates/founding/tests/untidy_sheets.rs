@@ -60,6 +60,18 @@ fn a_formula_gives_its_result_to_the_hundredth_or_is_refused() {
 }
 
 #[test]
+fn a_cell_that_is_merged_over_two_members_is_not_read_as_blank() {
+    let merging = |place| {
+        workbook(|page| {
+            page.write_row(2, 0, ["Ben", "Foot", "6"]).unwrap();
+            page.merge_range(1, place, 2, place, "50", &Format::new()).unwrap()
+        })
+    };
+    assert_refused(merging(2), 3, "“Limit” holds a part of a merged cell");
+    assert_eq!(read(merging(3)), "Ann 5000, Ben 600");
+}
+
+#[test]
 fn hidden_worksheets_and_summaries_are_passed_over() {
     let mut workbook = Workbook::new();
     let summary = [["Village", "Members", "Balance"], ["Foot", "1", "0"]];

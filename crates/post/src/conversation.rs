@@ -165,7 +165,9 @@ impl Conversation {
                 }
             }
             Message::Report { ack, wanted } => {
-                self.outgoing.handle_report(now, ack.position, wanted, effects)
+                if self.outgoing.handle_report(now, ack.position, wanted, effects) {
+                    return Ok(Heard::Overtaken);
+                }
             }
             Message::Overtaken(ack) => {
                 if self.outgoing.handle_overtaken(now, ack.position, effects) {

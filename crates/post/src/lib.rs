@@ -93,7 +93,7 @@ pub struct OutboxEntry {
     /// It has been handed to the mesh, and has not come back stranded or been reported missing.
     pub on_its_way: bool,
     pub delivered: bool,
-    /// It came back with an old disk, after the recipient had stored a later text. It will not be sent.
+    /// It came back with an old disk, after the recipient had stored a later text, or one before it is lost. It will not be sent.
     pub overtaken: bool,
     /// Its recipient has left the exchange without acknowledging it. It is given up after a few more tries.
     pub recipient_left: bool,

@@ -131,7 +131,13 @@ impl Outgoing {
 
     pub fn fill_window(&mut self, now: Time) {
         let room = (self.written() - self.acked).min(WINDOW) as usize;
-        self.flights.resize_with(room, || Flight { due: Some(now), ..Flight::default() });
+        while self.flights.len() < room {
+            let is_lost = self.outbox[self.sent().position as usize].is_lost();
+            self.flights.push_back(Flight { due: (!is_lost).then_some(now), ..Flight::default() });
+            if is_lost {
+                self.probe_soon(now);
+            }
+        }
     }
 
     pub fn handle_ack(&mut self, now: Time, position: u64, effects: &mut Effects) {
@@ -139,7 +145,9 @@ impl Outgoing {
             return;
         }
         let newly = &self.outbox[self.acked as usize..position as usize];
-        effects.notices.extend(newly.iter().map(|written| Notice::Acked(written.request)));
+        effects
+            .notices
+            .extend(newly.iter().filter(|it| !it.is_lost()).map(|written| Notice::Acked(written.request)));
         let landed = self.flights.drain(..newly.len().min(self.flights.len()));
         effects.needless.extend(landed.map(|flight| flight.parcel));
         self.acked = position;
@@ -155,12 +163,16 @@ impl Outgoing {
         self.probe_soon(now);
     }
 
-    pub fn handle_report(&mut self, now: Time, position: u64, wanted: u8, effects: &mut Effects) {
+    /// Returns whether the next text is lost, so that it has been [given up](Self::handle_overtaken).
+    pub fn handle_report(&mut self, now: Time, position: u64, wanted: u8, effects: &mut Effects) -> bool {
+        if wanted & 1 == 1 && self.outbox.get(position as usize).is_some_and(Written::is_lost) {
+            return self.handle_overtaken(now, position, effects);
+        }
         self.handle_ack(now, position, effects);
         for (flight, at) in self.flights.iter_mut().zip(self.acked..) {
             let is_wanted =
                 at.checked_sub(position).is_some_and(|bit| bit < WINDOW && wanted >> bit & 1 == 1);
-            if is_wanted && flight.due.is_none() {
+            if is_wanted && flight.due.is_none() && !self.outbox[at as usize].is_lost() {
                 let due = now.max(flight.resend_from);
                 flight.due = Some(due);
                 flight.resend_from = due + self.pace.reorder_wait();
@@ -170,6 +182,7 @@ impl Outgoing {
         if wanted != 0 {
             self.probe_soon(now);
         }
+        false
     }
 
     /// Gives up the texts that one life wrote from `position` on. They stay in the outbox, for the member to see.

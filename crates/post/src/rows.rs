@@ -18,6 +18,9 @@ use crate::store::{
     Stored, UNORDERED, WRITTEN_AFTER, Written, claim_id,
 };
 
+/// A position can be made up, so an outbox ends at a gap that would take more rows than this.
+const LOST_TEXTS_MAX: u64 = 100_000;
+
 /// Picks the rows that hold one member's texts, and the inbox's count. It must be shown a disk's rows in their order.
 pub struct Sieve {
     member: MemberId,
@@ -55,8 +58,9 @@ pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
     writers.chain(INBOX.rows(disk).map(|row| row.map(|(_, stored)| stored.pair.own))).collect()
 }
 
-/// Ends each outbox at its first missing text, which leaves it as it once was. The inbox can have gaps.
+/// Makes whole outboxes of the texts that are left. The inbox can have gaps.
 pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
+    fill_gaps(disk)?;
     let (mut writes, outboxes) = (Writes::default(), outboxes(disk)?);
     let length = |pair| outboxes.get(&pair).map_or(0, Vec::len) as u64;
     for (key, _) in OUTBOX.load::<Vec<_>>(disk)?.iter().filter(|((pair, at), _)| *at >= length(*pair)) {
@@ -65,7 +69,8 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     let acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     acked.keys().for_each(|pair| ACKED.put(&mut writes, pair, &0));
     // Where the count is lost the recipient is asked again, but not about a text that can no longer be sent.
-    let is_over = |written: &Written| written.is_overtaken || written.folder != Folder::Current;
+    let is_over =
+        |written: &Written| !written.is_lost() && (written.is_overtaken || written.folder != Folder::Current);
     for (pair, outbox) in &outboxes {
         let at_least = outbox.iter().rposition(is_over).map_or(0, |position| position as u64 + 1);
         ACKED.put(&mut writes, pair, &acked.get(pair).copied().unwrap_or(0).clamp(at_least, length(*pair)));
@@ -94,29 +99,59 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     Ok(())
 }
 
+/// An outbox is known to its peer by positions, so each lost text leaves a row.
+fn fill_gaps(disk: &mut Disk) -> Result<(), Damaged> {
+    let mut taken = OUTBOX.rows(disk).map(|row| Ok(row?.1.request)).collect::<Result<_, Damaged>>()?;
+    let (mut writes, mut ends, mut room) = (Writes::default(), BTreeMap::new(), LOST_TEXTS_MAX);
+    for row in OUTBOX.sorted(disk)? {
+        let ((pair, position), next) = row?;
+        let end = ends.entry(pair).or_insert(0);
+        if position - *end <= room {
+            for lost in core::mem::replace(end, position + 1)..position {
+                room -= 1;
+                let request = claim_id(&mut taken, RequestId(u64::MAX - room));
+                OUTBOX.put(&mut writes, &(pair, lost), &next.lost_before(request));
+            }
+        }
+    }
+    writes.apply_to(disk);
+    Ok(())
+}
+
 /// Adds the texts of a backup, and loses none of the disk's. Returns whether there was a place for them all: an outbox
 /// is known to its peer by positions, so it can only be continued. A text whose id names another on the disk gets a new one.
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let (mut writes, own, backed_up) = (Writes::default(), outboxes(disk)?, outboxes(backup)?);
     let own_outbox = |pair: &Pair| own.get(pair).map_or(&[][..], Vec::as_slice);
-    let fitting = backed_up.iter().filter(|(pair, outbox)| own_outbox(pair).iter().zip(*outbox).all(is_same));
+    let fitting = backed_up.iter().filter(|(pair, outbox)| are_one_history(own_outbox(pair), outbox));
     let fitting = BTreeSet::from_iter(fitting.map(|(pair, _)| pair));
     let fits = |pair: &Pair| fitting.contains(pair);
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
+    let backup_acked = ACKED.load::<BTreeMap<_, _>>(backup)?;
     let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
     let (counts, mut counted) = (WRITTEN_AFTER.load::<BTreeMap<_, _>>(backup)?, Vec::new());
     // As `Writes` the texts would take twice the memory.
     let mut added = Disk::new();
     for row in OUTBOX.rows(backup) {
-        let (key @ (pair, at), written) = row?;
+        let (key @ (pair, at), mut written) = row?;
         if !fits(&pair) {
             continue;
         }
         let held = usize::try_from(at).ok().and_then(|at| own_outbox(&pair).get(at));
+        let gap = held.filter(|held| held.is_lost() && !written.is_lost());
+        // One that has ended since the backup was delivered if a later text of its life was. Otherwise nobody knows.
+        let has_ended = backup_acked.get(&pair) <= Some(&at) && own_acked.get(&pair) > Some(&at);
+        written.is_overtaken |= has_ended && gap.is_some_and(|gap| gap.author() != written.life);
+        let held = held.filter(|_| gap.is_none());
         let request = held.map_or_else(|| claim_id(&mut taken, written.request), |held| held.request);
         counted.extend(counts.get(&written.request).map(|&count| (request, count)));
-        if held.is_none() || written.is_overtaken && own_acked.get(&pair) <= Some(&at) {
-            OUTBOX.insert(&mut added, &key, &Written { request, ..written });
+        match held {
+            None => OUTBOX.insert(&mut added, &key, &Written { request, ..written }),
+            Some(held) if own_acked.get(&pair) <= Some(&at) && backup_acked.get(&pair) > Some(&at) => {
+                let is_overtaken = written.author() != held.life;
+                OUTBOX.insert(&mut added, &key, &Written { is_overtaken, ..held.clone() });
+            }
+            Some(_) => {}
         }
     }
     copy(&ACKED, backup, &mut writes, |pair, acked| fits(pair) && own_acked.get(pair) < Some(acked))?;
@@ -134,10 +169,18 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     Ok(fits_all)
 }
 
+/// Whether one outbox continues the other. A gap in either shows nothing, until a text after it is in both.
+fn are_one_history(one: &[Written], other: &[Written]) -> bool {
+    let mut pairs = one.iter().zip(other);
+    pairs.next_back().is_none_or(is_same)
+        && pairs.filter(|(one, other)| !one.is_lost() && !other.is_lost()).all(is_same)
+}
+
 /// Whether two rows at one position hold one text. Either may have been given a new id, or have lost its words.
 fn is_same((one, other): (&Written, &Written)) -> bool {
     let is_deleted = [one.folder, other.folder].contains(&Folder::Deleted);
-    (one.life, one.at) == (other.life, other.at) && (is_deleted || one.body == other.body)
+    (one.life, one.at, one.is_lost()) == (other.life, other.at, other.is_lost())
+        && (is_deleted || one.body == other.body)
 }
 
 /// Merges the records of what has been stored, and returns those of the backup's conversations.

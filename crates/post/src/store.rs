@@ -33,6 +33,16 @@ pub struct Written {
 }
 
 impl Written {
+    /// Keeps the position of a text that a damaged disk has lost before this one. It takes this one's life, since a
+    /// lineage says only where each life's texts end.
+    pub fn lost_before(&self, request: RequestId) -> Self {
+        Self { request, folder: Folder::Deleted, body: String::new(), ..*self }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.folder == Folder::Deleted && self.body.is_empty()
+    }
+
     /// The life that a lineage gives for it.
     pub fn author(&self) -> Life {
         if self.is_overtaken { self.life.overtaken() } else { self.life }

@@ -28,7 +28,7 @@ pub struct Table {
 }
 
 /// What a workbook says of a cell beyond its text.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Mark {
     /// A formula's result, which may have any number of decimals.
     Computed(f64),

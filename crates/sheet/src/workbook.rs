@@ -16,6 +16,7 @@ const UNPACKED_BYTES_MAX: u128 = 100 << 20;
 
 const DATE: Mark = Mark::Unfit("a date or a time: format the cell as a number or as text, and type it again");
 const ERROR: Mark = Mark::Unfit("a formula's error: mend the formula");
+const MERGED: Mark = Mark::Unfit("a part of a merged cell: unmerge it, and fill in each part");
 const UNCALCULATED: Mark = Mark::Unfit(
     "a formula that has not been calculated: open the workbook in a spreadsheet program, recalculate and save it",
 );
@@ -48,6 +49,7 @@ pub fn read(mut archive: ZipArchive<Cursor<&[u8]>>, rows_max: usize, known: &[Co
     let name = best.context("every worksheet is hidden: unhide the one to be read")?;
     let mut table = workbook.worksheet(name, rows_max)?;
     check_size(table.rows.len(), rows_max, 0)?;
+    workbook.mark_merged_cells(name, &mut table)?;
     table.notes.extend((all.len() > 1).then(|| format!("Only the worksheet “{name}” is read.")));
     Ok(table)
 }
@@ -74,6 +76,25 @@ impl Workbook<'_> {
         }
         let rows = rows.into_iter().map(|(line, cells)| (line, cells.into())).collect();
         Ok(Table { rows, marks, ..Table::default() })
+    }
+
+    /// Only the first part holds the value, which may be meant for each part, or for them all together.
+    fn mark_merged_cells(&mut self, name: &str, table: &mut Table) -> Result<()> {
+        let width = table.rows.iter().map(|(_, cells)| cells.len()).max().unwrap_or(0);
+        for merged in self.xlsx.merge_cells_by_sheet_name(name).context(UNREADABLE)? {
+            let [first, last] =
+                [merged.start, merged.end].map(|(row, place)| (row as usize + 1, place as usize));
+            let rows = &table.rows[table.rows.partition_point(|(line, _)| *line < first.0)..];
+            for &(line, _) in rows.iter().take_while(|(line, _)| *line <= last.0) {
+                for part in
+                    (first.1..width.min(last.1 + 1)).map(|place| (line, place)).filter(|&it| it != first)
+                {
+                    // Merged cells never overlap, which bounds this work.
+                    ensure!(table.marks.insert(part, MERGED) != Some(MERGED), UNREADABLE);
+                }
+            }
+        }
+        Ok(())
     }
 }
 

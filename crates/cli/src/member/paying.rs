@@ -153,22 +153,28 @@ fn statement(statement: &Statement) -> String {
 /// `is_new` if this run has drawn the id.
 async fn pay(handset: &Handset, mut form: NewPayment, is_new: bool, wait: bool) -> Result<Payment> {
     let (mut may_be_taken, mut first_start) = (form.start.is_some(), form.start);
-    let work = async |visit: &Visit| {
+    let mut work = async |visit: &Visit| {
         let start = visit.get::<Status>("/v1/status").await?.start;
         first_start.get_or_insert(start);
         // To name the present start vouches that the id is new, and one that was typed in may not be.
         form.start = if is_new { first_start } else { form.start.filter(|it| *it != start) };
+        let was_taken = std::mem::replace(&mut may_be_taken, true);
         let made = visit.post("/v1/payments", &form).await;
         may_be_taken = match made {
             // Its sentence says what to do, and another try would get the same.
             Err(ClientError::Refused { status: CANNOT_TELL, .. }) => false,
-            Err(ClientError::Refused { status: 400..500, .. }) => may_be_taken,
+            Err(ClientError::Refused { status: 400..500, .. }) => was_taken,
             _ => true,
         };
         if wait && made.is_ok() { outcome(visit, form.id).await } else { Ok(made?) }
     };
-    let made = handset.visit(work).await;
-    made.map_err(|error| match (form.id, first_start) {
+    let made = handset.visit(async |visit: &Visit| {
+        tokio::select! {
+            made = work(visit) => made,
+            () = harrow_cluster::process::interruption()? => Err(anyhow!("interrupted")),
+        }
+    });
+    made.await.map_err(|error| match (form.id, first_start) {
         (id, Some(start)) if may_be_taken => anyhow!(
             "{error}. The payment may be made all the same, so do not make a new one: \
              try again with --id {id} --start {start}, which cannot pay twice"

@@ -126,7 +126,7 @@ fn recent(Recent { paid, texted, customers }: &Recent) -> String {
 fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .. }: &Outgoing) -> String {
     let state = match (delivered, on_its_way) {
         _ if *overtaken => {
-            "given up, since a later text arrived before this one was confirmed: write it again if it still matters"
+            "given up before it was confirmed, since it can no longer arrive in order: write it again if it still matters"
         }
         _ if *recipient_left => "not confirmed, and its recipient has left the exchange",
         (true, _) => "delivered",

@@ -27,12 +27,12 @@ let unreadNumbers = new Set();
 
 /** `opened` names a conversation that is being read. */
 export function showUnread(opened) {
-  unreadNumbers = unreadTexts(me.name, me.inbox.filter(isHeeded), opened);
+  unreadNumbers = unreadTexts(me.name, me.inbox.filter(isHeeded), document.hidden ? undefined : opened);
   document.querySelector("nav [data-view=texts]").dataset.count = unreadNumbers.size || "";
 }
 
 function progress({ delivered, overtaken, recipient_left, on_its_way }) {
-  if (overtaken) return "Given up: a later text got there before this one was confirmed. Write it again if it still matters.";
+  if (overtaken) return "Given up before it was confirmed, since it can no longer arrive in order. Write it again if it still matters.";
   if (recipient_left) return "Not confirmed: they have left the exchange.";
   if (delivered) return "Delivered";
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
@@ -96,23 +96,30 @@ export const write = () => ({
 
 const isRequest = ({ progress, body }) => !progress && REQUEST.test(body);
 
-/** Gives each request a payment that names its sale and is of its amount. The oldest request has first call. */
-function markRequests(conversation, payments) {
+/**
+ * Gives each request a payment that names its sale and is of its amount. The oldest request has first call.
+ * A till may draw a number again, so a payment from before the request may be another sale's.
+ */
+function markRequests(conversation, payments, otherFolder) {
   const unclaimed = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
-  const heard = new Set(conversation.filter(({ progress }) => !progress).map(({ body }) => body));
+  const heard = new Set([...conversation, ...otherFolder].filter(({ progress }) => !progress).map(({ body }) => body));
   for (const text of conversation.filter(isRequest)) {
     const [, price, note, sale] = text.body.match(REQUEST);
     const amount = readMoney(price);
     const answers = (made) => made.amount === amount && made.sale === Number(sale);
-    const place = unclaimed.findIndex(answers);
+    const isEarlier = (made) => made.keyed_s < text.at_s && text.at_s <= me.account.now_s;
+    const place = unclaimed.findIndex((made) => answers(made) && !isEarlier(made));
+    const earlier_s = unclaimed.findLast(answers)?.keyed_s;
     const isCancelled = heard.has(`Cancelled: do not pay ${price} (sale ${sale})`);
-    text.request = { amount, note, sale, isCancelled, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
+    text.request = { amount, note, sale, isCancelled, earlier_s, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
   }
 }
 
 function bubble({ name, body, at_s, progress, request, unordered }) {
-  const answer = ({ amount, note, sale, isCancelled, state }) =>
-    state ? stateBadge(state) : !isCancelled && h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`);
+  const answer = ({ amount, note, sale, isCancelled, earlier_s, state }) =>
+    state ? stateBadge(state) : !isCancelled && [
+      earlier_s != null && h("small", {}, `You paid a sale with this number and sum before this request came (${time(earlier_s)}).`),
+      h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`)];
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
@@ -174,6 +181,7 @@ export function chat({ name = "", archived }) {
     wake();
   };
   const older = h("button.plain.small", { onclick }, "Show older");
+  const otherFolder = follower("/v1/inbox", { archived: !archived, with: name, last: TEXTS_SHOWN });
   const writing = composer(name);
   return {
     title: theirs(name),
@@ -187,7 +195,7 @@ export function chat({ name = "", archived }) {
       const { all, hasOlder } = await next();
       if (!archived) showUnread(all[0]?.name);
       writing.see(all);
-      if (all.some(isRequest)) markRequests(all, await paymentsTo(name));
+      if (all.some(isRequest)) markRequests(all, await paymentsTo(name), (await otherFolder()).items);
       showEach(log, all.slice(-last), bubble);
       older.hidden = !hasOlder;
     },

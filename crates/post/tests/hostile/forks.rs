@@ -34,6 +34,8 @@ struct Written {
     elders: BTreeSet<usize>,
     was_stored: bool,
     was_overtaken: bool,
+    /// A ruined page has taken it out of an outbox, and left a later text there.
+    was_ruined: bool,
 }
 
 type Write = fn(&mut Post, Time, RequestId, Text) -> Result<(), harrow_post::TextError>;
@@ -111,7 +113,12 @@ impl World {
         saved.disk.retain(|key, _| !keys[first..end].iter().any(|lost| lost == key));
         rows::trim(&mut saved.disk).unwrap();
         saved.has_lost_rows = true;
+        let before = BTreeSet::from_iter(saved.outbox.clone());
         self.reboot_from_rows(device, saved);
+        let kept = BTreeSet::from_iter(self.devices[device].saved.outbox.clone());
+        for &lost in before.difference(&kept) {
+            self.written[lost].was_ruined |= kept.iter().any(|&id| self.written[id].elders.contains(&lost));
+        }
         self.devices[device].saved.inbox = self.inbox(device);
     }
 
@@ -153,7 +160,11 @@ impl World {
                     (it.text.sender, it.text.recipient) == (entry.text.sender, entry.text.recipient);
                 is_same_pair && it.was_stored && other != id
             };
-            assert!(self.written.iter().enumerate().any(is_rival), "{id} is overtaken by nothing");
+            let is_behind_a_gap = self.written[id].elders.iter().any(|&it| self.written[it].was_ruined);
+            assert!(
+                is_behind_a_gap || self.written.iter().enumerate().any(is_rival),
+                "{id} is overtaken by nothing"
+            );
             self.written[id].was_overtaken = true;
         }
         effects.writes.apply_to(&mut device.saved.disk);
@@ -175,7 +186,7 @@ impl World {
                         younger.is_none() || device.saved.has_lost_rows && is_told(),
                         "{id} is stored after {younger:?}"
                     );
-                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken;
+                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken && !it.was_ruined;
                     let passed = self.written[id].elders.iter().find(|&&it| is_owed(&self.written[it]));
                     assert_eq!(passed, None, "{id} has passed an earlier text");
                     device.saved.inbox.push(id);
@@ -196,7 +207,13 @@ impl World {
         let elders = self.devices[device].saved.outbox.iter().copied().filter(is_elder).collect();
         let text = Text { sender, recipient, body: body.clone() };
         self.by_body.insert(body, id);
-        self.written.push(Written { text: text.clone(), elders, was_stored: false, was_overtaken: false });
+        self.written.push(Written {
+            text: text.clone(),
+            elders,
+            was_stored: false,
+            was_overtaken: false,
+            was_ruined: false,
+        });
         let write = self.write;
         if self.act(device, |post, now| write(post, now, RequestId(id as u64), text).unwrap()) {
             self.devices[device].saved.outbox.push(id);

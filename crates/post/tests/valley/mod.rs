@@ -283,6 +283,14 @@ impl Valley {
         self.restart(member);
     }
 
+    /// Restarts on what is left of a disk that has lost these rows.
+    pub fn salvage(&mut self, member: MemberId, loss: harrow_base::disk::Writes) {
+        let disk = &mut self.handsets[handset_of(member)].saved.disk;
+        loss.apply_to(disk);
+        harrow_post::rows::trim(disk).unwrap();
+        self.restart(member);
+    }
+
     /// This handset changes places with the spare, which is blank at first.
     pub fn swap_with_spare(&mut self, member: MemberId) {
         let index = handset_of(member);
