@@ -72,6 +72,15 @@ fn a_cell_that_is_merged_over_two_members_is_not_read_as_blank() {
 }
 
 #[test]
+fn a_heading_that_gives_sums_another_scale_or_sign_is_refused() {
+    let with = |unit| format!("name,village,Limit ({unit})\nBen,Foot,6\n");
+    for unit in ["pence", "in cents", "£'000", "DR"] {
+        assert_refused(with(unit), 2, "another scale or sign");
+    }
+    assert_eq!(["£", "Harrows", "up to 1000"].map(|unit| read(with(unit))), ["Ben 600"; 3]);
+}
+
+#[test]
 fn hidden_worksheets_and_summaries_are_passed_over() {
     let mut workbook = Workbook::new();
     let summary = [["Village", "Members", "Balance"], ["Foot", "1", "0"]];

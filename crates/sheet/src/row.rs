@@ -4,7 +4,7 @@ use anyhow::{Context, Error, Result, bail, ensure};
 use csv::StringRecord;
 
 use crate::file::Mark;
-use crate::headings::{has_one_cell, is_total};
+use crate::headings::{has_one_cell, has_other_unit, is_total};
 use crate::members::SUMS;
 use crate::{Column, OtherCells, Sheet, money};
 
@@ -28,6 +28,12 @@ impl Row<'_> {
     pub fn money(&self, column: Column) -> Result<Option<i64>> {
         let Some(place) = self.sheet.place_of(column) else { return Ok(None) };
         self.check_whole(place, column)?;
+        let heading = &self.sheet.headings[place].0;
+        ensure!(
+            !has_other_unit(heading),
+            "“{heading}” gives its sums another scale or sign: convert them to sums like 15.50, with a minus for a debt, and head the column “{}”",
+            column[0]
+        );
         let cell = match self.mark(place) {
             Some(Mark::Computed(result)) => (((result * 1e9).round() / 1e7).round() / 100.0).to_string(),
             _ => self.optional(column),
