@@ -15,7 +15,7 @@ import config from "./playwright.config.js";
 import { press } from "./valley.js";
 
 /** Where every handset is, on its own Wi-Fi. */
-export const HANDSET = "http://192.168.72.1";
+export const HANDSET = "https://192.168.72.1";
 
 /** A namespace lasts as long as the process that holds it, and that ends with this one. */
 async function namespace(unshare) {
@@ -57,8 +57,8 @@ export async function privateNetwork() {
     /** Some other network that the handsets' machine is on. */
     cable: () => bridge("eth0", "192.0.2"),
 
-    /** Gives a browser context on a phone that has joined this access point. */
-    async phone({ name, subnet }) {
+    /** Gives a browser context on a phone that has joined this access point. A `wary` one has accepted no certificate. */
+    async phone({ name, subnet }, { wary = false } = {}) {
       const [number, phone] = [++count, await namespace([...home.enter, "unshare", "--net"])];
       await home.shell(`ip link add phone${number} type veth peer name wifi netns ${phone.pid}; ip link set phone${number} master ${name} up`);
       // An IPv6 address would come a second later, and Chromium drops its requests whenever an address changes.
@@ -68,7 +68,7 @@ export async function privateNetwork() {
       writeFileSync(executablePath, `#!/bin/sh\nexec ${phone.enter.join(" ")} "${config.use.launchOptions.executablePath}" "$@"\n`, { mode: 0o755 });
       const browser = await chromium.launch({ executablePath });
       closers.push(() => browser.close().then(phone.close));
-      return browser.newContext({ viewport: config.use.viewport, deviceScaleFactor: config.use.deviceScaleFactor });
+      return browser.newContext({ ignoreHTTPSErrors: !wary, viewport: config.use.viewport, deviceScaleFactor: config.use.deviceScaleFactor });
     },
 
     async close() {

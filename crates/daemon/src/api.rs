@@ -20,6 +20,7 @@ mod phone_guard;
 pub mod phones;
 mod problem;
 pub mod recent;
+mod redirect;
 mod refunds;
 pub mod relay;
 mod sales;
@@ -38,6 +39,7 @@ use household::Caller;
 pub use household::{Household, SESSION_HEADER};
 pub use phone_guard::for_phones;
 pub use problem::Problem;
+pub use redirect::to_https;
 
 use crate::driver::Handle;
 

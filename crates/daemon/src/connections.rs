@@ -15,8 +15,10 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
 
 use crate::hold;
 
@@ -35,7 +37,7 @@ struct Connection {
 }
 
 /// Never returns.
-pub async fn serve(mut listener: TcpListener, routes: Router) {
+pub async fn serve(mut listener: TcpListener, routes: Router, tls: Option<TlsAcceptor>) {
     let mut open: Vec<Connection> = Vec::new();
     loop {
         let (stream, client) = Listener::accept(&mut listener).await;
@@ -50,17 +52,27 @@ pub async fn serve(mut listener: TcpListener, routes: Router) {
         // It fails only on a connection that is already closed.
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE)).ok();
         let used = Arc::new(Mutex::new(Instant::now()));
-        let (routes, last_use) = (TowerToHyperService::new(routes.clone()), used.clone());
-        let service = service_fn(move |request| {
-            *hold(&last_use) = Instant::now();
-            routes.call(request)
+        let (routes, last_use, tls) = (routes.clone(), used.clone(), tls.clone());
+        // The handshake is part of the task, so one that stalls holds nobody up, and makes room as any connection does.
+        let task = tokio::spawn(async move {
+            let Some(tls) = tls else { return answer(stream, routes, last_use).await };
+            if let Ok(stream) = tls.accept(stream).await {
+                answer(stream, routes, last_use).await;
+            }
         });
-        let served = http1::Builder::new()
-            .max_buf_size(BUFFER_BYTES_MAX)
-            .serve_connection(TokioIo::new(stream), service);
-        let task = tokio::spawn(async { served.await.unwrap_or_default() });
         open.push(Connection { client: client.ip(), used, task });
     }
+}
+
+async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, used: Arc<Mutex<Instant>>) {
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(move |request| {
+        *hold(&used) = Instant::now();
+        routes.call(request)
+    });
+    let served =
+        http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), service);
+    served.await.unwrap_or_default();
 }
 
 /// The least recently used connection of the client that has the most, so that a flood displaces only itself.

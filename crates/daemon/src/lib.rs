@@ -32,6 +32,7 @@ mod small_files;
 pub mod statement;
 mod store;
 pub mod timekeeper;
+mod tls;
 pub mod traffic;
 pub mod trouble_log;
 pub mod welcome;

@@ -40,6 +40,12 @@ pub struct Phone {
     /// It works this member's till with no PIN, and can do nothing else.
     pub sells_for: Option<MemberId>,
     key: Hashed,
+    /// False for the key of a release that spoke plain HTTP, which anyone on the Wi-Fi may have recorded.
+    #[serde(default)]
+    is_key_private: bool,
+    /// It takes the place of such a key at its first use, so a lost answer shuts nobody out.
+    #[serde(default)]
+    next_key: Option<Hashed>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +95,26 @@ impl Phones {
         self.all().iter().find(|phone| phone.key.is(key))
     }
 
+    /// The key that the holder of this one is to use from now on.
+    pub fn renew(&mut self, key: &str) -> Result<String> {
+        let mut saved = self.saved.clone();
+        let exposed = saved.phones.iter_mut().find(|phone| phone.key.is(key) && !phone.is_key_private);
+        let Some(phone) = exposed else { return Ok(key.into()) };
+        let next = hex::encode(entropy());
+        phone.next_key = Some(Hashed::of(&next));
+        self.save(saved).map(|()| next)
+    }
+
+    /// If this is a phone's next key, its old one ends.
+    pub fn note_use(&mut self, key: &str) -> Result<()> {
+        let is_next = |phone: &Phone| phone.next_key.as_ref().is_some_and(|next| next.is(key));
+        let Some(place) = self.all().iter().position(is_next) else { return Ok(()) };
+        let mut saved = self.saved.clone();
+        let phone = &mut saved.phones[place];
+        (phone.key, phone.is_key_private, phone.next_key) = (Hashed::of(key), true, None);
+        self.save(saved)
+    }
+
     /// The new code takes the place of any that is still unused.
     pub fn new_code(&mut self, ends_unix_s: u64, sells_for: Option<MemberId>) -> Result<String> {
         let secret = hex::encode(&entropy()[..CODE_BYTES]);
@@ -133,7 +159,15 @@ impl Phones {
         let key = hex::encode(entropy());
         saved.last_number += 1;
         let (number, name) = (saved.last_number, name.into());
-        saved.phones.push(Phone { number, name, paired_unix_s: unix_s, sells_for, key: Hashed::of(&key) });
+        saved.phones.push(Phone {
+            number,
+            name,
+            paired_unix_s: unix_s,
+            sells_for,
+            key: Hashed::of(&key),
+            is_key_private: true,
+            next_key: None,
+        });
         self.save(saved)?;
         Ok(key)
     }

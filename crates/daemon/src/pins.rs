@@ -34,6 +34,8 @@ const FIRST_WAIT_S: u64 = 30;
 const WAIT_S_MAX: u64 = 86_400;
 /// A long day at a stall.
 const SESSION_S: u64 = 12 * 3600;
+/// A page that nobody has touched for longer may be in anyone's hands.
+const IDLE_S_MAX: u64 = 5 * 60;
 /// It only bounds memory. Each running command has a session, and one that is killed leaves it open.
 const SESSIONS_PER_MEMBER_MAX: usize = 1024;
 
@@ -65,6 +67,15 @@ struct Session {
     key: blake3::Hash,
     ends_s: u64,
     used_s: Cell<u64>,
+    attention: Cell<Attention>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Attention {
+    /// A program's session, which has no screen to be left at.
+    Unwatched,
+    TouchedAt(u64),
+    Left,
 }
 
 pub struct Pins {
@@ -128,16 +139,41 @@ impl Pins {
         sessions.sort_by_key(|session| Reverse(session.used_s.get()));
         sessions.truncate(SESSIONS_PER_MEMBER_MAX - 1);
         let (ends_s, used_s) = (uptime_s + SESSION_S, uptime_s.into());
-        sessions.insert(0, Session { key: blake3::hash(key.as_bytes()), ends_s, used_s });
+        sessions.insert(
+            0,
+            Session {
+                key: blake3::hash(key.as_bytes()),
+                ends_s,
+                used_s,
+                attention: Attention::Unwatched.into(),
+            },
+        );
         key
     }
 
     pub fn holder(&self, key: &[u8], uptime_s: u64) -> Option<MemberId> {
+        self.session(key, uptime_s).map(|(member, _)| member)
+    }
+
+    /// Takes a page's word of how long ago it was touched, and says whether it has been left. A page that falls silent
+    /// counts as untouched. No later word undoes that, since it may be a stranger's.
+    pub fn note_idleness(&self, key: &[u8], idle_s: Option<u64>, uptime_s: u64) -> bool {
+        let Some((member, session)) = self.session(key, uptime_s) else { return true };
+        session.attention.update(|attention| match (attention, idle_s) {
+            (Attention::TouchedAt(at_s), _) if uptime_s > at_s + IDLE_S_MAX => Attention::Left,
+            (Attention::Left, _) | (_, None) => attention,
+            (_, Some(idle_s)) if idle_s > IDLE_S_MAX => Attention::Left,
+            (_, Some(idle_s)) => Attention::TouchedAt(uptime_s.saturating_sub(idle_s)),
+        });
+        self.has(member) && session.attention.get() == Attention::Left
+    }
+
+    fn session(&self, key: &[u8], uptime_s: u64) -> Option<(MemberId, &Session)> {
         let key = blake3::hash(key);
         self.sessions.iter().find_map(|(&member, sessions)| {
             let session = sessions.iter().find(|it| it.key == key && uptime_s < it.ends_s)?;
             session.used_s.set(uptime_s);
-            Some(member)
+            Some((member, session))
         })
     }
 

@@ -11,12 +11,13 @@ use crate::api::phones::Pairing;
 use crate::driver::{HALT_WAIT, say};
 use crate::phones::Phones;
 use crate::settings::Settings;
+use crate::tls::Identity;
 use crate::{Folder, api, connections, wifi};
 
 /// The sockets outlast a blank handset's routes, so that its pages stay at one address when it gets its keys.
 pub struct Server {
     local: TcpListener,
-    wifi: Option<TcpListener>,
+    wifi: Option<wifi::Sockets>,
     pub pairing: Arc<Pairing>,
 }
 
@@ -27,23 +28,31 @@ impl Server {
             .with_context(|| format!("{place}: cannot listen on port {port}: change api_port"))?;
         local.set_nonblocking(true)?;
         let wifi = settings.handset.as_ref().and_then(|own| own.wifi.as_ref());
-        let wifi = wifi.map(wifi::listen).transpose().with_context(|| place.to_string())?;
+        let wifi = wifi.map(|it| wifi::listen(folder, it)).transpose().with_context(|| place.to_string())?;
         // A client that finds the address must find the token too, or it would make another.
         folder.token()?;
         publish(folder, local.local_addr()?);
-        let address = wifi.as_ref().map(TcpListener::local_addr).transpose()?;
-        let pairing = Pairing { folder: folder.clone(), phones: Phones::load(folder)?.into(), address };
+        let address = wifi.as_ref().map(|it| it.pages.local_addr()).transpose()?;
+        let fingerprint = wifi.as_ref().and_then(|it| Some(it.identity.as_ref()?.fingerprint.clone()));
+        let pairing =
+            Pairing { folder: folder.clone(), phones: Phones::load(folder)?.into(), address, fingerprint };
         Ok(Self { local, wifi, pairing: Arc::new(pairing) })
     }
 
     /// Serves until `until` is done.
     pub fn serve(&self, routes: Router, until: impl Future<Output = ()>) -> Result<()> {
         let local = api::guarded(routes.clone(), self.local.local_addr()?, &self.pairing.folder.token()?);
-        let wifi = self.wifi.as_ref().map(|wifi| (wifi, api::for_phones(routes, self.pairing.clone())));
+        let mut doors = vec![(&self.local, local, None)];
+        if let Some(wifi::Sockets { pages, identity, plain }) = &self.wifi {
+            let (tls, host) =
+                (identity.as_ref().map(Identity::acceptor).transpose()?, wifi::host(pages.local_addr()?));
+            doors.push((pages, api::for_phones(routes, self.pairing.clone()), tls));
+            doors.extend(plain.as_ref().map(|plain| (plain, api::to_https(host), None)));
+        }
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            for (listener, routes) in [(&self.local, local)].into_iter().chain(wifi) {
+            for (listener, routes, tls) in doors {
                 let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
-                tokio::spawn(connections::serve(listener, routes));
+                tokio::spawn(connections::serve(listener, routes, tls));
             }
             until.await;
             Ok(())

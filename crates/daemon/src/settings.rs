@@ -104,7 +104,7 @@ pub struct HandsetSettings {
     /// Without it, only this machine can reach the handset's pages.
     ///
     /// With it, a member's phone is the screen. That gain was not measured. It is off unless it is set,
-    /// because it must name this machine's access point, and its pages are plain HTTP. Set it on every real
+    /// because it must name this machine's access point. Set it on every real
     /// handset, as `deploy/handset/settings.toml` does. See `journal/pairing.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wifi: Option<WifiSettings>,

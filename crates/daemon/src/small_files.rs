@@ -10,7 +10,7 @@ use crate::driver::say;
 use crate::folder::{LATER_CHARTER, TOKEN};
 use crate::phones::{self, Phones};
 use crate::pins::{self, Pins};
-use crate::{FileError, Folder, Store, entropy, sync_parent};
+use crate::{FileError, Folder, Store, entropy, sync_parent, tls};
 
 pub(crate) fn mend(folder: &Folder, is_handset: bool) -> Result<()> {
     // The caller says why it cannot run a node whose folder is taken.
@@ -23,6 +23,11 @@ pub(crate) fn mend(folder: &Folder, is_handset: bool) -> Result<()> {
         ),
         (TOKEN, folder.token().is_ok(), "programs and links need the new one"),
         (muting::FILE, muting::load(folder).is_ok(), "mute them again"),
+        (
+            tls::FILE,
+            tls::Identity::load(folder).is_ok(),
+            "each phone will ask about a new certificate, so print a new card",
+        ),
         (phones::FILE, Phones::load(folder).is_ok(), "pair each phone again"),
         (
             pins::FILE,

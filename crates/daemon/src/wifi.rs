@@ -10,11 +10,14 @@ use socket2::{Domain, Socket, Type};
 
 use crate::FileError;
 use crate::settings::WifiSettings;
+use crate::tls::Identity;
 use crate::{Folder, entropy, write_durably};
 
 /// Every handset has this address on its own network. A link to it therefore opens the pages of whichever
 /// handset the phone is joined to, which is how a stall's code leads to the payer's own.
-pub const ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 168, 72, 1), 80));
+pub const ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 168, 72, 1), HTTPS_PORT));
+const HTTPS_PORT: u16 = 443;
+const HTTP_PORT: u16 = 80;
 
 const FILE: &str = "wifi.toml";
 const BACKLOG: i32 = 128;
@@ -81,17 +84,48 @@ fn letters(count: usize) -> String {
 
 /// An address as a browser writes it in a link and in the `Host` header.
 pub fn host(address: SocketAddr) -> String {
-    let host = address.to_string();
-    host.strip_suffix(":80").unwrap_or(&host).into()
+    let (host, usual) = (address.to_string(), if is_on_air(address) { HTTPS_PORT } else { HTTP_PORT });
+    host.strip_suffix(&format!(":{usual}")).unwrap_or(&host).into()
 }
 
-pub(crate) fn listen(settings: &WifiSettings) -> Result<TcpListener> {
-    let WifiSettings { interface, address } = settings;
-    let socket = Socket::new(Domain::for_address(*address), Type::STREAM, None)?;
+/// What a link to that address begins with.
+pub fn origin(address: SocketAddr) -> String {
+    format!("{}://{}", scheme(address), host(address))
+}
+
+pub(crate) fn scheme(address: SocketAddr) -> &'static str {
+    if is_on_air(address) { "https" } else { "http" }
+}
+
+/// Whether others could record what is sent there. A rehearsal's loopback address never leaves its machine.
+pub(crate) fn is_on_air(address: SocketAddr) -> bool {
+    !address.ip().is_loopback()
+}
+
+pub(crate) struct Sockets {
+    pub pages: TcpListener,
+    pub identity: Option<Identity>,
+    /// For the redirect to HTTPS.
+    pub plain: Option<TcpListener>,
+}
+
+/// Either of the web's usual ports stands for both.
+pub(crate) fn listen(folder: &Folder, settings: &WifiSettings) -> Result<Sockets> {
+    let (interface, address) = (&settings.interface, settings.address);
+    let at = |port| bind(interface, SocketAddr::new(address.ip(), port));
+    let identity = is_on_air(address).then(|| Identity::of(folder, address.ip())).transpose()?;
+    if identity.is_some() && matches!(address.port(), HTTP_PORT | HTTPS_PORT) {
+        return Ok(Sockets { pages: at(HTTPS_PORT)?, identity, plain: Some(at(HTTP_PORT)?) });
+    }
+    Ok(Sockets { pages: at(address.port())?, identity, plain: None })
+}
+
+fn bind(interface: &str, address: SocketAddr) -> Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     confine(&socket, interface)
         .with_context(|| format!("cannot use the interface {interface}: set handset.wifi.interface to one that `ip link` lists, or leave [handset.wifi] out on a computer with no Wi-Fi to spare"))?;
     socket.set_reuse_address(true)?;
-    socket.bind(&(*address).into()).with_context(|| {
+    socket.bind(&address.into()).with_context(|| {
         format!("cannot listen on {address}: stop any other web server, and run this as its service")
     })?;
     socket.listen(BACKLOG)?;

@@ -42,13 +42,13 @@ async fn a_phones_key_serves_only_the_handsets_own_site_and_only_until_it_is_unp
     let (folder, own) = (Folder::at(scratch.path()), listener.local_addr().unwrap());
     let mut phones = Phones::load(&folder).unwrap();
     let cookie = format!("Cookie: harrow-phone-a=other; harrow-phone-b={}", phones.pair("mine", 0).unwrap());
-    let pairing = Arc::new(Pairing { folder, phones: phones.into(), address: Some(own) });
+    let pairing = Arc::new(Pairing { folder, phones: phones.into(), address: Some(own), fingerprint: None });
     let shared = pairing.clone();
     let unpaired_meanwhile = async move || hold(&shared.phones).unpair(1).map(|_| "news").unwrap();
     let routes = axum::Router::new()
         .route("/v1/secret", get(async || "yes"))
         .route("/v1/feed", get(unpaired_meanwhile));
-    tokio::spawn(connections::serve(listener, harrow_daemon::api::for_phones(routes, pairing)));
+    tokio::spawn(connections::serve(listener, harrow_daemon::api::for_phones(routes, pairing), None));
 
     for (path, headers, status) in [
         ("/v1/secret", format!("Host: {own}\r\n{cookie}"), "200"),
@@ -69,7 +69,7 @@ async fn a_phones_key_serves_only_the_handsets_own_site_and_only_until_it_is_unp
 async fn serve_one_page() -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(connections::serve(listener, axum::Router::new().route("/", get(async || "a page."))));
+    tokio::spawn(connections::serve(listener, axum::Router::new().route("/", get(async || "a page.")), None));
     address
 }
 

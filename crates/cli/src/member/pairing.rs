@@ -12,6 +12,8 @@ use super::selling::{CODE_MARGIN, code};
 use crate::saving::save;
 
 const CARD_TITLE: &str = "Your Harrow handset";
+const WARNING: &str = "The browser warns that it does not know the handset’s certificate. Whenever it does, view the \
+    certificate, and go on only if its SHA-256 fingerprint is this:";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -62,14 +64,15 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-fn on_screen(Invitation { join, pair, valid_s, .. }: &Invitation) -> String {
+fn on_screen(Invitation { join, pair, valid_s, fingerprint, .. }: &Invitation) -> String {
     let (join, pair, minutes) = (code(join), code(pair), valid_s / 60);
+    let check = String::from_iter(fingerprint.iter().map(|it| format!("\n\n{WARNING}\n{}", spaced(it))));
     format!(
-        "1. Scan this to join the handset's Wi-Fi.\n{join}\n\n2. Scan this to pair. It works once, within {minutes} minutes.\n{pair}"
+        "1. Scan this to join the handset's Wi-Fi.\n{join}\n\n2. Scan this to pair. It works once, within {minutes} minutes.\n{pair}{check}"
     )
 }
 
-fn on_paper(Invitation { network, join, pair, valid_s }: &Invitation) -> Markup {
+fn on_paper(Invitation { network, join, pair, valid_s, fingerprint }: &Invitation) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -86,9 +89,18 @@ fn on_paper(Invitation { network, join, pair, valid_s }: &Invitation) -> Markup 
                 (picture(pair))
                 p { code { (pair.link) } }
                 p { "This one works once, within " (valid_s / 86_400) " days. Pair further phones from the first, under More." }
+                @if let Some(fingerprint) = fingerprint {
+                    h2 { "3. Check that it is yours" }
+                    p { (WARNING) }
+                    p { code { (spaced(fingerprint)) } }
+                }
             }
         }
     }
+}
+
+fn spaced(fingerprint: &str) -> String {
+    Vec::from_iter(fingerprint.as_bytes().chunks(4).map(String::from_utf8_lossy)).join(" ")
 }
 
 fn picture(Code { rows, .. }: &Code) -> Markup {

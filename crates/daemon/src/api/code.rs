@@ -7,7 +7,7 @@ use crate::wifi;
 
 /// A code that opens `path`, which begins with a slash, on the handset of whichever phone scans it.
 pub(super) fn code(path: &str) -> Option<Code> {
-    draw(format!("http://{}{path}", wifi::host(wifi::ADDRESS)))
+    draw(format!("{}{path}", wifi::origin(wifi::ADDRESS)))
 }
 
 /// `None` if it is too long for a code. A screen is seldom scratched, so the code has the least error

@@ -36,12 +36,12 @@ pub(super) fn complete(routes: Router) -> Router {
 }
 
 /// Turns down a request that is for some other host than these, or comes from some other site's page.
-pub(super) fn check_site(headers: &HeaderMap, hosts: &[String]) -> Result<(), Problem> {
+pub(super) fn check_site(headers: &HeaderMap, scheme: &str, hosts: &[String]) -> Result<(), Problem> {
     let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let is_ours = |host: &str| hosts.iter().any(|ours| ours == host);
-    let is_own_page = |origin: &str| origin.strip_prefix("http://").is_some_and(is_ours);
+    let is_own_page = |origin: &str| origin.strip_prefix(&format!("{scheme}://")).is_some_and(is_ours);
     if !text(header::HOST).is_some_and(is_ours) || !text(header::ORIGIN).is_none_or(is_own_page) {
-        let sentence = format!("other sites may not use this node: go to http://{}", hosts[0]);
+        let sentence = format!("other sites may not use this node: go to {scheme}://{}", hosts[0]);
         return Err(Problem(StatusCode::FORBIDDEN, sentence));
     }
     Ok(())
@@ -66,7 +66,7 @@ async fn wrong_method(method: Method, uri: Uri) -> Problem {
 impl Guard {
     /// A page holds no data, and a browser has to load one before it can send the token.
     fn check(&self, headers: &HeaderMap, is_page: bool) -> Result<(), Problem> {
-        check_site(headers, &self.hosts)?;
+        check_site(headers, "http", &self.hosts)?;
         let token =
             headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
         if !is_page && token.is_none_or(|token| blake3::hash(token.as_bytes()) != self.token) {

@@ -5,12 +5,13 @@ use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::extract::FromRequestParts;
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, StatusCode};
 use harrow_charter::{Charter, MemberId};
 use harrow_node::Handset;
 
 use super::Problem;
+use super::phone_guard::is_selling;
 use super::phones::{Actor, Asker};
 use crate::driver::Handle;
 use crate::names::letters;
@@ -18,6 +19,7 @@ use crate::pins::Pins;
 use crate::{Clock, Folder, hold};
 
 pub const SESSION_HEADER: &str = "harrow-session";
+const IDLE_HEADER: &str = "harrow-idle";
 
 /// What a handset's handlers share.
 pub struct Household {
@@ -107,6 +109,8 @@ pub struct Caller {
     unlocked: Vec<MemberId>,
     session: Option<MemberId>,
     pub(super) phone: Option<Asker>,
+    /// Its phone is paired only to sell, or its page has been left.
+    pub(super) sells_only: bool,
 }
 
 impl Caller {
@@ -142,7 +146,14 @@ impl FromRequestParts<Arc<Household>> for Caller {
         let pins = home.pins();
         let holder = |key: &[u8]| pins.holder(key, pins.uptime_s()).ok_or_else(locked);
         let phone = request.extensions.get::<Asker>().cloned();
-        let session = match phone.as_ref().and_then(|phone| phone.sells_for) {
+        let sells_for = phone.as_ref().and_then(|phone| phone.sells_for);
+        let is_left = |key: &[u8]| pins.note_idleness(key, idle_s(&request.headers), pins.uptime_s());
+        let sells_only = sells_for.is_some()
+            || request.headers.get(SESSION_HEADER).is_some_and(|key| is_left(key.as_bytes()));
+        if sells_only && !is_selling(request.uri.path(), request.method == Method::GET) {
+            return Err(locked());
+        }
+        let session = match sells_for {
             Some(seller) => Some(seller),
             None => request.headers.get(SESSION_HEADER).map(|key| holder(key.as_bytes())).transpose()?,
         };
@@ -154,9 +165,14 @@ impl FromRequestParts<Arc<Household>> for Caller {
         if unlocked.is_empty() {
             Err(locked())
         } else {
-            Ok(Self { home: home.clone(), unlocked, session, phone })
+            Ok(Self { home: home.clone(), unlocked, session, phone, sells_only })
         }
     }
+}
+
+/// How long ago the page that sent a request was touched. What cannot be read counts as long.
+pub(super) fn idle_s(headers: &HeaderMap) -> Option<u64> {
+    Some(headers.get(IDLE_HEADER)?.to_str().ok().and_then(|it| it.parse().ok()).unwrap_or(u64::MAX))
 }
 
 fn locked() -> Problem {

@@ -12,6 +12,7 @@ use harrow_charter::keys::Words;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
+use super::household::idle_s;
 use super::phones::Asker;
 use super::{Household, Problem, Reply, SESSION_HEADER};
 use crate::pins::PinError;
@@ -106,9 +107,13 @@ async fn door(Home(home): Home, asker: Option<Extension<Asker>>) -> Json<Door> {
     Json(Door { exchange, blank: false, members, leavers: Vec::new(), clock: home.clock, sells_for })
 }
 
-async fn unlock(Home(home): Home, form: Result<Json<Knock>, JsonRejection>) -> Reply<Session> {
+async fn unlock(
+    Home(home): Home,
+    headers: HeaderMap,
+    form: Result<Json<Knock>, JsonRejection>,
+) -> Reply<Session> {
     let member = admit(&home, &form?.0)?;
-    Ok(open_session(&home, member))
+    Ok(open_session(&home, member, &headers))
 }
 
 async fn lock(Home(home): Home, headers: HeaderMap) -> Json<()> {
@@ -116,7 +121,11 @@ async fn lock(Home(home): Home, headers: HeaderMap) -> Json<()> {
     Json(())
 }
 
-async fn set_pin(Home(home): Home, form: Result<Json<NewPin>, JsonRejection>) -> Reply<Session> {
+async fn set_pin(
+    Home(home): Home,
+    headers: HeaderMap,
+    form: Result<Json<NewPin>, JsonRejection>,
+) -> Reply<Session> {
     let Json(NewPin { member, pin, words, new_pin }) = form?;
     let member = match words {
         None => {
@@ -140,7 +149,7 @@ async fn set_pin(Home(home): Home, form: Result<Json<NewPin>, JsonRejection>) ->
         }
     };
     home.pins().set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
-    Ok(open_session(&home, member))
+    Ok(open_session(&home, member, &headers))
 }
 
 fn admit(home: &Household, knock: &Knock) -> Result<MemberId, Problem> {
@@ -151,9 +160,10 @@ fn admit(home: &Household, knock: &Knock) -> Result<MemberId, Problem> {
     checked.map(|()| member).map_err(|error| pin_problem("pin", &error))
 }
 
-fn open_session(home: &Household, member: MemberId) -> Json<Session> {
+fn open_session(home: &Household, member: MemberId, headers: &HeaderMap) -> Json<Session> {
     let uptime_s = home.pins().uptime_s();
     let session = home.pins().open_session(member, uptime_s);
+    home.pins().note_idleness(session.as_bytes(), idle_s(headers), uptime_s);
     Json(Session { member: home.name(member), session })
 }
 

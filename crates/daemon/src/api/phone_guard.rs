@@ -4,6 +4,7 @@
 //! A phone's key is a cookie that scripts cannot read. Safari clears what scripts have stored after a week
 //! without a visit, which is just the time from one market to the next.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::rejection::JsonRejection;
@@ -51,7 +52,8 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    check_site(request.headers(), &[wifi::host(pairing.address.unwrap_or(wifi::ADDRESS))])?;
+    let address = address_of(&pairing);
+    check_site(request.headers(), wifi::scheme(address), &[wifi::host(address)])?;
     let path = request.uri().path();
     if harrow_pages::is_page(path) || path == PAIR_PATH {
         return Ok(next.run(request).await);
@@ -69,12 +71,15 @@ async fn admit(
         return Err(unpaired());
     }
     if is_renewing {
-        response.headers_mut().insert(header::SET_COOKIE, cookie(&key));
+        // On a full disk the old key serves on, here and below.
+        let key = hold(&pairing.phones).renew(&key).unwrap_or(key);
+        response.headers_mut().insert(header::SET_COOKIE, cookie(&pairing, &key));
     }
     Ok(response)
 }
 
-fn is_selling(path: &str, is_reading: bool) -> bool {
+/// All that a sell-only phone may ask, or a page that has been left.
+pub(super) fn is_selling(path: &str, is_reading: bool) -> bool {
     match path {
         "/v1/household" | "/v1/till" | "/v1/code" | "/v1/directory" => is_reading,
         "/v1/sales" | "/v1/directory/refresh" => true,
@@ -83,18 +88,25 @@ fn is_selling(path: &str, is_reading: bool) -> bool {
 }
 
 fn identify(pairing: &Pairing, headers: &HeaderMap) -> Option<(Asker, String)> {
-    let lines = headers.get_all(header::COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+    let lines =
+        Vec::from_iter(headers.get_all(header::COOKIE)).into_iter().filter_map(|line| line.to_str().ok());
     let cookies = lines.flat_map(|line| line.split(';'));
     let mut keys =
         cookies.filter_map(|cookie| Some(cookie.trim().strip_prefix(COOKIE_PREFIX)?.split_once('=')?.1));
-    let phones = hold(&pairing.phones);
+    let mut phones = hold(&pairing.phones);
+    keys.clone().for_each(|key| phones.note_use(key).unwrap_or_default());
     keys.find_map(|key| Some((phones.holder(key)?.clone(), key.into())))
 }
 
-fn cookie(key: &str) -> HeaderValue {
-    let name = &key[..8];
-    let line =
-        format!("{COOKIE_PREFIX}{name}={key}; Path=/v1; Max-Age={COOKIE_LIFE_S}; HttpOnly; SameSite=Strict");
+fn address_of(pairing: &Pairing) -> SocketAddr {
+    pairing.address.unwrap_or(wifi::ADDRESS)
+}
+
+fn cookie(pairing: &Pairing, key: &str) -> HeaderValue {
+    let (name, secure) = (&key[..8], if wifi::is_on_air(address_of(pairing)) { "; Secure" } else { "" });
+    let line = format!(
+        "{COOKIE_PREFIX}{name}={key}; Path=/v1; Max-Age={COOKIE_LIFE_S}; HttpOnly; SameSite=Strict{secure}"
+    );
     line.try_into().expect("a key is hexadecimal")
 }
 
@@ -128,7 +140,7 @@ async fn pair(
         };
         Problem(status, error.to_string())
     })?;
-    Ok(([(header::SET_COOKIE, cookie(&key))], Json(())))
+    Ok(([(header::SET_COOKIE, cookie(&pairing, &key))], Json(())))
 }
 
 /// The words must make one of the keys that this very handset holds, even a retired one.

@@ -28,6 +28,8 @@ pub struct Pairing {
     pub phones: Mutex<Phones>,
     /// Where phones reach the handset, if it has Wi-Fi.
     pub address: Option<SocketAddr>,
+    /// Of the certificate that they are shown there.
+    pub fingerprint: Option<String>,
 }
 
 /// The phone that a request came from.
@@ -60,6 +62,8 @@ pub struct Invitation {
     pub join: Code,
     pub pair: Code,
     pub valid_s: u64,
+    /// The SHA-256 of the handset's certificate. A rehearsal has none.
+    pub fingerprint: Option<String>,
 }
 
 type Shared = State<Arc<Pairing>>;
@@ -94,8 +98,14 @@ async fn invite(
     let draw = |link| {
         super::code::draw(link).ok_or_else(|| anyhow::anyhow!("wifi.toml does not fit a code: shorten its name and passphrase, and restart the service harrow-wifi"))
     };
-    let pair = draw(format!("http://{}/#pair={code}", wifi::host(address)))?;
-    Ok(Json(Invitation { join: draw(network.link())?, network, pair, valid_s }))
+    let pair = draw(format!("{}/#pair={code}", wifi::origin(address)))?;
+    Ok(Json(Invitation {
+        join: draw(network.link())?,
+        network,
+        pair,
+        valid_s,
+        fingerprint: pairing.fingerprint.clone(),
+    }))
 }
 
 async fn unpair(

@@ -142,7 +142,7 @@ async fn till(
     if ends_day && (span_s.is_some() || listing.since_tick.is_some()) {
         return Err(Problem::invalid("a day ends whole: leave out date, since_s and since_tick"));
     } else if sells_only && (listing.date.is_some() || listing.day.is_some()) {
-        let sentence = "this phone is paired only to sell: ask the stallholder about other days";
+        let sentence = "this phone may only sell: ask the stallholder about other days";
         return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
     }
     let ask = move |mut turn: Turn<Handset>| {
@@ -157,9 +157,9 @@ async fn till(
     caller.handle.ask(ask).await?.map(Json)
 }
 
-/// Such a phone sees only the open day, and no payer's note.
+/// Such a caller sees only the open day, and no payer's note.
 pub(super) fn sells_only(caller: &Caller) -> bool {
-    caller.phone.as_ref().is_some_and(|phone| phone.sells_for.is_some())
+    caller.sells_only
 }
 
 fn list_trade(

@@ -112,11 +112,16 @@ async fn words_pair_a_phone_though_the_charter_has_a_move_for_which_they_have_no
     let wifi = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, phones) =
         (wifi.local_addr().unwrap(), harrow_daemon::phones::Phones::load(&ada.0).unwrap());
-    let pairing =
-        harrow_daemon::api::phones::Pairing { folder: ada.0, phones: phones.into(), address: Some(address) };
+    let pairing = harrow_daemon::api::phones::Pairing {
+        folder: ada.0,
+        phones: phones.into(),
+        address: Some(address),
+        fingerprint: None,
+    };
     tokio::spawn(harrow_daemon::connections::serve(
         wifi,
         harrow_daemon::api::for_phones(axum::Router::new(), pairing.into()),
+        None,
     ));
     for (whose, status) in [(7, 200), (8, 403)] {
         let body = json!({ "name": "mine", "words": claim(whose)["words"] }).to_string();

@@ -2,7 +2,9 @@
 
 mod added_backups;
 mod audits;
+mod browser;
 mod charters;
+mod doors;
 mod exchanges;
 mod forged_backups;
 mod old_backups;
@@ -15,5 +17,6 @@ mod support;
 mod terms;
 mod texts;
 mod till;
+mod tls;
 mod upgrades;
 mod withheld;

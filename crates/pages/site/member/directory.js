@@ -3,6 +3,7 @@
 import { get, post } from "../shared/api.js";
 import { action, field, h, show, showEach } from "../shared/dom.js";
 import { folded, plural } from "../shared/format.js";
+import { wasLeft } from "./door.js";
 import { me, personRow } from "./me.js";
 
 const NAMES_SHOWN_MAX = 30;
@@ -39,7 +40,7 @@ export function directory(label, dealings, linkTo) {
     body: [box, rows, tally, newcomers, asked],
     async refresh() {
       if (!newcomers.hidden) {
-        const [all, lately] = [await get("/v1/directory"), me.sellsOnly ? {} : await get("/v1/recent")];
+        const [all, lately] = [await get("/v1/directory"), me.sellsOnly || wasLeft() ? {} : await get("/v1/recent")];
         recent = new Set(dealings.flatMap((kind) => lately[kind] ?? []));
         names = [...recent, ...all.filter((name) => name !== me.name && !recent.has(name)).sort(new Intl.Collator().compare)];
       }

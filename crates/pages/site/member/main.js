@@ -3,14 +3,14 @@
 
 import { LOCKED, UNPAIRED, get, post } from "../shared/api.js";
 import { h, sentence } from "../shared/dom.js";
-import { rest, run } from "../shared/shell.js";
+import { rest, run, wake } from "../shared/shell.js";
 import { blank } from "./blank.js";
-import { door, lock, lockWhenIdle } from "./door.js";
+import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { home, statement } from "./home.js";
 import { householdViews } from "./household.js";
 import { me } from "./me.js";
 import { admit, more, pin } from "./more.js";
-import { fetchNews, showNews } from "./news.js";
+import { fetchNews, fetchTakings, showNews } from "./news.js";
 import { notices } from "./notices.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
@@ -38,6 +38,7 @@ const TABS = [
 let fetchedNotice;
 
 async function refresh() {
+  if (wasLeft()) return fetchTakings();
   me.account = await get("/v1/account");
   if (me.account.last_notice !== fetchedNotice) await fetchNews();
   fetchedNotice = me.account.last_notice;
@@ -45,12 +46,18 @@ async function refresh() {
 }
 
 async function pause(signal) {
+  if (wasLeft()) return rest(signal);
   await rest(signal, BREATH_MS);
   await get("/v1/feed", { after: me.account.last_notice, wait_s: NEWS_WAIT_S }, signal);
 }
 
-function onRefusal({ status }) {
+async function onRefusal({ status }) {
   if (status !== LOCKED && status !== UNPAIRED) return;
+  // The handset may be the first to find that the page has been left.
+  if (me.hasPin && (await get("/v1/till", { limit: 0 }).catch(() => null))) {
+    sessionStorage.wasLeft = true;
+    return wake();
+  }
   sessionStorage.clear();
   location.reload();
 }

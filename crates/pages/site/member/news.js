@@ -37,18 +37,25 @@ const seenKey = () => `takings seen by ${me.name}`;
 /** The payments that the member has not seen, as the till counts them: without those that were only recovered. */
 let unseen = null;
 
-/** Call it when the account has a new notice. The first call makes no sound. */
-export async function fetchNews() {
-  const [textsBefore, before] = [nextNumber(), unseen];
+/** Says whether a payment has come. It is all the news that a till which was left can have. */
+export async function fetchTakings() {
+  const before = unseen;
   const since_tick = localStorage[seenKey()] ?? Number.MAX_SAFE_INTEGER;
   const { count: takings, not_trade, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
   const count = takings + not_trade;
   // This browser is new to the handset, or the handset is blank or restored.
   if (since_tick > next_tick) localStorage[seenKey()] = next_tick;
-  await fetchInbox();
   unseen = { count, next_tick };
   const isPaid = before && count > before.count;
   if (isPaid) chime("payment");
+  return isPaid;
+}
+
+/** Call it when the account has a new notice. The first call makes no sound. */
+export async function fetchNews() {
+  const [textsBefore, before] = [nextNumber(), unseen];
+  await fetchInbox();
+  const isPaid = await fetchTakings();
   if (before && nextNumber() > textsBefore) chime("text", isPaid ? (CHIMES.payment.length + 1) * NOTE_S : 0);
 }
 

@@ -85,8 +85,9 @@ export async function invite() {
   const step = h("div.stack");
   const card = (heading, code, ...words) => h("div.card.centred", {}, h("h2", {}, heading), qr(code), h("p", {}, words));
   const start = async ({ may }) => {
-    const { network, join, pair, valid_s } = await post("/v1/phones/invitation", { sell_only: may === "sell" });
-    const next = () => step.replaceChildren(card("2. Pair it", pair, `This works once, within ${duration(valid_s)}.`));
+    const { network, join, pair, valid_s, fingerprint } = await post("/v1/phones/invitation", { sell_only: may === "sell" });
+    const check = fingerprint && [" When its browser warns of the certificate, go on only if the SHA-256 fingerprint is ", h("code", {}, fingerprint.match(/..../g).join(" "))];
+    const next = () => step.replaceChildren(card("2. Pair it", pair, `This works once, within ${duration(valid_s)}.`, check));
     step.replaceChildren(
       card("1. Join the Wi-Fi", join, "Network ", h("code", {}, network.name), h("br"), "Password ", h("code", {}, network.passphrase)),
       h("button", { onclick: next }, "It has joined"));
