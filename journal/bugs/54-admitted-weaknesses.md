@@ -1,5 +1,5 @@
 # 54. A housemate could set another's first PIN, a retired steward's key misled a node, a forged line held a payment, and the phone's link is plain HTTP
-**State:** partly fixed. The PINs are fixed. A retired key is erased. A copy still misleads a node that missed the handover, until it is given today's charter. A forged line holds a payment for under an hour, unless the relays at the payer's home are truly pressed. Plain HTTP stays.
+**State:** partly fixed. The PINs are fixed. A retired key is erased. A copy still misleads a node that missed the handover, until it is given today's charter. A forged line holds a payment for under an hour, unless the relays at the payer's home are truly pressed. Plain HTTP is [gone](471-plain-http.md).
 
 ## How it showed
 The documents admitted each of these. In the third, a member tells the square of a long line of batches, and a payer who goes home with a payment pending holds it there for up to two days.
@@ -51,7 +51,7 @@ Destroy every copy of the old `steward.key`. Give a misled node today's charter 
 **The phone's link is plain HTTP,** sealed only by the Wi-Fi's password. A browser trusts HTTPS only with a certificate that a public authority keeps renewing,
 which a valley with no internet cannot get. A self-signed one brings a warning that members would learn to accept from an impostor too, and encryption in
 the page's own script is served over the same link. Keep the Wi-Fi's password within the household, and type recovery words only at home. See `docs/threats.md`.
-`whoever has the Wi-Fi’s password cannot read…` in `tests/browser/phones.test.js` is expected to fail.
+That was reversed in [471](471-plain-http.md).
 
 **A forged line,** while the relays at home are truly pressed, holds a payment until they ease, as a true line does, for two days at most. The member can release it, or restart the handset.
 The handset hears the same frames after a true line as after a forged one, since nobody keeps the line and every member can speak in any name. After a true one the payment must wait, and after a forged one it should go.
