@@ -15,7 +15,7 @@ The first form left the payment pending while the paying ward was down, since on
 during a market, and none succeeds while any other ward is down, so every refusal would wait on those. That was reasoned, and not built.
 
 ## Tests
-`a_payment_is_not_refused_if_a_taking_that_its_witnesses_know_of_covers_it` and `a_refusal_takes_one_question…`. `nor_if_the_taking_is_so_new…` is expected to fail.
+`a_payment_is_not_refused_if_a_taking_that_its_witnesses_know_of_covers_it` and `a_refusal_takes_one_question…`. [Bug 457](457-refused-with-a-new-taking.md) has what was done next.
 
 ## Cost
 One question for each refusal, and a void if the answer takes over 20 s. No refusal out of the witnesses' reach, or in a rush.

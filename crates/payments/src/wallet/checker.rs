@@ -163,20 +163,28 @@ impl Till {
         let Some(attempt) = attempt else { return };
         *asked_at = Some(turn.now);
         let demand = *demand;
-        self.ask_for_views(turn, demand, attempt);
+        self.ask_for_views(turn, demand, (demand > Demand::Any).then_some(self.checker.since), attempt);
     }
 
-    pub(super) fn ask_for_views(&mut self, turn: &mut Turn, demand: Demand, attempt: Try) {
-        let Checker { views, since, asks_each_seat, .. } = &mut self.checker;
+    /// For totals from after `since`. With [`Demand::Any`] the ward gives older ones unless it can refresh them at once.
+    pub(super) fn ask_for_views(
+        &mut self,
+        turn: &mut Turn,
+        demand: Demand,
+        since: Option<Time>,
+        attempt: Try,
+    ) {
+        let Checker { views, asks_each_seat, .. } = &mut self.checker;
         let ward = turn.charter.member(self.member).ward;
-        let age_max_s = turn.now.since(*since).saturating_sub(TRANSIT).as_secs().try_into().ok();
+        let age_max_s =
+            since.and_then(|at| turn.now.since(at).saturating_sub(TRANSIT).as_secs().try_into().ok());
         // A liar can spoil the tag of any answer that passes it, but not of one that a seat gives by itself.
         let is_for_one_seat = core::mem::take(asks_each_seat)
             || attempt.left_out().count() > 0 && attempt.number > 3 && turn.are_relays_idle();
         let request = Request::Check(AskCheck {
             member: self.member,
             nonce: views.ask(&mut turn.context()),
-            age_max_s: age_max_s.filter(|_| demand > Demand::Any),
+            age_max_s,
             needs_fresh: demand > Demand::Any,
             is_for_one_seat,
         });

@@ -523,8 +523,13 @@ impl Exchange {
                 is_waiting = machine.wallet().awaits_witnesses(turn, &purchase);
             }
         });
-        if is_waiting {
-            self.wait_s(0);
+        for waited_s in 0..=20 {
+            if is_waiting {
+                self.wait_s(waited_s.min(1));
+                self.with_machine(device, |it, turn| {
+                    is_waiting = it.wallet().awaits_witnesses(turn, &purchase)
+                });
+            }
         }
         self.with_machine(device, |machine, turn| {
             let terms = if has_asked { Terms::Current } else { Terms::MayBeOld };

@@ -47,12 +47,21 @@ fn and_it_is_paid_though_the_ward_that_certified_the_taking_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "it was affordable")]
 fn nor_if_the_taking_is_so_new_that_only_another_ward_knows_of_it() {
     let mut exchange = with_a_missed_taking(VENDOR, 0);
     let request = exchange.pay(VENDOR, CAT, 500);
     exchange.wait_s(DAY_S);
     assert_eq!(exchange.outcome(request), Some(Outcome::Completed), "it was affordable");
+}
+
+#[test]
+#[should_panic(expected = "it was affordable")]
+fn nor_if_that_ward_cannot_be_asked() {
+    let mut exchange = with_a_missed_taking(VENDOR, 0);
+    exchange.witnesses(BEN)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
+    let request = exchange.pay(VENDOR, CAT, 500);
+    exchange.wait_s(900);
+    assert_ne!(exchange.outcome(request), Some(Outcome::Refused), "it was affordable");
 }
 
 #[test]

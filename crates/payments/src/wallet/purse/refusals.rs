@@ -26,12 +26,18 @@ pub(super) fn load(member: MemberId, disk: &Disk) -> Result<BTreeMap<RequestId, 
     Ok(own.map(|((_, request), obstacle)| (request, obstacle)).collect())
 }
 
+/// A question would then stand in the relays' queues beside the market's batches.
+fn is_in_rush(turn: &Turn, bustle: &Bustle) -> bool {
+    bustle.is_at_busy_market(turn) && turn.is_queueing()
+}
+
 impl Purse {
     /// A client is about to key this in. If the witnesses answer first, its refusal needs no certificate.
     pub(in crate::wallet) fn announce(&mut self, turn: &mut Turn, purchase: &Purchase, bustle: &Bustle) {
         self.payer.inquiry.announce(turn.now);
         if self.awaits_witnesses(turn, purchase, bustle) {
-            self.till.ask_for_views(turn, Demand::Any, FIRST_TRY);
+            let since = self.is_short_for(turn, purchase).then_some(turn.now);
+            self.till.ask_for_views(turn, Demand::Any, since, FIRST_TRY);
         }
     }
 
@@ -42,7 +48,7 @@ impl Purse {
         purchase: &Purchase,
         bustle: &Bustle,
     ) -> bool {
-        if !self.would_refuse(turn, [purchase]) || bustle.is_at_busy_market(turn) {
+        if !self.would_refuse(turn, [purchase]) || is_in_rush(turn, bustle) {
             return false;
         }
         self.weigh_views(turn);
@@ -61,6 +67,11 @@ impl Purse {
             })
     }
 
+    /// Whether only funds stand in its way, which another ward may just have paid.
+    fn is_short_for(&self, turn: &Turn, purchase: &Purchase) -> bool {
+        !turn.charter.bars(self.member, purchase.payee) && self.would_refuse(turn, [purchase])
+    }
+
     /// Views that tell of takings which the till lacks begin a check, and that fetches them.
     pub(super) fn weigh_views(&mut self, turn: &mut Turn) {
         let till = &mut self.till;
@@ -72,7 +83,7 @@ impl Purse {
         }
     }
 
-    /// Keeps asking while a request waits for the witnesses' word. A busy market has hundreds of refusals and no airtime
+    /// Keeps asking while a request waits for the witnesses' word. A market's rush has hundreds of refusals and no airtime
     /// for them, so there only one that holds the open number is asked about.
     pub(super) fn tend_refusals(&mut self, turn: &mut Turn, bustle: &Bustle) {
         if self.has_undecided_refusal(turn) {
@@ -84,10 +95,12 @@ impl Purse {
         let first = self.payer.payments().first_in_line().map(|(_, it)| &it.purchase);
         let holds_number = self.payer.account().signed.is_some() && self.would_refuse(turn, first);
         let query = self.refusal_query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
-        if query.due <= turn.now && !holds_number && bustle.is_at_busy_market(turn) {
+        if query.due <= turn.now && !holds_number && is_in_rush(turn, bustle) {
             query.due = turn.after_about(BUSY_POLL);
         } else if let Some(attempt) = query.poll(turn) {
-            self.till.ask_for_views(turn, Demand::Any, attempt);
+            let short = self.payer.payments().line().filter(|(_, it)| self.is_short_for(turn, &it.purchase));
+            let since = short.map(|(_, it)| it.keyed_at).max();
+            self.till.ask_for_views(turn, Demand::Any, since, attempt);
         }
     }
 
