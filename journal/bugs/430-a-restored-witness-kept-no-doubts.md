@@ -17,6 +17,8 @@ Three promises meet there: such a payment ends, two liars cannot finish it, and 
 Siding with neither of two rivals, as after a wipe, leaves a restarted seat with a doubt and no vote, so it sides with most and doubts the other.
 Doubting the uncleared votes of the release before prevotes stopped three stories of that upgrade, which restarts every relay. They are left out, unless the witness was wiped.
 
+A disk of 0.4.0 has no edition, so at first the upgrade itself finished a long-frozen payment (`nor_does_an_upgrade`). Such a disk now goes by its charter.
+
 **Tests.** `three_restored_witnesses_keep_to_their_votes_though…`, `three_of_its_five_voters_that_are_put_back…`, and `forgotten_votes/old_images.rs`.
 `a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote` required a guess: its two returning seats hold just what two restored signers would. Its successor has a keeper vouch for one.
 

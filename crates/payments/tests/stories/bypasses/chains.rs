@@ -113,10 +113,9 @@ fn three_of_its_five_voters_that_are_put_back_together_vote_for_no_rival() {
         exchange.switch_off(handset(DAN));
         half_steal(exchange, &[(DAN, LIMIT + 200)], &[2, 3, 4, 5, 6]);
     });
-    // They lack the takings and the vote, and no checkpoint that would give their age away.
-    let mut earlier = with_a_checkpoint();
-    earlier.wait_s(7 * 24 * HOUR_S);
-    let images = earlier.disks;
+    // The images lack the lock, its paper and the sum of the dropped takings, and nothing that would give their age away.
+    let mut images = exchange.disks.clone();
+    images.values_mut().for_each(|disk| disk.retain(|key, _| ![0x11, 0x12, 0x19].contains(&key[0])));
     let witnesses = exchange.witnesses(ANN);
     witnesses[2..5].iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
     exchange.wait_s(HOUR_S);
