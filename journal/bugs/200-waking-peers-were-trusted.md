@@ -48,3 +48,6 @@ In `forgetful_wards.rs`: `three_restored_relays_whose_age…` and `and_though_no
 
 ## Cost
 With two seats out of reach, which [one death can cause](212-one-dead-link-and-a-power-cut.md), a ward halts once three others are down or waking together, and so does a founding with two missing. Without keepers, 27 of the first 200 seeds of `harrow swarm --deaths` failed. That mode now sends keepers where two are dead.
+
+## Later
+Bug [430](430-a-restored-witness-kept-no-doubts.md) mends the vote that is not taken up, and bug [209](209-a-successor-was-the-sixth.md) the wiped fourth.

@@ -26,3 +26,6 @@ The test above with a true stamp, which failed first, and `a_payment_that_was_ha
 
 ## Cost
 One row for each seat. After a third wipe, batches in flight are sent again. A question is not authenticated, so a forger can cause that too, for as long as they go on.
+
+## Later
+Bug [431](431-a-postdated-batch-passed-the-fence.md) mends the batch that is dated ahead.

@@ -46,7 +46,10 @@ fn with_a_checkpoint() -> Exchange {
 /// Ann's ward has been shown two takings of 100 from another ward, four days apart. Once it has dropped the first, it can
 /// prove only 100 to a peer. The `theft` comes before that.
 fn after_takings_were_closed_on(theft: impl Fn(&mut Exchange)) -> Exchange {
-    let mut exchange = with_a_checkpoint();
+    close_on_takings(with_a_checkpoint(), theft)
+}
+
+fn close_on_takings(mut exchange: Exchange, theft: impl Fn(&mut Exchange)) -> Exchange {
     let witnesses = exchange.witnesses(ANN);
     for wait_s in [0, 4 * 24 * HOUR_S] {
         exchange.wait_s(wait_s);
@@ -109,8 +112,16 @@ fn a_waking_witness_takes_up_an_ordinary_vote_though_a_closing_has_dropped_the_t
 
 #[test]
 fn three_of_its_five_voters_that_are_put_back_together_vote_for_no_rival() {
-    let mut exchange = after_takings_were_closed_on(|exchange| {
+    let mut exchange = with_a_checkpoint();
+    // The paying ward's totals would prove the takings anew.
+    exchange.lose(|_, _, it| matches!(it, Message::Ask { .. }));
+    let mut exchange = close_on_takings(exchange, |exchange| {
         exchange.switch_off(handset(DAN));
+        exchange
+            .witnesses(VENDOR)
+            .into_iter()
+            .chain([handset(VENDOR)])
+            .for_each(|it| exchange.switch_off(it));
         half_steal(exchange, &[(DAN, LIMIT + 200)], &[2, 3, 4, 5, 6]);
     });
     // The images lack the lock, its paper and the sum of the dropped takings, and nothing that would give their age away.
