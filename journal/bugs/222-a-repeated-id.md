@@ -27,3 +27,12 @@ That is much for a market. One run each of the simulated `market-day` in valley 
 | With none | 251 s | 40,136 s | 0.767 |
 
 No mixture was run. If many members come to pay through programs that send no `start`, holding look-alikes is the better design.
+
+## In a crowd
+A payment with no `start` is now bound to its number while its handset is in a market's crowd, and its order bears no id. A repeat of it on another disk is held, where it used to be found.
+`in_a_crowd_an_order_bears_no_id…` failed before. One run each of `harrow draw --day market-day --seed 5` to second 51,000, on 5e54a731 patched as above:
+
+| every payment | median | p99 | relay seconds for each |
+|---|--:|--:|--:|
+| With `start` | 62 s | 402 s | 0.263 |
+| With none | 63 s | 588 s | 0.266 |

@@ -8,12 +8,12 @@ Payments that were five hours old were dated minutes ago, so an export with `--s
 The history gave only days. A recovered taking was dated by its arrival.
 
 ## Fix
-The history [gives stamps](450-a-young-request-was-not-held.md). The statement dates a taking that it calls earlier by its stamp, as the till does.
+The history [gives stamps](450-a-young-request-was-not-held.md).
 
-**Left open:** a recovered taking that counts in today's trade keeps the time of its arrival, as the finder's script still shows. The disk does not tell it from one that reached a handset late, and an export with `--since` would miss that one if it were backdated.
+**Left open:** a recovered taking keeps the time of its arrival. Dating it by its stamp was built (02945eb5) and undone. It changed statements that formats 13 and 14 had stored, and an export with `--since` could miss a taking that came late.
 
 ## Tests
-`a_blank_handset_lists_each_earlier_payment_at_its_own_time` was written after the fix. Only the finder's script covers the taking.
+`a_blank_handset_lists_each_earlier_payment_at_its_own_time` was written after the fix. Only the finder's script shows the taking.
 
 ## Cost
 None.

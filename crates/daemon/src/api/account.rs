@@ -12,7 +12,6 @@ use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_charter::stewardship::Membership;
 use harrow_ledger::papers::Order;
-use harrow_node::pairing::Paid;
 use harrow_node::pairing::{Booking, Entry, Source};
 use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
 use serde::{Deserialize, Serialize};
@@ -205,15 +204,7 @@ fn draw_up(
     let mut finds = listing.finder(charter);
     let mut is_wanted =
         |with, at_s: f64| span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s)) && finds(with);
-    let earlier = load_till(turn, own, |held| held.is_recovered && !is_tills)?.paid;
-    let made_s =
-        |paid: &Paid| Some(((paid.taking.payer, paid.taking.seq), super::forms::made_s(turn.node, paid)?));
-    let made_s = BTreeMap::from_iter(earlier.iter().filter(|it| it.is_recovered).filter_map(made_s));
-    let at_s = |it: &Taking| made_s.get(&(it.payer, it.seq)).copied().unwrap_or(it.received_at.as_secs_f64());
-    if !made_s.is_empty() {
-        takings.sort_by(|one, other| at_s(&one.taking).total_cmp(&at_s(&other.taking)));
-    }
-    takings.retain(|held| is_wanted(held.taking.payer, at_s(&held.taking)));
+    takings.retain(|held| is_wanted(held.taking.payer, held.taking.received_at.as_secs_f64()));
     payments.retain(|payment| is_wanted(payment.purchase.payee, payment.keyed_at.as_secs_f64()));
     past.retain(|(with, _, line)| is_wanted(*with, line.at_s));
     let (count, limit) = (takings.len() + payments.len() + past.len(), listing.limit.unwrap_or(usize::MAX));
@@ -227,7 +218,7 @@ fn draw_up(
     let (servers, name) =
         (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.to_owned());
     let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
-        at_s: at_s(&paid.taking),
+        at_s: paid.taking.received_at.as_secs_f64(),
         with: name(paid.taking.payer),
         amount: paid.taking.amount.into(),
         state: State::Completed,
