@@ -196,7 +196,7 @@ test("a stall's code carries a hostile name whole, and its receipt verifies unle
   expect(JSON.parse(await verify())).toMatchObject({ payer: "Ada", payee: MALLORY, amount: 200 });
   const receipt = JSON.parse(text);
   const forged = receipt.certificate.replace(/.(?=.{20}$)/, (digit) => (digit === "0" ? "1" : "0"));
-  for (const change of [{ amount: 2000 }, { payee: "Bruno" }, { payer: "Hugo" }, { seq: 1 }, { signers: ["quarry"] }, { certificate: forged }]) {
+  for (const change of [{ amount: 2000 }, { payee: "Bruno" }, { payer: "Hugo" }, { seq: 1 }, { signers: ["quarry"] }, { exchange: "Another" }, { certificate: forged }]) {
     writeFileSync(path, JSON.stringify({ ...receipt, ...change }));
     await expect(verify()).rejects.toThrow("NOT genuine");
   }

@@ -5,7 +5,7 @@ use harrow_charter::Charter;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::api::forms::{Receipt, Taking};
 use harrow_daemon::{FileError, Folder, Snapshot, money, read_charter};
-use harrow_ledger::papers::Certificate;
+use harrow_ledger::papers::{Certificate, PaidFor};
 use serde_json::json;
 
 /// An old charter lacks the keys of newer members and relays, so it cannot tell their signatures from forgeries.
@@ -36,22 +36,26 @@ pub fn run(args: Args) -> Result<()> {
     let place = args.receipt.display();
     let file = std::fs::read(&args.receipt)
         .reading(&args.receipt, "name a file that `harrow receipt` or the till saved")?;
-    let Receipt { taking, .. } = serde_json::from_slice(&file).with_context(|| {
+    let receipt: Receipt = serde_json::from_slice(&file).with_context(|| {
         format!("{place} is not a receipt: save it again, with “Save the receipt” or `harrow receipt`")
     })?;
-    check(&taking, &charter).with_context(|| format!("{place} is NOT genuine"))?;
+    let refund_of = check(&receipt, &charter).with_context(|| format!("{place} is NOT genuine"))?;
 
-    let Taking { payer, seq, payee, amount, signers, .. } = taking;
+    let Taking { payer, seq, payee, amount, signers, .. } = receipt.taking;
     if args.json {
         println!(
             "{:#}",
-            json!({ "payer": payer, "seq": seq, "payee": payee, "amount": amount, "signers": signers })
+            json!({ "payer": payer, "seq": seq, "payee": payee, "amount": amount, "signers": signers, "refund_of": refund_of })
         );
     } else {
         let (amount, signers) = (money::show(amount), signers.join(", "));
         println!(
             "genuine: {payer:?} paid {payee:?} {amount}, as their payment number {seq}, signed by {signers}"
         );
+        if let Some(number) = receipt.refund_of {
+            let proof = if refund_of.is_some() { "The certificate says" } else { "Nothing proves" };
+            println!("{proof} that it refunds payment number {number} of {payee:?}.");
+        }
     }
     Ok(())
 }
@@ -64,8 +68,9 @@ fn todays_charter(folder: &Folder) -> Result<Charter> {
     Ok(harrow_node::latest_charter(&charter, &Pairings, [&disk]).unwrap_or(charter))
 }
 
-/// A reader believes the receipt's plain words, so each of them must be what the certificate says.
-fn check(taking: &Taking, charter: &Charter) -> Result<()> {
+/// A reader believes the receipt's plain words, so each of them must be what the certificate says. Returns the payment that it is
+/// proven to refund. An earlier release's refund named that only beside its order.
+fn check(Receipt { taking, exchange, refund_of, .. }: &Receipt, charter: &Charter) -> Result<Option<u32>> {
     let certificate = hex::decode(&taking.certificate)
         .ok()
         .and_then(|bytes| Certificate::from_stored(&bytes, charter).ok());
@@ -96,5 +101,15 @@ fn check(taking: &Taking, charter: &Charter) -> Result<()> {
     let seats = charter.ward(certificate.batch.ward).seats;
     let signers = certificate.tally.backers(place).iter().map(|seat| charter.relay_name(seats[seat]));
     ensure!(signers.eq(&taking.signers), "it names other witnesses than those who signed");
-    Ok(())
+    ensure!(
+        *exchange == charter.name,
+        "it names another exchange than {:?}, where it was paid",
+        charter.name
+    );
+    let proven = order.paid_for.refund_of();
+    ensure!(
+        order.paid_for == PaidFor::Anything || *refund_of == proven,
+        "what it says of a refund is not what was signed"
+    );
+    Ok(proven)
 }
