@@ -1,5 +1,6 @@
 // A till's days: the screen, the export and the command line agree, and an ended day stays as it was.
 
+import { writeFileSync } from "node:fs";
 import { expect, follow, inspect, pays, press, problem, saved, test } from "./valley.js";
 
 const today = (page) => page.getByRole("region", { name: "Today" });
@@ -82,4 +83,30 @@ test("a time that is no number, and a price that no payment can have, are refuse
   for (const path of ["till?since_s=NaN", "statement?since_s=inf", "code?amount=18446744073709551615"]) {
     expect((await valley.api("Bruno", `/v1/${path}`)).status, path).toBe(422);
   }
+});
+
+test("today's lines since a time are of the open day alone, and a day can be ended with that query", async ({ valley }) => {
+  await pays(valley, "Ada", "Bruno", "10.00");
+  await valley.cli("Bruno", ["end-day"]);
+  await pays(valley, "Ada", "Bruno", "0.11");
+  const amounts = async (since_s) => (await valley.api("Bruno", `/v1/statement?today=true&since_s=${since_s}`)).body.lines.map((it) => it.amount);
+  expect.soft([await amounts(0), await amounts(1e9)]).toEqual([[11], []]);
+  expect((await valley.api("Bruno", "/v1/till/end-day?since_s=0", {})).status).toBe(200);
+  expect(await till(valley)).toMatchObject({ total: 0 });
+});
+
+test("a refund's receipt is genuine only if it names the payment that its order names", async ({ valley }) => {
+  await pays(valley, "Ada", "Bruno", "10.00");
+  const [{ seq }] = (await till(valley)).paid;
+  await valley.api("Bruno", "/v1/refunds", { payer: "Ada", seq });
+  const takings = async () => (await valley.api("Ada", "/v1/takings")).body;
+  await expect.poll(takings).toHaveLength(1);
+  const receipt = (await valley.api("Ada", `/v1/receipt?payer=Bruno&seq=${(await takings())[0].seq}`)).body;
+  const path = test.info().outputPath("receipt.json");
+  const verify = (refund_of) => {
+    writeFileSync(path, JSON.stringify({ ...receipt, refund_of }));
+    return valley.cli("Hugo", ["verify", path]);
+  };
+  for (const forged of [null, seq + 1]) await expect(verify(forged)).rejects.toThrow("NOT genuine");
+  expect(await verify(seq)).toContain(`The certificate says that it refunds payment number ${seq}`);
 });

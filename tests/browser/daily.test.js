@@ -65,7 +65,6 @@ for (const [clock, lag_s] of [["is right", 0], ["is a week behind", 7 * 86_400]]
     await ada.addInitScript((kept) => localStorage.setItem("takings seen by Ada", kept), String((await mark()) + lag_s * 1e6));
     await ada.reload();
     await expect(home).toHaveAttribute("data-count");
-    test.fail(lag_s > 0);
     expect(await home.getAttribute("data-count")).toBe("1");
   });
 }

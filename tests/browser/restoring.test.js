@@ -249,3 +249,20 @@ test("a moved account that is recovered under an older charter is told so, and i
   await recover(valley, "Ada", "--charter", file("charter.bin"), "--backup", file("ada.harrow"));
   expect(await ada("inbox")).toContain("under the old key");
 });
+
+test("a sale that is repeated after a restore does not ask its customer again, nor is it called unpaid", async ({ valley }) => {
+  await valley.cli("Ada", ["backup", file("ada.harrow")]);
+  const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
+  const { number } = await sell();
+  const requests = async () => (await valley.cli("Hugo", ["inbox"])).match(/Please pay|Thank you/g);
+  await expect.poll(requests).toEqual(["Please pay"]);
+  await valley.cli("Hugo", ["pay", "Ada", "7", "--sale", number, "--wait"]);
+
+  await lose(valley, "Ada");
+  await recover(valley, "Ada", "--backup", file("ada.harrow"));
+  await expect.poll(() => as(valley, "Ada")("statement")).toContain("Hugo");
+  expect.soft(await sell()).toMatchObject({ number, may_be_paid: true });
+  await as(valley, "Ada")("text", "Hugo", "Thank you");
+  await expect.poll(requests).toContain("Thank you");
+  expect(await requests()).toEqual(["Please pay", "Thank you"]);
+});

@@ -57,6 +57,13 @@ impl Clock {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
+    /// The Unix time at which today began, in the machine's time zone.
+    pub fn local_midnight_s() -> anyhow::Result<u64> {
+        let zone = jiff::tz::TimeZone::system();
+        let today = zone.to_datetime(jiff::Timestamp::now()).date();
+        Ok(zone.to_timestamp(today.into())?.as_second().try_into()?)
+    }
+
     pub fn now(&self) -> Time {
         self.at(Self::unix_now())
     }

@@ -161,7 +161,8 @@ pub fn are_foreign(
 }
 
 /// Adds a backup to a disk, which may be empty. With `takes_money`, the backup's wallet and till replace the disk's,
-/// and keep its takings. Returns whether there was a place for all the backup's texts.
+/// and keep its takings. Otherwise the disk gains only its takings and days.
+/// Returns whether there was a place for all the backup's texts.
 pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Result<bool, Damaged> {
     mark_as_restored(&mut backup)?;
     let has_all_texts = post::add_backup(disk, &backup)?;
@@ -170,6 +171,8 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
     if takes_money {
         add_takings(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
+    } else {
+        wallet::pairing::add_days(disk, &backup)?;
     }
     harrow_steward::desk::add_records(disk, &backup)?;
     harrow_steward::drop_rivals(&mut backup, disk)?;

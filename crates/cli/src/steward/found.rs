@@ -7,8 +7,6 @@ use harrow_founding::{Founded, Proposal, found, pages};
 
 use crate::output;
 
-const DAY_S: u64 = 86_400;
-
 /// Plan, rehearse and found an exchange, in a browser
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,14 +18,14 @@ pub struct Args {
     /// Open no pages, and found the exchange from the folder's files as they are
     #[arg(long)]
     now: bool,
-    /// With --now: the last local midnight, as `date -d 0:00 +%s` gives it. Otherwise days begin at midnight UTC
+    /// With --now: the exchange's last midnight in Unix time, if it is not in this computer's time zone
     #[arg(long, value_name = "SECONDS", requires = "now")]
     midnight: Option<u64>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     if args.now {
-        return at_once(&args.folder, args.midnight.unwrap_or(Clock::unix_now().as_secs() / DAY_S * DAY_S));
+        return at_once(&args.folder, args.midnight.map_or_else(Clock::local_midnight_s, Ok)?);
     }
     let serving = pages::serve(args.folder, args.speed, |link| {
         println!(

@@ -53,6 +53,14 @@ fn keys(arguments: &[&str]) -> Value {
 }
 
 #[test]
+fn days_turn_at_the_founders_midnight() {
+    let exchange = Exchange::with(SEVENTH, "");
+    succeeds(exchange.run("found", &["--now"]).env("TZ", "Etc/GMT+8"));
+    let clock = Folder::at(exchange.at("founded/steward-handset")).settings().unwrap().clock;
+    assert_eq!(clock.start_unix_s % 86_400, 8 * 3600);
+}
+
+#[test]
 fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
     let exchange = Exchange::with(SEVENTH, "");
     assert!(succeeds(&mut exchange.run("plan", &[])).contains("No single relay's loss"));

@@ -180,8 +180,9 @@ fn draw_up(
     span_s: Option<Range<f64>>,
 ) -> Result<Statement, Problem> {
     let is_tills = listing.is_tills();
-    let period = is_tills.then(|| Period::new(turn, own, listing, span_s.as_ref(), false)).transpose()?;
-    let span_s = span_s.filter(|_| !is_tills);
+    let (tills_span_s, span_s) = if is_tills && !listing.today { (span_s, None) } else { (None, span_s) };
+    let period =
+        is_tills.then(|| Period::new(turn, own, listing, tills_span_s.as_ref(), false)).transpose()?;
     let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
     let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));

@@ -11,7 +11,7 @@ use harrow_base::RequestId;
 use harrow_base::disk::Writes;
 use harrow_charter::Amount;
 use harrow_ledger::wallet::Novelty;
-use harrow_node::pairing::{SALES, Sale, free_number};
+use harrow_node::pairing::{SALES, Sale, draws_for_request, free_number};
 use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
 use serde::Deserialize;
 
@@ -63,7 +63,10 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             Some(_) => return Err(taken(id)),
             None => {
                 let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
-                let number = free_number(sales.iter(), || opening.number(Client::fresh_id() as u16));
+                let key = turn.node.sale_number_key(seller).ok_or_else(|| key_is_gone("seller"))?;
+                let mut draws = customer.map(|customer| draws_for_request(&key, id, customer, amount, &note));
+                let mut draw = || draws.as_mut().map_or_else(|| Client::fresh_id() as u16, |next| next());
+                let number = free_number(sales.iter(), || opening.number(draw()));
                 turn.node.note_sale(seller, number);
                 let opened_on = turn.node.known_date(turn.now);
                 let sale = Sale::new(id, number, seller, amount, opening, turn.now);
@@ -91,7 +94,7 @@ fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
         let words = format!("Cancelled: do not pay {} (sale {})", money::show(sale.amount), sale.number.0);
         (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), words)
     };
-    let sent = key_in_text(turn, id, Text { sender: sale.seller, recipient, body }, Novelty::New);
+    let sent = key_in_text(turn, id, Text { sender: sale.seller, recipient, body }, Novelty::MayBeRepeat);
     // A cancellation stands even if the customer cannot be told, as when they have left the exchange.
     if sale.is_open() { sent.map(drop) } else { Ok(()) }
 }

@@ -37,11 +37,12 @@ pub(super) struct Listing {
     /// For the till alone, in place of `since_s`.
     pub since_tick: Option<u64>,
     /// For the statement alone: only the lines that the till lists.
-    #[serde(alias = "today")]
     pub till: bool,
+    /// Likewise, but only of the open day, whatever else is asked.
+    pub today: bool,
     /// The id of one of the till's days.
     pub day: Option<u64>,
-    /// Only the lines of this calendar day, or the till's days of that date.
+    /// Only the lines of this calendar day.
     pub date: Option<String>,
     /// The name of the time zone for that, and for an export's local times.
     pub zone: Option<String>,
@@ -51,7 +52,7 @@ pub(super) struct Listing {
 
 impl Listing {
     pub fn is_tills(&self) -> bool {
-        self.till || self.day.is_some()
+        self.till || self.today || self.day.is_some()
     }
 
     pub fn zone(&self) -> Result<TimeZone, Problem> {
@@ -139,16 +140,14 @@ async fn till(
     let Query(listing) = listing?;
     let (own, sells_only) = (caller.own("member", listing.member.as_deref())?, sells_only(&caller));
     let span_s = listing.span_s(&caller.clock)?;
-    if ends_day && (span_s.is_some() || listing.since_tick.is_some()) {
-        return Err(Problem::invalid("a day ends whole: leave out date, since_s and since_tick"));
-    } else if sells_only && (listing.date.is_some() || listing.day.is_some()) {
+    if sells_only && (listing.date.is_some() || listing.day.is_some()) {
         let sentence = "this phone may only sell: ask the stallholder about other days";
         return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
     }
     let ask = move |mut turn: Turn<Handset>| {
         let period = Period::new(&mut turn, own, &listing, span_s.as_ref(), sells_only)?;
         let mut trade = list_trade(&turn, own, &listing, &period, sells_only)?;
-        if ends_day && period.has_open_day() {
+        if ends_day && (listing.day.is_none() || period.has_open_day()) {
             turn.node.end_day(own, turn.now);
             trade.days.iter_mut().for_each(|day| day.ended = true);
         }
@@ -200,6 +199,7 @@ fn list_trade(
         by_server: by_server.into_iter().map(served).collect(),
         since_s: period.since_s,
         next_tick: node.next_tick(own).map_or(0, |tick| tick.0),
+        first_tick: node.run(own).map_or(0, |run| run.first_tick.0),
         count,
         total,
         refunded,

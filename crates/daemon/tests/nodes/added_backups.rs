@@ -117,7 +117,6 @@ async fn audits_that_the_steward_did_not_seal_are_said_to_be_left_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the backup's day is left out")]
 async fn a_backup_brings_its_days_though_the_handset_has_rung_up_a_sale() {
     let valleys = ["1"; 3].map(unpack);
     let lost = start(folder(&valleys[0], "payee"), run_handset).await;

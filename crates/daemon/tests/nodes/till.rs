@@ -89,7 +89,7 @@ async fn a_date_that_has_a_day_may_be_short_if_a_recovery_has_brought_takings_th
         ended_on: Some(on),
         may_be_incomplete: false,
         lines: Vec::new(),
-        dropped: Sums { count: 1, total: 100, ..Sums::default() },
+        dropped: [(on, Sums { count: 1, total: 100, ..Sums::default() })].into(),
     };
     for is_recovered in [false, true] {
         let (_, day) = date_with(Some(ended.clone()), &[(125, is_recovered)], "UTC").await;
@@ -99,7 +99,6 @@ async fn a_date_that_has_a_day_may_be_short_if_a_recovery_has_brought_takings_th
 
 /// Both takings are in one of the relays' days, and at least one of these zones has its midnight between them.
 #[tokio::test]
-#[should_panic(expected = "a taking is listed under the date before")]
 async fn a_date_has_only_its_own_takings_in_a_zone_whose_midnight_is_not_the_exchanges() {
     for zone in ["UTC", "Etc/GMT-12"] {
         let (dates, day) = date_with(None, &[(49, false), (71, false)], zone).await;

@@ -23,6 +23,10 @@ impl Handset {
         self.wallet.note_sale(seller, number);
     }
 
+    pub fn sale_number_key(&self, seller: MemberId) -> Option<[u8; 32]> {
+        self.wallet.sale_number_key(seller, self.charter())
+    }
+
     pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {
         self.wallet.given_back(member)
     }

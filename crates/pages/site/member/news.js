@@ -41,10 +41,13 @@ let unseen = null;
 export async function fetchTakings() {
   const before = unseen;
   const since_tick = localStorage[seenKey()] ?? Number.MAX_SAFE_INTEGER;
-  const { count: takings, not_trade, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
+  const { count: takings, not_trade, first_tick, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
   const count = takings + not_trade;
-  // This browser is new to the handset, or the handset is blank or restored.
-  if (since_tick > next_tick) localStorage[seenKey()] = next_tick;
+  if (since_tick > next_tick) {
+    // A mark that is ahead was given by another disk, so this browser has seen nothing since the handset started.
+    localStorage[seenKey()] = seenKey() in localStorage ? first_tick : next_tick;
+    return fetchTakings();
+  }
   unseen = { count, next_tick };
   const isPaid = before && count > before.count;
   if (isPaid) chime("payment");

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::MemberId;
+use harrow_charter::{Charter, MemberId};
 
 use super::pairing::{DayBook, GivenBack, Run};
 use super::{Purse, Wallet};
@@ -36,6 +36,12 @@ impl Wallet {
     /// A sale with this number has been saved, so a payment for it counts in the day whatever its stamp says.
     pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
         self.purse_of_mut(seller).into_iter().for_each(|purse| purse.note_sale(number));
+    }
+
+    /// For [`super::pairing::draws_for_request`].
+    pub fn sale_number_key(&self, seller: MemberId, charter: &Charter) -> Option<[u8; 32]> {
+        let secret = self.purse_of(seller)?.payer.key();
+        Some(secret.shared_with(charter.member(seller).key, "harrow 2027 sale number"))
     }
 
     /// The member's refunds, whichever device made them.

@@ -15,6 +15,7 @@ use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
 
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
+pub use super::purse::restoring::add_days;
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
 use crate::papers::{Certificate, Order, SaleNumber};
@@ -132,6 +133,24 @@ pub fn free_number<'a>(
         if !taken.contains(&number) {
             return number;
         }
+    }
+}
+
+/// The draws for a sale that asks its customer by radio. They are the same on every disk, so a request that is repeated after a
+/// restore names the same sale. No payer can foresee them without the seller's key.
+pub fn draws_for_request(
+    key: &[u8; 32],
+    id: RequestId,
+    customer: MemberId,
+    amount: Amount,
+    note: &str,
+) -> impl FnMut() -> u16 + use<> {
+    let terms = postcard::to_extend(&(id, customer, amount, note), Vec::new()).expect("a vector has room");
+    let mut stream = blake3::Hasher::new_keyed(key).update(&terms).finalize_xof();
+    move || {
+        let mut bytes = [0; 2];
+        stream.fill(&mut bytes);
+        u16::from_le_bytes(bytes)
     }
 }
 
@@ -263,7 +282,15 @@ impl Till {
             let since = newest_first.take_while(|held| sale.opening.tick <= held.arrived);
             // A busy stall always has such takings. Once an order names the sale, only that customer's count.
             let may_pay_it = |taking: &Taking| order_from.is_none_or(|customer| customer == taking.payer);
+            // A sale whose request is repeated after a restore has the number of its first try.
+            let may_have_paid_first_try = |held: &&Held| {
+                Some(held.taking.payer) == sale.customer
+                    && held.arrived <= sale.opening.tick
+                    && order_of(&held.taking, charter).as_ref().and_then(SaleNumber::tag_of)
+                        == Some(sale.number)
+            };
             *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
+                || sale.customer.is_some() && takings.iter().any(may_have_paid_first_try)
                 || own.is_some_and(|purse| purse.till.may_have_forgotten(sale.opening, sale.amount));
         }
         till

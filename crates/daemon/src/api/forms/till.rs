@@ -340,6 +340,9 @@ pub struct Till {
     /// As `since_tick`, it lists what has come after this answer, whatever the clock does.
     #[serde(default)]
     pub next_tick: u64,
+    /// As `since_tick`, it lists what has come since the handset started.
+    #[serde(default)]
+    pub first_tick: u64,
     pub count: usize,
     pub total: i128,
     pub refunded: i128,

@@ -33,7 +33,8 @@ impl Period {
         let DayBook { ended: mut days, open, whole_from } =
             turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
-        let is_later = |day: &&Day| span_s.is_some_and(|it| day.dated_on.as_secs_f64() >= it.start);
+        let last_date = |day: &Day| day.lines.iter().map(|line| line.date).fold(day.dated_on, Time::max);
+        let is_later = |day: &&Day| span_s.is_some_and(|it| last_date(day).as_secs_f64() >= it.start);
         let has_unplaced = (days.iter().chain([&open]).filter(is_later))
             .any(|day| day.sums().earlier != 0 || day.may_be_incomplete);
         if hides_ended_days {
@@ -43,7 +44,7 @@ impl Period {
             days.push(open.clone());
             days.retain_mut(|day| {
                 day.lines.retain(is_wanted);
-                day.dropped = Sums::default();
+                day.dropped.clear();
                 !day.lines.is_empty() || day.ended_on.is_none()
             });
             days
@@ -55,9 +56,11 @@ impl Period {
         } else if let Some(tick) = listing.since_tick {
             days = keep(days, &|line| line.tick >= Tick(tick));
         } else if let Some(span_s) = span_s.filter(|_| listing.date.is_some()) {
-            let is_of_date = |day: &Day| span_s.contains(&day.dated_on.as_secs_f64());
-            days.retain(is_of_date);
-            days.extend((days.is_empty() && is_of_date(&open)).then_some(open));
+            let of_date = |day: Day| day.part(|date| span_s.contains(&date.as_secs_f64()));
+            days = days.into_iter().filter_map(of_date).collect();
+            let is_over = span_s.end <= turn.node.date(turn.now).as_secs_f64();
+            let is_cashed_up = !days.is_empty() && open.was_begun_by_hand() && !is_over;
+            days.extend(of_date(open).filter(|_| !is_cashed_up));
         } else if let Some(span_s) = span_s {
             let takings = turn.node.held_takings().into_iter().filter(|it| it.taking.payee == own);
             let mut times = refund_times(turn, own);

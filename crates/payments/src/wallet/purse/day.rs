@@ -119,8 +119,28 @@ pub(super) fn carry_days(
         let first_tick = last_earlier.map_or(next, |(_, tick)| Tick(tick.0 + 1));
         DayStart { began_on, first_tick, payments_before: usize::MAX, unaccounted: 0 }
     });
-    DAYS.put(writes, &member, &[DayStart { began_on: book.free_name(start.began_on, &[]), ..start }].into());
+    go_on_with(start, member, &book, writes);
     Ok(())
+}
+
+/// Gives a disk the days that a backup has ended. Its own open day goes on.
+pub(super) fn adopt_days(
+    member: MemberId,
+    [backup, disk]: [&Disk; 2],
+    writes: &mut Writes,
+) -> Result<(), Damaged> {
+    let (mut book, own) = (Book::load(member, backup)?, Book::load(member, disk)?);
+    let names = Vec::from_iter(own.days().map(|day| day.began_on));
+    book.merge(&mut Writes::default(), own);
+    book.save_over(writes, &names);
+    if let Some(start) = load_recent(member, disk)?.pop() {
+        go_on_with(start, member, &book, writes);
+    }
+    Ok(())
+}
+
+fn go_on_with(start: DayStart, member: MemberId, book: &Book, writes: &mut Writes) {
+    DAYS.put(writes, &member, &[DayStart { began_on: book.free_name(start.began_on, &[]), ..start }].into());
 }
 
 pub fn midnight_before(date: Time) -> Time {
@@ -222,17 +242,19 @@ impl Purse {
         self.days.recent.last().copied().unwrap_or_else(|| self.day_by_dates(turn))
     }
 
-    fn day_of(&self, start: DayStart, lines: Vec<(DayLine, Time)>) -> Day {
-        let dates = lines.iter().filter(|(line, _)| line.booking != Booking::NotTrade).map(|&(_, date)| date);
-        let first = dates.filter(|&date| midnight_before(date) == midnight_before(start.began_on)).min();
+    fn day_of(&self, start: DayStart, mut lines: Vec<DayLine>) -> Day {
+        let is_of_day = |line: &DayLine| midnight_before(line.date) == midnight_before(start.began_on);
+        let trade = lines.iter().filter(|line| line.booking != Booking::NotTrade && is_of_day(line));
+        let dated_on = trade.map(|line| line.date).min().unwrap_or(start.began_on);
+        lines.iter_mut().filter(|line| !is_of_day(line)).for_each(|line| line.date = dated_on);
         Day {
             began_on: start.began_on,
-            dated_on: first.unwrap_or(start.began_on),
+            dated_on,
             ended_on: None,
             may_be_incomplete: self.till.is_known_stale && !self.is_checked()
                 || self.unaccounted() > start.unaccounted,
-            lines: lines.into_iter().map(|(line, _)| line).collect(),
-            dropped: Sums::default(),
+            lines,
+            dropped: BTreeMap::new(),
         }
     }
 
@@ -249,7 +271,7 @@ impl Purse {
     fn days_by_dates(&self, turn: &Turn, current: DayStart) -> Vec<Day> {
         let mut by_date = BTreeMap::<_, Vec<_>>::new();
         for line in self.open_lines(turn.charter, |tick, date| current.follows(tick, date)) {
-            by_date.entry(midnight_before(line.1)).or_default().push(line);
+            by_date.entry(midnight_before(line.date)).or_default().push(line);
         }
         let day = |(midnight, lines)| {
             let start = DayStart { began_on: self.days.free_name(midnight), unaccounted: 0, ..current };

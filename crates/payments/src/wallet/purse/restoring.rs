@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::wallet::restoring::{self, TABLES_BY_REQUEST};
 use harrow_ledger::wallet::{Labels, Taking, Tick};
 
-use super::day::carry_days;
+use super::day::{adopt_days, carry_days};
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
 use crate::wallet::sales::TICKS;
@@ -85,5 +85,24 @@ pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
     }
     carried.apply_to(backup);
     writes.apply_to(backup);
+    Ok(())
+}
+
+/// Gives a disk that keeps its own wallet the days of a backup, and the takings that they count. Those come before all its
+/// own, so they pay none of its sales.
+pub fn add_days(disk: &mut Disk, backup: &Disk) -> Result<(), Damaged> {
+    let mut writes = restoring::carry_takings(disk, backup, |held| {
+        let Taking { payee, payer, .. } = held.taking;
+        Ok(Labels {
+            arrived: Tick::default(),
+            received_on: held.received_on,
+            is_recovered: held.is_recovered,
+            may_be_refunded: held.may_be_refunded || Suspicion::load(payee, disk)?.may_have_paid(payer),
+        })
+    })?;
+    for (member, _) in TICKS.load::<Vec<_>>(backup)? {
+        adopt_days(member, [backup, disk], &mut writes)?;
+    }
+    writes.apply_to(disk);
     Ok(())
 }

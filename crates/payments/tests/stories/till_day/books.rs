@@ -6,7 +6,7 @@ use std::panic::catch_unwind;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
-use harrow_payments::wallet::pairing::{Booking, Sums};
+use harrow_payments::wallet::pairing::{Booking, Sums, add_days};
 use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_takings, has_own_past, midnight_before};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -33,9 +33,14 @@ fn nets(exchange: &mut Exchange) -> Vec<i128> {
 }
 
 fn add_backup(exchange: &mut Exchange, backup: Disk) {
-    let mut backup = noticed(backup);
-    add_takings(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
-    exchange.restart_from(handset(BEN), backup);
+    let (mut backup, mut disk) = (noticed(backup), exchange.copy_disk(BEN));
+    if has_own_past(&disk).unwrap() {
+        add_days(&mut disk, &backup).unwrap();
+        exchange.restart_from(handset(BEN), disk);
+    } else {
+        add_takings(&mut backup, &disk).unwrap();
+        exchange.restart_from(handset(BEN), backup);
+    }
 }
 
 #[test]
@@ -61,6 +66,26 @@ fn a_backup_that_is_added_late_reopens_no_day() {
     add_backup(&mut exchange, backup);
     exchange.settle();
     assert_eq!(nets(&mut exchange), [1000, 7, 30]);
+}
+
+#[test]
+fn what_a_backup_has_cashed_up_leaves_the_open_day_of_a_replacement_that_has_paid() {
+    for has_them_again in [false, true] {
+        let mut exchange = stall();
+        take(&mut exchange, ANN, 1300);
+        end_day(&mut exchange);
+        let backup = exchange.copy_disk(BEN);
+        exchange.restart_from(handset(BEN), Disk::new());
+        exchange.wait_s(if has_them_again { 3600 } else { 0 });
+        exchange.pay(BEN, CAT, 1);
+        for _ in 0..2 {
+            add_backup(&mut exchange, backup.clone());
+        }
+        take(&mut exchange, CAT, 7);
+        end_day(&mut exchange);
+        exchange.settle();
+        assert_eq!(nets(&mut exchange), [1300, 7, 0]);
+    }
 }
 
 #[test]
@@ -203,7 +228,8 @@ fn sell(exchange: &mut Exchange, dice: &mut Dice, random: u16) {
     }
 }
 
-/// The kinds of step from 16 on are a program's refunds, its repeats of them after a restore, and upgrades.
+/// The kinds of step from 16 on are a program's refunds, its repeats of them after a restore, upgrades, and a backup
+/// that is added to any disk.
 fn play(seed: u64, kinds: i32) {
     let (mut exchange, mut dice) = (stall(), Dice::seed_from_u64(seed));
     let (mut ended, mut has_lost_days, opening) = (Vec::<Day>::new(), false, exchange.balance(BEN));
@@ -238,7 +264,9 @@ fn play(seed: u64, kinds: i32) {
                 exchange.restart_from(handset(BEN), restored.0);
                 (ended, has_lost_days) = (restored.1, true);
             }
-            14 if has_lost_days && has_own_past(&exchange.copy_disk(BEN)) == Ok(false) => {
+            kind @ (14 | 20)
+                if kind == 20 || has_lost_days && has_own_past(&exchange.copy_disk(BEN)) == Ok(false) =>
+            {
                 add_backup(&mut exchange, backup.0.clone());
                 // What both disks have counted goes back to the day that had it first.
                 let listed =
@@ -305,7 +333,12 @@ fn play(seed: u64, kinds: i32) {
 
 #[test]
 fn every_payment_and_refund_is_in_one_day_and_an_ended_day_never_changes() {
-    let fails = |&seed: &u64| catch_unwind(|| play(seed, if seed < 48 { 16 } else { 20 })).is_err();
-    let failed: Vec<_> = (0..80).into_par_iter().filter(fails).collect();
+    let kinds = |seed| match seed {
+        0..48 => 16,
+        48..80 => 20,
+        _ => 21,
+    };
+    let fails = |&seed: &u64| catch_unwind(|| play(seed, kinds(seed))).is_err();
+    let failed: Vec<_> = (0..112).into_par_iter().filter(fails).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }

@@ -11,7 +11,11 @@ use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
+use super::midnight_before;
 use crate::rules::Seq;
+
+/// Any two time zones are a whole number of these apart.
+const ZONE_STEP_S: u64 = 900;
 
 /// By member, and [`Day::began_on`].
 const ENDED_DAYS: Table<(MemberId, Time), Day> = Table::new(0x61);
@@ -41,6 +45,8 @@ pub struct DayLine {
     pub entry: Entry,
     /// When its money moved.
     pub tick: Tick,
+    /// The date by radio then. A false one is replaced by its day's.
+    pub date: Time,
     pub booking: Booking,
 }
 
@@ -83,20 +89,32 @@ impl core::iter::Sum for Sums {
 pub struct Day {
     /// By radio. No two of a till's days have the same, so it names the day.
     pub began_on: Time,
-    /// When its first line came, by radio. That puts it on one date in any time zone.
+    /// When its first line came, by radio.
     pub dated_on: Time,
     pub ended_on: Option<Time>,
     /// It may have takings or refunds that the handset has no record of.
     pub may_be_incomplete: bool,
     /// Oldest first.
     pub lines: Vec<DayLine>,
-    /// Of the lines that were dropped with their old certificates.
-    pub dropped: Sums,
+    /// Of the lines that were dropped with their old certificates, by the quarter of an hour.
+    pub dropped: BTreeMap<Time, Sums>,
 }
 
 impl Day {
     pub fn sums(&self) -> Sums {
-        self.lines.iter().map(DayLine::sums).chain([self.dropped]).sum()
+        self.lines.iter().map(DayLine::sums).chain(self.dropped.values().copied()).sum()
+    }
+
+    /// The part of it that has these dates, if any has. A time zone's midnight can fall within a day.
+    pub fn part(mut self, is_wanted: impl Fn(Time) -> bool) -> Option<Self> {
+        self.lines.retain(|line| is_wanted(line.date));
+        self.dropped.retain(|&date, _| is_wanted(date));
+        (is_wanted(self.dated_on) || !self.lines.is_empty() || !self.dropped.is_empty()).then_some(self)
+    }
+
+    /// Whether the stallholder ended the day before it. Otherwise it began at midnight, but for what makes its name unique.
+    pub fn was_begun_by_hand(&self) -> bool {
+        self.began_on.since(midnight_before(self.began_on)).as_secs() > 0
     }
 }
 
@@ -147,21 +165,31 @@ impl Book {
 
     /// Keeps only the sums of these lines.
     pub fn drop_lines(&mut self, writes: &mut Writes, is_dropped: impl Fn(&DayLine) -> bool) {
-        self.take_out(writes, is_dropped, |day, sums| day.dropped = [day.dropped, sums].into_iter().sum());
+        self.take_out(writes, is_dropped, |day, line| {
+            let quarter = Time::from_secs(line.date.as_secs() / ZONE_STEP_S * ZONE_STEP_S);
+            let sums = day.dropped.entry(quarter).or_default();
+            *sums = [*sums, line.sums()].into_iter().sum();
+        });
     }
 
     fn take_out(
         &mut self,
         writes: &mut Writes,
         is_taken: impl Fn(&DayLine) -> bool,
-        note: fn(&mut Day, Sums),
+        note: fn(&mut Day, &DayLine),
     ) {
         for day in self.days.values_mut().filter(|day| day.lines.iter().any(&is_taken)) {
             let taken = Vec::from_iter(day.lines.extract_if(.., |line| is_taken(line)));
             taken.iter().for_each(|line| _ = self.bookings.remove(&line.entry));
-            note(day, taken.iter().map(DayLine::sums).sum());
+            taken.iter().for_each(|line| note(day, line));
             ENDED_DAYS.put(writes, &(self.member, day.began_on), day);
         }
+    }
+
+    /// Saves it on another disk, in place of the days with these names.
+    pub fn save_over(&self, writes: &mut Writes, names: &[Time]) {
+        names.iter().for_each(|&name| ENDED_DAYS.remove(writes, &(self.member, name)));
+        self.days().for_each(|day| ENDED_DAYS.put(writes, &(self.member, day.began_on), day));
     }
 
     /// Adds the days that a later disk has ended. A line that both list stays where it is, unless only the other counts it.
@@ -172,7 +200,9 @@ impl Book {
         self.take_out(writes, moves, |_, _| {});
         for mut day in later.days.into_values() {
             day.lines.retain(|line| self.booking(line.entry).is_none());
-            if !day.lines.is_empty() || self.days().all(|own| own.ended_on != day.ended_on) {
+            // An upgrade ends several days at one moment.
+            let is_same = |own: &Day| (own.ended_on, own.dated_on) == (day.ended_on, day.dated_on);
+            if !day.lines.is_empty() || !self.days().any(is_same) {
                 day.began_on = self.free_name(day.began_on, &[]);
                 self.add(writes, day);
             }

@@ -149,21 +149,18 @@ impl Purse {
         noted.into_iter().filter_map(describe).collect()
     }
 
-    /// The lines that no ended day lists and that are wanted for their tick and date, oldest first and each with its date.
+    /// The lines that no ended day lists and that are wanted for their tick and date, oldest first.
     pub(super) fn open_lines(
         &self,
         charter: &Charter,
         is_wanted: impl Fn(Tick, Time) -> bool,
-    ) -> Vec<(DayLine, Time)> {
+    ) -> Vec<DayLine> {
         let is_open = |entry, tick, date| is_wanted(tick, date) && self.days.book.booking(entry).is_none();
         let mut lines = Vec::new();
         for held in self.till.drawers.iter().flat_map(|drawer| drawer.held.values()) {
-            let (entry, tick) = (Entry::of(&held.taking), held.arrived);
-            if is_open(entry, tick, held.received_on) {
-                lines.push((
-                    DayLine { entry, tick, booking: self.booking_of(held, charter) },
-                    held.received_on,
-                ));
+            let (entry, tick, date) = (Entry::of(&held.taking), held.arrived, held.received_on);
+            if is_open(entry, tick, date) {
+                lines.push(DayLine { entry, tick, date, booking: self.booking_of(held, charter) });
             }
         }
         for GivenBack { source, entry, ticks } in self.given_back() {
@@ -179,11 +176,9 @@ impl Purse {
                     .is_some_and(|it| self.booking_of(it, charter) == Booking::Counted);
             let is_counted = is_trade && !ticks.made_on.is_some_and(|it| self.may_be_in_lost_day(it, date));
             let booking = if is_counted { Booking::Counted } else { Booking::Earlier };
-            lines.extend(
-                charter.is_member(entry.customer).then_some((DayLine { entry, tick, booking }, date)),
-            );
+            lines.extend(charter.is_member(entry.customer).then_some(DayLine { entry, tick, date, booking }));
         }
-        lines.sort_by_key(|&(line, date)| (line.tick, date));
+        lines.sort_by_key(|line| (line.tick, line.date));
         lines
     }
 
