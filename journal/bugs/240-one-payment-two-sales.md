@@ -36,3 +36,12 @@ Not tried: leaving out the link of a tagged order with no note, where the till n
 ## What is left
 A number has 15 random bits, and the certificate's published form has room for no more. Two tills cannot avoid each other's: `nor_if_both_tills_draw_the_same_number` is expected to fail.
 Fewer bits would make that common, and the table shows what more would cost.
+
+### Why no rule mends it
+1. A cheat can make any link, so only the order tells two sales of one price apart. Its payee, sum and 15 bits are all that a till can ask for. The stamp is the clerk's, who can be the cheat.
+2. A till must accept an honest payment of its sale. If two tills that do not hear each other have asked for the same sum and bits, each sees in the cheat's payment exactly what it would see in an honest one.
+3. So the numbers must differ. Two copies of one disk can differ only by their dice, and two draws from one distribution over 32,768 values agree at least once in 32,768. An even draw reaches that bound.
+4. What is left is to ask the witnesses. A lock on each payment is a second certificate for every sale, and stops the till when its own ward is out of reach. A block of numbers for each start can never be given out again,
+   since a till that does not answer may still have those sales open. The account would then run out after 32,768 sales, which is 17 market days at the busiest stall.
+
+The stall has the money once in any case: no balance is wrong.

@@ -1,5 +1,5 @@
 # 373. A new payment has no count on a replacement handset whose clock is behind
-**State:** open. **Found by** a model, mending bug 315.
+**State:** fixed. **Found by** a model, mending bug 315.
 
 ## How it showed
 The *Home* tab has no count for a payment that came before the phone first opened the replacement's pages. The payment is listed. With a right clock it is counted.
@@ -8,7 +8,7 @@ The *Home* tab has no count for a payment that came before the phone first opene
 The browser keeps the old till's next tick, and ticks follow the clock. A mark that is ahead of the till is set to the till's next tick.
 
 ## Fix
-None. Counting the open day while the mark is ahead was weighed, and not built. After a restore it would count payments that were seen, and the count would fall at the next payment, which would then not chime.
+The till gives the tick at which its disk began, as `first_tick`, and a mark that is ahead is set to that. Counting the open day was weighed, and not built: after a restore it would count payments that were seen.
 
 ## Tests
-“a new payment is counted on a phone that comes to a replacement handset…” in `tests/browser/daily.test.js`. It moves the mark, and not the clock. The case of a clock that is behind is expected to fail.
+“a new payment is counted on a phone that comes to a replacement handset…” in `tests/browser/daily.test.js`. It moves the mark, and not the clock. The case of a clock that is behind was expected to fail.
