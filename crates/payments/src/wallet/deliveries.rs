@@ -91,6 +91,11 @@ impl Tries {
     /// Makes whatever try is due, and says how soon to look again.
     fn poll(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Duration {
         let is_unpaid = owed.owed_link().is_none();
+        let stamped_at = turn.reading_at(owed.certificate.batch.stamp.time());
+        if self.was_broadcast && is_unpaid && bustle.visit.was_closed_at(turn, stamped_at) {
+            // Nobody was there to hear it. A question first would make four crossings of the valley out of two.
+            (self.was_broadcast, self.is_from_market, self.by_relays) = (false, true, None);
+        }
         // Only another payer of the batch can bring the receipt home.
         let is_shared = owed.certificate.batch.chains().nth(1).is_some();
         if bustle.is_at_market(turn) {

@@ -295,6 +295,7 @@ impl Wallet {
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
         self.gossip.handle_timeout(turn);
+        self.bustle.visit.note_market_day(turn);
         let is_stallholder =
             !turn.is_narrow() && self.purses.iter().any(|purse| purse.till.is_trading(turn.now));
         self.must_listen = is_stallholder || self.clerks.iter().any(Clerk::awaits_seal);

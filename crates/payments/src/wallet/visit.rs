@@ -14,6 +14,8 @@ pub struct Visit {
     heard_at: Option<Time>,
     /// How far its relays, or those on the way to the ward, had then spent their reserves.
     strain: f32,
+    /// When the relays were last seen to say that a market is on.
+    announced_at: Option<Time>,
 }
 
 impl Visit {
@@ -21,9 +23,22 @@ impl Visit {
     pub fn hear_trade(&mut self, turn: &Turn, shortfall: f32) {
         // Every handset in the square hears every announcement, so most are passed over.
         if !self.is_within(turn, SILENCE / 10) && turn.carrier.is_in_crowd() {
-            *self =
-                Self { heard_at: Some(turn.now), strain: turn.carrier.strain().max(STRAIN_MAX * shortfall) };
+            self.heard_at = Some(turn.now);
+            self.strain = turn.carrier.strain().max(STRAIN_MAX * shortfall);
         }
+    }
+
+    pub fn note_market_day(&mut self, turn: &Turn) {
+        if turn.carrier.is_market_day() {
+            self.announced_at = Some(turn.now);
+        }
+    }
+
+    /// Whether the market has closed, and its stalls may have gone by this time. Relays are slow to notice that.
+    pub fn was_closed_at(self, turn: &Turn, at: Time) -> bool {
+        !turn.carrier.is_market_day()
+            && self.heard_at.is_none_or(|heard_at| heard_at < at)
+            && self.announced_at.is_some_and(|announced_at| announced_at < at + STALLS_STAY)
     }
 
     fn is_within(self, turn: &Turn, span: Duration) -> bool {

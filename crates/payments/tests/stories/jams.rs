@@ -48,6 +48,32 @@ fn word_of_a_jam_that_never_ends_only_delays_a_payment() {
 }
 
 #[test]
+fn a_pending_payment_that_the_history_shows_as_made_does_not_wait_out_a_jam() {
+    let (mut exchange, request, backup) = crate::history::backup_older_than_the_books();
+    exchange.is_jammed = true;
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(HOUR / 2);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+#[test]
+fn in_a_jam_a_blank_handset_comes_to_ask_for_its_history_once_an_hour() {
+    let mut exchange = Exchange::new();
+    exchange.is_jammed = true;
+    exchange.lose(|_, to, _| to == handset(ANN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    let request = exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(2 * HOUR);
+    let since = exchange.said.len();
+    exchange.wait_s(6 * HOUR);
+    let questions = count_said(&exchange, since, |it| matches!(it, Message::AskHistory { .. }));
+    assert!((1..=7 * 6).contains(&questions), "{questions} questions to seven witnesses");
+    exchange.heal();
+    exchange.wait_s(2 * HOUR);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+}
+
+#[test]
 fn a_restarted_handset_checks_its_disk_after_the_jam() {
     let mut exchange = Exchange::with_neighbours(150);
     exchange.wait_s(HOUR);

@@ -177,6 +177,28 @@ fn under_congestion_neighbours_late_payments_share_one_batch_and_one_way_to_the_
     assert!(are_completed(&exchange, &requests));
 }
 
+/// The relays say that the market is on for a while after the stalls have gone.
+#[test]
+fn after_the_close_each_payer_of_a_shared_batch_shows_its_own_payee() {
+    for is_still_announced in [false, true] {
+        let mut exchange = large_market();
+        exchange.is_market_day = true;
+        let (mut exchange, _) = left_over_from(exchange, &[ANN, BEN, CAT], 0.5, true);
+        (exchange.market, exchange.is_market_day) = (None, is_still_announced);
+        exchange.lose(|_, to, _| to.handset() == handset(VENDOR).handset());
+        exchange.wait_s(3000);
+        exchange.is_market_day = false;
+        exchange.wait_s(1200);
+        for payer in [ANN, BEN, CAT] {
+            let shows = |(from, to, it): &(Address, Address, Message)| {
+                (*from, to.handset()) == (handset(payer), handset(VENDOR).handset())
+                    && matches!(it, Message::Show { .. })
+            };
+            assert!(exchange.said.iter().any(shows), "{payer:?} only asks");
+        }
+    }
+}
+
 #[test]
 fn the_worse_the_congestion_the_fewer_the_slots_but_there_are_always_some() {
     let slots = [(0.5, false), (0.0, true), (3.0, true)].map(|(strain, is_jammed)| {

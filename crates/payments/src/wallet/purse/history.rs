@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use super::Purse;
 use crate::message::{Message, Nonce, Request, Try};
 use crate::papers::{Bypass, HistoryAnswer, SignedOrder};
+use crate::parameters::checks::{CONGESTED_GAP, TRIES_BEFORE_PASSING};
 use crate::parameters::history::{LISTING_GAP, RECOUNT_GAP, REQUERY_DELAY};
 use crate::query::{self, Query};
 use crate::rules::VOUCHERS;
@@ -43,6 +44,15 @@ impl HistoryQueries {
     pub fn note_caught_up(&mut self) {
         self.catching_up = None;
     }
+}
+
+/// In a jam, a query that has gone unanswered for most of an hour is repeated as seldom as a check, however urgent.
+fn poll(turn: &mut Turn, query: &mut Query) -> Option<Try> {
+    let attempt = query.poll(turn)?;
+    if attempt.number >= TRIES_BEFORE_PASSING && turn.is_any_jam_on() {
+        query.due = turn.after_about(CONGESTED_GAP);
+    }
+    Some(attempt)
 }
 
 /// The first try goes to the three nearest witnesses, and later ones to all that have not answered.
@@ -96,7 +106,7 @@ impl Purse {
             if reader.take_change() {
                 query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
             }
-            query.poll(turn).inspect(|&attempt| ask(turn, reader, attempt));
+            poll(turn, query).inspect(|&attempt| ask(turn, reader, attempt));
             *listing = None;
         } else if let Some(reader) = self.payer.trace() {
             let last = last_trace.filter(|it| it.is_urgent() == is_trace_urgent);
@@ -107,7 +117,7 @@ impl Purse {
                     query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
                 }
             }
-            query.poll(turn).inspect(|&attempt| ask(turn, reader, attempt));
+            poll(turn, query).inspect(|&attempt| ask(turn, reader, attempt));
             *listing = None;
         } else if let Some(reader) = self.payer.list_past().filter(|_| !self.is_guest) {
             let is_busy = turn.carrier.is_in_crowd() || !turn.are_relays_idle() || turn.is_any_jam_on();
@@ -122,12 +132,13 @@ impl Purse {
     fn fetch_found(&mut self, turn: &mut Turn) {
         let certificates = &mut self.history.certificates;
         let found = self.payer.found_paid();
-        if !found.is_empty() && self.deliveries.is_yielding(turn.now, &self.payer) {
+        let is_pending = found.values().any(Option::is_some);
+        if is_pending || !found.is_empty() && self.deliveries.is_yielding(turn.now, &self.payer) {
             certificates.get_or_insert(Query::at(turn.now)).hurry(turn.now);
         }
         if found.is_empty() {
             *certificates = None;
-        } else if let Some(attempt) = certificates.get_or_insert(Query::at(turn.now)).poll(turn) {
+        } else if let Some(attempt) = poll(turn, certificates.get_or_insert(Query::at(turn.now))) {
             // By chance, since one that nobody can supply must not hide the rest.
             let (&seq, &request) = found.iter().choose(turn.dice).expect("there is one");
             let missed = Message::Missed { payer: self.member, seq };
