@@ -17,6 +17,7 @@ use super::reading::Attendance;
 use super::receipts::urgency_of_answer;
 use crate::message::Message;
 use crate::papers::{Certificate, Order, Record};
+use crate::parameters::calls::FULL_BATCH_CALLS;
 use crate::parameters::deliveries::{
     BUSY_TIMEOUT_MAX, DRY_TIMEOUT_MIN, EARSHOT_TRIES, FORGOTTEN_WAIT, IDLE_TIMEOUT_MAX, IN_EARSHOT,
     IN_ORDER_WAIT, JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES,
@@ -41,6 +42,10 @@ struct Tries {
     /// It was keyed in at a market, so the relays on its way are busy, whatever those in earshot say.
     is_from_market: bool,
     in_earshot: u32,
+    /// When the payee was last heard to answer a customer.
+    payee_heard_at: Option<Time>,
+    /// How often the payer has called the certificate out itself.
+    calls: usize,
     by_relays: Option<Relayed>,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
@@ -99,15 +104,17 @@ impl Tries {
         // Only another payer of the batch can bring the receipt home.
         let is_shared = owed.certificate.batch.chains().nth(1).is_some();
         if bustle.is_at_market(turn) {
+            let crowding = (bustle.payments(turn.now) / BUSY_PAYMENTS).min(1.0);
+            let has_room = crowding < 1.0 && !narrow::is_throng(turn);
+            let has_called = is_unpaid && has_room && self.call_out(turn, owed);
             let question = self.ask(owed, is_unpaid);
             turn.send(
                 Address::InEarshot(turn.charter.member(owed.payee).handset),
                 Urgency::Payment,
                 &question,
             );
-            let crowding = (bustle.payments(turn.now) / BUSY_PAYMENTS).min(1.0);
             let tries = ((EARSHOT_TRIES as f32 * crowding) as u32).max(QUIET_EARSHOT_TRIES);
-            if is_unpaid && self.in_earshot >= if is_far(turn, owed) { 1 } else { tries } {
+            if is_unpaid && !has_called && self.in_earshot >= if is_far(turn, owed) { 1 } else { tries } {
                 self.poll_relays(turn, owed, bustle);
             }
             let wait = IN_EARSHOT.after(self.in_earshot) + bustle.receipt_spread(turn.now);
@@ -132,6 +139,19 @@ impl Tries {
         } else {
             self.poll_relays(turn, owed, bustle)
         }
+    }
+
+    /// A payee who is heard, and yet does not answer, is short of airtime. To ack what comes by relays, or to ask for each
+    /// certificate that it has missed, would take all that it earns. Says whether the certificate was called out in their place.
+    fn call_out(&mut self, turn: &mut Turn, owed: &Delivery) -> bool {
+        let is_near = self.payee_heard_at.is_some_and(|at| turn.now.since(at) < IDLE_TIMEOUT_MAX);
+        let is_due = is_near && self.in_earshot >= QUIET_EARSHOT_TRIES && self.calls < FULL_BATCH_CALLS;
+        if is_due {
+            let cry = Message::Cry { certificate: owed.certificate.clone(), load: None };
+            turn.send(Address::Nearby, Urgency::Payment, &cry);
+            self.calls += 1;
+        }
+        is_due
     }
 
     /// The timeout is worked out afresh at each look, so a try follows soon after congestion has cleared.
@@ -278,6 +298,16 @@ impl Deliveries {
         }
         if payer.deliveries().are_receipted() {
             self.attendance.leave_early();
+        }
+    }
+
+    /// That handset has answered some customer, with receipts or with word of a missing certificate.
+    pub fn overhear(&mut self, turn: &Turn, payer: &Payer, from: Address) {
+        for (seq, tries) in &mut self.tries {
+            let is_payee = |owed: &Delivery| from.handset() == Some(turn.charter.member(owed.payee).handset);
+            if payer.deliveries().get(seq).is_some_and(is_payee) {
+                tries.payee_heard_at = Some(turn.now);
+            }
         }
     }
 

@@ -209,6 +209,9 @@ impl Wallet {
             mattered |= clerk.handle_message(turn, from, message, &mut self.bustle);
         }
         for purse in &mut self.purses {
+            if matches!(message, Message::Receipts { .. } | Message::Missed { .. }) {
+                purse.deliveries.overhear(turn, &purse.payer, from);
+            }
             mattered |= purse.handle_message(turn, from, message);
         }
         if let Message::Missed { payer, seq } | Message::WantReceipt { payer, seq, .. } = message {

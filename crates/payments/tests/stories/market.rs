@@ -403,3 +403,28 @@ fn an_order_that_was_chained_to_a_settled_one_is_offered_again_at_once() {
     assert!(are_completed(&exchange, &requests));
     assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Missed { .. })));
 }
+
+/// The stall has missed Ann's certificate, and for so long is heard to answer only others. Returns what she sent it by relays.
+fn ask_a_stall_that_is_behind(exchange: &mut Exchange, minutes: u32) -> usize {
+    for _ in 0..minutes {
+        announce(exchange, VENDOR, 8);
+        exchange.say(handset(VENDOR), Address::Nearby, Message::Missed { payer: BEN, seq: 0 });
+        exchange.wait_s(60);
+    }
+    exchange.said.iter().filter(|(from, to, _)| (*from, *to) == (handset(ANN), handset(VENDOR))).count()
+}
+
+#[test]
+fn a_stall_that_is_heard_but_is_behind_is_given_its_certificate_with_nothing_to_ack() {
+    let mut exchange = market(0.0);
+    exchange.lose(|_, to, _| to == handset(VENDOR));
+    exchange.pay(ANN, VENDOR, 100);
+    while exchange.balance(ANN) == 0 {
+        exchange.wait_s(1);
+    }
+    exchange.wait_s(30);
+    exchange.lose(|from, _, it| from == handset(VENDOR) && !matches!(it, Message::Missed { payer: BEN, .. }));
+    assert_eq!((ask_a_stall_that_is_behind(&mut exchange, 10), exchange.balance(VENDOR)), (0, 100));
+    // Anyone can speak in its name.
+    assert!(ask_a_stall_that_is_behind(&mut exchange, 20) > 0);
+}
