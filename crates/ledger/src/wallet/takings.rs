@@ -407,6 +407,19 @@ impl Takings {
         self.archive.get(&payer).is_some_and(|archived| archived.covers(seq))
     }
 
+    /// A certificate below an archived one is taken for a repeat. So while some payment is known only by its sum, a taking
+    /// stays until its payer has said that all before it are receipted.
+    pub fn keep_archivable(&self, old: &mut Vec<&Held>, charter: &Charter) {
+        if self.unlisted() > 0 {
+            old.retain(|&&Held { taking: Taking { payer, seq, .. }, .. }| {
+                let mut since = self.held.range((payer, seq)..=(payer, Seq::MAX));
+                since.any(|(&(_, seq), _)| {
+                    self.counted(payer, seq, charter).is_some_and(|it| it.all_receipted)
+                })
+            });
+        }
+    }
+
     /// Drops these takings, and moves what they come to into the base. The device must have held all the ward's payments
     /// at some moment since they came, or a payment that it lacks would fall below the cut uncounted.
     pub fn archive(&mut self, writes: &mut Writes, payments: &[(MemberId, Seq)]) {

@@ -40,6 +40,7 @@ impl Drawer {
         let old =
             self.held.iter().filter(|(payment, held)| age(held) > KEPT_FOR && !of_sales.contains(payment));
         let mut old: Vec<_> = old.map(|(_, held)| held).collect();
+        self.held.keep_archivable(&mut old, turn.charter);
         old.sort_by_key(|held| held.arrived);
         old.truncate(spare);
 

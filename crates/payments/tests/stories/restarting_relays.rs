@@ -288,9 +288,8 @@ fn a_waking_witness_does_not_even_repeat_the_votes_for_a_chain_that_are_on_its_d
     assert!(!is_voted_for(&mut exchange));
 }
 
-/// That is time for three routine comparisons. Each draws its peer by chance, so all three can go to the two liars.
+/// That is time for three routine comparisons.
 #[test]
-#[should_panic(expected = "it still lacks the certificate")]
 fn a_witness_gets_a_missed_certificate_within_five_hours_though_two_peers_lie() {
     let mut exchange = Exchange::new();
     let [first, second, .., absent] = exchange.witnesses(ANN);

@@ -60,8 +60,12 @@ impl Witness {
             peers.retain(|&peer| turn.carrier.price_of(self.seats[peer]).is_some());
             // Any one peer may be the third that lacks a doubted pledge, or may lack recent records itself.
             if !self.core.has_doubts() && self.core.has_recent_records() {
-                peers =
-                    peers.get(turn.dice.random_range(0..peers.len().max(1))).into_iter().copied().collect();
+                let next = match self.catch_up.last_peer {
+                    Some(last) => peers.iter().find(|&&peer| peer > last).or(peers.first()),
+                    None => peers.get(turn.dice.random_range(0..peers.len().max(1))),
+                };
+                self.catch_up.last_peer = next.copied();
+                peers = Vec::from_iter(self.catch_up.last_peer);
             }
         }
         self.core.compare_with(peers.iter().copied().collect(), salt);

@@ -57,6 +57,8 @@ pub struct CatchUp {
     /// When the next comparison begins, and when the last did.
     next_at: Time,
     last_began: Time,
+    /// Routine comparisons take the peers in turn, so that two liars cannot have three running.
+    last_peer: Option<Seat>,
     in_vain: u32,
     peers_waking_until: [Time; SEATS],
     /// The records that each peer has asked for since it was last heard to be awake.
@@ -75,6 +77,7 @@ impl CatchUp {
             fetched: 0,
             next_at: if is_awake { turn.after_about(ROUTINE_GAP) } else { turn.now },
             last_began: turn.now,
+            last_peer: None,
             in_vain: 0,
             peers_waking_until: [Time::ZERO; SEATS],
             supplied: [0; SEATS],
