@@ -74,6 +74,10 @@ impl Payer {
 
     /// That of a new request which cannot join the line, since an order that the device has passed may duplicate it.
     pub(super) fn first_stage(&self, purchase: &Purchase, may_be_repeat: bool) -> Option<Stage> {
+        #[cfg(feature = "lying")]
+        if self.skips_claims {
+            return None;
+        }
         let is_doubtful = self.past.orders().any(|(order, _)| may_duplicate(order, purchase, may_be_repeat));
         let unseen = self.past.unlisted_span().filter(|_| may_be_repeat || purchase.tag().is_some());
         let trace =
