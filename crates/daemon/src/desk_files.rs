@@ -14,7 +14,7 @@ use crate::expected::{self, Expected};
 /// Only in backups, where it is sealed with the seed of the member who works the desk.
 const FILES: Table<MemberId, DeskFiles> = Table::new(0x6e);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct DeskFiles {
     seeds: Vec<[u8; 32]>,
     /// As JSON, so that the list can gain fields.
@@ -28,11 +28,9 @@ impl DeskFiles {
         Ok(Self { seeds: folder.steward_seeds()?, expected })
     }
 
-    /// Takes every member's out of a backup's rows, and returns this one's.
-    pub fn take(rows: &mut Disk, member: MemberId) -> Result<Self, Damaged> {
-        let own = FILES.load::<BTreeMap<_, _>>(rows).map(|mut all| all.remove(&member).unwrap_or_default());
-        rows.retain(|key, _| !key.starts_with(&[FILES.prefix]));
-        own
+    /// Takes every member's out of a backup's rows.
+    pub fn take(rows: &mut Disk) -> Result<BTreeMap<MemberId, Self>, Damaged> {
+        FILES.load(&rows.take_table(FILES.prefix))
     }
 
     /// Whether this row holds that member's.

@@ -20,10 +20,12 @@ const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left ou
     Restore it again once everyone who shared the handset has entered their recovery words.";
 const HAS_OWN_PAYMENTS: &str = "This handset has payments or sales of its own, so it has kept those and not the backup's. It has added the backup's takings and days.";
 const HAS_OWN_TEXTS: &str = "Where this handset has written to someone since, the texts that the backup had sent to them were left out.";
+const UNVOUCHED_DESK: &str = "A steward's key in the backup was left out, since no member who has held this handset's desk sealed it. \
+    Give the handset today's charter, and restore the backup again.";
 
 pub struct Restored {
     pub rows: Disk,
-    desk: DeskFiles,
+    desk: BTreeMap<MemberId, DeskFiles>,
     /// What the backup could not bring back, in sentences.
     pub left_out: Option<String>,
 }
@@ -61,10 +63,11 @@ pub fn restore(
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
     let handset = latest.member(any).handset;
-    let (holder, household) = (latest.first_member(handset), latest.handset(handset).members);
+    let (holder, household) = (latest.desk_holder(handset), latest.handset(handset).members);
     // A housemate could plant a key of their own in a backup, so it is not enough that the steward restores it.
-    let desk = DeskFiles::take(&mut backed_up, holder).map_err(|_| BackupError::NotOurs)?;
-    let desk = if makers.contains(&holder) { desk } else { DeskFiles::default() };
+    let desks = DeskFiles::take(&mut backed_up).map_err(|_| BackupError::NotOurs)?;
+    let is_vouched = |own| makers.contains(&own) && household.contains(&own) && latest.has_held_desk(own);
+    let (desk, unvouched): (BTreeMap<_, _>, _) = desks.into_iter().partition(|&(own, _)| is_vouched(own));
     makers.extend(household.iter().filter(|&&own| is_present(own)));
     let absent = rows::keep_vouched(&mut backed_up, &makers, holder, latest, &Pairings);
     let absent = absent.map_err(|_| BackupError::NotOurs)?;
@@ -76,6 +79,7 @@ pub fn restore(
         (!is_whole, ONLY_TEXTS),
         (is_whole && has_own_past, HAS_OWN_PAYMENTS),
         (!has_all_texts, HAS_OWN_TEXTS),
+        (!unvouched.is_empty(), UNVOUCHED_DESK),
     ];
     let reasons = reasons.into_iter().filter(|&(is_so, _)| is_so).map(|(_, words)| words.to_owned());
     let absent = household.iter().filter(|own| absent.contains(own));
@@ -113,7 +117,7 @@ fn knows_everyone(handset: &Handset) -> bool {
 impl Restored {
     /// Takes the place of any notice of damage, since the backup was its cure.
     pub fn save(&self, store: &Store, folder: &Folder) -> Result<(), Problem> {
-        self.desk.add_to(folder)?;
+        self.desk.values().try_for_each(|files| files.add_to(folder))?;
         self.left_out
             .as_deref()
             .map(|words| folder.note_loss(words))

@@ -53,11 +53,6 @@ impl Charter {
         household.filter(|&member| self.is_member(member) && !self.has_left(member))
     }
 
-    /// The member who works a desk on this handset, whoever's keys are on it. If all have left, it is the first of those.
-    pub fn first_member(&self, handset: HandsetId) -> MemberId {
-        self.residents(handset).next().unwrap_or(self.handset(handset).members[0])
-    }
-
     /// Whether a new payment between these two is forbidden, whatever its amount.
     pub fn bars(&self, payer: MemberId, payee: MemberId) -> bool {
         self.is_frozen(payer) || [payer, payee].iter().any(|it| self.turnover.departures.contains_key(it))

@@ -8,6 +8,7 @@ pub(crate) mod cards;
 mod curb;
 mod growth;
 mod leaving;
+mod offices;
 mod reassignment;
 mod slips;
 mod succession;

@@ -4,10 +4,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Steward;
 use super::amendment::AmendmentError::{self, *};
 use super::amendment::{Amendment, Change, demand};
 use super::cards::{Card, Words};
+use super::{Membership, Steward};
 use crate::keys::{PublicKey, Secret};
 use crate::signature::{Signature, Verifier};
 use crate::{Charter, HandsetId, MemberId};
@@ -37,17 +37,20 @@ pub struct Candidacy {
 }
 
 impl Candidacy {
-    /// `member` is the key of the handset's first member.
+    /// `member` is the key of the handset's [candidate](Charter::candidate).
     pub fn sign(successor: Successor, member: &Secret, charter: &Charter) -> Self {
         Self { consent: member.sign(&consent(&successor, charter)), successor }
     }
 
     /// The member who would work the desk, if they have agreed to it, by a key that is not known to be stolen.
     pub fn candidate(&self, charter: &Charter, verifier: &dyn Verifier) -> Option<MemberId> {
-        let handset = Some(self.successor.handset).filter(|it| it.index() < charter.handsets.len())?;
-        let first = charter.residents(handset).next().filter(|&it| !charter.is_frozen(it))?;
-        let key = &charter.member(first).key.signing;
-        key.has_signed(consent(&self.successor, charter), &self.consent, verifier).then_some(first)
+        let is_home =
+            |&it: &HandsetId| it.index() < charter.handsets.len() && charter.residents(it).count() > 0;
+        let member = charter.candidate(Some(self.successor.handset).filter(is_home)?);
+        let key = &charter.member(member).key.signing;
+        (!charter.is_frozen(member)
+            && key.has_signed(consent(&self.successor, charter), &self.consent, verifier))
+        .then_some(member)
     }
 }
 
@@ -69,18 +72,27 @@ pub(super) fn deputy_after(log: &[Amendment]) -> Option<&Successor> {
 }
 
 impl Charter {
-    /// The successor who may sign the handover to themselves, without the steward's key.
+    /// The successor who may sign the handover to themselves, without the steward's key. There is none while that
+    /// member is frozen or leaving, or once they have left or moved to a new key: another may then hold their handset.
     pub fn deputy(&self) -> Option<&Successor> {
-        deputy_after(self.amendments()).filter(|deputy| self.is_staffed(deputy.handset))
+        self.deputy_member().and(deputy_after(self.amendments()))
     }
 
-    /// Whether the deputy has been frozen, or moved to a new key since the appointment. A thief may then hold their handset.
+    /// Who the [`deputy`](Self::deputy) is.
+    pub fn deputy_member(&self) -> Option<MemberId> {
+        let log = self.amendments();
+        let place = log.iter().rposition(|it| matches!(it.change, Change::Deputy(_)))?;
+        let member = self.desk_holder_at(deputy_after(log)?.handset, log[place].number);
+        let left = Change::Membership { member, membership: Membership::Left };
+        let has_ended = log[place..].iter().any(|it| it.change.keyed() == Some(member) || it.change == left);
+        (!has_ended && !self.is_frozen(member) && self.membership(member) == Membership::Staying)
+            .then_some(member)
+    }
+
+    /// Whether the log names a deputy who may no longer act. Their key can sign a takeover until they are dismissed,
+    /// since a log that holds such a one must stay valid.
     pub fn is_deputy_in_doubt(&self) -> bool {
-        self.deputy().map(|deputy| self.first_member(deputy.handset)).is_some_and(|member| {
-            let changes = self.amendments().iter().rev().map(|it| &it.change);
-            let mut since = changes.take_while(|it| !matches!(it, Change::Deputy(_)));
-            self.is_frozen(member) || since.any(|it| it.keyed() == Some(member))
-        })
+        deputy_after(self.amendments()).is_some() && self.deputy_member().is_none()
     }
 
     /// Whether this is the steward's key, or ever was.

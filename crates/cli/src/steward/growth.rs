@@ -54,7 +54,7 @@ pub enum Command {
     },
     /// Hand the stewardship to a new key. Only that key can hand it back
     HandOver {
-        /// The first member of the successor's handset, as a check
+        /// The successor's name, as a check
         name: String,
         /// What `harrow keys steward` printed for them
         slip: String,
@@ -63,7 +63,7 @@ pub enum Command {
     },
     /// Name a deputy, who can take the stewardship over at any time without your key
     Deputy {
-        /// The first member of the deputy's handset, as a check
+        /// The deputy's name, as a check
         name: String,
         /// What `harrow keys steward` printed for them
         slip: String,

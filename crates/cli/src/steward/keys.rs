@@ -42,7 +42,7 @@ enum Command {
     Steward {
         #[command(flatten)]
         place: Place,
-        /// The handset's first member who has not left. Their PIN is asked for
+        /// Who will be the steward, if not the handset's first member. Their PIN is asked for
         #[arg(long)]
         member: Option<String>,
     },
@@ -68,7 +68,6 @@ fn wait<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
-/// The desk will be behind the PIN of the handset's first member, so it is they who offer.
 async fn offer(folder: PathBuf, member: Option<String>) -> Result<String> {
     let mut handset = Handset::at(folder, false);
     let Door { members, .. } = handset.door().get("/v1/household").await?;

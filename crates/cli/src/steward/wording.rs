@@ -55,6 +55,9 @@ pub fn member(
         Some(Leaving { balance: Some(balance), .. }) if balance != 0 => {
             format!(", CANNOT LEAVE at {}: undo it, let them settle, and begin again", money::show(balance))
         }
+        Some(Leaving { balance: Some(_), .. }) => {
+            ", leaving: at zero, but a steward must hand over first".into()
+        }
         Some(Leaving { wards_left, .. }) => format!(", leaving: waiting for {wards_left} of the wards"),
         None => String::new(),
     };

@@ -33,7 +33,7 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
     if seeds.keys().any(|&member| !charter.has_left(member)) {
         seeds.retain(|&member, _| !charter.has_left(member));
     }
-    let holder = charter.first_member(charter.member(caller.members()[0]).handset);
+    let holder = charter.desk_holder(charter.member(caller.members()[0]).handset);
     if seeds.contains_key(&holder) {
         DeskFiles::read(&caller.folder)?.put(&mut desk, holder);
     }

@@ -150,6 +150,12 @@ impl Blank {
         self.charter = Arc::new(amended);
     }
 
+    /// Keeps what the words bring back besides an account, even if their member has left.
+    fn note_words(&mut self, member: MemberId, words: &Words) {
+        self.steward_seed = self.charter.steward_seed_from(member, words).or(self.steward_seed);
+        self.past_seeds.insert(member, words::seeds(words, member, &self.charter));
+    }
+
     fn door(&self) -> Door {
         let resident = |own| Resident::new(&self.charter, own, self.seeds.contains_key(&own));
         let members = self.household().into_iter().map(resident).collect();
@@ -192,7 +198,7 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
     let (Json(Claim { words, new_pin }), mut blank) = (form?, hold(&blank));
     let (words, charter) = (read_words(&words)?, blank.charter.clone());
     if let (None, Some(leaver)) = (words::holder(&words, &charter), words::leaver(&words, &charter)) {
-        blank.past_seeds.insert(leaver, words::seeds(&words, leaver, &charter));
+        blank.note_words(leaver, &words);
         return Ok(Json(blank.door()));
     }
     let (member, seed) = blank.holder(&words)?;
@@ -204,8 +210,7 @@ async fn claim(blank: Shared, form: Result<Json<Claim>, JsonRejection>) -> Reply
     }
     blank.pins.set(member, &new_pin).map_err(|error| pin_problem("new_pin", &error))?;
     blank.seeds.insert(member, seed);
-    blank.steward_seed = charter.steward_seed_from(member, &words).or(blank.steward_seed);
-    blank.past_seeds.insert(member, words::seeds(&words, member, &charter));
+    blank.note_words(member, &words);
     Ok(Json(blank.door()))
 }
 

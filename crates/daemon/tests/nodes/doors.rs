@@ -140,7 +140,7 @@ async fn stewards_handset(valley: &TempDir) -> (Client, String) {
     write_charter(&valley.path().join("charter.bin"), &charter).unwrap();
     fs::write(folder.path().join("steward.key"), hex::encode([100; 32])).unwrap();
     give_wifi(&folder, "127.0.0.1:0");
-    let steward = charter.first_member(HandsetId(0));
+    let steward = charter.desk_holder(HandsetId(0));
     Pins::load(&folder).unwrap().set(steward, "2580").unwrap();
     let handset = start(folder, run_handset).await;
     handset.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();

@@ -1,5 +1,7 @@
 //! Recovery words on a blank handset, and whom they let at the desk.
 
+mod offices;
+
 use std::time::Duration;
 
 use harrow_base::disk::{Disk, Table, Writes};
@@ -151,14 +153,21 @@ async fn the_stewards_words_alone_bring_back_the_desk_on_a_blank_handset_or_a_ho
     assert_eq!(refusals_of_desk(&recover_cy(&blank, &charter, Vec::new()).await).await, [None; 2]);
 }
 
-async fn recover_cy(valley: &TempDir, charter: &Charter, backup: Vec<u8>) -> Visit {
-    with_steward(valley);
-    let client = blank_payee(valley, charter).await;
-    client.post::<Value>("/v1/recovery/words", &claim(8)).await.unwrap();
+/// With the words of each of these [claims](claim).
+async fn recover(client: &Client, claims: &[u8], backup: Vec<u8>) {
+    for &words in claims {
+        client.post::<Value>("/v1/recovery/words", &claim(words)).await.unwrap();
+    }
     client.visit().upload::<Value>("/v1/recovery/finish", backup).await.unwrap();
     while client.status().await.is_err() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+}
+
+async fn recover_cy(valley: &TempDir, charter: &Charter, backup: Vec<u8>) -> Visit {
+    with_steward(valley);
+    let client = blank_payee(valley, charter).await;
+    recover(&client, &[8], backup).await;
     unlock(&client, "Cy").await
 }
 

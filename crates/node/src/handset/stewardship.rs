@@ -159,6 +159,10 @@ impl Handset {
 
     /// The task is safe once the `Save` that follows has been carried out.
     pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
+        if let Some(first) = self.chassis.with_turn(now, |turn| self.desk.as_ref()?.prerequisite(turn, &task))
+        {
+            self.handle_task(now, first)?;
+        }
         let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
             let is_takeover = matches!(task, Task::TakeOver);
             return Err(if is_takeover { TaskError::NotTheDeputy } else { TaskError::NotTheSteward });

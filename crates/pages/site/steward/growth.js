@@ -52,6 +52,9 @@ function leavingState({ member, left, leaving }) {
   if (leaving?.balance) {
     return [h("p.note.waiting", {}, `They cannot leave with a balance of ${money(leaving.balance)}. Let them stay and settle it, and then begin again.`), stay("Let them stay")];
   }
+  if (leaving?.balance === 0) {
+    return [h("p.note.waiting", {}, "The balance is zero, so the desk will record that they have left. A steward must hand over first."), stay("Let them stay")];
+  }
   if (leaving) {
     return [h("p.note.waiting", {}, `Checking the balance, with ${plural(leaving.wards_left, "ward")} still to answer. A half-done payment, or two relays of one ward that are down, will hold this up.`), stay("Let them stay")];
   }

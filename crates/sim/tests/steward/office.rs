@@ -163,7 +163,6 @@ fn nor_over_one_that_only_relays_beyond_a_cut_hold() {
 
 /// The desk goes off the air some seconds after it has signed the freeze.
 #[test]
-#[should_panic(expected = "a frozen deputy has taken over")]
 fn a_frozen_deputy_cannot_take_over_before_the_dismissal_is_out() {
     for on_air_s in [1, 2, 5, 10, 30] {
         let scenario = scenario([(2 * HOUR + on_air_s, Verb::Off { node: "h0".into() }), (DAY, Verb::Audit)]);
@@ -173,6 +172,33 @@ fn a_frozen_deputy_cannot_take_over_before_the_dismissal_is_out() {
             assert!(!is_taken, "a frozen deputy has taken over from a desk that had {on_air_s} s");
         }
     }
+}
+
+/// Altered firmware would sign the takeover without asking any relay.
+#[test]
+fn no_log_with_a_deputys_freeze_or_leaving_takes_their_takeover() {
+    let scenario = scenario([(DAY, Verb::Audit)]);
+    let leaving = Task::Amend(Change::Membership { member: BEN, membership: Membership::Leaving });
+    for task in [freeze(BEN), leaving] {
+        let simulation = with_deputy(&scenario, &[(2 * HOUR, task)], &[]);
+        let [log] = &logs(&scenario, &simulation)[..] else { panic!("the relays differ") };
+        assert!(matches!(log[..], [Change::Deputy(Some(_)), Change::Deputy(None), _, ..]), "{log:?}");
+    }
+}
+
+#[test]
+fn a_steward_who_shares_a_handset_does_not_leave_before_handing_over() {
+    let scenario = with_vacancies(QUIET.draw(1), 1, [(DAY, Verb::Audit)]);
+    let (charter, household) = (&scenario.charter, scenario.charter.member(STEWARD).handset);
+    let (member, _) = charter.vacancies().find(|it| it.1 == charter.handset(household).home).unwrap();
+    let (name, application) = ("Eve".into(), Words([7; 32]).apply());
+    let join = Change::Join { member, household, name, limit: Amount::ZERO, application };
+    let leaving = |member| Change::Membership { member, membership: Membership::Leaving };
+    let tasks =
+        [(10, join), (20, leaving(STEWARD)), (30, leaving(BEN))].map(|(at, it)| (at, Task::Amend(it)));
+    let simulation = play(&scenario, &tasks, 8 * HOUR);
+    let charter = handset(&scenario, &simulation, STEWARD).charter();
+    assert_eq!([STEWARD, BEN].map(|it| charter.membership(it)), [Membership::Leaving, Membership::Left]);
 }
 
 /// Reads the steward's desk before the deputy takes over from it, and the deputy's afterwards.

@@ -12,11 +12,11 @@ use harrow_charter::Charter;
 use harrow_charter::stewardship::Membership;
 use harrow_node::Handset;
 use harrow_steward::Desk;
-use harrow_steward::desk::{AUDITS, Audit};
+use harrow_steward::desk::{AUDITS, Audit, TaskError};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
-use super::Steward;
+use super::{Steward, problem};
 use crate::api::till::zone_named;
 use crate::api::{Household, Problem, Reply};
 use crate::driver::Turn;
@@ -51,11 +51,17 @@ pub(super) fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/members.csv", get(members))
 }
 
-async fn kept(steward: &Steward) -> Result<BTreeMap<u32, Audit>, Problem> {
-    let read =
-        |_: &Desk, turn: &Turn<Handset>| (turn.node.charter().clone(), turn.store.table(AUDITS.prefix));
-    let (charter, rows) = steward.ask_handset(None, read).await?;
+/// They outlast the office, and the key that the handset erases with it.
+async fn kept(Steward(caller): &Steward) -> Result<BTreeMap<u32, Audit>, Problem> {
+    let read = |turn: Turn<Handset>| {
+        let is_in_office = turn.node.desk().is_some_and(Desk::is_in_office);
+        (is_in_office, turn.node.charter().clone(), turn.store.table(AUDITS.prefix))
+    };
+    let (is_in_office, charter, rows) = caller.handle.ask(read).await?;
     let audits: Vec<_> = AUDITS.load(&rows?).map_err(StoreError::Unusable)?;
+    if audits.is_empty() && !is_in_office {
+        return Err(problem(TaskError::NotTheSteward));
+    }
     Ok(audits.into_iter().map(|(number, audit)| (number, audit.under(&charter))).collect())
 }
 

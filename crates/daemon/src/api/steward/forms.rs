@@ -138,9 +138,7 @@ impl Overview {
             now_s: now.as_secs_f64(),
             ready: desk.is_ready(charter),
             radio_answering,
-            deputy: charter
-                .deputy()
-                .map(|it| charter.member(charter.first_member(it.handset)).name.to_owned()),
+            deputy: charter.deputy_member().map(|it| charter.member(it).name.to_owned()),
             villages,
             vacancies,
             spots: super::growth::homes(charter).map(|(_, name)| name.into()).collect(),
@@ -181,6 +179,7 @@ pub struct Entry {
 impl Entry {
     pub fn new(holdings: &Holdings, charter: &Charter, amendment: &Amendment) -> Self {
         let name = |member: MemberId| charter.member(member).name;
+        let appointee = |handset| name(charter.desk_holder_at(handset, amendment.number));
         let given = match amendment.change {
             Change::Admit { member, .. }
             | Change::Join { member, .. }
@@ -208,10 +207,10 @@ impl Entry {
                 Membership::Leaving => ("leaving", name(member), None),
                 Membership::Left => ("left", name(member), None),
             },
-            Change::Deputy(Some(ref to)) => ("deputy", name(charter.first_member(to.handset)), None),
+            Change::Deputy(Some(ref to)) => ("deputy", appointee(to.handset), None),
             Change::Deputy(None) => ("dismiss", "the deputy", None),
             Change::Rename { ref name, .. } => ("rename", name.as_str(), None),
-            Change::HandOver(ref to) => ("hand-over", name(charter.first_member(to.handset)), None),
+            Change::HandOver(ref to) => ("hand-over", appointee(to.handset), None),
         };
         let count = if let Change::MakeRoom { count, .. } = amendment.change { Some(count) } else { None };
         let desk::Progress { witnesses, is_in_force: in_force, wait } = holdings.progress(amendment);

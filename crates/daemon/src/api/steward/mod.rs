@@ -23,7 +23,7 @@ use axum::{Json, Router};
 use harrow_base::Time;
 use harrow_charter::keys::Card;
 use harrow_charter::stewardship::{Amendment, AmendmentError, Change, Move, Slip};
-use harrow_charter::{Amount, Charter, MemberId, SiteId};
+use harrow_charter::{Amount, Charter, HandsetId, MemberId, SiteId};
 use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{Task, TaskError};
@@ -141,7 +141,7 @@ async fn refresh(caller: Caller) -> Reply<()> {
     Ok(Json(caller.handle.ask(|turn| turn.node.refresh_charter(turn.now)).await?))
 }
 
-/// The desk is behind the PIN of its handset's first member. The charter says who that is, and their key may be away.
+/// The desk is behind the PIN of its holder. The charter says who that is, and their key may be away.
 struct Steward(Caller);
 
 impl FromRequestParts<Arc<Household>> for Steward {
@@ -149,20 +149,22 @@ impl FromRequestParts<Arc<Household>> for Steward {
 
     async fn from_request_parts(request: &mut Parts, home: &Arc<Household>) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(request, home).await?;
-        let (members, charter) = (home.members(), home.charter());
-        let first = charter.first_member(charter.member(members[0]).handset);
-        if !caller.sees()(first) {
-            let cure = if members.contains(&first) {
-                "unlock it as them"
-            } else {
-                "have them enter their words here"
-            };
-            let sentence =
-                format!("only {} can do a steward's work on this handset: {cure}", home.name(first));
-            return Err(Problem(StatusCode::LOCKED, sentence));
-        }
-        Ok(Self(caller))
+        check_is(Charter::desk_holder, &caller).map(|_| Self(caller))
     }
+}
+
+/// The member who has this role on the caller's handset, if the caller is they.
+fn check_is(role: fn(&Charter, HandsetId) -> MemberId, caller: &Caller) -> Result<MemberId, Problem> {
+    let (members, charter) = (caller.members(), caller.charter());
+    let member = role(&charter, charter.member(members[0]).handset);
+    if !caller.sees()(member) {
+        let cure =
+            if members.contains(&member) { "unlock it as them" } else { "have them enter their words here" };
+        let sentence =
+            format!("only {} can do a steward's work on this handset: {cure}", caller.name(member));
+        return Err(Problem(StatusCode::LOCKED, sentence));
+    }
+    Ok(member)
 }
 
 impl Steward {

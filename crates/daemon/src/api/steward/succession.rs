@@ -14,11 +14,11 @@ use harrow_node::Handset;
 use harrow_steward::desk::Task;
 use serde::{Deserialize, Serialize};
 
-use super::{Form, Steward, forms, problem, slip};
+use super::{Form, Steward, check_is, forms, problem, slip};
 use crate::api::code::code;
 use crate::api::forms::Code;
 use crate::api::locks::read_words;
-use crate::api::{Household, Problem, Reply};
+use crate::api::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::{entropy, hold, words};
 
@@ -138,26 +138,24 @@ pub struct KeySource {
 }
 
 /// On any handset. A key that has been offered is never dropped.
-async fn offer(Steward(caller): Steward, body: Bytes) -> Reply<Offered> {
+async fn offer(caller: Caller, body: Bytes) -> Reply<Offered> {
     let (folder, charter) = (caller.folder.clone(), caller.charter());
-    let handset = charter.member(caller.members()[0]).handset;
-    let first = charter.residents(handset).next();
-    let own = first.and_then(|first| Some((first, folder.keys().ok()?.by_member(&charter).remove(&first)?)));
-    let own = own.map(|(first, seed)| (first, Secret::from_seed(&seed)));
-    let (first, own) = own.filter(|(it, own)| own.enrol().key == *charter.member(*it).key).ok_or_else(|| {
-        Problem::invalid(
-            "the steward must be the first member of their handset: have that member enter their words here",
-        )
+    let member = check_is(Charter::candidate, &caller)?;
+    let (handset, name) = (charter.member(member).handset, caller.name(member));
+    let own = folder.keys()?.by_member(&charter).get(&member).map(Secret::from_seed);
+    let own = own.filter(|own| own.enrol().key == *charter.member(member).key).ok_or_else(|| {
+        Problem::invalid(format!(
+            "only {name} can be the steward on this handset: have them enter their words here"
+        ))
     })?;
     let form = if body.is_empty() { None } else { Json::<Option<KeySource>>::from_bytes(&body)?.0 };
     let seed = match form.and_then(|form| form.words).filter(|typed| !typed.trim().is_empty()) {
         Some(typed) => {
             let words = read_words(&typed)?;
-            if words::holder(&words, &charter).is_none_or(|(holder, _)| holder != first) {
-                let name = caller.name(first);
+            if words::holder(&words, &charter).is_none_or(|(holder, _)| holder != member) {
                 return Err(Problem::invalid(format!("words: those are not the recovery words of {name}")));
             }
-            charter.next_steward_seed(first, &words)
+            charter.next_steward_seed(member, &words)
         }
         // Not one from the folder, which may have come back with the backup of a stolen handset.
         None => {
