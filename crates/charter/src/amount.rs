@@ -1,3 +1,6 @@
+use alloc::format;
+use alloc::string::String;
+
 use serde::{Deserialize, Serialize};
 
 /// A sum of money in hundredths of the unit, below 2^53 so that any client can hold it exactly.
@@ -15,6 +18,13 @@ impl Amount {
     pub const fn hundredths(self) -> u64 {
         self.0
     }
+}
+
+/// As people write it: 1,250 hundredths are `12.50`.
+pub fn show_money(hundredths: impl Into<i128>) -> String {
+    let hundredths = hundredths.into();
+    let (sign, size) = (if hundredths < 0 { "-" } else { "" }, hundredths.unsigned_abs());
+    format!("{sign}{}.{:02}", size / 100, size % 100)
 }
 
 impl TryFrom<u64> for Amount {

@@ -25,7 +25,7 @@ mod survey;
 pub mod wards;
 
 pub use address::{Address, Parcel, Urgency};
-pub use amount::Amount;
+pub use amount::{Amount, show_money};
 pub use capacity::{Counts, Numbering};
 pub use charter::{Charter, Founding, NewMember, QUORUM, Relay, SEATS, TooFewRelays, Ward};
 pub use directory::Directory;

@@ -1,6 +1,7 @@
 //! Amounts as people write them: `12.50` is 1,250 hundredths.
 
 use harrow_charter::Amount;
+pub use harrow_charter::show_money as show;
 
 pub fn parse(text: &str) -> Result<u64, String> {
     if text.starts_with('-') {
@@ -14,10 +15,4 @@ pub fn parse(text: &str) -> Result<u64, String> {
     let hundredths =
         format!("{units}{cents:0<2}").parse().ok().filter(|&sum: &u64| Amount::try_from(sum).is_ok());
     hundredths.ok_or_else(|| "that is more than an account can hold: give a smaller amount".into())
-}
-
-pub fn show(hundredths: impl Into<i128>) -> String {
-    let hundredths = hundredths.into();
-    let (sign, size) = (if hundredths < 0 { "-" } else { "" }, hundredths.unsigned_abs());
-    format!("{sign}{}.{:02}", size / 100, size % 100)
 }

@@ -1,11 +1,13 @@
 //! What the certificates on the relays' disks add up to.
 //!
-//! Witnesses are seen at different moments, but each holds everything that its votes rested on. So the
-//! certificates of all of them together have no gaps, and every payment in them has both its sides.
+//! Disks are seen at different moments, so a payment may be on one without what it rested on. Where that could explain
+//! a gap or a balance, the audit accuses nobody, and names the ward whose disks are too old.
 //! Where a ward has closed its books, the totals that five of it signed stand in for the older certificates.
 //!
 //! The verdict is the list of findings. The checks are that every certificate verifies, that no number has two
 //! certificates, or none and no bypass, that no balance is below its limit, and that credits equal debits.
+
+mod skew;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
@@ -14,8 +16,9 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, MemberId, RelayId, WardId};
+use harrow_charter::{Charter, MemberId, RelayId, WardId, show_money};
 
+use self::skew::Skew;
 use crate::papers::{AccountState, Certificate, ClosedBooks, Order, Record};
 use crate::rules::{Round, Seq};
 use crate::witness::Memory;
@@ -33,6 +36,8 @@ pub struct Audit {
     pub findings: Vec<String>,
     /// Those of the findings that a disk which was not read could explain.
     pub shortfalls: Vec<String>,
+    /// The wards whose disks lack payments without which some account cannot be judged. Each has a finding.
+    pub stale: BTreeSet<WardId>,
 }
 
 pub fn audit<'a>(
@@ -40,13 +45,24 @@ pub fn audit<'a>(
     verifier: &dyn Verifier,
     disks: impl IntoIterator<Item = (RelayId, &'a Disk)>,
 ) -> Audit {
+    audit_copies(charter, verifier, disks, |_| charter.edition())
+}
+
+/// The same, given the last amendment that each disk holds.
+pub fn audit_copies<'a>(
+    charter: &Charter,
+    verifier: &dyn Verifier,
+    disks: impl IntoIterator<Item = (RelayId, &'a Disk)>,
+    edition_of: impl Fn(&Disk) -> u32,
+) -> Audit {
+    let mut skew = Skew::new(charter);
     let (mut findings, mut shortfalls) = (Vec::new(), Vec::new());
     let mut verified = BTreeMap::new();
     let mut settled: BTreeMap<(MemberId, Seq), Order> = BTreeMap::new();
     let (mut rivals, mut bypassed) = (BTreeSet::new(), BTreeSet::new());
     let mut closed: BTreeMap<WardId, ClosedBooks> = BTreeMap::new();
-    for (relay, disk) in disks {
-        let relay = charter.relay_name(relay);
+    for (id, disk) in disks {
+        let relay = charter.relay_name(id);
         let read = LOG.load::<Vec<_>>(disk).and_then(|rows| Ok((rows, closed_books(disk)?)));
         let (rows, closings) = read.unwrap_or_else(|damage| {
             findings.push(format!("{relay} cannot be read: {damage}"));
@@ -59,6 +75,7 @@ pub fn audit<'a>(
                 .push(format!("{relay} names members whom this charter lacks: audit with today's charter"));
             continue;
         }
+        skew.note_disk(id, disk, edition_of(disk));
         let mut orders = Vec::<Order>::new();
         for books in closings {
             let ward = books.checkpoint.ward;
@@ -80,6 +97,7 @@ pub fn audit<'a>(
                 findings.push(format!("{relay} holds a certificate that does not verify"));
                 continue;
             }
+            skew.note_certificate(id, certificate);
             orders.extend(certificate.certified().map(|(_, order)| *order));
         }
         for order @ Order { payer, seq, .. } in orders {
@@ -95,10 +113,17 @@ pub fn audit<'a>(
     let carried = |member| carried(closed.get(&charter.member(member).ward), member);
     let payments = settled.values().filter_map(Order::payment).count();
     settled.retain(|&(payer, seq), _| seq >= carried(payer).next);
+    skew.count(closed.values(), settled.values());
+    let mut stale = BTreeSet::new();
+    let mut report = |finding, explained_by: Vec<WardId>| {
+        shortfalls.extend(explained_by.is_empty().then_some(finding));
+        stale.extend(explained_by);
+    };
     for (&(payer, seq), order) in &settled {
         let before = (carried(payer).next..seq).rev().find(|&it| !bypassed.contains(&(payer, it)));
         if let Some(missing) = before.filter(|&it| !settled.contains_key(&(payer, it))) {
-            shortfalls.push(format!("no relay holds {}'s number {missing}", charter.member(payer).name));
+            let finding = format!("no relay holds {}'s number {missing}", charter.member(payer).name);
+            report(finding, skew.behind(order).into_iter().collect());
         }
         if let Some((payee, _)) = order.payment() {
             *balances.entry(payer).or_default() -= order.amount();
@@ -106,19 +131,31 @@ pub fn audit<'a>(
         }
     }
     findings.extend(credit_rivals(&rivals, &mut balances));
-    for (&member, balance) in &balances {
+    for (&member, &balance) in &balances {
         let orders = settled.range((member, 0)..=(member, Seq::MAX)).map(|(_, order)| order);
-        let heeded = orders.filter_map(Order::heeded).max().max(carried(member).heeded);
-        if *balance < -i128::from(charter.binding_limit(member, heeded)) {
-            shortfalls
-                .push(format!("{} stands at {balance}, below their limit", charter.member(member).name));
+        let heeded = orders.clone().filter_map(Order::heeded).max().max(carried(member).heeded);
+        let (name, excess) =
+            (charter.member(member).name, -balance - i128::from(charter.binding_limit(member, heeded)));
+        if excess > 0 {
+            let finding = format!("{name} stands at {}, below their limit", show_money(balance));
+            report(finding, skew.behind_excess(member, excess, orders));
         }
-        if *balance != 0 && charter.has_left(member) {
-            shortfalls.push(format!("{} has left, and stands at {balance}", charter.member(member).name));
+        if balance != 0 && charter.has_left(member) {
+            report(
+                format!("{name} has left, and stands at {}", show_money(balance)),
+                skew.behind_leaving(member),
+            );
         }
     }
+    shortfalls.extend(stale.iter().map(|&ward| {
+        let relays = charter.ward(ward).seats.map(|seat| charter.relay_name(seat)).join(", ");
+        format!(
+            "the disks of ward {} ({relays}) are older than others, and lack payments: copy them again",
+            ward.0
+        )
+    }));
     findings.extend(shortfalls.iter().cloned());
-    Audit { balances, payments, findings, shortfalls }
+    Audit { balances, payments, findings, shortfalls, stale }
 }
 
 /// A ward debits a payer once for each number, but a payee can spend any certificate. So a second one
@@ -128,7 +165,7 @@ pub fn credit_rivals(rivals: &BTreeSet<Order>, balances: &mut BTreeMap<MemberId,
         *balances.entry(payee).or_default() += i128::from(amount);
     }
     let sum: i128 = balances.values().sum();
-    (sum != 0).then(|| format!("the balances sum to {sum} hundredths, and not to zero"))
+    (sum != 0).then(|| format!("the balances sum to {}, and not to zero", show_money(sum)))
 }
 
 /// Adds both sides of a ward's closed payments to the balances. Returns a finding if they are not equal.
@@ -140,7 +177,9 @@ pub fn bring_forward(books: &ClosedBooks, balances: &mut BTreeMap<MemberId, i128
         *balances.entry(member).or_default() += amount;
         sum += amount;
     }
-    (sum != 0).then(|| format!("the closed books of ward {} are out by {sum}", books.checkpoint.ward.0))
+    (sum != 0).then(|| {
+        format!("the closed books of ward {} are out by {}", books.checkpoint.ward.0, show_money(sum))
+    })
 }
 
 /// What a member's ward has closed of their account, if it has closed anything.

@@ -12,6 +12,7 @@ use harrow_mesh::Atlas;
 use harrow_steward::restore;
 
 use crate::Boot;
+use crate::rows::AMENDMENTS;
 
 impl Boot<'_> {
     pub(crate) fn amended(mut self) -> Result<Self, Damaged> {
@@ -42,7 +43,8 @@ pub fn audit<'a>(
 ) -> Audit {
     let disks = Vec::from_iter(disks);
     let latest = latest_charter(charter, verifier, disks.iter().map(|(_, disk)| *disk));
-    harrow_ledger::audit::audit(latest.as_ref().unwrap_or(charter), verifier, disks)
+    let edition_of = |disk: &Disk| disk.keys().filter(|key| key.starts_with(&[AMENDMENTS])).count() as u32;
+    harrow_ledger::audit::audit_copies(latest.as_ref().unwrap_or(charter), verifier, disks, edition_of)
 }
 
 /// Notices when a signature fails, which is how a node that has missed a change of key finds out.

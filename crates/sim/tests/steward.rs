@@ -2,6 +2,8 @@
 
 #[path = "steward/bypass.rs"]
 mod bypass;
+#[path = "steward/copies.rs"]
+mod copies;
 #[path = "steward/curbs.rs"]
 mod curbs;
 #[path = "steward/fetching.rs"]

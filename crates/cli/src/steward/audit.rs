@@ -52,8 +52,8 @@ pub fn run(args: Args) -> Result<()> {
         (read < QUORUM).then(|| format!("only {read} witnesses of ward {number} were read and have their records: it takes {QUORUM}, so name more of their folders"))
     });
     let unheard = Vec::from_iter(unheard);
-    let is_complete = unheard.is_empty();
-    audit.findings.retain(|finding| is_complete || !audit.shortfalls.contains(finding));
+    let is_complete = unheard.is_empty() && audit.stale.is_empty();
+    audit.findings.retain(|finding| unheard.is_empty() || !audit.shortfalls.contains(finding));
     audit.findings.extend(unheard);
 
     let balances = audit.balances.iter().map(|(&member, &balance)| (charter.account_name(member), balance));

@@ -2,10 +2,11 @@
 
 import { download, get } from "../shared/api.js";
 import { action, form, h } from "../shared/dom.js";
+import { saveJournal } from "../shared/journal.js";
 import { link } from "../shared/shell.js";
 import { wordsField } from "../shared/words.js";
 import { enter, newPinFields, pinField, withOnePin } from "./door.js";
-import { me } from "./me.js";
+import { me, time } from "./me.js";
 import { chime, isMuted, setMuted } from "./news.js";
 
 const card = (heading, words, control) => h("section.card", {}, h("h2", {}, heading), h("p.soft", {}, words), control);
@@ -23,11 +24,16 @@ function soundSwitch() {
 
 const isSteward = () => get("/v1/steward").then(() => true, () => false);
 
+/** @param {{ number: number, as_of_s: number }} audit */
+const keptAudit = ({ number, as_of_s }) => action(`Save the audit of ${time(as_of_s)}`, () => saveJournal(`harrow-${number}.journal`, { number }), ".plain");
+
 export async function more() {
   const [atDesk, { deputy }] = await Promise.all([isSteward(), get("/v1/succession").catch(() => ({}))]);
+  const audits = atDesk ? [] : await get("/v1/steward/audits").catch(() => []);
   const body = [
     deputy && card("Deputy", "You can take the steward’s place if they cannot go on.", way("takeOver", "Take over as steward")),
     atDesk && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")),
+    audits.length > 0 && card("Your audits", "You made these as the steward. Save them for your successor.", h("div.stack", {}, audits.toReversed().map(keptAudit))),
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),

@@ -3,14 +3,8 @@
 import { download, get, post } from "../shared/api.js";
 import { action, badge, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, when } from "../shared/format.js";
+import { saveJournal } from "../shared/journal.js";
 import { desk } from "./desk.js";
-
-/**
- * The journal is dated by the phone's time zone, as statements are.
- * @param {string} name
- * @param {{ number?: number }} [query]
- */
-const saveJournal = (name, query) => download(name, "/v1/steward/journal", { ...query, zone: Intl.DateTimeFormat().resolvedOptions().timeZone });
 
 const VERDICTS = {
   waiting: () => badge("quiet", "To be asked"),

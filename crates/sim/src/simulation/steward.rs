@@ -24,6 +24,11 @@ impl<W: Watcher> Simulation<'_, W> {
         self.stations[id.index()].clock(self.now)
     }
 
+    /// What a node has saved so far.
+    pub fn disk(&self, id: NodeId) -> &harrow_base::disk::Disk {
+        &self.stations[id.index()].disk
+    }
+
     pub fn relay(&self, id: NodeId) -> Option<&Relay> {
         if let Some(Machine::Relay(relay)) = &self.stations[id.index()].machine { Some(relay) } else { None }
     }

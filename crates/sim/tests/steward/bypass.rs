@@ -85,9 +85,13 @@ fn signers(scenario: &Scenario) -> impl Iterator<Item = (usize, Secret)> {
 
 /// Ben's payment to the steward.
 fn certificate(scenario: &Scenario, seq: u32, sum: u64) -> Record {
+    stamped(scenario, seq, sum, Stamp(1))
+}
+
+fn stamped(scenario: &Scenario, seq: u32, sum: u64, stamp: Stamp) -> Record {
     let (charter, mut tally) = (&scenario.charter, Tally::default());
     let orders = vec![Order::plain(BEN, seq, Deed::Pay { payee: STEWARD, amount: sum.try_into().unwrap() })];
-    let batch = Batch { ward: charter.member(BEN).ward, stamp: Stamp(1), round: 0, orders };
+    let batch = Batch { ward: charter.member(BEN).ward, stamp, round: 0, orders };
     signers(scenario)
         .for_each(|(seat, secret)| tally.sign(&batch, seat, Objections::new(), &secret, charter));
     Record::Certificate(Certificate { batch, tally })
@@ -123,6 +127,16 @@ fn the_desk_fetches_a_bypass_and_does_not_take_its_number_for_a_missing_one() {
     let [without, with] = [&heard[..1], &heard].map(|heard| audit_after(&scenario, heard));
     assert!(without.findings[0].contains("number 0"));
     assert!(with.is_in_order() && with.balances[&STEWARD] == 1, "{with:?}");
+}
+
+/// Every other number is dated years ahead, and those take many pages.
+#[test]
+fn the_desk_sees_no_gap_where_batches_are_stamped_far_ahead() {
+    let scenario = scenario([]);
+    let stamp = |seq: u32| Stamp::at(Time::from_secs(60 + u64::from(seq % 2 * seq) * 100 * DAY));
+    let heard = Vec::from_iter((0..41).map(|seq| (0, show(&stamped(&scenario, seq, 1, stamp(seq))))));
+    let audit = audit_after(&scenario, &heard);
+    assert!(audit.is_in_order() && audit.balances[&STEWARD] == 41, "{:?}", audit.findings);
 }
 
 #[test]

@@ -201,6 +201,26 @@ fn a_steward_who_shares_a_handset_does_not_leave_before_handing_over() {
     assert_eq!([STEWARD, BEN].map(|it| charter.membership(it)), [Membership::Leaving, Membership::Left]);
 }
 
+/// Their answers would use the airtime that the seats' promises are waiting for.
+#[test]
+fn a_desk_that_awaits_promises_does_not_keep_asking_relays_that_have_no_seat() {
+    let charter = scenario([]).charter;
+    let events =
+        deaths(60, &charter.witnesses(STEWARD)[..4], &charter).into_iter().chain(restart_desk(HOUR, 0.0));
+    let scenario = scenario(events.chain([(DAY, Verb::Audit)]));
+    let unseated =
+        charter.relays_in_service().filter(|it| charter.wards.iter().all(|ward| !ward.seats.contains(it)));
+    let mut simulation = play(&scenario, &[], 0);
+    let [first, later] = [6, 9].map(|hours| {
+        play_on(&mut simulation, hours * HOUR);
+        let desk =
+            handset(&scenario, &simulation, STEWARD).desk().filter(|it| !it.is_ready(&charter)).unwrap();
+        Vec::from_iter(unseated.clone().filter_map(|relay| Some(desk.report(relay)?.0)))
+    });
+    assert!(!first.is_empty());
+    assert_eq!(later, first);
+}
+
 /// Reads the steward's desk before the deputy takes over from it, and the deputy's afterwards.
 fn before_and_after_a_handover<T>(task: Task, read: fn(&Desk, &Charter) -> T) -> [T; 2] {
     let (scenario, tasks) = (scenario([(100, pay(1, STEWARD, BEN, 500)), (DAY, Verb::Audit)]), [(700, task)]);
@@ -222,13 +242,25 @@ fn a_handover_keeps_the_audits() {
     assert_eq!(after, before, "the new desk lacks the audit");
 }
 
-#[test]
-#[should_panic(expected = "the new desk lacks the notice")]
-fn a_handover_keeps_the_notices() {
-    let notice = Task::Announce { village: None, body: "market".into() };
+fn assert_a_handover_keeps_a_notice(village: Option<harrow_charter::SiteId>) {
+    let notice = Task::Announce { village, body: "market".into() };
     let [before, after] = before_and_after_a_handover(notice, |desk, _| desk.notices().count() == 1);
     assert!(before);
     assert!(after, "the new desk lacks the notice");
+}
+
+#[test]
+fn a_handover_keeps_the_notices() {
+    assert_a_handover_keeps_a_notice(None);
+}
+
+#[test]
+#[should_panic(expected = "the new desk lacks the notice")]
+fn and_those_to_other_villages() {
+    let charter = scenario([]).charter;
+    let homes = charter.directory().map(|(_, it)| charter.handset(it.handset).home);
+    let km = |site| charter.survey.km(site, charter.handset(charter.member(BEN).handset).home);
+    assert_a_handover_keeps_a_notice(homes.max_by(|&a, &b| km(a).total_cmp(&km(b))));
 }
 
 #[test]

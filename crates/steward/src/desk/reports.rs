@@ -291,7 +291,8 @@ impl Reports {
         let (_, asked_at) = round.open.drain(..=place).next_back()?;
         (round.is_awaited, round.queued_until, round.head) = (false, Time::ZERO, Some(head));
         (round.promise, round.in_vain) = (promise.or(round.promise), 0);
-        let is_holding_up = self.may_lag && !round.vouches(turn.charter);
+        let is_holding_up = self.holding_up(turn.charter).contains(&relay);
+        let round = &mut self.rounds[relay.index()];
         if report.has_caught_up() && report.edition == turn.charter.edition() && !is_holding_up {
             (round.due, round.tries) = (turn.after_about(ROUTINE_GAP), 0);
         } else if self.may_lag && !is_holding_up {

@@ -20,6 +20,7 @@ pub use self::archive::{Ending, Stretch};
 use self::bypasses::Bypassed;
 pub use self::closed::CLOSED;
 pub use self::conflicts::Conflicts;
+pub(crate) use self::credits::CREDITS;
 pub use self::gaps::{Found, NUMBERS_PER_QUERY, Span};
 use self::retention::Retention;
 use super::Position;
