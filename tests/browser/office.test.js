@@ -54,6 +54,16 @@ test("a treasurer corrects a name, and exports the members and a kept audit", as
   expect(await valley.cli("Sam", ["steward", "audits"])).toMatch(/^audit 1, as of .*: in order; payments: 1\n$/);
 });
 
+test("a steward who has handed over still saves the audits that they made", async ({ valley }) => {
+  await pays(valley, "Ada", "Bruno", "2");
+  await valley.cli("Sam", ["steward", "audit"]);
+  await valley.cli("Sam", ["steward", "hand-over", "Ada", JSON.parse(await valley.cli("Ada", ["keys", "steward", "--json"])).slip]);
+  expect(await valley.cli("Sam", ["steward", "audits"])).toContain("payments: 1");
+  const more = await valley.open("Sam", "more");
+  const label = await more.getByRole("button", { name: /^Save the audit of/ }).textContent();
+  expect((await saved(more, label)).text).toContain("members:Bruno");
+});
+
 test.describe("at 200 times life", () => {
   test.use({ demoOptions: [["--quiet", "--speed", "200"], { scope: "test" }] });
 

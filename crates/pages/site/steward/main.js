@@ -1,4 +1,4 @@
-// The steward's desk. It is behind the PIN of its handset's first member, which the member's pages ask for.
+// The steward's desk. It is behind the steward's PIN, which the member's pages ask for.
 
 import { lockWhenIdle } from "../member/door.js";
 import { LOCKED, post } from "../shared/api.js";
