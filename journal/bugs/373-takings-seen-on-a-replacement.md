@@ -12,3 +12,4 @@ The till gives the tick at which its disk began, as `first_tick`, and a mark tha
 
 ## Tests
 “a new payment is counted on a phone that comes to a replacement handset…” in `tests/browser/daily.test.js`. It moves the mark, and not the clock. The case of a clock that is behind was expected to fail.
+A first fix used the tick of the last start. `a_replacement_knows_what_has_come_to_it…` failed with that, so the tick is saved.

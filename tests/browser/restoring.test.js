@@ -1,7 +1,7 @@
 // A sound disk is never thrown away, a damaged one keeps what it can, and a backup only ever adds.
 
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
-import { choosePin, enterWords, expect, follow, harrow, heading, inspect, press, tab, test } from "./valley.js";
+import { call, choosePin, enterWords, expect, follow, harrow, heading, inspect, press, tab, test } from "./valley.js";
 
 const PIN = { HARROW_PIN: "2468", HARROW_NEW_PIN: "2468" };
 const file = (name) => test.info().outputPath(name);
@@ -265,4 +265,17 @@ test("a sale that is repeated after a restore does not ask its customer again, n
   await as(valley, "Ada")("text", "Hugo", "Thank you");
   await expect.poll(requests).toContain("Thank you");
   expect(await requests()).toEqual(["Please pay", "Thank you"]);
+});
+
+test("a refund that is repeated before a recovered till has its taking again is not told that there was none", async ({ valley }) => {
+  await valley.cli("Hugo", ["pay", "Bruno", "7", "--wait"]);
+  const refund = () => as(valley, "Bruno")("refund", "Hugo", "0", "--id", "77");
+  await refund();
+  await expect.poll(() => valley.cli("Hugo", ["takings"])).toContain("Bruno");
+  const { nodes } = (await call(valley.link, "/v1/valley")).body;
+  const own = (await valley.handset("Bruno")).name;
+  for (const { name } of nodes) if (name !== own) await valley.mischief({ do: "kill", node: name });
+  await lose(valley, "Bruno");
+  await recover(valley, "Bruno");
+  await expect(refund()).rejects.toThrow("cannot tell");
 });

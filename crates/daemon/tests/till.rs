@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 use harrow_daemon::format::{STEPS, upgrade};
 use harrow_ledger::papers::{Deed, Mark, Order};
 use harrow_ledger::wallet::Held;
-use harrow_node::pairing::{Run, SALES, Sale, Till, free_number};
+use harrow_node::pairing::{Run, SALES, Sale, Till, draws_for_request, free_number};
 use harrow_node::{
     LinkedOrder, Memo, Memory, Outcome, PaidFor, Payment, Purchase, Refunds, SALES_KEPT, SaleNumber,
     SaleOpening, Taking, Tick,
@@ -232,4 +232,16 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     assert_eq!(outcomes.map(|outcome| left_after(STALL, 1, outcome)), [450, 450, 0, 0]);
     assert_eq!(left_after(STALL, 2, None), 450, "another taking's refund is counted");
     assert_eq!(left_after(MemberId(99), 1, None), 450, "a housemate's payment is taken for the refund");
+}
+
+#[test]
+#[should_panic(expected = "the repeat has another number")]
+fn a_repeated_request_has_its_number_though_a_forgotten_sale_had_its_first_draw() {
+    let number_beside = |others: &[Sale]| {
+        let mut draw = draws_for_request(&[1; 32], RequestId(4242), ADA, sale(1).amount, "cheese");
+        free_number(others.iter(), || SaleNumber::new(draw(), true))
+    };
+    let forgotten = Sale { number: number_beside(&[]), ..sale(1) };
+    assert_eq!(number_beside(&[sale(1)]), number_beside(&[]));
+    assert_eq!(number_beside(&[forgotten]), number_beside(&[]), "the repeat has another number");
 }

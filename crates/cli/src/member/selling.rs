@@ -44,7 +44,7 @@ pub enum Command {
     },
     /// Show the day's total, and its sales
     Till {
-        /// The days that were ended on a date, like 2027-03-21
+        /// The trade of a date, like 2027-03-21
         #[arg(long)]
         date: Option<String>,
         /// One day, by the id that this command shows

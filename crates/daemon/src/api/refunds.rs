@@ -72,7 +72,13 @@ fn plan(
 
 async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) -> Reply<forms::Refund> {
     let Json(form) = form?;
-    let paid = find_taking(&caller, &form.payer, form.seq).await?;
+    let paid = match find_taking(&caller, &form.payer, form.seq).await {
+        Err(Problem(StatusCode::NOT_FOUND, _)) if may_lack_takings(&caller).await? => {
+            let sentence = "this handset may lack some of its takings, so it cannot tell whether that one came or was refunded: ask again later";
+            return Err(Problem(StatusCode::CONFLICT, sentence.into()));
+        }
+        found => found?,
+    };
     if !paid.is_trade() {
         return Err(Problem::invalid(
             "that is a refund to you, or a payment to yourself: pay by name instead",
@@ -130,6 +136,18 @@ async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) ->
     let Query(Which { payer, seq }) = which?;
     let paid = find_taking(&caller, &payer, seq).await?;
     Ok(Json(caller.handle.ask(move |turn| forms::Receipt::new(turn.node, paid)).await?))
+}
+
+/// As after a restore. A guest makes no refund in any case.
+async fn may_lack_takings(caller: &Caller) -> Result<bool, Problem> {
+    let mut members = caller.members();
+    members.retain(|&own| caller.sees()(own));
+    let ask = move |turn: Turn<Handset>| {
+        members
+            .iter()
+            .any(|&own| turn.node.day_book(own, turn.now).is_some_and(|it| it.open.may_be_incomplete))
+    };
+    Ok(!caller.is_guest && caller.handle.ask(ask).await?)
 }
 
 async fn find_taking(caller: &Caller, payer: &str, seq: u32) -> Result<Paid, Problem> {

@@ -199,7 +199,7 @@ fn list_trade(
         by_server: by_server.into_iter().map(served).collect(),
         since_s: period.since_s,
         next_tick: node.next_tick(own).map_or(0, |tick| tick.0),
-        first_tick: node.run(own).map_or(0, |run| run.first_tick.0),
+        first_tick: period.first_tick.0,
         count,
         total,
         refunded,

@@ -539,8 +539,12 @@ impl Exchange {
     }
 
     pub fn with_wallet<T>(&mut self, member: MemberId, act: impl FnOnce(&mut Wallet, &mut Turn) -> T) -> T {
+        self.with_wallet_at(handset(member), act)
+    }
+
+    pub fn with_wallet_at<T>(&mut self, device: Address, act: impl FnOnce(&mut Wallet, &mut Turn) -> T) -> T {
         let mut answer = None;
-        self.with_machine(handset(member), |machine, turn| answer = Some(act(machine.wallet(), turn)));
+        self.with_machine(device, |machine, turn| answer = Some(act(machine.wallet(), turn)));
         answer.unwrap()
     }
 

@@ -193,3 +193,30 @@ fn a_till_whose_rollback_goes_unnoticed_does_not_count_a_forgotten_day_today() {
     assert_eq!(if_noticed, 0);
     assert_eq!(if_not, 0, "yesterday's taking is counted again");
 }
+
+#[test]
+fn a_guests_till_says_that_it_may_be_short() {
+    let mut exchange = Exchange::new();
+    exchange.pay(BEN, ANN, 100);
+    exchange.settle();
+    exchange.switch_on(GUEST);
+    assert!(
+        exchange.with_wallet_at(GUEST, |it, turn| it.day_book(turn, ANN)).unwrap().open.may_be_incomplete
+    );
+}
+
+#[test]
+fn a_replacement_knows_what_has_come_to_it_though_it_has_restarted_since() {
+    for has_backup in [false, true] {
+        let mut exchange = Exchange::new();
+        exchange.settle_from(BEN, Disk::new());
+        take(&mut exchange, ANN, 100);
+        exchange.wait_s(DAY_S);
+        exchange.settle_from(BEN, if has_backup { noticed(exchange.copy_disk(BEN)) } else { Disk::new() });
+        take(&mut exchange, CAT, 20);
+        exchange.switch_on(handset(BEN));
+        let DayBook { ended, open, first_tick, .. } = day_book(&mut exchange);
+        let lines = ended.iter().chain([&open]).flat_map(|day| &day.lines);
+        assert_eq!(lines.filter(|it| it.tick >= first_tick).map(|it| it.sums().total).sum::<i128>(), 20);
+    }
+}

@@ -340,7 +340,7 @@ pub struct Till {
     /// As `since_tick`, it lists what has come after this answer, whatever the clock does.
     #[serde(default)]
     pub next_tick: u64,
-    /// As `since_tick`, it lists what has come since the handset started.
+    /// As `since_tick`, it lists what has come since the disk was blank or restored.
     #[serde(default)]
     pub first_tick: u64,
     pub count: usize,

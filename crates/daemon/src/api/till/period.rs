@@ -19,6 +19,7 @@ pub struct Period {
     /// The takings and refunds among those lines.
     pub trade: BTreeMap<Entry, DayLine>,
     pub since_s: f64,
+    pub first_tick: Tick,
     pub may_be_incomplete: bool,
 }
 
@@ -30,7 +31,7 @@ impl Period {
         span_s: Option<&Range<f64>>,
         hides_ended_days: bool,
     ) -> Result<Self, Problem> {
-        let DayBook { ended: mut days, open, whole_from } =
+        let DayBook { ended: mut days, open, whole_from, first_tick } =
             turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
         let last_date = |day: &Day| day.lines.iter().map(|line| line.date).fold(day.dated_on, Time::max);
@@ -77,6 +78,7 @@ impl Period {
             since_s: span_s.map(|span_s| span_s.start).or(began_s).unwrap_or_default(),
             may_be_incomplete: may_lack_days && (days.is_empty() || has_unplaced)
                 || days.iter().any(|it| it.may_be_incomplete),
+            first_tick,
             days,
         })
     }

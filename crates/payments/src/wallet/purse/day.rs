@@ -30,6 +30,8 @@ use crate::wallet::today::{DATES_KEPT, STAMP_LEAD_MAX};
 const DAYS: Table<MemberId, Vec<DayStart>> = Table::new(0x44);
 /// The date on which a till last found that it may have forgotten some days. It has had every one since.
 const WHOLE_FROM: Table<MemberId, Time> = Table::new(0x63);
+/// See [`DayBook::first_tick`].
+pub(super) const FIRST_TICKS: Table<MemberId, Tick> = Table::new(0x64);
 
 /// All of a till's days.
 pub struct DayBook {
@@ -38,6 +40,8 @@ pub struct DayBook {
     pub open: Day,
     /// Days before this date may be missing.
     pub whole_from: Option<Time>,
+    /// What has come since the disk was blank or restored has this tick or a later one. If it never was, since the start.
+    pub first_tick: Tick,
 }
 
 /// Where a day begins. It runs up to the present.
@@ -63,6 +67,7 @@ pub(super) struct Days {
     has_started_behind: bool,
     /// Whether the disk was known to be behind the account, when the date was last known.
     was_behind: bool,
+    first_tick: Option<Tick>,
     refunds: BTreeMap<Source, RefundTicks>,
     /// How many payments there were when they were last searched for refunds.
     payments_noted: Option<usize>,
@@ -82,6 +87,7 @@ impl Days {
             refunds: refunds.map(|((_, source), ticks)| (source, ticks)).collect(),
             has_started_behind,
             was_behind: false,
+            first_tick: FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member),
             payments_noted: None,
             sales: sales.map(|(_, sale)| sale.number).collect(),
         })
@@ -159,7 +165,8 @@ impl Purse {
             .map(|day| Day { ended_on: Some(start.began_on), ..day });
         let mut ended = Vec::from_iter(self.days.book.days().cloned().chain(unsaved));
         ended.sort_by_key(|day| day.began_on);
-        DayBook { ended, open, whole_from }
+        let first_tick = self.days.first_tick.unwrap_or(self.till.first_tick());
+        DayBook { ended, open, whole_from, first_tick }
     }
 
     pub(in crate::wallet) fn end_day(&mut self, turn: &mut Turn) {
@@ -176,6 +183,9 @@ impl Purse {
     /// It must run before a taking is stored or a payment keyed in, and after a refund has moved.
     pub(in crate::wallet) fn tend_day(&mut self, turn: &mut Turn) {
         self.note_refunds(turn);
+        if self.days.has_started_behind && self.days.first_tick.is_none() {
+            FIRST_TICKS.put(turn.writes(), &self.member, self.days.first_tick.insert(self.till.first_tick()));
+        }
         let is_unused = self.days.recent.is_empty()
             && self.till.next_tick() == Tick::default()
             && self.till.drawers.iter().all(|drawer| drawer.at_least() == 0);
@@ -251,7 +261,8 @@ impl Purse {
             began_on: start.began_on,
             dated_on,
             ended_on: None,
-            may_be_incomplete: self.till.is_known_stale && !self.is_checked()
+            may_be_incomplete: self.is_guest
+                || self.till.is_known_stale && !self.is_checked()
                 || self.unaccounted() > start.unaccounted,
             lines,
             dropped: BTreeMap::new(),

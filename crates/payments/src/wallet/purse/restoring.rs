@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::wallet::restoring::{self, TABLES_BY_REQUEST};
 use harrow_ledger::wallet::{Labels, Taking, Tick};
 
-use super::day::{adopt_days, carry_days};
+use super::day::{FIRST_TICKS, adopt_days, carry_days};
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::SALES;
 use crate::wallet::sales::TICKS;
@@ -19,6 +19,9 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     let mut writes = Writes::default();
     for member in restoring::mark_accounts(disk, &mut writes)? {
         Suspicion::of_anyone().save(member, &mut writes);
+    }
+    for (member, next) in TICKS.load::<Vec<_>>(disk)? {
+        FIRST_TICKS.put(&mut writes, &member, &next);
     }
     writes.apply_to(disk);
     Ok(())

@@ -152,7 +152,7 @@ fn a_refund_that_a_lost_day_has_counted_is_not_taken_off_today() {
 fn upgrade_after(exchange: &mut Exchange, off_s: u64) {
     exchange.switch_off(handset(BEN));
     let mut disk = exchange.copy_disk(BEN);
-    disk.retain(|key, _| !matches!(key[0], 0x61..=0x63));
+    disk.retain(|key, _| !matches!(key[0], 0x61..=0x64));
     exchange.wait_s(off_s);
     exchange.restart_from(handset(BEN), disk);
 }
