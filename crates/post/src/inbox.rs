@@ -33,7 +33,7 @@ impl Inbox {
     }
 
     pub fn store(&mut self, now: Time, pair: Pair, arrival: Arrival, keys: &Keys, effects: &mut Effects) {
-        let Arrival { origin, order, is_late, has_key, body } = arrival;
+        let Arrival { origin, order, is_late, has_key, waited, body } = arrival;
         if order == Order::Unknown || has_key && self.may_hold_first_try(pair, origin, &body, keys) {
             self.unordered.insert((pair, origin), ());
             UNORDERED.put(&mut effects.writes, &(pair, origin), &());
@@ -44,7 +44,7 @@ impl Inbox {
         self.texts.insert(self.arrived, stored);
         self.arrived += 1;
         if self.dated.insert((pair, origin.author)) {
-            DATES.put(&mut effects.writes, &(pair, origin.author), &self.date);
+            DATES.put(&mut effects.writes, &(pair, origin.author), &self.date.map(|date| date - waited));
             if is_late {
                 HEARD_LATE.put(&mut effects.writes, &(pair, origin.author), &());
             }

@@ -30,6 +30,8 @@ pub struct Arrival {
     /// The life that wrote it has ended.
     pub is_late: bool,
     pub has_key: bool,
+    /// How long the texts of a running life had waited, by its proof.
+    pub waited: Duration,
     pub body: String,
 }
 
@@ -62,6 +64,7 @@ struct Listening {
     early: BTreeMap<u64, (String, Option<IdempotencyKey>)>,
     /// Those below this position may have been written before a text from another of the sender's handsets was stored.
     passed: u64,
+    waited: Duration,
     /// The last ack that travelled as fast as a text.
     acked_promptly: u64,
     ack_due: Option<Time>,
@@ -78,6 +81,7 @@ impl Listening {
             sent: 0,
             early,
             passed: 0,
+            waited: Duration::ZERO,
             acked_promptly: 0,
             ack_due: None,
             report_due: None,
@@ -218,10 +222,11 @@ impl Incoming {
     ) {
         // The proof was made after its challenge, so this compares only lengths of time, and no two clocks.
         let asked_at = self.nonce.map_or(Time::ZERO, |(_, at)| at);
-        let may_be_passed = self.reached.has_forked_from(&lineage)
-            && asked_at < self.stored_by + Duration::from_secs(backlog.waited_s.into());
+        let waited = Duration::from_secs(backlog.waited_s.into());
+        let may_be_passed = self.reached.has_forked_from(&lineage) && asked_at < self.stored_by + waited;
         let first_own = lineage.earlier.last().map_or(0, |run| run.end).max(unacked.first);
         let listening = self.turn(now, lineage);
+        listening.waited = waited;
         if may_be_passed {
             listening.passed = first_own + u64::from(backlog.count);
         }
@@ -289,7 +294,14 @@ impl Incoming {
                     self.reached.doubt_latest();
                 }
                 let is_late = run.life != listening.lineage.life;
-                self.arrived.push(Arrival { origin, order, is_late, has_key: key.is_some(), body });
+                self.arrived.push(Arrival {
+                    origin,
+                    order,
+                    is_late,
+                    has_key: key.is_some(),
+                    waited: listening.waited,
+                    body,
+                });
                 (self.stored_by, has_stored) = (now, true);
             }
             if let Some(key) = key {

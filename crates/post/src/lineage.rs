@@ -158,7 +158,8 @@ impl Reached {
 
     /// Whether the latest text comes from outside this lineage, or may.
     pub fn has_forked_from(&self, lineage: &Lineage) -> bool {
-        self.latest().is_some_and(|latest| lineage.runs().all(|run| run.life != latest.life))
+        self.latest()
+            .is_some_and(|latest| lineage.runs().all(|run| run.life != latest.life || run.end < latest.end))
     }
 
     fn knows(&self, life: Life) -> bool {
@@ -173,6 +174,12 @@ impl Reached {
             own.iter().flat_map(move |one| others.iter().map(|other| [one.life, other.life]))
         });
         pairs.collect()
+    }
+
+    /// The lives that this record has next after one of which `other` has more. That one may have gone on beside them.
+    pub fn overlapped_by(&self, other: &Self) -> impl Iterator<Item = Life> {
+        let has_more = |run: Run| other.0.iter().any(|it| it.life == run.life && run.end < it.end);
+        self.0.windows(2).filter(move |it| has_more(it[0]) && !other.knows(it[1].life)).map(|it| it[1].life)
     }
 
     /// Where a text stands in the order of writing, if it has been stored at some time.

@@ -121,6 +121,7 @@ fn fill_gaps(disk: &mut Disk) -> Result<(), Damaged> {
 /// Adds the texts of a backup, and loses none of the disk's. Returns whether there was a place for them all: an outbox
 /// is known to its peer by positions, so it can only be continued. A text whose id names another on the disk gets a new one.
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
+    reopen(disk, backup)?;
     let (mut writes, own, backed_up) = (Writes::default(), outboxes(disk)?, outboxes(backup)?);
     let own_outbox = |pair: &Pair| own.get(pair).map_or(&[][..], Vec::as_slice);
     let fitting = backed_up.iter().filter(|(pair, outbox)| are_one_history(own_outbox(pair), outbox));
@@ -169,6 +170,23 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     Ok(fits_all)
 }
 
+/// Texts that were given up for want of one that the backup has are waiting again, unless a later one has gone.
+fn reopen(disk: &mut Disk, backup: &Disk) -> Result<(), Damaged> {
+    let backed_up = outboxes(backup)?;
+    for (pair, outbox) in outboxes(disk)? {
+        let Some(whole) = backed_up.get(&pair).filter(|it| are_one_history(&outbox, it)) else { continue };
+        let given_up = outbox.iter().rposition(|it| !it.is_overtaken).map_or(0, |last| last + 1);
+        let is_found = |&at: &usize| outbox[at].is_lost() && !whole[at].is_lost();
+        if let Some(first) = (given_up..outbox.len().min(whole.len())).find(is_found) {
+            ACKED.insert(disk, &pair, &(first as u64));
+            for (at, written) in (0..).zip(outbox).skip(first) {
+                OUTBOX.insert(disk, &(pair, at), &Written { is_overtaken: false, ..written });
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Whether one outbox continues the other. A gap in either shows nothing, until a text after it is in both.
 fn are_one_history(one: &[Written], other: &[Written]) -> bool {
     let mut pairs = one.iter().zip(other);
@@ -191,13 +209,15 @@ fn add_reached(disk: &Disk, backup: &Disk, writes: &mut Writes) -> Result<BTreeM
         *first = first.iter().copied().chain(date).min();
         DATES.put(writes, &key, first);
     }
-    let (own, mut merged) = (REACHED.load::<BTreeMap<_, _>>(disk)?, REACHED.load::<BTreeMap<_, _>>(backup)?);
+    let (own, mut merged) =
+        (REACHED.load::<BTreeMap<_, Reached>>(disk)?, REACHED.load::<BTreeMap<_, _>>(backup)?);
     let late = HEARD_LATE.rows(disk).chain(HEARD_LATE.rows(backup)).collect::<Result<BTreeMap<_, _>, _>>()?;
     let mut unordered = BTreeSet::new();
     for (&pair, reached) in &mut merged {
         if let Some(own) = own.get(&pair) {
             let date = |life| dates.get(&(pair, life)).copied();
-            let mut guessed = BTreeSet::new();
+            let mut guessed =
+                BTreeSet::from_iter(reached.overlapped_by(own).chain(own.overlapped_by(reached)));
             for mut lives in reached.unlinked_with(own) {
                 lives.sort_by_key(|&life| date(life));
                 match date(lives[0]) {

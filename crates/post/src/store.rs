@@ -70,7 +70,7 @@ pub const REACHED: Table<Pair, Reached> = Table::new(0x33);
 pub const ARRIVED: Table<(), u64> = Table::new(0x34);
 /// For each text written, how many had arrived by then. Texts from before this table have no row.
 pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
-/// The date by radio when a text from this life of a sender was first stored, or `None` if no relay had given the date.
+/// The date by radio when a text from this life of a sender was first stored, less its wait, or `None` if no relay had given the date.
 /// Older versions wrote no row.
 pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
 /// The texts that may have been written before one that is listed ahead of them.

@@ -232,3 +232,52 @@ fn two_handsets_that_take_turns_leave_no_text_unordered() {
         assert_eq!(shown(&mut valley), bodies);
     }
 }
+
+#[test]
+fn a_passed_text_says_so_though_the_two_handsets_share_a_past() {
+    for mut valley in valleys() {
+        send(&mut valley, "Hello");
+        valley.back_up(ANN);
+        valley.swap_with_spare(ANN);
+        assert_eq!(
+            write_from_two_handsets(&mut valley, &["Early".into()]),
+            ["Hello", "Later", "?Early", "Last"]
+        );
+    }
+}
+
+/// A merge orders whole lives.
+#[test]
+fn two_handsets_texts_say_so_if_they_change_places_when_their_reader_adds_a_backup() {
+    for mut valley in valleys() {
+        valley.date = Some;
+        for body in ["One", "Two"] {
+            send(&mut valley, body);
+            valley.swap_with_spare(ANN);
+        }
+        valley.back_up(BOB);
+        valley.go_blank(BOB);
+        send(&mut valley, "Three");
+        valley.add_backup(BOB);
+        assert_eq!(shown(&mut valley), ["One", "Three", "?Two"]);
+    }
+}
+
+#[test]
+fn a_merge_dates_a_text_by_when_it_was_written() {
+    for mut valley in valleys() {
+        valley.date = Some;
+        valley.write(ANN, BOB, "One");
+        valley.wait(HOUR);
+        valley.take_air();
+        valley.swap_with_spare(ANN);
+        send(&mut valley, "Two");
+        valley.back_up(BOB);
+        valley.go_blank(BOB);
+        valley.forget_what_was_stored();
+        valley.swap_with_spare(ANN);
+        valley.run(24 * HOUR);
+        valley.add_backup(BOB);
+        assert_eq!(shown(&mut valley), ["One", "Two"]);
+    }
+}

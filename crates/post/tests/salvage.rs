@@ -68,9 +68,12 @@ fn a_text_that_waited_behind_a_lost_one_is_shown_as_given_up() {
 
 #[test]
 fn a_backup_fills_the_gap() {
-    let mut valley = valley();
-    valley.salvage(ANN, loss_of(8..28, false));
-    valley.add_backup(ANN);
-    assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..30), vec![]]);
-    valley.assert_nothing_is_lost();
+    for wait in [0, HOUR] {
+        let mut valley = valley();
+        valley.salvage(ANN, loss_of(8..28, false));
+        valley.run(wait);
+        valley.add_backup(ANN);
+        assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..30), vec![]]);
+        valley.assert_nothing_is_lost();
+    }
 }

@@ -291,12 +291,13 @@ impl Valley {
         self.restart(member);
     }
 
-    /// This handset changes places with the spare, which is blank at first.
+    /// This handset changes places with the spare, which begins with the backup, or blank if there is none.
     pub fn swap_with_spare(&mut self, member: MemberId) {
         let index = handset_of(member);
+        let saved = self.handsets[index].backup.clone().unwrap_or_default();
         let spare = self.spare.take().unwrap_or_else(|| Handset {
-            post: start(index, &Disk::new(), Start::Restart, &mut self.dice, self.now),
-            saved: Saved::default(),
+            post: start(index, &saved.disk, Start::Restart, &mut self.dice, self.now),
+            saved,
             backup: None,
             clock_ahead: Duration::ZERO,
         });
