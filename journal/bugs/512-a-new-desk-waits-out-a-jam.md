@@ -19,4 +19,4 @@ Only the seats that the desk still needs are asked again. On 0.4.0 with only tha
 `a_desk_that_awaits_promises_does_not_keep_asking_relays_that_have_no_seat`.
 
 ## What is left
-The jam itself, which is that of bugs 45 and 69. The two tests that begin `a_long_valley_on_one_channel…` are expected to fail for it.
+The jam itself, which is that of bugs 45 and 69. The seed passes or fails as frames change: it passed at c831c287, and failed again, in the same jam, on the build that had this fix. The two tests that begin `a_long_valley_on_one_channel…` are expected to fail for it.

@@ -74,7 +74,7 @@ fn an_audit_of_sound_books_finds_nothing() {
 fn an_audit_of_a_double_spend_does_not_sum_to_zero() {
     for (sum, found) in verdicts(&[order(ANN, 0, BEN, 300), order(ANN, 0, CAT, 300)]) {
         assert_eq!(sum, 300);
-        assert!(found.contains("member 0's number 0") && found.contains("sum to 300"), "{found}");
+        assert!(found.contains("member 0's number 0") && found.contains("sum to 3.00"), "{found}");
     }
 }
 
