@@ -26,11 +26,6 @@ pub(super) fn load(member: MemberId, disk: &Disk) -> Result<BTreeMap<RequestId, 
     Ok(own.map(|((_, request), obstacle)| (request, obstacle)).collect())
 }
 
-/// A question would then stand in the relays' queues beside the market's batches.
-fn is_in_rush(turn: &Turn, bustle: &Bustle) -> bool {
-    bustle.is_at_busy_market(turn) && turn.is_queueing()
-}
-
 impl Purse {
     /// A client is about to key this in. If the witnesses answer first, its refusal needs no certificate.
     pub(in crate::wallet) fn announce(&mut self, turn: &mut Turn, purchase: &Purchase, bustle: &Bustle) {
@@ -48,7 +43,7 @@ impl Purse {
         purchase: &Purchase,
         bustle: &Bustle,
     ) -> bool {
-        if !self.would_refuse(turn, [purchase]) || is_in_rush(turn, bustle) {
+        if !self.would_refuse(turn, [purchase]) || bustle.is_at_busy_market(turn) {
             return false;
         }
         self.weigh_views(turn);
@@ -83,7 +78,7 @@ impl Purse {
         }
     }
 
-    /// Keeps asking while a request waits for the witnesses' word. A market's rush has hundreds of refusals and no airtime
+    /// Keeps asking while a request waits for the witnesses' word. A busy market has hundreds of refusals and no airtime
     /// for them, so there only one that holds the open number is asked about.
     pub(super) fn tend_refusals(&mut self, turn: &mut Turn, bustle: &Bustle) {
         if self.has_undecided_refusal(turn) {
@@ -95,7 +90,7 @@ impl Purse {
         let first = self.payer.payments().first_in_line().map(|(_, it)| &it.purchase);
         let holds_number = self.payer.account().signed.is_some() && self.would_refuse(turn, first);
         let query = self.refusal_query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
-        if query.due <= turn.now && !holds_number && is_in_rush(turn, bustle) {
+        if query.due <= turn.now && !holds_number && bustle.is_at_busy_market(turn) {
             query.due = turn.after_about(BUSY_POLL);
         } else if let Some(attempt) = query.poll(turn) {
             let short = self.payer.payments().line().filter(|(_, it)| self.is_short_for(turn, &it.purchase));
