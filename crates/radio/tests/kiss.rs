@@ -307,3 +307,44 @@ fn a_board_that_has_dropped_a_reply_is_asked_for_its_tuning_before_a_packet_is_l
     board.say(b"\xc0\x00late\xc0\xc0\x06\xf9\x14\xb8\xc0");
     assert_eq!(host.next_event(), Event::Heard { bytes: b"late".into(), tuning: ROOM, snr_db: 5.0 });
 }
+
+#[test]
+fn a_board_that_finds_no_channel_clear_for_a_quarter_of_an_hour_is_reported_until_it_does() {
+    // Busy, and an error.
+    for reply in [b"\xc0\x06\x8e\x01\xc0", b"\xc0\x06\xf1\x05\xc0"] {
+        let (_folder, _, mut board, mut host) = plugged_in();
+        let mut ask = |second, reply: &[u8]| {
+            let now = Time::from_secs(second);
+            host.modem.handle_command(now, Command::Sense(COMMON));
+            board.say(reply);
+            host.modem.handle_signal(now, host.signals.recv().unwrap());
+            host.modem.handle_timeout(now + PATIENCE);
+            host.modem.mismatch().is_some()
+        };
+        let reported = Vec::from_iter((0..900).step_by(20).map(|second| ask(second, reply)));
+        assert!(!reported[..15].contains(&true), "a crowd can keep a channel busy for minutes");
+        assert_eq!(reported.last(), Some(&true));
+        assert!(!ask(900, b"\xc0\x06\x8e\x00\xc0"));
+    }
+}
+
+/// It would go out on the last tuning, where it may take many times the airtime that was counted.
+#[test]
+fn a_board_that_has_refused_a_tuning_is_given_no_frame_for_it_until_it_takes_it() {
+    let (_folder, _, mut board, mut host) = plugged_in();
+    host.modem.handle_command(Time::ZERO, Command::Sense(ROOM));
+    // InvalidParam in place of OK, the old tuning, and a clear channel.
+    board.say(&[b"\xc0\x06\xf1\x02\xc0", &TUNED_COMMON[4..], b"\xc0\x06\x8e\x00\xc0"].concat());
+    host.next_event();
+    host.modem.handle_command(Time::ZERO, send(ROOM, b"astray"));
+    assert_eq!(
+        (host.modem.poll_event(), host.modem.refusals().count),
+        (Some(Event::Answer(Answer::Sent)), 1)
+    );
+    assert!(host.modem.mismatch().is_some());
+
+    board.say(b"\xc0\x06\x8b\x60\xe5\xae\x33\x48\xe8\x01\x00\x09\x05\xc0");
+    host.take_signal();
+    host.modem.handle_command(Time::ZERO, send(ROOM, b"hello"));
+    assert_eq!((host.modem.owes_answer(), host.modem.mismatch()), (true, None));
+}

@@ -25,6 +25,9 @@ const SCAN_MIN: Duration = Duration::from_millis(50);
 const HUNG_AFTER_PATIENCES: u32 = 15;
 /// The error `TxBusy`, which a modem also sends once it has dropped replies that the host was slow to take.
 const REPLIES_DROPPED: u8 = 0x07;
+/// No crowd keeps every channel busy for this long and this many questions.
+const BUSY_MAX: Duration = Duration::from_secs(600);
+const BUSY_ANSWERS_MAX: u32 = 10;
 
 pub struct Modem {
     plan: Plan,
@@ -40,6 +43,11 @@ pub struct Modem {
     told: Option<Tuning>,
     /// What the modem last said of itself, which labels the packets that follow.
     tuned: Option<Tuning>,
+    /// The modem's last reply was an error. If its tuning comes next, that was its answer to being tuned.
+    has_just_erred: bool,
+    /// The tunings that it has refused, and not taken since.
+    refused: Vec<Tuning>,
+    busy_run: Option<BusyRun>,
     /// A packet whose signal report is still to come.
     packet: Option<Vec<u8>>,
     owed: Option<Owed>,
@@ -59,6 +67,19 @@ struct Probe {
     /// The modem answers in order, so its next word on a channel is for the probe.
     is_tuned: bool,
     has_failed: bool,
+}
+
+/// The questions about a channel since one was last called clear. A node that is told "busy" sends nothing.
+struct BusyRun {
+    first_at: Time,
+    last_at: Time,
+    answers: u32,
+}
+
+impl BusyRun {
+    fn is_too_long(&self) -> bool {
+        self.last_at.since(self.first_at) >= BUSY_MAX && self.answers >= BUSY_ANSWERS_MAX
+    }
 }
 
 /// The answer that the node waits for.
@@ -89,6 +110,9 @@ impl Modem {
             listening: None,
             told: None,
             tuned: None,
+            has_just_erred: false,
+            refused: Vec::new(),
+            busy_run: None,
             packet: None,
             owed: None,
             check_at: Time::ZERO,
@@ -137,8 +161,10 @@ impl Modem {
     }
 
     fn handle_message(&mut self, now: Time, message: FromModem) {
+        let follows_error = self.has_just_erred;
         if !matches!(message, FromModem::Data(_) | FromModem::RxMeta { .. }) {
             (self.is_answering, self.hung_at) = (self.line.is_some(), None);
+            self.has_just_erred = matches!(message, FromModem::Error(code) if code != REPLIES_DROPPED);
         }
         match message {
             FromModem::Data(packet) => self.packet = Some(packet),
@@ -151,13 +177,15 @@ impl Modem {
             FromModem::Radio(modulation) => {
                 (self.tuned, self.probe.is_tuned) =
                     (modulation.tuning(&self.plan), modulation.sf == PROBE_SF);
+                self.refused.extend(self.told.filter(|told| follows_error && !self.refused.contains(told)));
+                self.refused.retain(|&it| Some(it) != self.tuned);
             }
             FromModem::TxPower(dbm) => self.power_dbm = Some(dbm),
             FromModem::TxDone(is_sent) => {
                 if !is_sent {
                     self.refusals.add("the modem failed to send");
                 }
-                self.answer(Answer::Sent);
+                self.answer(now, Answer::Sent);
             }
             FromModem::ChannelBusy(busy) if self.probe.is_tuned => {
                 self.probe.is_tuned = false;
@@ -170,7 +198,7 @@ impl Modem {
             }
             FromModem::ChannelBusy(busy) => {
                 let is_loud = self.owed.as_ref().is_some_and(|owed| owed.is_loud);
-                self.answer(if busy || is_loud { Answer::Busy } else { Answer::Clear });
+                self.answer(now, if busy || is_loud { Answer::Busy } else { Answer::Clear });
             }
             FromModem::Error(REPLIES_DROPPED) => {
                 (self.tuned, self.probe.is_tuned) = (None, false);
@@ -186,8 +214,26 @@ impl Modem {
         (self.line, self.hung_at, self.is_answering) = (None, None, false);
     }
 
-    fn answer(&mut self, answer: Answer) {
+    fn note_busy(&mut self, now: Time) {
+        let run = self.busy_run.get_or_insert(BusyRun { first_at: now, last_at: now, answers: 0 });
+        (run.last_at, run.answers) = (now, run.answers.saturating_add(1));
+    }
+
+    /// Drops a frame that would not go out as the node has reckoned, and sets the modem up again.
+    fn withhold(&mut self, now: Time, tuning: Tuning, reason: &str) {
+        self.refusals.add(reason);
+        self.events.push_back(Event::Answer(Answer::Sent));
+        self.told = None;
+        self.say(now, tuning, None);
+    }
+
+    fn answer(&mut self, now: Time, answer: Answer) {
         if self.owed.take_if(|owed| owed.is_sending == (answer == Answer::Sent)).is_some() {
+            match answer {
+                Answer::Busy => self.note_busy(now),
+                Answer::Clear => self.busy_run = None,
+                Answer::Sent => {}
+            }
             self.events.push_back(Event::Answer(answer));
         }
     }
@@ -206,6 +252,7 @@ impl Radio for Modem {
             Signal::Plugged(line) => {
                 (self.line, self.told, self.tuned) = (Some(line), None, None);
                 (self.power_dbm, self.probe) = (None, Probe::default());
+                (self.refused, self.busy_run) = (Vec::new(), None);
                 // This modem never heard the question.
                 if let Some(owed) = &mut self.owed {
                     owed.give_up_at = now;
@@ -224,10 +271,10 @@ impl Radio for Modem {
                 self.say(now, tuning, Some(ToModem::IsChannelBusy));
             }
             Command::Send(frame) if self.line.is_some() && self.power_dbm != Some(self.plan.power_dbm) => {
-                self.refusals.add("the modem has not confirmed its power");
-                self.events.push_back(Event::Answer(Answer::Sent));
-                self.told = None;
-                self.say(now, frame.tuning, None);
+                self.withhold(now, frame.tuning, "the modem has not confirmed its power");
+            }
+            Command::Send(frame) if self.refused.contains(&frame.tuning) => {
+                self.withhold(now, frame.tuning, "the modem has refused the frame's tuning");
             }
             Command::Send(frame) => {
                 let give_up_at =
@@ -246,6 +293,9 @@ impl Radio for Modem {
             (self.told, self.is_answering) = (None, false);
             if owed.is_sending {
                 self.refusals.add("the modem did not answer");
+            } else if self.line.is_some() && self.hung_at.is_none() {
+                // It has replied, but not about the channel.
+                self.note_busy(now);
             }
             // A silent modem counts as a busy channel, so that the node keeps its frames and its airtime.
             self.events.push_back(Event::Answer(if owed.is_sending { Answer::Sent } else { Answer::Busy }));
@@ -281,7 +331,11 @@ impl Radio for Modem {
 
     fn mismatch(&self) -> Option<Mismatch> {
         let wrong_power = self.power_dbm.filter(|&dbm| dbm != self.plan.power_dbm);
-        wrong_power.map(|_| Mismatch::PowerNotSet).or(self.probe.has_failed.then_some(Mismatch::CannotSense))
+        wrong_power
+            .map(|_| Mismatch::PowerNotSet)
+            .or(self.refused.first().map(|_| Mismatch::TuningNotSet))
+            .or(self.busy_run.as_ref().is_some_and(BusyRun::is_too_long).then_some(Mismatch::NeverClear))
+            .or(self.probe.has_failed.then_some(Mismatch::CannotSense))
     }
 
     fn refusals(&self) -> Refusals {
