@@ -21,6 +21,7 @@ use super::links::{LinkedOrder, Links, is_borne_out};
 use super::pairing::{SALES, Sale};
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::Ticker;
+use super::showings::Showings;
 use super::suspicion::Suspicion;
 use super::today::Today;
 use super::{Heard, Memory, SaleOpening};
@@ -49,6 +50,9 @@ pub struct Till {
     pub is_known_stale: bool,
     pub(super) today: Today,
     receipts: Receipts,
+    /// Apart, so that questions from nearby never keep a certificate from its ward.
+    shown_nearby: Showings,
+    shown_to_wards: Showings,
     paid_at: Option<Time>,
     /// When a relay's question last began a check.
     prompted_at: Option<Time>,
@@ -85,6 +89,8 @@ impl Till {
             is_known_stale: false,
             today: Today::new(turn.now),
             receipts: Receipts::default(),
+            shown_nearby: Showings::default(),
+            shown_to_wards: Showings::default(),
             paid_at: None,
             prompted_at: None,
         })
@@ -249,8 +255,12 @@ impl Till {
         }
     }
 
-    pub fn show_to_ward(&self, turn: &mut Turn, payer: MemberId, seq: Seq) {
-        self.certificate(turn, payer, seq).into_iter().for_each(|it| show_ward(turn, it));
+    pub fn show_to_ward(&mut self, turn: &mut Turn, payer: MemberId, seq: Seq) {
+        if let Some(certificate) = self.certificate(turn, payer, seq)
+            && self.shown_to_wards.draw(turn, (payer, seq))
+        {
+            show_ward(turn, certificate);
+        }
     }
 
     /// Shows a payer nearby, or their ward, the certificate of a payment that they made to this member.
@@ -273,7 +283,9 @@ impl Till {
             return;
         }
         let is_payer = from == Address::Handset(turn.charter.member(payer).handset);
-        if let Some(certificate) = is_payer.then(|| self.certificate(turn, payer, seq)).flatten() {
+        if let Some(certificate) = is_payer.then(|| self.certificate(turn, payer, seq)).flatten()
+            && self.shown_nearby.draw(turn, (payer, seq))
+        {
             turn.send(Address::Nearby, Urgency::Payment, &Message::Cry { certificate, load: None });
         }
     }

@@ -1,10 +1,10 @@
 //! Telling members how their numbers were settled. A whole certificate costs the way what three seals do, and when a
 //! seal goes astray all the payers of its batch ask at once. One answer does for a market, where it is called out.
 
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeMap, VecDeque};
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Urgency};
+use harrow_charter::{Address, HandsetId, Urgency};
 
 use super::Witness;
 use crate::message::Message;
@@ -14,10 +14,27 @@ use crate::turn::Turn;
 /// An answer that left so lately may still be on its way.
 const ON_ITS_WAY: Duration = Duration::from_secs(20);
 const REMEMBERED_MAX: usize = 32;
+/// Whoever is told may keep it to themselves. So a handset is passed over only this often for answers to others.
+const PASSES_MAX: u8 = 2;
 
-/// The latest answers, oldest first.
 #[derive(Default)]
-pub struct Told(VecDeque<(RecordKey, Address, Time)>);
+pub struct Told {
+    /// The latest answers, oldest first.
+    answers: VecDeque<(RecordKey, Address, Time)>,
+    /// What each handset was last passed over for, and how often.
+    passes: BTreeMap<HandsetId, (RecordKey, u8)>,
+}
+
+impl Told {
+    /// Counts a pass, unless it is this handset's turn for an answer of its own.
+    fn passes_over(&mut self, handset: HandsetId, key: RecordKey) -> bool {
+        let passes = self.passes.remove(&handset).filter(|it| it.0 == key).map_or(0, |it| it.1);
+        if passes < PASSES_MAX {
+            self.passes.insert(handset, (key, passes + 1));
+        }
+        passes < PASSES_MAX
+    }
+}
 
 impl Witness {
     pub(super) fn tell(&mut self, turn: &mut Turn, to: Address, keys: impl IntoIterator<Item = RecordKey>) {
@@ -30,16 +47,18 @@ impl Witness {
                 {
                     there == near
                 }
-                _ => earlier == to,
+                _ => false,
             };
             let wait = turn.allow_for_queues(ON_ITS_WAY);
-            let told = &mut self.told.0;
-            if told
-                .iter()
-                .any(|&(it, earlier, at)| it == key && would_reach(earlier) && turn.now.since(at) < wait)
+            let recent =
+                self.told.answers.iter().filter(|&&(it, _, at)| it == key && turn.now.since(at) < wait);
+            let mut recent = recent.map(|&(_, earlier, _)| earlier);
+            if recent.clone().any(|earlier| earlier == to)
+                || recent.any(would_reach) && to.handset().is_some_and(|it| self.told.passes_over(it, key))
             {
                 continue;
             }
+            let told = &mut self.told.answers;
             if told.len() >= REMEMBERED_MAX {
                 told.pop_front();
             }

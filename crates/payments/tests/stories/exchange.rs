@@ -134,6 +134,7 @@ struct Network {
     is_market_day: bool,
     unheard_relay: Option<Address>,
     piece_bytes: usize,
+    located_at: Option<SiteId>,
     clock_lag: Duration,
     date_set_back: Duration,
     is_date_known: bool,
@@ -195,7 +196,8 @@ impl Carrier for Network {
     }
 
     fn locate(&self, device: Address) -> Address {
-        device
+        let place = device.handset().zip(self.located_at);
+        place.map_or(device, |(handset, near)| Address::HandsetAt { handset, near })
     }
 
     fn piece_bytes(&self) -> usize {
@@ -248,6 +250,8 @@ pub struct Exchange {
     /// One whose links to other relays have been measured as useless, whatever the survey says.
     pub unheard_relay: Option<Address>,
     pub piece_bytes: usize,
+    /// Where the relays place every handset, if they know.
+    pub located_at: Option<SiteId>,
     /// How far these nodes' own clocks are behind. The radio gives them the true date.
     pub clock_lags: BTreeMap<Address, Duration>,
     /// How far a cheat has set the date by radio back, for everyone.
@@ -314,6 +318,7 @@ impl Exchange {
             is_market_day: false,
             unheard_relay: None,
             piece_bytes: 180,
+            located_at: None,
             clock_lags: BTreeMap::new(),
             date_set_back: Duration::ZERO,
             is_date_known: true,
@@ -450,6 +455,7 @@ impl Exchange {
                 is_market_day: self.is_market_day,
                 unheard_relay: self.unheard_relay,
                 piece_bytes: self.piece_bytes,
+                located_at: self.located_at,
                 clock_lag,
                 date_set_back: self.date_set_back,
                 is_date_known: self.is_date_known,

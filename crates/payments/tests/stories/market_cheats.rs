@@ -2,7 +2,7 @@
 
 use harrow_charter::signature::{Pairings, Signature};
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Batch, Certificate, Mark, Order, Wire};
+use harrow_ledger::papers::{Batch, Certificate, Mark, Order, Stamp, Submission, Wire};
 use harrow_payments::message::{Load, Message, Queue, RollCall, Spare};
 use harrow_payments::wallet::Outcome::Completed;
 
@@ -169,4 +169,65 @@ fn a_clerk_that_keeps_an_order_and_says_that_it_is_delayed_is_believed_for_an_ho
         assert!(round > 40 || exchange.outcome(request).is_none());
     }
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// How many certificates this node has sent since so much had been said.
+fn certificates_from(exchange: &Exchange, sender: Address, since: usize) -> usize {
+    let sent = exchange.said[since..].iter().filter(|(from, ..)| *from == sender);
+    sent.filter(|(.., it)| matches!(it, Message::Cry { .. } | Message::Show { .. })).count()
+}
+
+#[test]
+fn a_hundred_questions_draw_only_a_few_certificates_from_a_stall_and_a_later_one_is_answered() {
+    let mut exchange = Exchange::new();
+    for payer in [ANN, BEN] {
+        exchange.pay(payer, VENDOR, 100);
+        exchange.wait_s(1200);
+    }
+    for is_posing_as_witness in [false, true] {
+        let mut drawn = |payer, questions, pause_s| {
+            let asker = if is_posing_as_witness { exchange.witnesses(payer)[0] } else { handset(payer) };
+            let since = exchange.said.len();
+            for _ in 0..questions {
+                exchange.wait_s(pause_s);
+                exchange.say(asker, handset(VENDOR), Message::Missed { payer, seq: 0 });
+                exchange.wait_s(1);
+            }
+            certificates_from(&exchange, handset(VENDOR), since)
+        };
+        let flood = drawn(ANN, 100, 4);
+        assert!((1..=10).contains(&flood), "{flood} were drawn");
+        assert_eq!([drawn(BEN, 1, 0), drawn(ANN, 1, 600)], [1, 1]);
+    }
+}
+
+#[test]
+fn one_who_keeps_asking_for_a_markets_certificate_does_not_keep_a_witness_from_telling_others() {
+    let mut exchange = Exchange::with_neighbours(20);
+    let charter = &exchange.charter;
+    let payers = charter.ward(charter.member(ANN).ward).members.iter().copied();
+    let payers = Vec::from_iter(payers.filter(|&it| it != VENDOR).take(6));
+    let sign = |&payer: &MemberId| order(payer, 0, VENDOR, 1).sign_with(&[], &secret(payer), charter);
+    let orders = Vec::from_iter(payers.iter().map(sign));
+    let submission = Submission::gather(&orders, Stamp::at(exchange.now), charter).unwrap();
+    let near = charter.handset(charter.member(ANN).handset).home;
+    let [honest, cheat] = [0, 1].map(|it| handset(payers[it]));
+    exchange.located_at = Some(near);
+    let witness = exchange.witnesses(ANN)[0];
+    payers.iter().for_each(|&it| exchange.switch_off(handset(it)));
+    exchange.say(STRANGER, witness, Message::Submit { submission });
+    exchange.wait_s(3600);
+    let since = exchange.said.len();
+    for _ in 0..3 {
+        for asker in [cheat, honest] {
+            exchange.say(asker, witness, Message::Missed { payer: payers[0], seq: 0 });
+            exchange.wait_s(15);
+        }
+    }
+    let is_told = |asker: Address| {
+        exchange.said[since..]
+            .iter()
+            .any(|(_, to, it)| to.handset() == asker.handset() && matches!(it, Message::Show { .. }))
+    };
+    assert_eq!([cheat, honest].map(is_told), [true; 2]);
 }
