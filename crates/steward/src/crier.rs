@@ -162,7 +162,7 @@ impl Crier {
             }
             Message::Want { number } => {
                 self.cry_for_laggards(turn, from, number.saturating_sub(1));
-                self.gossip.hear_want(turn, from, number)
+                self.hear_want(turn, from, number)
             }
             Message::SignedWant { number, nonce, signature } => {
                 self.gossip.hear_signed_want(turn, from, number, nonce, &signature)
@@ -248,6 +248,16 @@ impl Crier {
         self.repair.hear_head(turn, &self.board, relay, head, said_at);
     }
 
+    /// What must wait for the devices' share is broadcast meanwhile, as for a pull. That has no repeats, so it costs far less.
+    fn hear_want(&mut self, turn: &mut Turn, from: Address, number: u32) {
+        self.gossip.hear_want(turn, from, number);
+        if let Some(amendment) = self.gossip.held_back(turn, from) {
+            let urgency = urgency_for_handsets(turn.charter, amendment.number - 1, from);
+            let parcel = Message::Amendment(amendment.clone()).to_parcel(Address::Nearby, urgency);
+            self.cries.push((turn.now + ANSWER_DELAY, parcel, Audience::Around(from)));
+        }
+    }
+
     fn hear_pull(&mut self, turn: &mut Turn, from: Address, pull: &Pull) {
         if let Address::Relay(asker) = from {
             return self.repair.answer_relay(turn, &self.board, asker, pull);
@@ -306,7 +316,7 @@ impl Crier {
         };
         if is_device(from) && unknown.any(|amendment| shuts_out(&amendment.change)) {
             if let Message::Want { number } = *message {
-                self.gossip.hear_want(turn, from, number);
+                self.hear_want(turn, from, number);
             } else {
                 self.gossip.hear_edition(turn, from, edition, true);
             }

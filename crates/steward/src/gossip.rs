@@ -16,7 +16,7 @@ use rand::Rng;
 
 use crate::curbs::standing_on;
 use crate::message::Message;
-use crate::pace::{Bucket, RoutineBudget, after_patience};
+use crate::pace::{Bucket, DevicesShare, RoutineBudget, after_patience, askers_max, is_same_asker};
 
 const AMENDMENTS: Table<u32, Amendment> = Table::new(0x70);
 const WITHHELD: Table<(), u32> = Table::new(0x77);
@@ -177,6 +177,7 @@ pub struct Gossip {
     misses: u32,
     allowances: Allowances,
     pub(crate) budget: RoutineBudget,
+    devices_share: DevicesShare,
     /// The amendment that each peer has asked for and the budget has yet to allow, oldest first, and when to look again.
     owed: VecDeque<(Address, u32)>,
     owed_due: Option<Time>,
@@ -385,13 +386,20 @@ impl Gossip {
 
     /// Sends the amendment as soon as the budget allows. A peer is owed one at a time, however often it asks.
     pub(crate) fn owe(&mut self, turn: &mut Turn, to: Address, number: u32) {
-        if let Some((_, owed)) = self.owed.iter_mut().find(|(peer, _)| *peer == to) {
-            *owed = number;
-        } else if !is_device(to) || self.owed.len() < DEVICES_MAX {
+        let places = if self.relay.is_some() { askers_max(turn.charter) } else { DEVICES_MAX };
+        if let Some(owed) = self.owed.iter_mut().find(|(peer, _)| is_same_asker(*peer, to)) {
+            *owed = (to, number);
+        } else if !is_device(to) || self.owed.len() < places {
             self.owed.push_back((to, number));
             self.send_curbs(turn, to, number);
         }
         self.send_owed(turn);
+    }
+
+    /// The amendment that a device has asked for, if it must wait for the devices' share.
+    pub fn held_back<'a>(&self, turn: &Turn<'a>, asker: Address) -> Option<&'a Amendment> {
+        let (_, number) = self.owed.iter().find(|(peer, _)| *peer == asker && is_device(asker))?;
+        self.released(turn.charter).get(*number as usize - 1).filter(|_| !self.devices_share.allows(turn))
     }
 
     fn send_owed(&mut self, turn: &mut Turn) {
@@ -401,10 +409,17 @@ impl Gossip {
         };
         // Relays pass on among themselves what one of them has been sent, so a second copy is the less useful.
         let rank = |&(to, number): &(Address, u32)| {
-            (is_device(to) || number <= self.sent_furthest, urgency(to, number))
+            let goes_by_age = is_device(to) && self.devices_share.is_oldests_turn;
+            (
+                is_device(to) || number <= self.sent_furthest,
+                if goes_by_age { Urgency::Text } else { urgency(to, number) },
+            )
         };
+        let has_share = self.devices_share.allows(turn);
+        let may_go = |&place: &usize| !is_device(self.owed[place].0) || has_share;
         if self.budget.allows(turn)
-            && let Some(place) = (0..self.owed.len()).min_by_key(|&place| rank(&self.owed[place]))
+            && let Some(place) =
+                (0..self.owed.len()).filter(may_go).min_by_key(|&place| rank(&self.owed[place]))
             && let Some((to, number)) = self.owed.remove(place)
             && let Some(amendment) = self.released(turn.charter).get(number as usize - 1)
         {
@@ -414,6 +429,8 @@ impl Gossip {
                 if let Some(call) = self.calls.get_mut(&to) {
                     *call = Call { due: after_patience(turn, AGAIN.after(0)), tries: 0 };
                 }
+            } else if self.relay.is_some() {
+                self.devices_share.charge(turn);
             }
             let parcel = Message::Amendment(amendment.clone()).to_parcel(to, urgency(to, number));
             self.budget.charge(turn.now, parcel.bytes.len());

@@ -377,7 +377,7 @@ impl Message {
         Parcel { to, urgency, purpose: Purpose::Upkeep, bytes: self.to_bytes() }
     }
 
-    pub(crate) fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
+    pub fn send(&self, turn: &mut Turn, to: Address, urgency: Urgency) {
         turn.effects.parcels.push(self.to_parcel(to, urgency));
     }
 }

@@ -1,8 +1,9 @@
 //! The steward's business gives way to trade and texts.
 
 use harrow_base::{Duration, Time};
-use harrow_charter::Urgency;
+use harrow_charter::{Address, Charter, Urgency};
 use harrow_payments::Turn;
+use harrow_payments::message::is_device;
 
 /// The least wait before asking again once the relays nearby are spent. An answer then queues for minutes,
 /// and asking every minute or so kept small valleys in the swarm at full load for hours.
@@ -50,6 +51,43 @@ const ROUTINE_BYTES: Bucket = Bucket { gap: Duration::from_secs(1), saved_max: 6
 /// The time on air of a byte at SF10, with its share of a frame.
 const BYTE_SENT_IN: Duration = Duration::from_millis(10);
 
+/// The amendments that a relay sends to single devices, whose requests anyone can forge. One that nobody acks takes
+/// seconds at the slowest rate, so a relay that has no airtime to spare sends far fewer.
+const TO_DEVICES: Bucket = Bucket { gap: Duration::from_secs(120), saved_max: 24 };
+const TO_DEVICES_WHEN_SHORT: Bucket = Bucket { gap: Duration::from_secs(3600), saved_max: 3 };
+/// Only what it has beyond this is spare, which is the last sixth of what it can save up. An answer's repeats come out of
+/// the rest, and so must the several seconds that a payment takes over a faint link.
+const KEPT_FROM_DEVICES: Duration = Duration::from_secs(12);
+
+/// The share of a relay's airtime that all devices together can draw by asking for amendments.
+#[derive(Default)]
+pub struct DevicesShare {
+    /// When each bucket will be full again.
+    rested: Time,
+    rested_when_short: Time,
+    /// Every other answer goes to the oldest request, or a poser's urgent ones would take them all.
+    pub is_oldests_turn: bool,
+}
+
+impl DevicesShare {
+    pub fn allows(&self, turn: &Turn) -> bool {
+        TO_DEVICES.token_at(self.rested) <= turn.now
+            && (has_spare_airtime(turn) || TO_DEVICES_WHEN_SHORT.token_at(self.rested_when_short) <= turn.now)
+    }
+
+    pub fn charge(&mut self, turn: &Turn) {
+        self.is_oldests_turn ^= true;
+        TO_DEVICES.draw(&mut self.rested, turn.now);
+        if !has_spare_airtime(turn) {
+            TO_DEVICES_WHEN_SHORT.draw(&mut self.rested_when_short, turn.now);
+        }
+    }
+}
+
+fn has_spare_airtime(turn: &Turn) -> bool {
+    turn.carrier.reserve() >= KEPT_FROM_DEVICES
+}
+
 /// One node's budget for routine changes: spare airtime, or else a small token bucket.
 #[derive(Default)]
 pub struct RoutineBudget {
@@ -86,6 +124,17 @@ impl RoutineBudget {
     }
 }
 
+/// Answers to unsigned requests wait in a fair queue, with one place for each asker. Guests' numbers can be made up
+/// without end, so all guests count as one. A poser then puts at most one answer for each name ahead of a true one.
+pub fn is_same_asker(one: Address, other: Address) -> bool {
+    one == other || is_device(one) && is_device(other) && one.handset() == other.handset()
+}
+
+/// The places in such a queue.
+pub fn askers_max(charter: &Charter) -> usize {
+    charter.handsets.len() + charter.relays.len() + 1
+}
+
 /// A token bucket that earns one token in each `gap`.
 pub struct Bucket {
     pub gap: Duration,
@@ -98,9 +147,14 @@ impl Bucket {
         self.gap * self.saved_max
     }
 
+    /// When it next has a token, if it will be full again at `rested`.
+    pub fn token_at(&self, rested: Time) -> Time {
+        rested + Duration::from_micros(1) - self.span()
+    }
+
     /// Takes a token, if there is one. `rested` is when the bucket will be full again.
     pub fn draw(&self, rested: &mut Time, now: Time) -> bool {
-        let has_token = rested.since(now) < self.span();
+        let has_token = self.token_at(*rested) <= now;
         if has_token {
             *rested = now.max(*rested) + self.gap;
         }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use harrow_air::RadioId;
 use harrow_base::Start;
-use harrow_charter::{Amount, Charter, RelayId};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, Amount, Charter, RelayId};
 use harrow_node::Atlas;
 use harrow_node::Handset;
 use harrow_scenario::{Action, NodeId, Part, Seen};
@@ -79,6 +80,12 @@ impl<W: Watcher> Simulation<'_, W> {
             Prank::Task(task) => self.play_task(id, task),
             Prank::Refresh => self.press(id, Handset::refresh_charter),
             Prank::CallRoll(member) => self.press(id, |handset, now| handset.call_roll(member, now)),
+            Prank::AskAsGuest(member, relay) => {
+                let secret = Secret::from_seed(&self.scenario.member_seed(member));
+                self.press(id, |handset, now| {
+                    handset.ask_as_guest(now, member, secret, Address::Relay(relay))
+                });
+            }
             Prank::Vouch => self.vouch(id),
             Prank::Refit => self.refit(id),
             Prank::Sell(offer) => self.sell(id, offer),

@@ -275,7 +275,6 @@ fn and_a_neighbours_number_draws_only_a_few() {
 }
 
 #[test]
-#[should_panic(expected = "every question is answered")]
 fn and_so_do_the_numbers_of_guests() {
     let guest =
         |charter: &Charter, number| Address::Guest { near: charter.handset(HandsetId(0)).home, number };

@@ -1,34 +1,75 @@
 //! A relay's side: what it advertises, what it pulls from its neighbours, and how it answers a pull.
 
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Start, Time};
-use harrow_charter::{Address, Parcel, RelayId, Urgency};
+use harrow_charter::{Address, HandsetId, Parcel, RelayId, Urgency};
 use harrow_payments::Turn;
 
 use super::Schedule;
 use crate::board::Board;
 use crate::head::{Editions, HEAD_MEMORY, Wrapped};
 use crate::message::{Message, Pull};
-use crate::pace::Bucket;
+use crate::pace::{Bucket, askers_max, is_same_asker};
 use crate::{Head, Notice};
 
 /// One pull brings so many amendments at most, and so many notices.
 const ANSWERED_MAX: usize = 3;
 /// So that a list fits a parcel.
 const LISTED_MAX: usize = 128;
-/// Any member can pull under another's number, so the notices that go to one asker have a token bucket.
+/// Any member can pull under another's number, so the notices that go to single askers have a token bucket.
 const TO_ONE: Bucket = Bucket { gap: Duration::from_secs(1800), saved_max: 3 };
 /// One broadcast ends the checks of a whole market.
 const LEVELS: Bucket = Bucket { gap: Duration::from_secs(10), saved_max: 2 };
+
+/// A fair queue of the pulls that are to be answered with copies of their own.
+#[derive(Default)]
+struct Copies {
+    waiting: VecDeque<(Address, Pull)>,
+    /// When the bucket will be full again.
+    rested: Time,
+}
+
+impl Copies {
+    fn owe(&mut self, turn: &mut Turn, board: &Board, asker: Address, pull: &Pull) {
+        if let Some(place) = self.waiting.iter_mut().find(|(it, _)| is_same_asker(*it, asker)) {
+            *place = (asker, pull.clone());
+        } else if self.waiting.len() < askers_max(turn.charter) {
+            self.waiting.push_back((asker, pull.clone()));
+        }
+        self.send(turn, board);
+    }
+
+    /// One notice to each asker in turn.
+    fn send(&mut self, turn: &mut Turn, board: &Board) {
+        while TO_ONE.token_at(self.rested) <= turn.now
+            && let Some((asker, mut pull)) = self.waiting.pop_front()
+        {
+            if let [notice, rest @ ..] = &missing_notices(turn, board, &pull)[..] {
+                TO_ONE.draw(&mut self.rested, turn.now);
+                Message::Cried(notice.clone()).send(turn, asker, Urgency::Text);
+                pull.notices.push(notice.short_id());
+                self.waiting.extend((!rest.is_empty()).then_some((asker, pull)));
+            }
+        }
+    }
+
+    fn due(&self) -> Option<Time> {
+        self.waiting.front().map(|_| TO_ONE.token_at(self.rested))
+    }
+}
 
 pub struct RelayRepair {
     id: RelayId,
     editions: Editions,
     schedule: Schedule,
-    last_pull: Option<(Address, Pull)>,
-    /// When each bucket will be full again.
-    rested: Time,
+    /// Each handset's last, and the last of any guest.
+    last_pulls: BTreeMap<Option<HandsetId>, Pull>,
+    /// Apart, since a whole village may wait for a relay's copy.
+    to_relays: Copies,
+    to_devices: Copies,
+    /// When that bucket will be full again.
     levels_rested: Time,
 }
 
@@ -38,8 +79,8 @@ impl RelayRepair {
         if start == Start::Founding {
             turn.charter.relays_in_service().for_each(|relay| editions.hear(relay, 0, turn.now));
         }
-        let (schedule, last_pull, rested, levels_rested) = Default::default();
-        Self { id, editions, schedule, last_pull, rested, levels_rested }
+        let (schedule, last_pulls, to_relays, to_devices, levels_rested) = Default::default();
+        Self { id, editions, schedule, last_pulls, to_relays, to_devices, levels_rested }
     }
 
     pub fn head(&mut self, turn: &Turn, board: &Board) -> Head {
@@ -76,25 +117,18 @@ impl RelayRepair {
     /// Amendments have their own, signed request.
     pub fn answer_relay(&mut self, turn: &mut Turn, board: &Board, asker: RelayId, pull: &Pull) {
         if turn.charter.relays_in_service().any(|it| it == asker) {
-            self.send_notices(turn, board, Address::Relay(asker), pull);
+            self.to_relays.owe(turn, board, Address::Relay(asker), pull);
         }
     }
 
-    /// A handset that repeats the last pull has missed the broadcast, which nobody acks. It is sent its own copy.
+    /// A handset that repeats its last pull has missed the broadcast, which nobody acks. It is sent its own copy.
     pub fn answer_repeat(&mut self, turn: &mut Turn, board: &Board, asker: Address, pull: &Pull) {
         if pull.relay == self.id
             && !pull.is_urgent
-            && self.last_pull.replace((asker, pull.clone())) == self.last_pull
+            && asker.handset().is_none_or(|it| it.index() < turn.charter.handsets.len())
+            && self.last_pulls.insert(asker.handset(), pull.clone()).as_ref() == Some(pull)
         {
-            self.send_notices(turn, board, asker, pull);
-        }
-    }
-
-    fn send_notices(&mut self, turn: &mut Turn, board: &Board, asker: Address, pull: &Pull) {
-        for notice in missing_notices(turn, board, pull) {
-            if TO_ONE.draw(&mut self.rested, turn.now) {
-                Message::Cried(notice).send(turn, asker, Urgency::Text);
-            }
+            self.to_devices.owe(turn, board, asker, pull);
         }
     }
 
@@ -123,6 +157,8 @@ impl RelayRepair {
 
     /// Returns a relay to compare editions with.
     pub fn handle_timeout(&mut self, turn: &mut Turn, board: &Board) -> Option<RelayId> {
+        self.to_relays.send(turn, board);
+        self.to_devices.send(turn, board);
         let (relay, head) = self.schedule.take_due(turn.now)?;
         let (lacks_amendment, lacks_notice) = lacks(turn, board, head);
         self.schedule.tries += u32::from(lacks_amendment || lacks_notice);
@@ -135,7 +171,7 @@ impl RelayRepair {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.schedule.due
+        [self.schedule.due, self.to_relays.due(), self.to_devices.due()].into_iter().flatten().min()
     }
 }
 
