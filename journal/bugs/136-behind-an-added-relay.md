@@ -1,5 +1,5 @@
 # 136. A relay or a handset whose only way out was an added relay never learnt of that relay
-**State:** partly fixed. The added relay is learnt of, but a poser who asks for amendments can still stop a village's payments.
+**State:** partly fixed. The added relay is learnt of, and a poser who asks for amendments no longer stops a village's payments (see the last section). Over the faintest link they still slow them.
 
 ## How it showed
 A tester of the core found it on real processes. The only relay to a far village died, and the steward added one beside it. That was shown as in force, and the village stayed cut off.
@@ -32,10 +32,10 @@ Over 20 seeds, a cut-off relay had the amendment 13 to 64 minutes after the adde
 ## What is left
 The two must hear each other without an echo. The handset shows no trouble while it waits.
 
-**A poser who asks in the names of guests or of a handset still stops a village's payments.** A tester of the rules under *Review* showed it on real processes, and it is older than those rules.
+**A poser who asks in the names of guests or of a handset stopped a village's payments, until the last section's fix.** A tester of the rules under *Review* showed it on real processes, and it is older than those rules.
 A frame in a relay's name may carry a piece from anyone, each of 65,536 guest numbers has an allowance of its own, and the poser names the place and the spreading factor of the answer.
 With one request a minute as a new guest, none of eight payments completed in half an hour, against 31 to 61 s with the poser silent. Under a handset's address two of four took 17 and 18 minutes, and two did not complete in half an hour.
-It only delays, and takes altered firmware and the charter, but no key. `and_so_do_the_numbers_of_guests` in `crates/sim/tests/steward/two_desks.rs` is expected to fail.
+It only delays, and takes altered firmware and the charter, but no key. `and_so_do_the_numbers_of_guests` in `crates/sim/tests/steward/two_desks.rs` was expected to fail.
 
 Three rules were weighed, and none was built. A bucket that all devices share would slow a village that is fetching a new amendment, and a poser could keep it empty.
 A bucket for guests alone would leave the handsets' addresses, and one of those is enough. A smaller allowance for each handset would slow a blank one that is fetching a long log.
@@ -76,3 +76,25 @@ In the tester's script on real processes, payments now took 31 to 61 s and texts
 
 **What is left.** A retired key can draw the log up to its replacement once from each node, and again after that node restarts. In a long log that is many answers.
 A node holds 4,096 nonces, so a poser who has recorded more requests to it than that can replay some without limit. Neither was tried on real processes, and neither has a test.
+
+## One share for all devices
+The simulator now plays the poser (`Prank::AskAsGuest`): a new guest asks the village's one relay every minute. The table has the payments of six that completed within five minutes, and the seconds an hour that the relay sent.
+
+| the relay is this far from the village | 0.7 km | 1.3 km | 1.6 km | 1.8 km |
+|---|---|---|---|---|
+| No poser | 6, 2.5 s | 6, 1.4 s | 6, 3.1 s | 6, 4.8 s |
+| Before | 6, 14 s | 6, 20 s | 0, 31 s | 0, 32 s |
+| Answers keep 7 s in hand, but for three an hour | 6, 11 s | 6, 15 s | 4, 30 s | 2, 30 s |
+| They keep 12 s, but for three an hour | 6, 11 s | 6, 15 s | 6, 24 s | 4, 27 s |
+| **They keep 12 s, but for one an hour, and the rest are broadcast** | 6, 15 s | 6, 18 s | 6, 24 s | 3, 25 s |
+| There is no amendment, so the poser is only acked | 6, 7 s | 6, 9 s | 6, 17 s | 6, 18 s |
+
+**Fix.** All devices share one bucket of amendments, 24 at once and 30 an hour, and get those only from spare airtime (`DevicesShare` in `pace.rs`). A poser cannot take the others' turns, because requests wait in a queue with one place for each handset and one for all guests.
+Every other answer goes to the oldest. What must wait is broadcast meanwhile, within the twentieth of the airtime that pulls have. Without that, a busy relay would leave honest handsets waiting for hours.
+
+**Tests.** `a_village_pays_though_its_relay_is_asked…` and `a_poser_who_spends_the_share…` in `fetching.rs`, and `and_so_do_the_numbers_of_guests`, failed before.
+
+**Cost.** No format changes. A busy or newly started relay sends far fewer acked copies, so a long log comes more slowly there. That was not measured on a market day.
+
+**What is left.** At 1.8 km all six complete within half an hour, but only three within five minutes: `and_as_promptly_over_the_faintest_link` is expected to fail. The mesh counts a member's share in bytes, so slow acks are nearly free to the poser.
+To count them in airtime would also refuse honest members on faint links, and was not tried. A poser in a handset's own name can still use up its allowance or replace its request, and a false guest a true one's. Those then depend on broadcasts.
