@@ -93,7 +93,7 @@ impl WitnessCore {
         disk: &Disk,
         start: Start,
     ) -> Result<Self, Damaged> {
-        let books = Books::load(ward, disk, context.charter)?;
+        let books = Books::load(ward, disk, context.charter)?.with_retention(disk)?;
         let locks = Locks::load(ward, seat, disk)?;
         let seats = context.charter.ward(ward).seats;
         let was_replaced = context.charter.was_replaced(seats[seat]);

@@ -3,11 +3,11 @@
 //! This is the only use of dates in the books, and no sum rests on it. A false date has certificates dropped early or kept
 //! late. Their orders stay in the archive.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 
-use harrow_base::disk::Writes;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{Duration, Time};
-use harrow_charter::Charter;
+use harrow_charter::{Charter, WardId};
 
 use super::{Books, LOG};
 use crate::Context;
@@ -18,6 +18,9 @@ use crate::witness::Position;
 /// A cheat can set the date by radio. So nothing is dropped for its age while the date has gained this much on the
 /// witness's own clock, until that has lasted for as long as records are kept.
 const DATE_LEAP: Duration = Duration::from_secs(12 * 3600);
+/// For how many hours the witness has run under such a date. With a flat clock battery, that is so after every start.
+const LEAP_HOURS: Table<WardId, u32> = Table::new(0x04);
+const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Retention {
@@ -29,9 +32,19 @@ pub(super) struct Retention {
     lead: Duration,
     /// and since when it has been much further.
     leapt_at: Option<Time>,
+    /// How long that had lasted before this start,
+    earlier_hours: u32,
+    /// and what the disk says now.
+    saved_hours: u32,
 }
 
 impl Books {
+    pub(in crate::witness) fn with_retention(mut self, disk: &Disk) -> Result<Self, Damaged> {
+        let hours = LEAP_HOURS.load::<BTreeMap<_, _>>(disk)?.remove(&self.ward).unwrap_or(0);
+        (self.retention.earlier_hours, self.retention.saved_hours) = (hours, hours);
+        Ok(self)
+    }
+
     pub fn horizon(&self) -> Stamp {
         self.retention.horizon
     }
@@ -42,8 +55,15 @@ impl Books {
         state.horizon = Stamp::horizon(context.date);
         state.lead = state.lead.min(lead);
         state.leapt_at = state.leapt_at.or(Some(context.now)).filter(|_| lead > state.lead + DATE_LEAP);
-        if state.leapt_at.take_if(|at| context.now.since(*at) >= DAY * KEPT_DAYS).is_some() {
+        let earlier = HOUR * state.earlier_hours;
+        let age = |leapt_at: Time| earlier + context.now.since(leapt_at);
+        if state.leapt_at.take_if(|at| age(*at) >= DAY * KEPT_DAYS).is_some() {
             state.lead = lead;
+        }
+        let hours = state.leapt_at.map_or(0, |at| (age(at).as_secs() / HOUR.as_secs()) as u32);
+        if context.has_date && core::mem::replace(&mut state.saved_hours, hours) != hours {
+            state.earlier_hours = state.earlier_hours.min(hours);
+            LEAP_HOURS.put(context.writes, &self.ward, &hours);
         }
         if context.has_date && state.leapt_at.is_none() && state.dropped_before != state.horizon {
             state.dropped_before = state.horizon;

@@ -30,6 +30,24 @@ fn a_false_date_by_radio_has_no_certificate_dropped_early() {
     assert_eq!(witnesses.map(|witness| held(&exchange, witness)), [1; 7]);
 }
 
+/// As with a flat clock battery. It cannot tell that from a false date, so it first runs for five days in all.
+#[test]
+fn a_witness_whose_clock_is_far_behind_drops_old_certificates_though_it_restarts_daily() {
+    let mut exchange = Exchange::new();
+    trade(&mut exchange, ANN, BEN);
+    let (witnesses, lag) = (exchange.witnesses(ANN), Duration::from_secs(WEEK_S));
+    exchange.clock_lags.extend(witnesses.map(|witness| (witness, lag)));
+    exchange.now += lag;
+    let held_after = [4, 3].map(|days| {
+        for _ in 0..days {
+            exchange.switch_on(witnesses[0]);
+            exchange.wait_s(DAY_S);
+        }
+        held(&exchange, witnesses[0])
+    });
+    assert_eq!(held_after, [30, 1]);
+}
+
 #[test]
 fn three_witnesses_whose_own_clocks_are_days_ahead_go_on_voting() {
     let mut exchange = Exchange::new();
