@@ -27,3 +27,11 @@ test("a member hands in the steward's upgrade file, and no other, and reads what
   await expect(ada.getByText("Version 9 was installed.")).toBeVisible();
   await expect(ada.getByRole("main")).not.toContainText(/waiting to be|false|null/);
 });
+
+test("signing an upgrade takes the steward's PIN", async ({ valley }, info) => {
+  const words = ["sign-release", info.outputPath("plain.deb"), "--out", info.outputPath("signed")];
+  writeFileSync(words[1], "!<arch>\ndebian-binary");
+  await valley.cli("Sam", ["pin"], { HARROW_NEW_PIN: "2468" });
+  await expect(valley.cli("Sam", words, { HARROW_PIN: "1111" })).rejects.toThrow("not the PIN");
+  await valley.cli("Sam", words, { HARROW_PIN: "2468" });
+});

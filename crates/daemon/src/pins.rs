@@ -100,6 +100,10 @@ impl Pins {
         self.loaded.elapsed().as_secs()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.pins.is_empty()
+    }
+
     pub fn has(&self, member: MemberId) -> bool {
         self.pins.contains_key(&member)
     }

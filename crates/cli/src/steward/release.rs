@@ -1,8 +1,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use harrow_daemon::pins::Pins;
 use harrow_daemon::{FileError, Folder, read_charter, release, write_charter};
 
+use crate::member::handset::Handset;
 use crate::output;
 use crate::saving::save;
 
@@ -19,10 +21,20 @@ pub struct Args {
     /// The file to write, and give to the members
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// The steward, if the handset has several members. Their PIN is asked for, unless HARROW_PIN holds it
+    #[arg(long)]
+    member: Option<String>,
 }
 
-pub fn run(Args { package, handset, out }: Args) -> anyhow::Result<()> {
+pub fn run(Args { package, handset, out, member }: Args) -> anyhow::Result<()> {
     let bytes = fs::read(&package).reading(&package, "name the package that scripts/package made")?;
+    if !Pins::load(&Folder::at(&handset))?.is_empty() {
+        // The running handset counts wrong PINs, and knows whose opens the desk.
+        let mut desk = Handset::at(handset.clone(), false);
+        desk.member = member;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(desk.visit(async |visit| visit.download("/v1/succession").await))?;
+    }
     save(&out, &release::sign_on(&Folder::at(handset), &bytes)?, "an upgrade file", release::is_release)?;
     output::report(&format!("signed; members install {} under More, Upgrade\n", out.display()));
     Ok(())

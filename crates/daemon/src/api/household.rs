@@ -19,6 +19,8 @@ use crate::pins::Pins;
 use crate::{Clock, Folder, hold};
 
 pub const SESSION_HEADER: &str = "harrow-session";
+/// Whose till a sell-only page shows. All handsets have one address, so its phone may since have joined another.
+const SELLER_HEADER: &str = "harrow-seller";
 const IDLE_HEADER: &str = "harrow-idle";
 
 /// What a handset's handlers share.
@@ -147,6 +149,12 @@ impl FromRequestParts<Arc<Household>> for Caller {
         let holder = |key: &[u8]| pins.holder(key, pins.uptime_s()).ok_or_else(locked);
         let phone = request.extensions.get::<Asker>().cloned();
         let sells_for = phone.as_ref().and_then(|phone| phone.sells_for);
+        let shown =
+            request.headers.get(SELLER_HEADER).and_then(|it| form_urlencoded::parse(it.as_bytes()).next());
+        if shown.is_some_and(|(name, _)| sells_for.is_none() || home.charter().named(&name) != sells_for) {
+            let sentence = "this phone no longer reaches that till: join the stall's Wi-Fi again";
+            return Err(Problem(StatusCode::LOCKED, sentence.into()));
+        }
         let is_left = |key: &[u8]| pins.note_idleness(key, idle_s(&request.headers), pins.uptime_s());
         let sells_only = sells_for.is_some()
             || request.headers.get(SESSION_HEADER).is_some_and(|key| is_left(key.as_bytes()));

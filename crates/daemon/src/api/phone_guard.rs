@@ -116,6 +116,7 @@ fn unpaired() -> Problem {
 
 async fn pair(
     State(pairing): State<Arc<Pairing>>,
+    headers: HeaderMap,
     form: Result<Json<NewPhone>, JsonRejection>,
 ) -> Result<impl IntoResponse, Problem> {
     let Json(NewPhone { name, code, words }) = form?;
@@ -140,6 +141,10 @@ async fn pair(
         };
         Problem(status, error.to_string())
     })?;
+    // A phone has one pairing with a handset, and its latest says what it may do.
+    if let Some((earlier, _)) = identify(&pairing, &headers) {
+        hold(&pairing.phones).unpair(earlier.number)?;
+    }
     Ok(([(header::SET_COOKIE, cookie(&pairing, &key))], Json(())))
 }
 

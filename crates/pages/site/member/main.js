@@ -2,7 +2,7 @@
 // It reloads to go from one to another, so nothing that one member saw is left in the page for the next.
 
 import { LOCKED, UNPAIRED, get, post } from "../shared/api.js";
-import { h, sentence } from "../shared/dom.js";
+import { h, sentence, theirs } from "../shared/dom.js";
 import { rest, run, wake } from "../shared/shell.js";
 import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
@@ -14,7 +14,7 @@ import { fetchNews, fetchTakings, showNews } from "./news.js";
 import { notices } from "./notices.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
-import { invite, phones, unpair, unpaired } from "./phones.js";
+import { invite, phones, scannedCode, unpair, unpaired } from "./phones.js";
 import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
@@ -63,11 +63,17 @@ async function onRefusal({ status }) {
 }
 
 async function start() {
+  addEventListener("hashchange", () => scannedCode() && location.reload());
+  if (scannedCode()) return run({ views: { unpaired } });
+  delete sessionStorage.seller;
   const household = await get("/v1/household");
   if (household.blank) return run({ views: { blank: (values) => blank(household, values) } });
   if (household.sells_for) {
     Object.assign(me, { name: household.sells_for, sellsOnly: true, clock: household.clock });
-    return run({ views: { till, ask, sale, code }, onRefusal });
+    delete sessionStorage.session;
+    delete sessionStorage.member;
+    sessionStorage.seller = me.name;
+    return run({ views: { till, ask, sale, code }, corner: h("small", {}, "For ", theirs(me.name)), onRefusal });
   }
   const isOpen = household.members.length === 1 && !household.members[0].has_pin;
   if (isOpen) Object.assign(sessionStorage, await post("/v1/unlock"));

@@ -10,7 +10,7 @@ import { wordsField } from "../shared/words.js";
 const DATE = new Intl.DateTimeFormat([], { dateStyle: "medium" });
 
 /** A pairing code leads to `#pair=…`. */
-const scannedCode = () => location.hash.match(/^#pair=(\w+)$/)?.[1];
+export const scannedCode = () => location.hash.match(/^#pair=(\w+)$/)?.[1];
 
 /** The address is left alone, so that a stall's code still leads on to its payment. */
 export function unpaired() {

@@ -33,6 +33,7 @@ export class Refusal extends Error {
 async function call(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${localStorage.token}`, "Content-Type": "application/json" };
   if (sessionStorage.session) headers["Harrow-Session"] = sessionStorage.session;
+  if (sessionStorage.seller) headers["Harrow-Seller"] = encodeURIComponent(sessionStorage.seller);
   // By this the handset takes a session's rights away once its page has been left.
   headers["Harrow-Idle"] = Math.ceil(Math.abs(Date.now() - (sessionStorage.touchedAt ?? Date.now())) / 1000);
   const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(() => {
