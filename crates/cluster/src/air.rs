@@ -111,7 +111,7 @@ pub(crate) fn run_watched(
         })?;
     }
     let remote = Remote(layout.clock(), commands.clone());
-    let interrupted = runtime.block_on(async { process::interruption().map(Box::pin) })?;
+    let interrupted = runtime.block_on(async { harrow_daemon::interruption().map(Box::pin) })?;
     runtime.spawn(async move {
         interrupted.await;
         commands.send(Input::Stop).is_ok()

@@ -12,7 +12,6 @@ use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Tells a child which process it must not outlive.
 const PARENT: &str = "HARROW_PARENT";
@@ -110,14 +109,6 @@ pub fn follow_parent() {
             std::thread::sleep(std::time::Duration::from_secs(1));
         }
     });
-}
-
-/// Catches Ctrl-C and SIGTERM from now on, and gives something to wait for them with.
-pub fn interruption() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
-    })
 }
 
 /// The threads that look after a rehearsal's sockets, with as many open files as the system allows.

@@ -16,6 +16,7 @@ pub mod driver;
 pub mod expected;
 mod folder;
 pub mod format;
+mod interruption;
 pub mod journal;
 pub mod money;
 pub mod names;
@@ -45,6 +46,7 @@ pub use client::{Client, ClientError, Visit};
 pub use clock::{Clock, Lag, Slowdown};
 pub use cure::FileError;
 pub use folder::{Folder, Keys, entropy, read_charter, sync_parent, write_charter, write_durably};
+pub use interruption::interruption;
 pub use run::{relay_of, run_handset, run_relay};
 pub use store::{Dated, Remains, Snapshot, Store, StoreError};
 

@@ -170,14 +170,23 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     Ok(fits_all)
 }
 
-/// Texts that were given up for want of one that the backup has are waiting again, unless a later one has gone.
+/// The recipient is asked again about lost texts that were waiting in the backup, and so about any that were given up
+/// behind them. That cannot go back past a text which may no longer be sent.
 fn reopen(disk: &mut Disk, backup: &Disk) -> Result<(), Damaged> {
-    let backed_up = outboxes(backup)?;
+    let (backed_up, acked) = (outboxes(backup)?, ACKED.load::<BTreeMap<_, _>>(backup)?);
+    let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     for (pair, outbox) in outboxes(disk)? {
+        let ended = own_acked.get(&pair).map_or(0, |&acked| outbox.len().min(acked as usize));
         let Some(whole) = backed_up.get(&pair).filter(|it| are_one_history(&outbox, it)) else { continue };
         let given_up = outbox.iter().rposition(|it| !it.is_overtaken).map_or(0, |last| last + 1);
-        let is_found = |&at: &usize| outbox[at].is_lost() && !whole[at].is_lost();
-        if let Some(first) = (given_up..outbox.len().min(whole.len())).find(is_found) {
+        let is_final = |(at, it): (usize, &Written)| {
+            it.is_overtaken && at < given_up || it.folder != Folder::Current && !it.is_lost()
+        };
+        let open = outbox.iter().enumerate().rposition(is_final).map_or(0, |last| last + 1);
+        let is_found = |&at: &usize| {
+            outbox[at].is_lost() && !whole[at].is_lost() && acked.get(&pair) <= Some(&(at as u64))
+        };
+        if let Some(first) = (open..ended.min(whole.len())).find(is_found) {
             ACKED.insert(disk, &pair, &(first as u64));
             for (at, written) in (0..).zip(outbox).skip(first) {
                 OUTBOX.insert(disk, &(pair, at), &Written { is_overtaken: false, ..written });

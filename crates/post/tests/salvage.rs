@@ -77,3 +77,15 @@ fn a_backup_fills_the_gap() {
         valley.assert_nothing_is_lost();
     }
 }
+
+#[test]
+fn texts_that_were_delivered_since_that_backup_are_shown_so() {
+    let mut valley = valley();
+    valley.restart(ANN);
+    valley.write(ANN, BOB, "30");
+    valley.back_up(ANN);
+    valley.run(HOUR);
+    valley.salvage(ANN, loss_of(20..30, false));
+    valley.add_backup(ANN);
+    assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..31), vec![]]);
+}

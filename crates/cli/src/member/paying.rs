@@ -171,7 +171,7 @@ async fn pay(handset: &Handset, mut form: NewPayment, is_new: bool, wait: bool) 
     let made = handset.visit(async |visit: &Visit| {
         tokio::select! {
             made = work(visit) => made,
-            () = harrow_cluster::process::interruption()? => Err(anyhow!("interrupted")),
+            () = harrow_daemon::interruption()? => Err(anyhow!("interrupted")),
         }
     });
     made.await.map_err(|error| match (form.id, first_start) {

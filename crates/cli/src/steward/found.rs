@@ -41,7 +41,7 @@ fn until_interrupted(serving: impl Future<Output = Result<()>>) -> Result<()> {
     use harrow_cluster::process;
     process::runtime()?.block_on(async {
         tokio::select! {
-            () = process::interruption()? => Ok(()),
+            () = harrow_daemon::interruption()? => Ok(()),
             failed = serving => failed,
         }
     })

@@ -125,7 +125,7 @@ pub fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> 
     process::runtime()?.block_on(async {
         tokio::select! {
             biased;
-            () = process::interruption()? => bail!("interrupted"),
+            () = harrow_daemon::interruption()? => bail!("interrupted"),
             done = work => done,
         }
     })

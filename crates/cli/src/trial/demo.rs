@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<()> {
         port: args.port.unwrap_or(0),
     };
     process::runtime()?.block_on(async {
-        let interrupted = process::interruption()?;
+        let interrupted = harrow_daemon::interruption()?;
         let demo = Demo::start(options, scratch.path()).await?;
         println!("A valley is running, each relay and handset as a process of its own, over simulated LoRa.");
         println!("Open this address in a browser. Ctrl-C ends it all.\n\n    {}\n", demo.link());

@@ -160,9 +160,12 @@ impl World {
                     (it.text.sender, it.text.recipient) == (entry.text.sender, entry.text.recipient);
                 is_same_pair && it.was_stored && other != id
             };
-            let is_behind_a_gap = self.written[id].elders.iter().any(|&it| self.written[it].was_ruined);
+            let is_missing = |it: &usize| self.written[*it].was_ruined && !device.saved.outbox.contains(it);
+            let is_behind_a_gap = self.written[id].elders.iter().any(is_missing);
             assert!(
-                is_behind_a_gap || self.written.iter().enumerate().any(is_rival),
+                self.written[id].was_overtaken
+                    || is_behind_a_gap
+                    || self.written.iter().enumerate().any(is_rival),
                 "{id} is overtaken by nothing"
             );
             self.written[id].was_overtaken = true;
