@@ -73,7 +73,7 @@ async function start() {
     delete sessionStorage.session;
     delete sessionStorage.member;
     sessionStorage.seller = me.name;
-    return run({ views: { till, ask, sale, code }, corner: h("small", {}, "For ", theirs(me.name)), onRefusal });
+    return run({ views: { till, ask, sale, code }, corner: h("span", {}, "For ", theirs(me.name)), onRefusal });
   }
   const isOpen = household.members.length === 1 && !household.members[0].has_pin;
   if (isOpen) Object.assign(sessionStorage, await post("/v1/unlock"));
