@@ -10,3 +10,5 @@
 | A merge put a text that had waited behind a later one | A life was dated by its arrival | Its proof's wait is taken off | `a_merge_dates_a_text…` |
 
 The first three tests were seen to fail before. For the others, only the finder's script was.
+
+One of its leads held too. A repeat lost its key with its ack, so a repair that sent it again had it stored twice. A text now keeps its key: `a_repeat_is_stored_once_though_its_ack…` failed before.

@@ -22,7 +22,7 @@ pub struct Outgoing {
     pub outbox: Vec<Written>,
     /// The texts before this position have been acknowledged, or were overtaken.
     pub acked: u64,
-    /// Those that unacknowledged texts bear.
+    /// A text keeps its key until it is deleted, since a repair may have it sent again.
     pub keys: BTreeMap<Origin, IdempotencyKey>,
     /// The texts from `acked` on that are inside the window.
     flights: VecDeque<Flight>,
@@ -123,6 +123,10 @@ impl Outgoing {
                 written.folder = folder;
                 if folder == Folder::Deleted {
                     written.body = fingerprint(&written.body);
+                    let origin = Origin { author: written.life, position };
+                    if self.keys.remove(&origin).is_some() {
+                        KEYS_SENT.remove(writes, &(self.pair, origin));
+                    }
                 }
                 OUTBOX.put(writes, &(self.pair, position), written);
             }
@@ -151,12 +155,6 @@ impl Outgoing {
         let landed = self.flights.drain(..newly.len().min(self.flights.len()));
         effects.needless.extend(landed.map(|flight| flight.parcel));
         self.acked = position;
-        self.keys.retain(|&origin, _| {
-            if origin.position < position {
-                KEYS_SENT.remove(&mut effects.writes, &(self.pair, origin));
-            }
-            origin.position >= position
-        });
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
         self.timer = None;

@@ -75,7 +75,7 @@ pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
 pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
 /// The texts that may have been written before one that is listed ahead of them.
 pub const UNORDERED: Table<(Pair, Origin), ()> = Table::new(0x38);
-/// The keys that unacknowledged texts bear.
+/// The keys that sent texts bear.
 pub const KEYS_SENT: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x39);
 /// The keys of the texts that have been stored, deleted ones too, and of their repeats.
 pub const KEYS_STORED: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x3a);

@@ -89,3 +89,17 @@ fn texts_that_were_delivered_since_that_backup_are_shown_so() {
     valley.add_backup(ANN);
     assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..31), vec![]]);
 }
+
+#[test]
+fn a_repeat_is_stored_once_though_its_ack_is_lost_from_the_disk() {
+    let mut valley = Valley::new(0);
+    for _ in 0..2 {
+        valley.go_blank(ANN);
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+    }
+    valley.salvage(ANN, loss_of(0..0, true));
+    valley.run(HOUR);
+    assert!(valley.is_settled());
+    assert_eq!(valley.inbox(BOB), ["Eggs"]);
+}
