@@ -56,7 +56,7 @@ pub struct Finding {
     pub is_accounted_for: bool,
 }
 
-/// What five seats have said, none of which has an amendment that the device lacks.
+/// What five seats have said, none of which has later terms than the device.
 #[derive(Clone, Copy)]
 pub(super) struct Testimony {
     /// They were asked at this moment or later.
@@ -177,9 +177,10 @@ impl Views {
         &self,
         wards: impl Iterator<Item = &'a Takings>,
         start: Time,
+        edition: u32,
         charter: &Charter,
     ) -> Option<Testimony> {
-        let level = self.by_seat.iter().filter(|(_, it)| it.view.edition <= charter.edition());
+        let level = self.by_seat.iter().filter(|(_, it)| it.view.edition <= edition);
         let at = nth_greatest(QUORUM, level.clone().map(|(_, it)| it.asked_at))?;
         let latest = level.filter(|(_, it)| it.asked_at >= at).map(|(&seat, it)| (seat, it.clone()));
         let latest = Self { by_seat: latest.collect(), ..Self::default() };

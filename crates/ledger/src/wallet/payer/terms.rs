@@ -96,11 +96,20 @@ impl Payer {
         start: Time,
         charter: &Charter,
     ) {
-        let Some(testimony) = views.testimony(takings, start, charter) else { return };
+        let edition = self.deciding_curb(charter).unwrap_or(charter.edition());
+        let Some(testimony) = views.testimony(takings, start, edition, charter) else { return };
         let line = self.payments.line().map(|(_, keyed)| keyed);
         let earlier = line.filter(|it| !self.payments.is_fresh(it) || it.keyed_at <= testimony.at);
         self.inquiry.witnessed = earlier.map(|it| it.place + 1).fold(self.inquiry.witnessed, usize::max);
         self.inquiry.testimony = Some(testimony);
+    }
+
+    /// The number of a curb that has come ahead of the log, if no amendment before it could save a request that is in line.
+    fn deciding_curb(&self, charter: &Charter) -> Option<u32> {
+        let curb = charter.curbs_ahead().filter(|it| it.member == self.member).max_by_key(|it| it.number)?;
+        let is_any_barred = self.payments.line().any(|(_, it)| charter.bars(self.member, it.purchase.payee));
+        let decides = curb.limit.is_none_or(|it| it == charter.credit_limit(self.member) && !is_any_barred);
+        decides.then_some(curb.number)
     }
 
     /// The upper bound, with whatever more the witnesses last told of.
@@ -122,7 +131,9 @@ impl Payer {
 
     /// Whether the request at this place may be refused by this charter. No amendment brings a retired key back.
     pub fn knows_terms_for(&self, place: usize, charter: &Charter) -> bool {
-        let is_answered = charter.steward().is_none() || place < self.inquiry.answered;
+        let is_answered = charter.steward().is_none()
+            || place < self.inquiry.answered
+            || self.deciding_curb(charter).is_some();
         self.is_retired || is_answered && place < self.inquiry.witnessed
     }
 
