@@ -46,6 +46,8 @@ struct Tries {
     payee_heard_at: Option<Time>,
     /// How often the payer has called the certificate out itself.
     calls: usize,
+    /// At the last try, the payer was at a market whose common channel had room for that.
+    may_call: bool,
     by_relays: Option<Relayed>,
     /// Whether the payee has been asked for the receipt, and has yet to say that they lack the certificate.
     has_asked: bool,
@@ -103,10 +105,10 @@ impl Tries {
         }
         // Only another payer of the batch can bring the receipt home.
         let is_shared = owed.certificate.batch.chains().nth(1).is_some();
+        let crowding = (bustle.payments(turn.now) / BUSY_PAYMENTS).min(1.0);
+        self.may_call = bustle.is_at_market(turn) && crowding < 1.0 && !narrow::is_throng(turn);
         if bustle.is_at_market(turn) {
-            let crowding = (bustle.payments(turn.now) / BUSY_PAYMENTS).min(1.0);
-            let has_room = crowding < 1.0 && !narrow::is_throng(turn);
-            let has_called = is_unpaid && has_room && self.call_out(turn, owed);
+            let has_called = is_unpaid && self.call_out(turn, owed);
             let question = self.ask(owed, is_unpaid);
             turn.send(
                 Address::InEarshot(turn.charter.member(owed.payee).handset),
@@ -145,7 +147,10 @@ impl Tries {
     /// certificate that it has missed, would take all that it earns. Says whether the certificate was called out in their place.
     fn call_out(&mut self, turn: &mut Turn, owed: &Delivery) -> bool {
         let is_near = self.payee_heard_at.is_some_and(|at| turn.now.since(at) < IDLE_TIMEOUT_MAX);
-        let is_due = is_near && self.in_earshot >= QUIET_EARSHOT_TRIES && self.calls < FULL_BATCH_CALLS;
+        let is_due = self.may_call
+            && is_near
+            && self.in_earshot >= QUIET_EARSHOT_TRIES
+            && self.calls < FULL_BATCH_CALLS;
         if is_due {
             let cry = Message::Cry { certificate: owed.certificate.clone(), load: None };
             turn.send(Address::Nearby, Urgency::Payment, &cry);
@@ -319,6 +324,9 @@ impl Deliveries {
             && from.handset() == Some(payee)
         {
             tries.has_asked = false;
+            if tries.call_out(turn, owed) {
+                return;
+            }
             let urgency = urgency_of_answer(turn, payer, owed.payee, from);
             tries.send_by_relays(turn, Address::Handset(payee), urgency, &show(owed));
         }
