@@ -31,7 +31,7 @@ The reference generator's valleys fare much worse than that drawn day. At 0e908e
 6,733, 49,549 and 4,314 s on `real-day`. Valley 6's `real-day` ended with 60 texts still on their way, where c606baf2 ends clean with a p99 of 210 s.
 Tags are most of that: 85343159 with untagged payments, on valley 5's `market-day` to second 51,000, had a p50 of 59 s and a p99 of 172 s, in one run.
 
-Not tried: leaving out the link of a tagged order with no note, where the till needs none.
+[393](393-tags-tipped-the-market-over.md) traces that, and has what was won back.
 
 ## What is left
 A number has 15 random bits, and the certificate's published form has room for no more. Two tills cannot avoid each other's: `nor_if_both_tills_draw_the_same_number` is expected to fail.

@@ -12,7 +12,7 @@ A sale that was opened at a checked till with no known rival is paid by a tagged
 
 ## Tests
 `a_sale_whose_link_was_lost…` and `a_sale_that_was_paid_after_the_backup…` now demand *paid*. `and_is_shown_as_paid_though_that_mark…` was expected to fail, and passes. The swarm's excuse is narrower.
-What remains is expected to fail in `and_is_shown_as_paid_though_it_was_opened_before…`.
+[391](391-ten-links-for-each-payment.md) has since mended most of what remained.
 
 ## Cost
 An order from before claims can pay two sales that were both opened before the upgrade, at two tills.

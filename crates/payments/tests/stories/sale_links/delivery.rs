@@ -250,6 +250,21 @@ fn and_is_shown_as_paid_though_it_was_opened_before_the_till_was_checked() {
 }
 
 #[test]
+#[should_panic(expected = "the till cannot tell")]
+fn and_though_the_till_has_restarted_since_the_payment_was_certified() {
+    let mut exchange = Exchange::new();
+    exchange.switch_on(handset(VENDOR));
+    let sale = exchange.open_sale(VENDOR);
+    exchange.switch_off(handset(VENDOR));
+    buy(&mut exchange, handset(ANN), sale.1.0);
+    exchange.wait_s(600);
+    exchange.switch_on(handset(VENDOR));
+    exchange.settle_from(ANN, Disk::new());
+    assert_eq!(exchange.wallet(VENDOR).takings().len(), 1);
+    assert!(exchange.verdict_on(VENDOR, sale, 450).expect("the till cannot tell"));
+}
+
+#[test]
 fn only_its_own_customers_payment_puts_a_sale_in_doubt_once_their_order_is_in_hand() {
     let mut exchange = Exchange::new();
     let sale = open_untagged_sale(&mut exchange, 7);
