@@ -210,7 +210,9 @@ impl Wallet {
             mattered |= clerk.handle_message(turn, from, message, &mut self.bustle);
         }
         for purse in &mut self.purses {
-            if matches!(message, Message::Receipts { .. } | Message::Missed { .. }) {
+            // What concerns this member alone may have come by relays.
+            let is_for_other = matches!(message, Message::Missed { payer, .. } if *payer != purse.member);
+            if is_for_other || matches!(message, Message::Receipts { .. }) {
                 purse.deliveries.overhear(turn, &purse.payer, from);
             }
             mattered |= purse.handle_message(turn, from, message);
