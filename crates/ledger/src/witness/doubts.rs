@@ -5,7 +5,7 @@
 //! A pledge that enough seats [deny](Denials) has no quorum behind it. Any other that the witness does not hold is a
 //! *doubt*: it signs nothing that would go against one. That goes for every start, since an old image looks like the latest.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -70,6 +70,8 @@ pub struct Doubts {
     seat: Seat,
     /// Denials are not saved. After a start, those that are on the disk may be older than the pledge.
     denials: BTreeMap<Pledge, Denials>,
+    /// The peers' denials of the votes that doubted ones hang on, at numbers that are still open.
+    conditions: BTreeMap<Order, Denials>,
 }
 
 impl Doubts {
@@ -77,7 +79,7 @@ impl Doubts {
         let rows = DOUBTS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == ward);
         let memory = |seats: Seats| if seats.contains(seat) { Memory::Unchecked } else { Memory::Lost };
         let denials = rows.map(|((_, pledge), seats)| (pledge, Denials::own(seat, memory(seats)))).collect();
-        Ok(Self { ward, seat, denials })
+        Ok(Self { ward, seat, denials, conditions: BTreeMap::new() })
     }
 
     pub fn pledges(&self) -> impl Iterator<Item = &Pledge> {
@@ -111,11 +113,12 @@ impl Doubts {
     /// It owns to a single doubted vote that four peers bear out, since no three are then left to end that doubt.
     pub fn amend(&self, payer: MemberId, seq: Seq, report: Report<Order>) -> Option<Report<Order>> {
         let votes = self.pledges().filter(|it| it.vote().is_some() && it.number() == (payer, seq));
-        let is_vouched = |doubt| self.denials[doubt].bearers.count() >= QUORUM - 1;
-        match Vec::from_iter(votes)[..] {
+        let votes = Vec::from_iter(votes);
+        let is_vouched = votes.iter().any(|it| self.denials[it].bearers.count() >= QUORUM - 1);
+        match Vec::from_iter(BTreeSet::from_iter(votes.into_iter().map(Pledge::unchained)))[..] {
             [] => Some(report),
-            [doubt @ Pledge::DirectVote(order)] if report.vote.is_none() && is_vouched(doubt) => {
-                Some(Report { vote: Some((0, *order)), ..report })
+            [Pledge::DirectVote(order)] if report.vote.is_none() && is_vouched => {
+                Some(Report { vote: Some((0, order)), ..report })
             }
             _ => None,
         }
@@ -124,6 +127,7 @@ impl Doubts {
     /// As it wakes. A doubt from a loss of memory stays one.
     pub fn raise(&mut self, new: Vec<Pledge>, memory: Memory, writes: &mut Writes) {
         let own = Denials::own(self.seat, memory);
+        self.conditions.clear();
         let new = new.into_iter().filter(|it| !self.denials.contains_key(it));
         for pledge in Vec::from_iter(new.chain(self.untraced().copied())) {
             self.denials.insert(pledge, own);
@@ -131,12 +135,20 @@ impl Doubts {
         }
     }
 
-    pub fn weigh(&mut self, testimonies: &[Testimony]) {
+    pub fn weigh(&mut self, testimonies: &[Testimony], is_open: impl Fn(&Order) -> bool) {
         self.denials.iter_mut().for_each(|(pledge, it)| *it = it.with(pledge, testimonies));
+        let weigh = |order: &Order| {
+            let so_far = self.conditions.get(order).copied().unwrap_or_default();
+            (*order, so_far.with(&Pledge::DirectVote(*order), testimonies))
+        };
+        self.conditions =
+            self.pledges().flat_map(Pledge::conditions).filter(|it| is_open(it)).map(weigh).collect();
     }
 
-    /// Drops those that are moot, or that enough seats deny.
+    /// Drops those that are moot, or that enough seats deny, or that hang on a vote that enough deny.
     pub fn end(&mut self, is_moot: impl Fn(&Pledge) -> bool, writes: &mut Writes) {
+        let is_denied = |it: &Order| self.conditions.get(it).is_some_and(|it| it.rule_out_a_quorum());
+        let is_moot = |it: &Pledge| is_moot(it) || it.conditions().any(is_denied);
         for (pledge, _) in
             self.denials.extract_if(.., |it, denials| denials.rule_out_a_quorum() || is_moot(it))
         {

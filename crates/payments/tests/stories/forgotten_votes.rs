@@ -1,5 +1,6 @@
 //! Three witnesses are wiped or put back after they have voted, and before any of them has learnt of a certificate.
 
+mod chains;
 mod old_images;
 
 use std::collections::BTreeMap;

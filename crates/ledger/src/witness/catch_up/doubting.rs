@@ -47,9 +47,13 @@ impl WitnessCore {
                 .orders()
                 .iter()
                 .any(|it| (it.round.max(paper.turn().0), it.payer, it.seq) == (round, payer, seq)),
-            (_, Pledge::Prevote(_, order) | Pledge::DirectVote(order) | Pledge::ClearedVote(_, order)) => {
-                paper.orders().contains(&order)
-            }
+            (
+                _,
+                Pledge::Prevote(_, order)
+                | Pledge::DirectVote(order)
+                | Pledge::ClearedVote(_, order)
+                | Pledge::ChainedVote(order, _),
+            ) => paper.orders().contains(&order),
         };
         let is_on_paper = |pledge| {
             self.catch_up.memory != Memory::Lost
@@ -61,8 +65,7 @@ impl WitnessCore {
 
     /// Asked before it takes up any lock, which would then pass for its disk's word.
     pub(super) fn may_have_pledged(&self, context: &Context) -> Vec<Pledge> {
-        let was_barred =
-            |pledge: &Pledge| matches!(pledge, Pledge::DirectVote(it) if self.was_forbidden(it, context));
+        let was_barred = |pledge: &Pledge| matches!(pledge.unchained(), Pledge::DirectVote(it) if self.was_forbidden(&it, context));
         // Such a vote cannot be taken up, and the upgrade restarts every relay, so all would doubt it for good.
         let cleared = BTreeSet::from_iter(self.catch_up.papers.iter().flat_map(Paper::cleared));
         let predates_prevotes = |pledge: &Pledge| {

@@ -76,7 +76,7 @@ impl WitnessCore {
     /// The orders on this paper that it may have voted for, by these `pledges`, before it heard of a curb or a move.
     pub(super) fn uncurbed(&self, paper: &Paper, pledges: &[Pledge], charter: &Charter) -> Vec<Order> {
         let is_direct = |order: &&Order| {
-            pledges.contains(&Pledge::DirectVote(**order))
+            pledges.iter().any(|it| it.unchained() == Pledge::DirectVote(**order))
                 && order.payment().is_none_or(|(payee, _)| charter.is_member(payee))
                 && self.is_covered(order, paper, charter) != [true, false]
         };

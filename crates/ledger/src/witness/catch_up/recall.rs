@@ -137,13 +137,14 @@ impl WitnessCore {
     /// After a restart it sides with most, and doubts the other.
     fn contested(&self) -> BTreeSet<Order> {
         let unrefuted = if self.catch_up.memory == Memory::Lost { self.unrefuted() } else { BTreeMap::new() };
+        let unrefuted = BTreeSet::from_iter(unrefuted.keys().map(Pledge::unchained));
         let is_open = |order: &&Order| self.books.settled(order.payer, order.seq) != Some(order);
         let mut rivals: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for chain in
             self.catch_up.papers.iter().flat_map(|it| it.orders().chunk_by(|a, b| a.payer == b.payer))
         {
             for (place, order) in chain.iter().enumerate() {
-                if unrefuted.contains_key(&Pledge::DirectVote(*order)) {
+                if unrefuted.contains(&Pledge::DirectVote(*order)) {
                     let conditions = Vec::from_iter(chain[..place].iter().filter(is_open));
                     rivals
                         .entry((order.payer, order.seq, order.round, conditions))

@@ -98,8 +98,10 @@ impl Open {
                 Pledge::DirectVote(order)
             }
         };
+        let ahead = self.ahead.iter().map(|&(order, _)| order);
+        let chain = votes.first().map(|&(_, head)| head).into_iter().chain(ahead.clone());
         (votes.iter().zip(&self.batches).map(vote))
-            .chain(self.ahead.iter().map(|&(order, _)| Pledge::DirectVote(order)))
+            .chain(ahead.map(|order| Pledge::chained(order, chain.clone().filter(|it| it.seq < order.seq))))
             .chain(prevote.map(|order| Pledge::Prevote(promised, order)))
             .chain((promised > 0).then_some(Pledge::Promise(promised, payer, self.seq)))
             .collect()

@@ -32,7 +32,9 @@ impl Locks {
         let (payer, seq) = pledge.number();
         let held = self.open.get(&payer).map(|open| open.pledges(payer, &self.papers)).unwrap_or_default();
         let direct = books.direct_round(payer, seq);
-        seq < books.account(payer).next
+        let next = books.account(payer).next;
+        seq < next
+            || pledge.conditions().any(|it| it.seq < next && !books.may_have_certificate(it))
             || pledge.round() < direct
             || held.iter().chain([&Pledge::Promise(direct, payer, seq)]).any(|it| it.covers(pledge))
     }
@@ -58,7 +60,7 @@ impl Locks {
         books: &Books,
         writes: &mut Writes,
     ) {
-        self.doubts.weigh(heard);
+        self.doubts.weigh(heard, |order| order.seq >= books.account(order.payer).next);
         self.end_moot_doubts(books, writes);
     }
 

@@ -1,0 +1,153 @@
+//! Waking witnesses and votes that were cast in a chain, or that a cheat has gathered seat by seat.
+
+use harrow_charter::stewardship::{Change, Membership};
+
+use super::*;
+
+fn chain(exchange: &Exchange, orders: &[Order]) -> Submission {
+    let signed = orders[0].sign_with(&orders[1..], &secret(ANN), &exchange.charter);
+    Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap()
+}
+
+/// A cheat asks each seat on its own, and keeps the votes.
+fn gather(exchange: &mut Exchange, seats: &[Address], orders: &[Order]) {
+    let submission = chain(exchange, orders);
+    exchange.lose(|from, _, _| from != GUEST);
+    seats.iter().for_each(|&it| exchange.submit_stubbornly(GUEST, it, submission.clone()));
+    exchange.wait_s(1);
+    for seat in seats {
+        assert_eq!(open_votes(&exchange.disks[seat]).unwrap(), [(0, orders[0])]);
+        assert_eq!(harrow_ledger::audit::chained_votes(&exchange.disks[seat]).unwrap(), orders[1..]);
+    }
+}
+
+fn only_catch_up(exchange: &mut Exchange) {
+    exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
+}
+
+fn shared_tail(is_shared: bool, other_sum: u64) {
+    let mut exchange = exchange();
+    [BEN, CAT, VENDOR].into_iter().for_each(|it| exchange.switch_off(handset(it)));
+    let (witnesses, images) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let [head, other_head] = [other_sum + 1, other_sum].map(|it| order(ANN, 0, DAN, it));
+    let [paid, rival] = [BEN, CAT].map(|it| order(ANN, 1, it, LIMIT - 20));
+    gather(&mut exchange, &witnesses[2..], &[head]);
+    gather(&mut exchange, &witnesses[2..], &[head, paid]);
+    gather(&mut exchange, &witnesses[..1], &[other_head, paid][..1 + usize::from(is_shared)]);
+    let away = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
+    only_catch_up(&mut exchange);
+    witnesses[2..4].iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
+    exchange.wait_s(600);
+    assert!(witnesses[..5].iter().all(|&it| exchange.is_awake(it)));
+    away.into_iter().for_each(|it| exchange.resume(it));
+    exchange.restart_from(witnesses[0], Disk::new());
+    exchange.wait_s(900);
+    // The head alone is certified without those two, who would notice their own signatures.
+    exchange.lose(|from, _, _| from != GUEST);
+    let mut certificate = crate::cheats::signed_by(&exchange, head, 0);
+    for seat in [0, 1, 4, 5, 6] {
+        let alone = chain(&exchange, &[head]);
+        exchange.submit_stubbornly(GUEST, witnesses[seat], alone);
+        exchange.wait_s(1);
+        assert_eq!(open_votes(&exchange.disks[&witnesses[seat]]).unwrap(), [(0, head)]);
+        let secret = relay_secret(exchange.charter.witnesses(ANN)[seat]);
+        certificate.tally.sign(&certificate.batch, seat, Default::default(), &secret, &exchange.charter);
+    }
+    kill(&mut exchange, &[5, 6]);
+    only_catch_up(&mut exchange);
+    let record = harrow_ledger::papers::Record::Certificate(certificate);
+    witnesses[..5].iter().for_each(|&it| exchange.say(GUEST, it, Message::Show { record: record.clone() }));
+    exchange.wait_s(60);
+    exchange.restart_from(witnesses[4], images[&witnesses[4]].clone());
+    exchange.wait_s(600);
+    assert!(witnesses[..5].iter().all(|&it| exchange.is_awake(it)));
+    let rival = chain(&exchange, &[rival]);
+    submit_among(&mut exchange, &witnesses[..5], &rival);
+    assert_eq!(exchange.audit().balances[&CAT], 0, "a rival of an order with five votes is certified");
+}
+
+#[test]
+fn a_doubt_outlives_a_chained_vote_for_the_same_order_under_another_head() {
+    (2..12).for_each(|sum| shared_tail(true, sum));
+}
+
+#[test]
+fn as_it_does_a_vote_for_another_head_alone() {
+    (2..12).for_each(|sum| shared_tail(false, sum));
+}
+
+fn put_back_after_a_wipe(predates_a_wipe: bool) {
+    let mut exchange = exchange();
+    [BEN, CAT, VENDOR].into_iter().for_each(|it| exchange.switch_off(handset(it)));
+    let witnesses = exchange.witnesses(ANN);
+    let [paid, rival] = [BEN, CAT].map(|it| order(ANN, 0, it, LIMIT));
+    gather(&mut exchange, &witnesses[2..3], &[rival]);
+    let mut images = exchange.disks.clone();
+    only_catch_up(&mut exchange);
+    exchange.restart_from(witnesses[2], Disk::new());
+    exchange.wait_s(3600);
+    if !predates_a_wipe {
+        images = exchange.disks.clone();
+    }
+    gather(&mut exchange, &witnesses[2..], &[paid]);
+    gather(&mut exchange, &witnesses[..2], &[rival]);
+    kill(&mut exchange, &[6]);
+    only_catch_up(&mut exchange);
+    for witness in &witnesses[2..5] {
+        exchange.restart_from(*witness, images[witness].clone());
+        exchange.wait_s(200);
+        assert!(exchange.is_awake(*witness));
+    }
+    let rival = chain(&exchange, &[rival]);
+    submit_among(&mut exchange, &witnesses[..5], &rival);
+    assert_eq!(exchange.audit().balances[&CAT], 0, "a rival of an order with five votes is certified");
+}
+
+#[test]
+#[should_panic(expected = "a rival of an order with five votes")]
+fn an_image_from_before_an_earlier_wipe_excludes_nothing() {
+    put_back_after_a_wipe(true);
+}
+
+#[test]
+fn nor_does_an_image_from_after_it() {
+    put_back_after_a_wipe(false);
+}
+
+/// Two seats vote for a chain, its first payee begins to leave, and the ward loses power.
+fn curbed_chain(payees: &[MemberId]) -> Exchange {
+    let mut exchange = stewards_word::exchange();
+    [ANN, BEN, VENDOR].into_iter().for_each(|it| exchange.switch_off(handset(it)));
+    let witnesses = exchange.witnesses(ANN);
+    let orders = Vec::from_iter((0..).zip(payees).map(|(seq, &payee)| order(ANN, seq, payee, 7)));
+    gather(&mut exchange, &witnesses[..2], &orders);
+    exchange.wait_s(3600);
+    amend(&mut exchange, Change::Membership { member: payees[0], membership: Membership::Leaving }, &[]);
+    exchange.heal();
+    witnesses.iter().for_each(|&it| exchange.switch_on(it));
+    exchange.wait_s(3 * 3600);
+    exchange
+}
+
+#[test]
+fn a_chain_whose_head_is_curbed_does_not_halt_its_payer_after_a_power_cut_and_two_deaths() {
+    for payees in [&[BEN, VENDOR][..], &[BEN, VENDOR, VENDOR, VENDOR]] {
+        let mut exchange = curbed_chain(payees);
+        kill(&mut exchange, &[0, 1]);
+        exchange.restart_from(handset(ANN), Disk::new());
+        for sum in 1..=4 {
+            let request = exchange.pay(ANN, CAT, sum);
+            exchange.wait_s(3 * 3600);
+            assert_eq!(exchange.outcome(request), Some(Completed), "payment {sum} after {payees:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_leave_a_doubt_while_its_payer_is_away() {
+    const DOUBTS: u8 = 0x1e;
+    let exchange = curbed_chain(&[BEN, VENDOR]);
+    for witness in exchange.witnesses(ANN) {
+        assert!(exchange.disks[&witness].keys().all(|key| key[0] != DOUBTS));
+    }
+}
