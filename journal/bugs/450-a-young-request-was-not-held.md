@@ -1,5 +1,5 @@
 # 450. A payment of the last 15 minutes was made though it had been made again elsewhere
-**State:** fixed. It is what was left of bugs [221](221-held-requests.md) and 383. A model, reading the rule, added the cases of another sum and of an older takeover.
+**State:** partly fixed. It is what was left of bugs [221](221-held-requests.md) and 383. A model, reading the rule, added the cases of another sum and of an older takeover.
 
 ## How it showed
 Ben was paid twice if Ann's mislaid handset had only just started. Nor was she asked if she had paid him again with a tip, if her replacement's takeover was dated too early, or if it lay in the history behind an older one.
@@ -11,13 +11,16 @@ The history gave only days, and only the first order of each kind. So the handse
 A request is held for any unknown payment to its payee, and any takeover, that is not stamped before it. The history gives stamps, and lists the last order of each such kind. A takeover that comes back stamped before it was signed is made again.
 
 The 15 minutes no longer decide whether a payment is wanted. They bound how long a stamp is believed, and so only add questions. Without them a cheating aggregator could have any old request paid.
-Within them it still can, by backdating a guest's second payment. Believing no stamp would ask every blank handset about every payee that it had ever paid.
+
+**Left open:** within them it still can, by backdating a guest's second payment, and the payee is then paid twice. Believing no stamp would ask every blank handset about every payee that it had ever paid.
+The fix to try is to believe no stamp of an order at a number that the handset had seen still open in this run. That order is newer than the check, whatever its stamp says.
 
 Tried and dropped: holding a young request for another handset's first order of an epoch too. Finishing a half-done order gives it a new stamp, so an ordinary recovery asked about each new payment. Two stories showed that.
 
 ## Tests
 In `lost_handsets/takeovers.rs`, `and_though_its_handset_has_only_just_started`, `a_new_payment_is_held_though_it_was_made_again_with_another_sum` and the two after it failed before. `a_blank_handset_pays_the_usual_sum_unasked…` is the control.
 `an_equal_payment_at_a_requests_number…` now expects a question about both its requests, since a takeover came after them.
+`a_young_request_is_held_though_an_aggregator_has_backdated…` is expected to fail. `an_old_request_is_held_though…` is its control.
 
 ## Cost
 About two bytes for each order in a page of history. A handset and a guest that pay one payee at the same time can hold each other's payments, whatever the sums.

@@ -189,3 +189,46 @@ fn the_payee_has_the_lost_handsets_payment_before_the_replacements_next() {
         assert_eq!(Vec::from_iter(exchange.takings(BEN).iter().map(|it| it.amount.hundredths())), [800, 801]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is dated at the recovery")]
+fn a_blank_handset_lists_each_earlier_taking_at_its_own_time() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(5 * 3600);
+    let before = exchange.wallet(BEN).takings()[0].received_at;
+    exchange.settle_from(BEN, Disk::new());
+    let error = exchange.wallet(BEN).takings()[0].received_at.abs_diff(before);
+    assert!(error <= harrow_ledger::papers::Stamp::UNIT, "it is dated at the recovery, {error:?} late");
+}
+
+/// Ann pays Dan, completes payments to Ben and Cat, and recovers on a blank handset while Ben's is off.
+fn recover_after_completed_payments(is_dan_away: bool) {
+    let mut exchange = Exchange::new();
+    if is_dan_away {
+        exchange.switch_off(handset(DAN));
+    }
+    let [_, to_ben, _] = [DAN, BEN, CAT].map(|payee| {
+        let request = exchange.pay(ANN, payee, 100);
+        exchange.wait_s(600);
+        request
+    });
+    assert_eq!(exchange.outcome(to_ben), Some(Completed));
+    exchange.switch_off(handset(BEN));
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(4 * 3600);
+    let wallet = exchange.wallet(ANN);
+    let (order, _) = wallet.past_payments(ANN).into_iter().find(|(it, _)| it.pays(BEN)).unwrap();
+    assert!(!wallet.awaits_receipt(ANN, order.seq), "a completed payment is pending again");
+}
+
+#[test]
+fn a_completed_payment_stays_completed_after_a_recovery() {
+    recover_after_completed_payments(false);
+}
+
+#[test]
+#[should_panic(expected = "a completed payment is pending again")]
+fn and_stays_completed_though_an_earlier_payee_is_away() {
+    recover_after_completed_payments(true);
+}

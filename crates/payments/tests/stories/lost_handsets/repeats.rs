@@ -230,28 +230,45 @@ fn a_programs_regular_payment_is_held_only_once_after_a_recovery() {
 }
 
 /// A client asks for "the rest", and each disk works that out from the refunds that it knows of.
+fn repeat_a_refund_of_the_rest(is_released: bool, wait_s: u64) -> Exchange {
+    let mut exchange = Exchange::in_use();
+    exchange.pay(BEN, ANN, 1000);
+    exchange.wait_s(300);
+    let backup = exchange.copy_disk(ANN);
+    exchange.mute(handset(ANN));
+    send(&mut exchange, ID, refund(700));
+    exchange.wait_s(1);
+    if is_released {
+        exchange.release(ANN, ID);
+    }
+    exchange.settle();
+    exchange.restart_from(handset(ANN), backup);
+    exchange.wait_s(wait_s);
+    send(&mut exchange, ID, refund(1000));
+    exchange.settle();
+    exchange
+}
+
+fn refund(sum: u64) -> Purchase {
+    purchase(ANN, BEN, sum, PaidFor::Refund(0))
+}
+
 #[test]
 fn a_refund_of_the_rest_ends_as_its_first_try_did_though_an_old_disk_makes_it_another_sum() {
     for (is_released, wait_s) in iproduct!([false, true], [0, 3600]) {
-        let mut exchange = Exchange::in_use();
-        exchange.pay(BEN, ANN, 1000);
-        exchange.wait_s(300);
-        let (backup, refund) = (exchange.copy_disk(ANN), |sum| purchase(ANN, BEN, sum, PaidFor::Refund(0)));
-        exchange.mute(handset(ANN));
-        send(&mut exchange, ID, refund(700));
-        exchange.wait_s(1);
-        if is_released {
-            exchange.release(ANN, ID);
-        }
-        exchange.settle();
-        exchange.restart_from(handset(ANN), backup);
-        exchange.wait_s(wait_s);
-        send(&mut exchange, ID, refund(1000));
-        exchange.settle();
+        let mut exchange = repeat_a_refund_of_the_rest(is_released, wait_s);
         let expected = if is_released { (Some(Released), -1000) } else { (Some(Completed), -300) };
         assert_eq!((listed(&mut exchange, ID), exchange.balance(BEN)), expected);
         assert!(is_released || exchange.payments(ANN).pop().unwrap().purchase == refund(700));
     }
+}
+
+#[test]
+#[should_panic(expected = "it shows another sum than its first try")]
+fn a_released_refund_of_the_rest_keeps_its_sum_when_it_is_repeated() {
+    let repeat = repeat_a_refund_of_the_rest(true, 3600).payments(ANN).pop().unwrap();
+    assert_eq!((repeat.request, repeat.outcome), (ID, Some(Released)));
+    assert_eq!(repeat.purchase, refund(700), "it shows another sum than its first try");
 }
 
 #[test]

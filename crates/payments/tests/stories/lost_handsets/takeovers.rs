@@ -2,6 +2,8 @@
 
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId};
+use harrow_charter::Address;
+use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::Stamp;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::{Completed, Released};
@@ -461,24 +463,29 @@ fn a_new_payment_is_held_though_it_was_made_again_with_another_sum() {
     }
 }
 
+/// A cheating aggregator has the order that follows `prompt` certified under a stamp that is 20 minutes early.
+fn backdate_next_order(exchange: &mut Exchange, device: Address, prompt: impl FnOnce(&mut Exchange)) {
+    exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }) && !is_claim(it));
+    prompt(exchange);
+    exchange.wait_until_said(|it| matches!(it, Message::Submit { .. }) && !is_claim(it));
+    let order = exchange.said.iter().rev().find_map(|(.., it)| match it {
+        Message::Submit { submission } => Some(submission.batch.orders[0]),
+        _ => None,
+    });
+    let early = Stamp::at(exchange.now - Duration::from_secs(1200));
+    exchange.lose(
+        move |_, _, it| matches!(it, Message::Submit { submission } if submission.batch.stamp != early),
+    );
+    let certificate = exchange.certify_as_ann(order.unwrap(), early);
+    exchange.say(handset(DAN), device, certificate);
+    exchange.heal();
+    exchange.wait_s(300);
+}
+
 #[test]
 fn and_though_an_aggregator_has_dated_the_takeover_too_early() {
     assert_is_held_after(false, |exchange| {
-        exchange.lose(|_, _, it| matches!(it, Message::Submit { .. }) && !is_claim(it));
-        exchange.restart_from(handset(ANN), Disk::new());
-        exchange.wait_until_said(|it| matches!(it, Message::Submit { .. }) && !is_claim(it));
-        let fence = exchange.said.iter().rev().find_map(|(.., it)| match it {
-            Message::Submit { submission } => Some(submission.batch.orders[0]),
-            _ => None,
-        });
-        let early = Stamp::at(exchange.now - Duration::from_secs(1200));
-        exchange.lose(
-            move |_, _, it| matches!(it, Message::Submit { submission } if submission.batch.stamp != early),
-        );
-        let certificate = exchange.certify_as_ann(fence.unwrap(), early);
-        exchange.say(handset(DAN), handset(ANN), certificate);
-        exchange.heal();
-        exchange.wait_s(300);
+        backdate_next_order(exchange, handset(ANN), |it| it.restart_from(handset(ANN), Disk::new()));
         assert!(exchange.is_balance_checked(handset(ANN), ANN));
     });
 }
@@ -515,4 +522,51 @@ fn a_blank_handset_pays_the_usual_sum_unasked_though_it_was_last_paid_a_minute_a
     let request = exchange.pay(ANN, BEN, 800);
     exchange.settle();
     assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
+}
+
+/// Ann mislays her handset with a payment pending, pays again from a guest, and finds the handset after this further wait.
+fn pay_again_under_a_false_stamp(wait_s: u64) {
+    let mut exchange = Exchange::in_use();
+    exchange.wait_s(7200);
+    exchange.mute(handset(ANN));
+    exchange.pay(ANN, BEN, 800);
+    let mislaid = exchange.pause(handset(ANN));
+    exchange.switch_on(GUEST);
+    backdate_next_order(&mut exchange, GUEST, |it| _ = it.pay_from(GUEST, ANN, BEN, 800));
+    exchange.wait_s(wait_s);
+    assert_eq!(exchange.balance(BEN), 800);
+    exchange.resume(mislaid);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+}
+
+#[test]
+fn an_old_request_is_held_though_an_aggregator_has_backdated_its_second_try() {
+    pay_again_under_a_false_stamp(900);
+}
+
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn a_young_request_is_held_though_an_aggregator_has_backdated_its_second_try() {
+    pay_again_under_a_false_stamp(0);
+}
+
+/// The two share an address here, so they run by turns.
+#[test]
+#[should_panic(expected = "they are still taking over from each other")]
+fn two_idle_handsets_with_one_key_come_to_rest() {
+    let mut exchange = Exchange::in_use();
+    let mut other = exchange.set_aside(ANN);
+    exchange.settle_from(ANN, Disk::new());
+    let mut orders = Vec::new();
+    for spell in 0..12 {
+        let resting = exchange.set_aside(ANN);
+        exchange.bring_back(std::mem::replace(&mut other, resting));
+        if spell == 0 {
+            exchange.switch_on(handset(ANN));
+        }
+        exchange.wait_s(2 * 3600);
+        orders.push(certificates(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap().len());
+    }
+    assert_eq!(orders[7], orders[11], "they are still taking over from each other: {orders:?}");
 }
