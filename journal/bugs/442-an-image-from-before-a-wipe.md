@@ -7,4 +7,6 @@
 
 **Why it stays.** That seat holds and hears just what it would after a plain restart in a split of three to three with one relay dead. The other two then see what a restart in a split with three for the rival shows. To doubt there, a witness would have to distrust its own lock after every start, and such a split would wait for keepers with only one relay faulty.
 
+**What failed.** With `Locks::exclude` turned off the story passes, but `a_split_of_three_to_two_is_settled_after_a_power_cut` fails. That would halt an account after a mere power cut, to save one after four lost disks. No other story changed.
+
 **Test.** `an_image_from_before_an_earlier_wipe_excludes_nothing` is expected to fail.
