@@ -83,6 +83,10 @@ pub mod totals {
     pub const PEERS_REFRESH_WAIT: Duration = Duration::from_secs(600);
     /// How often each ward is asked in one refresh.
     pub const TRIES_MAX: u32 = 4;
+    /// In a jam those tries are at least so many of the bucket's intervals apart,
+    pub const JAM_TRY_INTERVALS: u32 = 2;
+    /// and the ward's next refresh waits until they are over.
+    pub const JAM_REFRESH_INTERVALS: u32 = JAM_TRY_INTERVALS * TRIES_MAX;
 }
 
 /// `witness/checks.rs` and `wallet/checker.rs`

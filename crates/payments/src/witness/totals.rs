@@ -41,6 +41,7 @@ pub struct Totals {
 struct Demand {
     /// Totals from after this are wanted.
     since: Time,
+    made_at: Time,
     due: Time,
     /// The latest question that asked for it. Its tries are counted on, so that they come to leave out each pair of seats.
     attempt: Try,
@@ -55,6 +56,13 @@ struct Pull {
     challenge: Option<(Challenge, Time)>,
     query: Query,
     tries_left: u32,
+    asked_at: Option<Time>,
+}
+
+impl Pull {
+    fn new(challenge: Option<(Challenge, Time)>, query: Query, tries_left: u32) -> Self {
+        Self { page: 0, challenge, query, tries_left, asked_at: None }
+    }
 }
 
 impl Totals {
@@ -77,6 +85,12 @@ impl Totals {
 /// Every ward's refreshes cross the same relays, so it goes by the size of the whole exchange.
 fn refresh_interval(turn: &Turn) -> Duration {
     REFRESH_INTERVAL_PER_MEMBER * turn.charter.members.len() as u32
+}
+
+/// After a market, totals take several frames at each of five seats, at a payment's urgency. Relays with no airtime are slow
+/// to pass them, and asking again would keep them so. Whether a jam is on, and so many intervals have yet to pass since then.
+fn is_too_soon_in_a_jam(turn: &Turn, last: Option<Time>, intervals: u32) -> bool {
+    turn.is_any_jam_on() && last.is_some_and(|at| turn.now.since(at) < refresh_interval(turn) * intervals)
 }
 
 impl Witness {
@@ -113,7 +127,7 @@ impl Witness {
             // Its token has gone on a peer's refresh, so it must not come to need a later one.
             Some(it) if it.yields > 0 && it.due < due => return due,
             Some(it) => Demand { since: since.max(it.since), due: due.min(it.due), attempt, ..it },
-            None => Demand { since, due, attempt, yields: 0 },
+            None => Demand { since, made_at: turn.now, due, attempt, yields: 0 },
         };
         self.totals.demand.insert(demand).due
     }
@@ -138,6 +152,14 @@ impl Witness {
     }
 
     pub(super) fn tend_totals(&mut self, turn: &mut Turn) {
+        if let Some(demand) = &mut self.totals.demand
+            && demand.due <= turn.now
+            // Each peer may go first, but a liar's challenges cannot put it off for good.
+            && is_too_soon_in_a_jam(turn, Some(demand.made_at), JAM_REFRESH_INTERVALS * SEATS as u32)
+            && is_too_soon_in_a_jam(turn, self.totals.challenged_at, JAM_REFRESH_INTERVALS)
+        {
+            demand.due = turn.after_about(refresh_interval(turn));
+        }
         if let Some(demand) = self.totals.demand.take_if(|it| it.due <= turn.now)
             && self.lacks_totals(turn, demand.since)
         {
@@ -176,7 +198,7 @@ impl Witness {
             if last.is_none_or(|it| it.tries_left == 0) {
                 let attempt = Try { number: last.map_or(0, |it| it.query.tries()), is_urgent: false };
                 let query = Query::from_try(turn.now, attempt);
-                self.totals.pulls.insert(ward, Pull { page: 0, challenge: None, query, tries_left: 1 });
+                self.totals.pulls.insert(ward, Pull::new(None, query, 1));
             }
         }
     }
@@ -188,7 +210,7 @@ impl Witness {
         for ward in self.core.other_wards(turn.charter) {
             if self.is_behind(ward, since) {
                 let (challenge, query) = (Some((challenge, since)), Query::from_try(turn.now, attempt));
-                self.totals.pulls.insert(ward, Pull { page: 0, challenge, query, tries_left: TRIES_MAX });
+                self.totals.pulls.insert(ward, Pull::new(challenge, query, TRIES_MAX));
             }
         }
     }
@@ -198,10 +220,12 @@ impl Witness {
         let Some(pull) = self.totals.pulls.get_mut(&ward) else { return };
         if pull.challenge.is_some_and(|(_, since)| complete_at >= Some(since)) {
             self.totals.pulls.remove(&ward);
+        } else if pull.query.due <= turn.now && is_too_soon_in_a_jam(turn, pull.asked_at, JAM_TRY_INTERVALS) {
+            pull.query.due = turn.after_about(refresh_interval(turn));
         } else if let Some(attempt) =
             (pull.tries_left > 0).then(|| pull.query.poll_unless(turn, false)).flatten()
         {
-            pull.tries_left -= 1;
+            (pull.tries_left, pull.asked_at) = (pull.tries_left - 1, Some(turn.now));
             let held = self.core.books().paid_between(ward, self.ward, turn.charter);
             let ask = AskTotals { to: self.ward, held, page: pull.page, challenge: pull.challenge.unzip().0 };
             let relays = attempt.left_out().others().iter().map(|seat| turn.charter.ward(ward).seats[seat]);
@@ -256,7 +280,7 @@ impl Witness {
         let Some(pull) = self.totals.pulls.get_mut(&totals.ward) else { return };
         if totals.body.lines.len() == RunningTotals::LINES_MAX {
             (pull.page, pull.query) = (pull.page.saturating_add(1), Query::at(turn.now));
-            pull.tries_left = pull.tries_left.max(1);
+            (pull.tries_left, pull.asked_at) = (pull.tries_left.max(1), None);
         } else if pull.challenge.is_none() {
             self.totals.pulls.remove(&totals.ward);
         }

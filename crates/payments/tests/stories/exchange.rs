@@ -45,7 +45,10 @@ pub fn noticed(mut disk: Disk) -> Disk {
 }
 
 pub fn secret(member: MemberId) -> Secret {
-    Secret::from_seed(&[100 + member.0 as u8; 32])
+    let [low, high, ..] = (100 + member.0).to_le_bytes();
+    let mut seed = [low; 32];
+    seed[0] ^= high;
+    Secret::from_seed(&seed)
 }
 
 pub fn relay_secret(relay: RelayId) -> Secret {

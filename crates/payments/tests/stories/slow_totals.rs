@@ -3,6 +3,7 @@
 use harrow_base::Duration;
 
 use harrow_payments::message::{AskCheck, Draft, Message, Nonce, Request, Try};
+use harrow_payments::wallet::Outcome;
 
 use crate::exchange::*;
 use crate::kinds::*;
@@ -109,4 +110,25 @@ fn a_refresh_that_fails_is_not_made_again_by_every_seat_at_once() {
         exchange.wait_s(if most == 1 { 500 } else { 600 });
         assert!((1..=most).contains(&challenges(&exchange)), "{} refreshes", challenges(&exchange));
     }
+}
+
+/// Each question has five seats of the other ward sign several frames of totals, ahead of all that waits in the jam.
+#[test]
+fn in_a_jam_a_ward_whose_totals_do_not_come_is_seldom_asked_again() {
+    let mut exchange = Exchange::with_neighbours(1200);
+    exchange.is_jammed = true;
+    exchange.lose(|_, _, it| shows_totals(it));
+    exchange.wait_s(300);
+    let requests = [ANN, BEN, CAT].map(|payer| {
+        exchange.switch_on(handset(payer));
+        exchange.pay(payer, VENDOR, LIMIT + 1)
+    });
+    exchange.wait_s(6 * 3600);
+    let questions = exchange.said.iter().filter(|(.., it)| asks_fresh_totals(it)).count();
+    // One in 20 minutes, and as many from each of the two seats that a challenge may leave out.
+    assert!((1..=3 * 18).contains(&questions), "{questions} questions in six hours");
+
+    exchange.heal();
+    exchange.wait_s(4 * 3600);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Outcome::Refused); 3], "the jam goes on");
 }
