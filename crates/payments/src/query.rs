@@ -12,6 +12,8 @@ use crate::turn::Turn;
 pub struct Query {
     pub due: Time,
     deferred_since: Option<Time>,
+    /// When the last try was made, while that is unanswered.
+    asked_at: Option<Time>,
     /// How far the backoff has got.
     waits: u32,
     next: Try,
@@ -23,7 +25,7 @@ impl Query {
     }
 
     pub fn from_try(due: Time, next: Try) -> Self {
-        Self { due, deferred_since: None, next, waits: 0 }
+        Self { due, deferred_since: None, asked_at: None, next, waits: 0 }
     }
 
     /// From the first try, and as urgent as it was.
@@ -41,6 +43,7 @@ impl Query {
 
     /// The last try was answered, and the next question goes at once, by the same way.
     pub fn follow_up(&mut self, now: Time) {
+        self.asked_at = None;
         if self.due > now {
             (self.due, self.next.number) = (now, self.next.number.saturating_sub(1));
             self.waits = self.waits.saturating_sub(1);
@@ -69,14 +72,17 @@ impl Query {
         self.deferred_since =
             self.deferred_since.or(Some(turn.now)).filter(|_| is_busy && !attempt.is_urgent);
         let deferral = (DEFERRAL + DEFERRAL_PER_MEMBER * turn.charter.members.len() as u32).min(DEFERRAL_MAX);
-        if self.deferred_since.is_some_and(|since| turn.now.since(since) < deferral) {
+        // Tries differ, so no queue merges them. In a jam that outlasts the deferral they would pile up.
+        let may_be_queued =
+            turn.is_any_jam_on() && self.asked_at.is_some_and(|at| turn.now.since(at) < deferral);
+        if self.deferred_since.is_some_and(|since| turn.now.since(since) < deferral || may_be_queued) {
             self.due = turn.after_about(BUSY_POLL);
             return None;
         }
         let retry = if attempt.is_urgent { URGENT_RETRY } else { RETRY };
         let wait = turn.allow_for_queues(retry.after(self.waits)).min(retry.longest);
         (self.due, self.waits) = (turn.after_about(wait), self.waits.saturating_add(1));
-        self.next.number = attempt.number.wrapping_add(1);
+        (self.next.number, self.asked_at) = (attempt.number.wrapping_add(1), Some(turn.now));
         Some(attempt)
     }
 }

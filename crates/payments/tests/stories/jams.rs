@@ -2,7 +2,7 @@
 
 use harrow_base::disk::Disk;
 use harrow_charter::Address;
-use harrow_payments::message::Message;
+use harrow_payments::message::{Message, Request};
 use harrow_payments::wallet::Outcome;
 
 use crate::exchange::*;
@@ -433,4 +433,27 @@ fn a_restarted_handset_puts_its_check_off_until_the_market_has_ended() {
     exchange.is_market_day = false;
     exchange.wait_s(600);
     assert!(exchange.is_balance_checked(handset(ANN), ANN));
+}
+
+#[test]
+fn a_backfill_that_has_given_up_waiting_for_a_jam_is_seldom_asked_for_again_until_that_clears() {
+    let is_backfill = |it: &Message| matches!(it, Message::Ask { request: Request::Listing(_), .. });
+    let mut exchange = Exchange::with_neighbours(150);
+    exchange.switch_off(handset(VENDOR));
+    exchange.pay(ANN, VENDOR, 20);
+    exchange.wait_s(600);
+    exchange.switch_off(handset(ANN));
+    exchange.lose(move |_, _, it| is_backfill(it));
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(HOUR);
+    exchange.is_jammed = true;
+    exchange.said.clear();
+    exchange.wait_s(12 * HOUR);
+    let questions = exchange.said.iter().filter(|(.., it)| is_backfill(it)).count();
+    assert!((1..=5).contains(&questions), "{questions} questions");
+
+    exchange.heal();
+    exchange.is_jammed = false;
+    exchange.wait_s(HOUR);
+    assert_eq!(exchange.takings(VENDOR).len(), 1);
 }
