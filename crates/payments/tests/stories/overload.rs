@@ -91,3 +91,11 @@ fn a_forged_line_holds_no_payment_that_is_taken_home() {
         assert!(are_completed(&exchange, &requests));
     }
 }
+
+#[test]
+fn a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are_pressed() {
+    let (mut exchange, _) = held(&[ANN]);
+    (exchange.market, exchange.scarcity_at_home, exchange.strain_at_home) = (None, SCARCE, 1.0);
+    exchange.wait_s(3600);
+    assert_ne!(exchange.payments(ANN)[0].waiting, Some(Waiting::Market), "it is still held");
+}
