@@ -1,0 +1,53 @@
+# 416. Storms, doubled days and forked valleys drain, but not within 12 hours (K17, K18, bugs 58 and 172)
+**State:** open. **Found by** a model playing jammed days to their end, after [410](410-acks-of-other-frames.md), [411](411-totals-that-never-come.md) and [412](412-repeats-that-keep-a-jam.md).
+
+Every figure is one run with stand-in signatures and a log of every parcel, on `harrow draw --day DAY --seed N` with a later end. The last request is at hour 24, so the aim is hour 36.
+That build recorded no frames, so no run has the checker's verdict. All but the first column below had [413](413-forged-word-of-a-jam.md) too.
+
+## Valley 70, where the causes were traced
+Each pair is the payments unpaid and the texts not stored, at hour 36. The later columns have untagged payments, and so cannot be held against the first.
+
+| day | c831c287 | with 410, 411's first form and the ledger's arrivals | all had ended by hour |
+|---|---|---|---|
+| `real-day-failure` | stopped at hour 22, with 2,235 unpaid | 0, 2 | 37 |
+| `real-day-spread` | stopped at hour 31, with 2,851 unpaid | 690, 3,149 | 53 |
+| The same run, with those three switched off from hour 14 | | 1,104, 8,832 | stopped at 38 |
+| `market-day-double` | stopped at hour 19, with 13,387 unpaid | 625, 14 | 50 |
+| `real-day-forked` | 4,648, 8,420. At hour 62, 4,086 were unpaid | 1,427, 1,825 | 61 |
+| `market-day-storm` | 5,527, 5,750. At hour 96, 1,246 were unpaid | 3,970, 823 | not by 72 |
+
+The storm led to the rest of 412. Valley 70 was not played again with that.
+
+## Valley 71, on which nothing was tuned
+This has tagged payments, 7ebc4918's savings on sales, and 410 to 412.
+
+| day | unpaid at the close | at hour 36 | all had ended by hour |
+|---|--:|---|---|
+| `market-day` | 268 | 0, 0 | 25 |
+| `real-day` | 508 | 0, 0 | 28 |
+| `real-day-spread` | 525 | 0, 0 | 28 |
+| `real-day-shuffled` | 1,010 | 0, 0 | 31 |
+| `real-day-two-towns` twice running, so the aim is 60 | 1,395 | | 58 |
+| `real-day-failure` and two ordinary days, so the aim is 84 | 1,237 | 0, 96 | 76. At the three midnights, 7,280, 11 and 31 texts were on their way |
+| `real-day-forked` | 3,116 | 575, 1,230 | **46** |
+| `market-day-storm` | 7,958 | 2,640, 56 | **between 48 and 60.** Every payment and text that the simulator counts as owed came |
+| `market-day-double` | stopped at hour 12, with 14,124 | | not known |
+| `market-hour`, whose aim is 13 | | | **The slowest payment took 14.1 hours** |
+
+`market-hour` got no better. Its slowest payment took 13.8 hours in the reference valley, for 13.4 at c831c287, and 15.2 in valley 70, for 13.2. That was not traced.
+
+## What binds
+A few relays make a cut of the valley, and send for 86 to 91% of their budget until their queues are gone. In valley 70, before 412, 44 to 56% of that was first copies. The rest was acks (12 to 18%), a hop's repeats (9 to 19%),
+twins (6 to 12%) and senders' repeats (7 to 17%). So with no waste at all a cut would carry about twice as much, and **it is not shown that airtime cannot suffice.**
+
+## Tried
+- **Carrying every probe and its report,** in place of dropping one that has waited an hour. From the same state at hour 14, `real-day-failure` ended at hour 42, for 37. Not kept.
+  So in a jam that lasts, a text that is truly lost is asked after in earnest only by its fourth probe, 32 hours on.
+- **Sending a hash for a certificate that has crossed a hop before.** Counted from the logs, it would save the busiest relays 14 to 19% in `market-hour`, and 0 to 7% on the storm and the fork. Not built.
+
+Nothing was tried for bug 172. Its sender cannot tell a lost ack from one that waits 20 minutes for a reply, and then for rides. In a backlog, 410 was what lost most acks.
+
+## Next
+1. A payer asks for a receipt, hears that the certificate is missing, and then shows it. With the receipt that is four crossings of the cut.
+2. Checks, checkpoints and sale links go into the jam when their deferrals run out. Checks and checkpoints took a tenth or more of the cut in valley 70.
+3. The scale of backlogs ends at 58 s. On `real-day-spread` one relay held 5,700 pieces, and its neighbours 1,100 at most.
