@@ -93,14 +93,27 @@ impl<W: Watcher> Simulation<'_, W> {
         }
     }
 
-    /// A ward with three relays awake needs nobody's word.
+    /// A ward with three relays awake needs nobody's word. Nor does one with six that run and were never wiped.
     fn vouch(&mut self, id: NodeId) {
         let is_awake = |&&seat: &&NodeId| self.relay(seat).is_some_and(|it| it.is_awake());
+        let played = &self.scenario.events[..self.events_played];
+        let was_wiped =
+            |seat| played.iter().any(|it| matches!(it.action, Action::Wipe(node) if node == seat));
+        // A damaged disk is wiped as its relay starts.
+        let pranks = &self.mischief.pranks[..self.pranks_played];
+        let was_damaged =
+            |seat| pranks.iter().any(|it| matches!(*it, (_, node, Prank::Damage) if node == seat));
+        let is_sound =
+            |&&seat: &&NodeId| self.relay(seat).is_some() && !was_wiped(seat) && !was_damaged(seat);
         let mut wards = self.scenario.charter.wards.iter().map(|ward| ward.seats.map(NodeId::from));
-        let is_halted = wards.any(|seats| seats.contains(&id) && seats.iter().filter(is_awake).count() < 3);
+        let is_needed = wards.any(|seats| {
+            seats.contains(&id)
+                && seats.iter().filter(is_awake).count() < 3
+                && seats.iter().filter(is_sound).count() < 6
+        });
         let station = &mut self.stations[id.index()];
         let clock = station.clock(self.now);
-        if let Some(Machine::Relay(relay)) = station.running().filter(|_| is_halted) {
+        if let Some(Machine::Relay(relay)) = station.running().filter(|_| is_needed) {
             relay.vouch_for_disk(clock);
             self.drive(id);
         }
