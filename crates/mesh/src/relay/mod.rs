@@ -13,7 +13,6 @@ mod express;
 mod fairness;
 mod find;
 mod hear;
-mod jams;
 mod link_state;
 mod market;
 mod market_day;
@@ -44,7 +43,6 @@ use self::ears::Ears;
 use self::exits::Exits;
 use self::express::Express;
 use self::fairness::Fairness;
-use self::jams::Tellings;
 use self::link_state::LinkState;
 use self::posers::Posers;
 use self::repeats::Repeats;
@@ -103,7 +101,8 @@ pub struct Relay {
     inquiry: Inquiry,
     /// When it will have all the airtime for broadcasts on request saved up again.
     cries_rested: Time,
-    tellings: Tellings,
+    /// When it last told of jams on a trunk, and on the common channel.
+    jams_told_at: [Time; 2],
     links: LinkState,
     crowd: Crowd,
     spent: Spent,
@@ -139,7 +138,7 @@ impl Relay {
             time_answers: TimeAnswers::default(),
             inquiry: Inquiry::default(),
             cries_rested: Time::ZERO,
-            tellings: Tellings::default(),
+            jams_told_at: [Time::ZERO; 2],
             links: LinkState::new(&mut core, id, secret, now),
             crowd: Crowd::default(),
             spent: Spent::default(),
