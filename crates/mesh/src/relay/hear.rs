@@ -137,7 +137,6 @@ impl Relay {
             } else {
                 flight.pieces.iter().for_each(|held| self.note_delivered(now, &held.piece));
             }
-            flight.pieces.iter().for_each(|held| self.repeats.note_passed(now, held));
             self.acks.hurry(now, flight.receipt);
             self.core.wake_at(now);
         }
@@ -216,10 +215,7 @@ impl Relay {
                 (it.gist, it.piece.serial) == (held.gist, held.piece.serial)
                     && matches!(it.last, Some(Sending { taker: Who::Relay(_), .. }))
             });
-            if self.core.custody.holds(held.gist)
-                || self.has_arrived(now, &held)
-                || self.repeats.is_too_soon(now, &held, &self.core.custody)
-            {
+            if self.core.custody.holds(held.gist) || self.has_arrived(now, &held) {
                 continue;
             }
             if standing == Standing::Over {

@@ -18,7 +18,6 @@ mod market;
 mod market_day;
 mod measurements;
 mod posers;
-mod repeats;
 mod rivals;
 mod speak;
 mod spent;
@@ -45,7 +44,6 @@ use self::express::Express;
 use self::fairness::Fairness;
 use self::link_state::LinkState;
 use self::posers::Posers;
-use self::repeats::Repeats;
 use self::spent::Spent;
 use self::time::TimeAnswers;
 use self::tuning::Crowd;
@@ -107,7 +105,6 @@ pub struct Relay {
     crowd: Crowd,
     spent: Spent,
     arrivals: Arrivals,
-    repeats: Repeats,
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
@@ -143,7 +140,6 @@ impl Relay {
             crowd: Crowd::default(),
             spent: Spent::default(),
             arrivals: Arrivals::default(),
-            repeats: Repeats::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
             is_square_loud: false,
