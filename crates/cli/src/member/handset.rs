@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 
 use crate::output;
 
+const LOCK_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// The status of a refusal for want of a PIN.
 const LOCKED: u16 = 423;
 
@@ -91,8 +93,8 @@ impl Handset {
             visit.session = Some(visit.post::<Session>("/v1/unlock", &knock).await?.session);
         }
         let done = work(&visit).await;
-        // If it fails, the handset has stopped and taken its sessions with it.
-        let _ = visit.post::<()>("/v1/lock", &()).await;
+        // If it fails, the handset has stopped or hangs, and nobody else knows the session.
+        let _ = tokio::time::timeout(LOCK_WAIT, visit.post::<()>("/v1/lock", &())).await;
         done.map_err(|error| self.explain(error.into()))
     }
 

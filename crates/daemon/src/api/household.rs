@@ -19,7 +19,7 @@ use crate::pins::Pins;
 use crate::{Clock, Folder, hold};
 
 pub const SESSION_HEADER: &str = "harrow-session";
-/// Whose till a sell-only page shows. All handsets have one address, so its phone may since have joined another.
+/// Whose till a page shows. All handsets have one address, so its phone may since have joined another.
 const SELLER_HEADER: &str = "harrow-seller";
 const IDLE_HEADER: &str = "harrow-idle";
 
@@ -151,7 +151,11 @@ impl FromRequestParts<Arc<Household>> for Caller {
         let sells_for = phone.as_ref().and_then(|phone| phone.sells_for);
         let shown =
             request.headers.get(SELLER_HEADER).and_then(|it| form_urlencoded::parse(it.as_bytes()).next());
-        if shown.is_some_and(|(name, _)| sells_for.is_none() || home.charter().named(&name) != sells_for) {
+        let is_elsewhere = |name: &str| match sells_for {
+            Some(seller) => home.charter().named(name) != Some(seller),
+            None => !request.headers.contains_key(SESSION_HEADER),
+        };
+        if shown.is_some_and(|(name, _)| is_elsewhere(&name)) {
             let sentence = "this phone no longer reaches that till: join the stall's Wi-Fi again";
             return Err(Problem(StatusCode::LOCKED, sentence.into()));
         }

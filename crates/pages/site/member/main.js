@@ -81,6 +81,7 @@ async function start() {
   if (!own) return run({ views: { door: () => door(household), lost } });
 
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
+  sessionStorage.seller = me.name;
   if (own.has_pin && lockWhenIdle({ hasTill: true })) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };

@@ -72,6 +72,16 @@ pub fn add_takings(backup: &mut Disk, disk: &Disk) -> Result<(), Damaged> {
         })
     })?;
     let known_links = LINKS.load::<BTreeMap<_, _>>(backup)?;
+    for (key, LinkedOrder { memo, .. }) in &links {
+        // A tagged order stands as its own link, and its note can come later.
+        let is_bare = |it: &&LinkedOrder| it.memo.note.is_empty() && !memo.note.is_empty();
+        if let Some(mut bare) =
+            known_links.get(key).filter(is_bare).filter(|_| known.contains_key(key)).cloned()
+        {
+            bare.memo.note.clone_from(&memo.note);
+            LINKS.put(&mut writes, key, &bare);
+        }
+    }
     links.retain(|key, linked| linked.certified.is_some() && !known_links.contains_key(key));
     for (key @ (payee, ..), linked) in links {
         let Some(held) = known.get(&key) else { continue };
