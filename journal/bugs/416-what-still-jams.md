@@ -2,7 +2,7 @@
 **State:** open. **Found by** a model playing jammed days to their end, after [410](410-acks-of-other-frames.md), [411](411-totals-that-never-come.md) and [412](412-repeats-that-keep-a-jam.md).
 
 Every figure is one run with stand-in signatures and a log of every parcel, on `harrow draw --day DAY --seed N` with a later end. The last request is at hour 24, so the aim is hour 36.
-That build recorded no frames, so no run has the checker's verdict. All but the first column below had [413](413-forged-word-of-a-jam.md) too.
+413 and most of 412 have since been undone, so these are not the figures of today's code. That build recorded no frames, so no run has the checker's verdict. All but the first column below had [413](413-forged-word-of-a-jam.md) too.
 
 ## Valley 70, where the causes were traced
 Each pair is the payments unpaid and the texts not stored, at hour 36. The later columns have untagged payments, and so cannot be held against the first.

@@ -31,7 +31,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [24](24-recovery-with-a-retired-key.md) | A moved account that was recovered under an older charter was silent, with no word of why | fixed |
 | [25](25-locked-out-desk.md) | The desk could never sign again, and so could not replace a dead relay | fixed |
 | [26](26-clashing-names.md) | One cheat halted a ward with two batches of one name, and a long list of locks was cut short | fixed |
-| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed. No rule can free the sum held back, or credit a payee who loses the only certificate. A fix for a stall with one relay dead was built and undone. No fix was tried for one smaller case |
+| [27](27-a-thief-locks-an-account.md) | A thief could lock an account for good, even under a new key | partly fixed |
 | [28](28-wrong-clocks-at-witnesses.md) | A witness whose clock was a day ahead did not vote, and one that had signed a closing under a false date signed no other | fixed, but for two kinds of false closing, for which no fix was tried |
 | [29](29-payee-who-leaves.md) | A payment or a text to a member who then left stayed pending for ever | partly fixed. For a payee who is gone and has not left, no rule can end the payment, and an attempt to close the payer's books failed |
 | [30](30-till-with-a-wrong-clock.md) | A till with a wrong clock never showed a paid sale as paid, or took an old payment for a new sale | partly fixed; the rest is argued to be impossible |
@@ -140,7 +140,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [133](133-a-housemates-sale-is-forgotten.md) | A full till forgot a housemate's newest sale, and not its own oldest | fixed |
 | [134](134-closed-takings-counted-twice.md) | After a closing of an earlier midnight, a checked balance counted closed takings twice | fixed, but for two cases at a replaced till that an earlier version can leave behind. Mends were weighed, and not built |
 | [135](135-a-split-standing-at-the-upgrade.md) | A split that was standing at the upgrade from c985e28 stopped the account, even under a new key | fixed |
-| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | partly fixed; a poser can still stop a village's payments |
+| [136](136-behind-an-added-relay.md) | A relay or a handset whose only way out was an added relay never learnt of that relay | partly fixed |
 | [137](137-notices-with-a-dead-keeper.md) | A village's notices reached nobody while its keeper was dead | fixed, but a handset can miss every broadcast |
 | [138](138-a-leaving-in-force-too-soon.md) | A leaving was shown as in force while another ward could still pay the member | fixed |
 | [139](139-refused-on-old-terms.md) | A handset that had missed a higher limit refused every payment that needed it, for good | partly fixed |
@@ -199,28 +199,28 @@ Not every number is used.
 | [186](186-a-base-behind-the-archive.md) | A till that had archived past a bypass refused every later base | fixed |
 | [187](187-a-checked-balance-can-be-behind.md) | A checked balance can be behind | open |
 | [188](188-a-lost-check-waits-for-idle-relays.md) | A balance stays unchecked for hours if the first three tries of its check are lost | open |
-| [200](200-waking-peers-were-trusted.md) | Three relays on old images woke on each other's word, and a number was spent twice | fixed for every payment that a signer in reach has stored, or whose vote can be taken up |
-| [201](201-three-forgotten-votes.md) | Three forgotten votes could be made up to a certificate | fixed here only where all three wiped relays had started before the tour went on |
+| [200](200-waking-peers-were-trusted.md) | Three relays on old images woke on each other's word, and a number was spent twice | partly fixed |
+| [201](201-three-forgotten-votes.md) | Three forgotten votes could be made up to a certificate | partly fixed |
 | [202](202-awake-with-a-forgotten-vote.md) | A witness that was awake went on voting after it had met a vote that it had forgotten | fixed |
 | [203](203-at-rest-despite-a-doubt.md) | A wiped witness called an account at rest, though it may have voted for a payment of it | fixed |
 | [204](204-caught-up-on-peers-that-lack-it.md) | Relays that were wiped in haste caught up on each other, without the old certificates | partly fixed |
 | [205](205-a-blank-handset-after-a-revival.md) | After a revival, a blank handset spent a number that the ward knew to be used | fixed where the ward holds a later certificate of the account's |
 | [206](206-a-halted-ward-kept-quiet.md) | The desk said *Ready for market* for half an hour after a ward had halted | fixed |
 | [207](207-a-replaced-relay-said-it-was-well.md) | A replaced relay that ran on its retired key said that it was well | fixed |
-| [208](208-replaced-while-a-peer-catches-up.md) | The desk replaces a relay while a wiped one of its ward is catching up | open |
-| [209](209-a-successor-was-the-sixth.md) | Doing what a waiting ward advised spent a completed payment twice | fixed for a replacement |
+| [208](208-replaced-while-a-peer-catches-up.md) | The desk replaces a relay while a wiped one of its ward is catching up | partly fixed |
+| [209](209-a-successor-was-the-sixth.md) | Doing what a waiting ward advised spent a completed payment twice | fixed |
 | [210](210-a-revived-ward-halted-again.md) | A revived ward halted again when a missed payment came back | fixed |
 | [211](211-three-wipes-started-in-turn.md) | Three forgotten votes were made up to a certificate if the third wiped relay started late | fixed where the late signer has heard one of the three start |
-| [212](212-one-dead-link-and-a-power-cut.md) | One dead relay and a power cut halt a ward, where that relay was the only link to another | open |
-| [213](213-one-wipe-sheds-an-early-freeze.md) | A wiped relay votes without an early freeze that two peers hold, or blames sound peers where more do | open |
+| [212](212-one-dead-link-and-a-power-cut.md) | One dead relay and a power cut halt a ward, where that relay was the only link to another | partly fixed |
+| [213](213-one-wipe-sheds-an-early-freeze.md) | A wiped relay votes without an early freeze that two peers hold, or blames sound peers where more do | fixed |
 | [220](220-a-release-before-the-terms.md) | A release got 404 while its payment waited for its terms, and the payment was made | fixed |
-| [221](221-held-requests.md) | A handset guessed whether a pending payment was still wanted | fixed, but for one case below |
-| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | fixed, as far back as the witnesses' history goes |
+| [221](221-held-requests.md) | A handset guessed whether a pending payment was still wanted | fixed |
+| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | partly fixed |
 | [223](223-history-out-of-reach.md) | An old backup's payment lapsed while its history was only out of reach | fixed |
 | [224](224-a-late-backup-pays.md) | A backup that was added after a blank recovery made a payment that the page had called released | fixed |
 | [225](225-a-text-sent-twice.md) | A text was sent twice after a reload or a restore | fixed, the rest by [356](356-a-repeated-text-with-no-start.md) |
 | [226](226-payments-from-another-handset.md) | The pages misread payments that another handset had made | fixed |
-| [240](240-one-payment-two-sales.md) | One payment paid a sale at each of two tills (bugs 30 and 117, K9) | fixed, unless two tills draw the same number |
+| [240](240-one-payment-two-sales.md) | One payment paid a sale at each of two tills (bugs 30 and 117, K9) | partly fixed |
 | [241](241-a-sale-waits-for-a-dead-link.md) | A paid sale stayed at "Cannot tell" for want of its link (K10, bug 155) | fixed |
 | [242](242-a-refund-in-no-day.md) | A refund that was pending at End the day was in no day (TI1, RE1) | fixed |
 | [243](243-an-ended-day-changed.md) | An ended day took in later payments, and its export was not its screen (TI2, TI3, TI11) | fixed |
@@ -233,7 +233,7 @@ Not every number is used.
 | [250](250-the-till-showed-too-much.md) | A sell-only phone read notes and other days, and a till that was left opened everything (TI8, TI9) | fixed |
 | [265](265-opening-balance-to-another.md) | One member's opening balance went to another | fixed |
 | [266](266-opening-balance-stranded.md) | An opening balance was stranded for good | fixed |
-| [267](267-handover-loses-the-list.md) | A handover lost the list of those yet to join | fixed for new exchanges, and in part for older ones |
+| [267](267-handover-loses-the-list.md) | A handover lost the list of those yet to join | partly fixed |
 | [268](268-renamed-then-moved.md) | A corrected name locked a member out after a move to a new key | fixed |
 | [269](269-changes-miss-a-name.md) | A client's copy of the texts kept a corrected name | fixed |
 | [270](270-names-compared-as-text.md) | Commands compared names as text | fixed |
@@ -299,15 +299,15 @@ Not every number is used.
 | [347](347-on-its-way-with-no-modem.md) | A text was on its way with no modem | fixed |
 | [355](355-a-text-that-nothing-orders.md) | A text that nothing orders was never sent, or came out of order in silence | the loss ([72](72-overtaken-by-an-earlier-text.md)) is fixed |
 | [356](356-a-repeated-text-with-no-start.md) | A text's id, repeated with no `start` after a restore, was stored twice | fixed |
-| [357](357-what-repeats-and-marks-miss.md) | Six cases that repeated and unordered texts still get wrong | open |
+| [357](357-what-repeats-and-marks-miss.md) | Six cases that repeated and unordered texts still get wrong | partly fixed |
 | [370](370-the-stewards-name-respelled.md) | A no-break space hid the steward in the list of members | fixed |
 | [371](371-refund-on-a-retired-key.md) | A refund on a retired key stayed pending | fixed |
 | [372](372-sums-that-all-spill-alike.md) | Limits that all spilled into a spare column were read wrongly (P7) | fixed |
-| [373](373-takings-seen-on-a-replacement.md) | A new payment has no count on a replacement handset whose clock is behind | open |
+| [373](373-takings-seen-on-a-replacement.md) | A new payment has no count on a replacement handset whose clock is behind | fixed |
 | [374](374-a-left-till-ends-the-day.md) | A till that was left ended the day and showed notes with no PIN | fixed in the pages |
 | [375](375-a-short-date-not-flagged.md) | After a restore, a date was short and did not say so | fixed |
-| [376](376-a-date-in-another-zone.md) | A morning's takings are listed under the evening before | open |
-| [377](377-an-added-backup-brings-no-days.md) | An added backup brings no days to a handset that has sold or paid | open |
+| [376](376-a-date-in-another-zone.md) | A morning's takings are listed under the evening before | fixed |
+| [377](377-an-added-backup-brings-no-days.md) | An added backup brings no days to a handset that has sold or paid | fixed |
 | [378](378-no-rehearsal-starts.md) | No rehearsal started from the founding's pages | fixed, before any release had it |
 | [380](380-a-random-mark-passed-for-derived.md) | An id that 0.4.0 had paid was paid again after an upgrade and a restore | fixed |
 | [381](381-the-usual-sum-is-held.md) | After a recovery, every `harrow pay` of a usual sum was held | partly fixed |
@@ -315,3 +315,68 @@ Not every number is used.
 | [383](383-ready-before-the-fence.md) | A lost handset paid after its replacement had said that the account was ready | fixed |
 | [384](384-refused-while-behind.md) | A handset that was behind its account refused an affordable payment | fixed |
 | [385](385-a-repeat-was-redated.md) | A repeat after a restore moved a refund to today in the statement | partly fixed |
+| [386](386-two-handsets-out-of-order.md) | Two handsets with one key put texts out of order with no mark, and the feed marked none | partly fixed |
+| [387](387-pages-that-went-by-the-past.md) | Pages acted on what was true when they opened | fixed |
+| [388](388-a-damaged-muted-list.md) | A damaged list of muted members stopped every page | fixed |
+| [389](389-a-ruined-page-took-later-texts.md) | One ruined page of old texts took every later one to that member, and those that were waiting | fixed |
+| [390](390-retractions-for-orders-that-no-till-had.md) | Tills were shown voids for orders that they had never heard of (J1) | fixed |
+| [391](391-ten-links-for-each-payment.md) | A tagged payment's link was repeated all day, and then released into the jam (J2, K10) | partly fixed |
+| [392](392-skipped-links-counted-as-sent.md) | A link's repeats were counted though they were skipped | fixed |
+| [393](393-tags-tipped-the-market-over.md) | With every sale tagged, the main job no longer ended clean | partly fixed |
+| [394](394-four-crossings-after-the-close.md) | After the close, a late payment crossed the jam four times (HA3) | partly fixed |
+| [395](395-history-in-a-jam.md) | A pending payment's certificate was fetched as upkeep (J4), and an urgent history was asked for without pause (J3) | fixed |
+| [396](396-a-flat-till-spent-all-on-acks.md) | A till that came back from a flat battery spent its airtime on acks (HA4) | fixed |
+| [410](410-acks-of-other-frames.md) | Backlogged relays dropped pieces in silence (J5, and probably HA2 and most of J3) | fixed |
+| [411](411-totals-that-never-come.md) | Questions for other wards' totals kept a jam going for days (HA1, K17) | fixed |
+| [412](412-repeats-that-keep-a-jam.md) | Once a round trip took over 12 hours, repeats kept the jam going (J3, K18) | partly fixed |
+| [413](413-forged-word-of-a-jam.md) | One forged frame every 45 minutes made the whole valley wait (K26, K34, bug 58) | open |
+| [414](414-a-forged-arrival-in-a-jam.md) | During any jam, a forged arrival stopped a text's retries for 12 hours (bug 113) | open |
+| [416](416-what-still-jams.md) | Storms, doubled days and forked valleys drain, but not within 12 hours (K17, K18, bugs 58 and 172) | open |
+| [430](430-a-restored-witness-kept-no-doubts.md) | Three relays on old images backed a rival to a vote that they could not take up | partly fixed |
+| [431](431-a-postdated-batch-passed-the-fence.md) | A postdated batch passed the fence behind three wipes | partly fixed |
+| [432](432-an-old-successor-counted-as-new.md) | A relay that was replaced long ago counted as a new one when it was wiped | fixed |
+| [433](433-a-lock-of-a-moved-key.md) | After a move, a wiped witness was said to wake without a lock that three peers hold | partly fixed |
+| [434](434-the-desk-advised-a-replacement.md) | The desk still advised replacing the two relays that a ward waited for | fixed |
+| [440](440-a-chained-vote-was-doubted-for-good.md) | A chained vote was doubted for good, and two dead relays then halted an honest account | fixed |
+| [441](441-a-vote-under-another-head.md) | A chained vote under another head passed for the vote that a witness had lost | fixed |
+| [442](442-an-image-from-before-a-wipe.md) | An image from before an earlier wipe excludes a vote that its relay did cast | open |
+| [450](450-a-young-request-was-not-held.md) | A payment of the last 15 minutes was made though it had been made again elsewhere | partly fixed |
+| [451](451-a-correction-passed-the-limit.md) | Correcting an opening balance took a member below their limit | fixed |
+| [452](452-a-sale-paid-again-after-a-restore.md) | A sale was paid again while the history was unlisted | fixed |
+| [453](453-a-refund-of-the-rest.md) | A refund of "the rest" ended a second way after a restore | partly fixed |
+| [454](454-a-repeated-refund-in-a-second-day.md) | A repeat moved to today, and a repeated refund came off today's takings | fixed |
+| [455](455-recovered-lines-had-the-time-of-recovery.md) | After a recovery, the statement gave earlier payments the time of the recovery | partly fixed |
+| [456](456-wrong-balances-of-a-jammed-day.md) | Two jammed days of release 0.2.0 ended with "wrong balances" | partly fixed |
+| [457](457-refused-with-a-new-taking.md) | A payment was refused though another ward had just certified a taking that covered it | partly fixed |
+| [458](458-a-known-curb-waited-for-the-log.md) | A handset that knew of a curb refused nothing until it had the whole log | fixed |
+| [459](459-completed-payments-turn-pending.md) | After a recovery, completed payments are shown as pending | open |
+| [460](460-two-handsets-take-over-for-ever.md) | Two idle handsets with one key keep taking over from each other | open |
+| [470](470-a-left-session-kept-its-rights.md) | A phone that was left at the till was locked only by its page (TI9) | fixed |
+| [471](471-plain-http.md) | The PIN, the cookie and the recovery words crossed the Wi-Fi in plain HTTP (54, K25) | partly fixed |
+| [472](472-a-till-for-the-wrong-member.md) | A helper's phone sold for the wrong member (t10-7, t10-8) | fixed |
+| [473](473-stolen-keys.md) | An upgrade was signed with no PIN, and what stolen keys can still do (K27 to K30) | partly fixed |
+| [490](490-a-lost-days-refund-counted-today.md) | A restored till took a refund of days ago off today's total | fixed |
+| [491](491-an-upgrade-moved-a-refund.md) | After an upgrade, a refund of an earlier day came off today's total | fixed |
+| [492](492-a-guest-cost-the-till-a-day.md) | After a guest's payment, a till left a taking out of every day | fixed |
+| [493](493-two-queries-of-the-last-release.md) | Two queries that 0.4.0 allowed had changed | fixed |
+| [494](494-a-repeated-sale-asked-twice.md) | A sale that was repeated after a restore asked its customer to pay again | partly fixed |
+| [495](495-verify-left-two-fields-out.md) | A receipt with a false exchange or refund was called genuine | fixed |
+| [496](496-a-till-that-cannot-know-said-none.md) | A till that could not know said that there was nothing | fixed |
+| [510](510-an-office-follows-the-first-member.md) | The offices of steward and deputy followed whoever was first in a household | fixed |
+| [511](511-an-audit-of-copies-accuses.md) | `harrow audit` accused honest members if the folders were copied at different times | fixed |
+| [512](512-a-new-desk-waits-out-a-jam.md) | A new steward's desk could not sign for over two hours | partly fixed |
+| [530](530-a-modem-that-is-always-busy.md) | A modem that called every channel busy silenced a handset that claimed to be well | fixed |
+| [531](531-frames-on-a-refused-tuning.md) | Frames went out after the modem had refused their tuning | fixed |
+| [532](532-a-stalled-forwarder.md) | A stalled packet forwarder was handed frame after frame | fixed |
+| [533](533-pulls-in-turn.md) | Two handsets that pulled a notice in turn never got their own copies, and a member could take them all | fixed |
+| [534](534-a-hundred-certificates.md) | A hundred `Missed` drew a hundred certificates from a stall | fixed |
+| [535](535-told-and-silent.md) | One who kept asking for a market's certificate kept a witness from telling anyone else there | fixed |
+| [536](536-a-flat-clock-battery.md) | A relay with a flat clock battery that restarted within every five days never dropped a record | fixed |
+| [550](550-merged-cells.md) | A workbook's merged cells were read as blank | fixed |
+| [551](551-an-interrupted-payment.md) | `harrow pay` said nothing when it was interrupted, though the money had moved | fixed |
+| [552](552-two-liars-drawn-in-a-row.md) | A witness could go on comparing its log with two liars alone | fixed |
+| [553](553-a-receipt-for-a-sum.md) | A stall receipted a payment whose certificate it never stored or showed | fixed |
+| [554](554-gaps-in-the-marks.md) | Five cases that the fixes for two handsets and damaged outboxes got wrong | fixed |
+| [555](555-added-backups-and-the-till.md) | Six wrong answers of a till that has been restored | open |
+| [556](556-doors-desk-and-pages.md) | Ten cases that the fixes of doors, offices, pages and sheets leave or bring | open |
+| [557](557-three-slips-of-fixes.md) | Three bugs that came with other fixes | fixed |
