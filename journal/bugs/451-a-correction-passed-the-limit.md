@@ -1,5 +1,5 @@
 # 451. Correcting an opening balance took a member below their limit
-**State:** fixed. Models found it on real processes (t6-6, t7-2 and t7-6). It was left over from [bug 296](296-a-reassignment-that-others-miss.md).
+**State:** fixed. Models found it on real processes. It was left over from [bug 296](296-a-reassignment-that-others-miss.md).
 
 ## How it showed
 Pat had no credit, spent 80.00 that was Trish's, and stood at -80.00 once the steward gave it to Trish. And a balance that was made to wait a second time lost its listed village and limit.

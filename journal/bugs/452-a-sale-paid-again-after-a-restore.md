@@ -1,5 +1,5 @@
 # 452. A sale was paid again while the history was unlisted
-**State:** fixed. Found by a model, testing the pages on real processes (t10-2).
+**State:** fixed. Found by a model, testing the pages on real processes.
 
 ## How it showed
 After a recovery a paid request had its button again, and was paid twice with no warning.

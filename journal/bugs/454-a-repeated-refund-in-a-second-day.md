@@ -1,5 +1,5 @@
 # 454. A repeat moved to today, and a repeated refund came off today's takings
-**State:** fixed. Found by a model, testing the till on real processes (t9-2). The first part was left over from [bug 385](385-a-repeat-was-redated.md).
+**State:** fixed. Found by a model, testing the till on real processes. The first part was left over from [bug 385](385-a-repeat-was-redated.md).
 
 ## How it showed
 A refund of 9.00 was repeated on a replacement till three days later. No money moved, and *Today* went from 0.50 to -8.50.

@@ -1,5 +1,5 @@
 # 455. After a recovery, the statement gave earlier payments the time of the recovery
-**State:** partly fixed. Found by a model, testing the pages on real processes (t10-9).
+**State:** partly fixed. Found by a model, testing the pages on real processes.
 
 ## How it showed
 Payments that were five hours old were dated minutes ago, so an export with `--since` gave them again.

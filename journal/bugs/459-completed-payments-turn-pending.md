@@ -1,5 +1,5 @@
 # 459. After a recovery, completed payments are shown as pending
-**State:** open. Found by a model, testing the API on real processes (t9-5).
+**State:** open. Found by a model, testing the API on real processes.
 
 ## How it showed
 Ann paid Eve, whose handset was off, and then completed eight payments to Bob. Bob switched off, and Ann recovered on a blank handset. An hour later her statement showed all eight as pending. The lines kept `moved: true`, and the balance was right.

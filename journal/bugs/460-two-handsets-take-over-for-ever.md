@@ -1,5 +1,5 @@
 # 460. Two idle handsets with one key keep taking over from each other
-**State:** open. Found by a model, testing the API on real processes (t9-4).
+**State:** open. Found by a model, testing the API on real processes.
 
 ## How it showed
 Ann recovered on a second handset and left the first on. With nobody paying, they used 5 and 9 of the account's numbers in two runs of 2.5 hours. In other runs their balances were unchecked for up to 42% of a 25-minute spell, and the relays spent three times the airtime. No money moved wrongly.

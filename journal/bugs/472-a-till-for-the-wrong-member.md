@@ -1,4 +1,4 @@
-# 472. A helper's phone sold for the wrong member (t10-7, t10-8)
+# 472. A helper's phone sold for the wrong member
 **State:** fixed. **Found by** a model, testing the pages.
 
 ## How it showed

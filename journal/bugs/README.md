@@ -215,7 +215,7 @@ Not every number is used.
 | [213](213-one-wipe-sheds-an-early-freeze.md) | A wiped relay votes without an early freeze that two peers hold, or blames sound peers where more do | fixed |
 | [220](220-a-release-before-the-terms.md) | A release got 404 while its payment waited for its terms, and the payment was made | fixed |
 | [221](221-held-requests.md) | A handset guessed whether a pending payment was still wanted | fixed |
-| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | partly fixed |
+| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | fixed |
 | [223](223-history-out-of-reach.md) | An old backup's payment lapsed while its history was only out of reach | fixed |
 | [224](224-a-late-backup-pays.md) | A backup that was added after a blank recovery made a payment that the page had called released | fixed |
 | [225](225-a-text-sent-twice.md) | A text was sent twice after a reload or a restore | fixed, the rest by [356](356-a-repeated-text-with-no-start.md) |
@@ -252,7 +252,7 @@ Not every number is used.
 | [293](293-a-tipped-sale-called-unpaid.md) | A sale that was paid in parts or with a tip was called unpaid | fixed |
 | [294](294-a-reassigned-debt-passes-the-limit.md) | A reassigned opening debt could be larger than its member's limit | fixed |
 | [295](295-the-opening-column-again.md) | A sheet's opening balance was still taken for the closing one | fixed |
-| [296](296-a-reassignment-that-others-miss.md) | A reassigned opening balance left a checked balance and a finished audit wrong | partly fixed |
+| [296](296-a-reassignment-that-others-miss.md) | A reassigned opening balance left a checked balance and a finished audit wrong | fixed |
 | [297](297-a-housemate-left-with-no-pin.md) | Mending two damaged files left a housemate with no PIN | fixed |
 | [298](298-a-line-that-hangs-one-way.md) | A modem's line that took no commands was not reopened while it heard traffic | fixed |
 | [300](300-a-date-as-a-limit.md) | A date in a workbook became a limit of 46519.00 | fixed |
@@ -314,7 +314,7 @@ Not every number is used.
 | [382](382-a-refused-id-was-paid.md) | A refused id was paid when it was repeated after a restore | fixed |
 | [383](383-ready-before-the-fence.md) | A lost handset paid after its replacement had said that the account was ready | fixed |
 | [384](384-refused-while-behind.md) | A handset that was behind its account refused an affordable payment | fixed |
-| [385](385-a-repeat-was-redated.md) | A repeat after a restore moved a refund to today in the statement | partly fixed |
+| [385](385-a-repeat-was-redated.md) | A repeat after a restore moved a refund to today in the statement | fixed |
 | [386](386-two-handsets-out-of-order.md) | Two handsets with one key put texts out of order with no mark, and the feed marked none | partly fixed |
 | [387](387-pages-that-went-by-the-past.md) | Pages acted on what was true when they opened | fixed |
 | [388](388-a-damaged-muted-list.md) | A damaged list of muted members stopped every page | fixed |
@@ -335,7 +335,7 @@ Not every number is used.
 | [430](430-a-restored-witness-kept-no-doubts.md) | Three relays on old images backed a rival to a vote that they could not take up | partly fixed |
 | [431](431-a-postdated-batch-passed-the-fence.md) | A postdated batch passed the fence behind three wipes | partly fixed |
 | [432](432-an-old-successor-counted-as-new.md) | A relay that was replaced long ago counted as a new one when it was wiped | fixed |
-| [433](433-a-lock-of-a-moved-key.md) | After a move, a wiped witness was said to wake without a lock that three peers hold | partly fixed |
+| [433](433-a-lock-of-a-moved-key.md) | After a move, a wiped witness was said to wake without a lock that three peers hold | not found |
 | [434](434-the-desk-advised-a-replacement.md) | The desk still advised replacing the two relays that a ward waited for | fixed |
 | [440](440-a-chained-vote-was-doubted-for-good.md) | A chained vote was doubted for good, and two dead relays then halted an honest account | fixed |
 | [441](441-a-vote-under-another-head.md) | A chained vote under another head passed for the vote that a witness had lost | fixed |
@@ -346,14 +346,14 @@ Not every number is used.
 | [453](453-a-refund-of-the-rest.md) | A refund of "the rest" ended a second way after a restore | partly fixed |
 | [454](454-a-repeated-refund-in-a-second-day.md) | A repeat moved to today, and a repeated refund came off today's takings | fixed |
 | [455](455-recovered-lines-had-the-time-of-recovery.md) | After a recovery, the statement gave earlier payments the time of the recovery | partly fixed |
-| [456](456-wrong-balances-of-a-jammed-day.md) | Two jammed days of release 0.2.0 ended with "wrong balances" | partly fixed |
+| [456](456-wrong-balances-of-a-jammed-day.md) | Two jammed days of release 0.2.0 ended with "wrong balances" | explained |
 | [457](457-refused-with-a-new-taking.md) | A payment was refused though another ward had just certified a taking that covered it | partly fixed |
 | [458](458-a-known-curb-waited-for-the-log.md) | A handset that knew of a curb refused nothing until it had the whole log | fixed |
 | [459](459-completed-payments-turn-pending.md) | After a recovery, completed payments are shown as pending | open |
 | [460](460-two-handsets-take-over-for-ever.md) | Two idle handsets with one key keep taking over from each other | open |
 | [470](470-a-left-session-kept-its-rights.md) | A phone that was left at the till was locked only by its page (TI9) | fixed |
 | [471](471-plain-http.md) | The PIN, the cookie and the recovery words crossed the Wi-Fi in plain HTTP (54, K25) | partly fixed |
-| [472](472-a-till-for-the-wrong-member.md) | A helper's phone sold for the wrong member (t10-7, t10-8) | fixed |
+| [472](472-a-till-for-the-wrong-member.md) | A helper's phone sold for the wrong member | fixed |
 | [473](473-stolen-keys.md) | An upgrade was signed with no PIN, and what stolen keys can still do (K27 to K30) | partly fixed |
 | [490](490-a-lost-days-refund-counted-today.md) | A restored till took a refund of days ago off today's total | fixed |
 | [491](491-an-upgrade-moved-a-refund.md) | After an upgrade, a refund of an earlier day came off today's total | fixed |
