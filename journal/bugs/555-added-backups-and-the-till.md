@@ -9,3 +9,5 @@
 | A paid sale is repeated on a blank handset at once | `may_be_paid` is false until backfill | `may_have_paid_first_try` reads only takings that are held | older |
 | Another date is asked of a guest, or of a blank handset with no relay | 0.00, with no warning | `Period::new` needs `whole_from` | older |
 | A cancelled sale is repeated on a blank handset | It waits, though its customer was told not to pay | Only the lost disk knew | 494 |
+
+A lead, by reading: `Book::merge` may count twice the lines that the newer backup has reduced to sums.
