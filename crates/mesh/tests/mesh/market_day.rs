@@ -315,11 +315,6 @@ fn a_writer_who_hears_that_its_text_reached_the_market_does_not_give_it_to_the_r
 fn what_was_shared_with_another_village_in_the_square_goes_by_relay_only_after_the_close() {
     for seed in 0..3 {
         let valley = &mut large_market_day(seed);
-        // Mail is kept only from relays that were lately heard to be busy. A real square hears them with each certificate.
-        for _ in 0..6 {
-            cry(valley, 3);
-            trade(valley, 20);
-        }
         write(valley, SHOPPER, WESTERNER);
         trade(valley, 180);
         walk(valley, SHOPPER, EAST);
