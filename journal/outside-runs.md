@@ -231,3 +231,7 @@ In the one pair of runs that were made side by side, it was about an hour later 
 | ab0efe1 | 3 | 92 | 47 | 22 | half in use |
 
 Where that was looked at, the backlogs were still shrinking. No check of safety failed, but once that of limits, which lacked a credit that was still on its way: every audit had that member within the limit.
+
+## Ten stories at `61f8f1b6`
+Seed 7219, with upgrades from 0.4.0. Two more were stopped unfinished. It exits with 1, for two new breaches that are not traced:
+T3 in `texts_from_a_blank_handset_and_then_a_backup`, where the old text came marked and was not given up, and A12 in `every_node_is_upgraded`, where the feed differs, perhaps by its new field `unordered`.
