@@ -110,8 +110,11 @@ mod tests {
     #[test]
     fn a_household_is_one_however_its_name_is_capitalised() {
         let places = tables::read_places(b"name,kind,east_km,north_km\nFoot,village,0,0\n").unwrap();
-        let mut members =
-            tables::read_members(b"name,village,household\nA,Foot,mill\nB,Foot,Mill\nC,Foot,farm\n").unwrap();
+        let mut members = tables::read_members(
+            b"name,village,household\nA,Foot,mill\nB,Foot,Mill\nC,Foot,farm\n",
+            "Harrow",
+        )
+        .unwrap();
         members.iter_mut().for_each(|member| member.application = "a slip".into());
         let proposal = Proposal { places, members, ..Proposal::default() };
         let handsets = proposal.layout().accounts.into_iter().map(|(_, handset)| handset.index());

@@ -129,10 +129,11 @@ impl Proposal {
         let terms = String::from_utf8(bytes(TERMS)?)
             .reading(&folder.join(TERMS), "save it as plain text in UTF-8")?;
         let members = bytes(MEMBERS)?;
+        let terms: Terms = toml::from_str(&terms).context(TERMS)?;
         let mut proposal = Self {
-            terms: toml::from_str(&terms).context(TERMS)?,
             places: tables::read_places(&bytes(PLACES)?).context(PLACES)?,
-            members: tables::read_members(&members).context(MEMBERS)?,
+            members: tables::read_members(&members, &terms.currency).context(MEMBERS)?,
+            terms,
         };
         let notes =
             tables::members_sheet(&members)?.notes().iter().map(|it| format!("{MEMBERS}: {it}")).collect();

@@ -56,9 +56,9 @@ fn project([latitude, longitude]: [f64; 2], origin: [f64; 2]) -> [f64; 2] {
 }
 
 /// A `limit` is written as people write money, and is 0 if left out.
-pub fn read_members(file: &[u8]) -> Result<Vec<Member>> {
+pub fn read_members(file: &[u8], currency: &str) -> Result<Vec<Member>> {
     let mut names = Names::default();
-    members_sheet(file)?.convert(|row| read_member(row, &mut names))
+    members_sheet(file)?.in_currency(currency).convert(|row| read_member(row, &mut names))
 }
 
 /// It is refused if it has sums of money that the exchange would be founded without.
@@ -116,7 +116,7 @@ impl Proposal {
     /// Adds the members on a sheet's sound lines. One that differs from the listed member of its name is a
     /// fault, since it may be someone else, unless the steward has asked to `update`.
     pub fn import_members(&mut self, file: &[u8], update: bool) -> Result<Import> {
-        let sheet = members_sheet(file)?;
+        let sheet = members_sheet(file)?.in_currency(&self.terms.currency);
         sheet.require_somebody()?;
         // A spreadsheet is seldom careful of capitals, so the plan's own spelling is kept.
         let listed: HashMap<_, _> = self.members.iter().map(|it| spelling(&it.name)).zip(0..).collect();

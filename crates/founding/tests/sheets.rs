@@ -6,7 +6,7 @@ use harrow_sheet::Import;
 use rust_xlsxwriter::Workbook;
 
 fn read_members(sheet: impl AsRef<[u8]>) -> Result<Vec<Member>> {
-    tables::read_members(sheet.as_ref())
+    tables::read_members(sheet.as_ref(), "Harrow")
 }
 
 fn read_places(sheet: &str) -> Result<Vec<Place>> {
@@ -207,9 +207,7 @@ fn members_are_found_behind_a_worksheet_of_notes() {
 #[test]
 fn a_balance_of_some_date_is_not_taken_beside_another_column_of_balances() {
     let read = |headings| {
-        tables::read_members(
-            format!("name,village,limit,{headings}\nAnn,V,50,10,-30\nBen,V,50,-10,30\n").as_bytes(),
-        )
+        read_members(format!("name,village,limit,{headings}\nAnn,V,50,10,-30\nBen,V,50,-10,30\n").as_bytes())
     };
     for headings in
         ["Balance (1 Jan),Closing balance", "Opening balance,Closing", "OpeningBalance,ClosingBalance"]

@@ -5,7 +5,7 @@ use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
 
 /// Each member's name and limit, or the refusal.
 fn read(file: impl AsRef<[u8]>) -> String {
-    match tables::read_members(file.as_ref()) {
+    match tables::read_members(file.as_ref(), "Harrow") {
         Ok(all) => Vec::from_iter(all.iter().map(|it| format!("{} {}", it.name, it.limit))).join(", "),
         Err(error) => format!("{error:#}"),
     }
@@ -42,7 +42,10 @@ fn a_date_or_a_time_is_no_sum() {
 fn a_date_in_another_column_is_kept_as_a_date() {
     let format = Format::new().set_num_format("d-mmm");
     let file = workbook(|page| page.write_with_format(1, 3, 46519, &format).unwrap());
-    assert_eq!(tables::read_members(&file).unwrap()[0].other, [("Joined".into(), "2027-05-12".into())]);
+    assert_eq!(
+        tables::read_members(&file, "Harrow").unwrap()[0].other,
+        [("Joined".into(), "2027-05-12".into())]
+    );
 }
 
 #[test]
@@ -77,7 +80,22 @@ fn a_heading_that_gives_sums_another_scale_or_sign_is_refused() {
     for unit in ["pence", "in cents", "£'000", "DR"] {
         assert_refused(with(unit), 2, "another scale or sign");
     }
-    assert_eq!(["£", "Harrows", "up to 1000"].map(|unit| read(with(unit))), ["Ben 600"; 3]);
+    assert_eq!(["£", "Harrows"].map(|unit| read(with(unit))), ["Ben 600"; 2]);
+}
+
+#[test]
+fn a_heading_is_refused_unless_its_remark_is_known_to_leave_the_sums_as_they_are() {
+    let with = |remark| format!("name;village;Limit {remark}\nBen;Foot;6\n");
+    let signs = ["(owing)", "(debt)", "(due)", "(debits)", "(-)", "(£) owing", "(Soll)"];
+    let scales =
+        ["(1000s)", "(x1,000)", "(1000)", "(hundreds)", "(¢)", "(c)", "¢", "%", "(£m)", "(1 Jan, £000)"];
+    for remark in signs.into_iter().chain(scales) {
+        assert_refused(with(remark), 2, "another scale or sign");
+    }
+    for remark in ["€", "*", "(GBP)", "(in harrows)", "(Harrow)", "(as at 31st March 2027)", "(2027-03-31)"]
+    {
+        assert_eq!(read(with(remark)), "Ben 600", "{remark}");
+    }
 }
 
 #[test]

@@ -55,26 +55,6 @@ pub fn column_of(heading: &str, known: &[Column]) -> Option<Column> {
     known.iter().copied().find(|column| column.iter().any(is_meant))
 }
 
-/// Whether the unit in brackets is one in which a sum would be misread, as in `Limit (pence)` or `Balance (DR)`.
-pub fn has_other_unit(heading: &str) -> bool {
-    const UNITS: [&str; 12] = [
-        "p",
-        "pence",
-        "pennies",
-        "cent",
-        "cents",
-        "hundredths",
-        "k",
-        "thousands",
-        "dr",
-        "debit",
-        "owed",
-        "owes",
-    ];
-    let unit = heading.split_once('(').map_or("", |(_, unit)| unit);
-    has_word(unit, &UNITS) || unit.chars().filter(char::is_ascii_digit).eq("000".chars())
-}
-
 /// Whether one of `words`, which are in lower case, is a word of the text.
 pub fn has_word(text: &str, words: &[&str]) -> bool {
     text.to_lowercase().split(|it: char| !it.is_alphabetic()).any(|it| words.contains(&it))

@@ -7,6 +7,7 @@ pub mod members;
 mod money;
 mod row;
 mod text;
+mod units;
 mod workbook;
 
 use anyhow::{Result, bail, ensure};
@@ -63,6 +64,7 @@ pub struct Sheet {
     table: Table,
     /// By column: see [`Table::holds_figures`].
     holds_figures: Vec<bool>,
+    currency: String,
 }
 
 impl Sheet {
@@ -86,12 +88,24 @@ impl Sheet {
         }
         table.notes.extend(total.map(|(line, _)| format!("Line {line} is a total, and is left out.")));
         let holds_figures = (0..headings.len()).map(|place| table.holds_figures(place)).collect();
-        let sheet = Self { headings, line, header_cells: header.len(), table, holds_figures };
+        let sheet = Self {
+            headings,
+            line,
+            header_cells: header.len(),
+            table,
+            holds_figures,
+            currency: String::new(),
+        };
         if let Some(twice) = sheet.headings.iter().filter_map(|it| it.1).duplicates().next() {
             let both = sheet.headings.iter().filter(|it| it.1 == Some(twice)).map(|it| &it.0).join("” and “");
             bail!("line {line}: the columns “{both}” both give the {}: keep one", twice[0]);
         }
         sheet.check_rival_sums().map(|()| sheet)
+    }
+
+    /// Lets a heading name this currency, as in `Limit (Harrows)`.
+    pub fn in_currency(self, currency: &str) -> Self {
+        Self { currency: currency.into(), ..self }
     }
 
     /// A blank file has no rows, and needs no headings.

@@ -1,7 +1,7 @@
 //! Sums as spreadsheets show them: `50`, `£1,500.00`, `1.500,00 €`, `-30`, `30-` or `(30.00)`.
 
 const MINUSES: [char; 3] = ['-', '−', '–'];
-const ORNAMENTS: [char; 7] = ['£', '$', '€', '¥', '+', '(', ')'];
+pub const CURRENCY_SIGNS: [char; 4] = ['£', '$', '€', '¥'];
 
 /// Whether it has a minus sign at either end, or is in brackets.
 pub fn is_negative(sum: &str) -> bool {
@@ -12,8 +12,8 @@ pub fn is_negative(sum: &str) -> bool {
 
 /// `None` if it is no sum, or could be either of two. That is so of `1.500`, and of `1,500` with `decimal_commas`.
 pub fn hundredths(sum: &str, decimal_commas: bool) -> Option<i64> {
-    let figures =
-        sum.trim_matches(|it: char| it.is_whitespace() || MINUSES.contains(&it) || ORNAMENTS.contains(&it));
+    let is_sign = |it| MINUSES.contains(&it) || CURRENCY_SIGNS.contains(&it) || "+()".contains(it);
+    let figures = sum.trim_matches(|it: char| it.is_whitespace() || is_sign(it));
     let (units, cents) =
         figures.rsplit_once(['.', ',']).filter(|it| it.1.len() <= 2).unwrap_or((figures, ""));
     let point = figures[units.len()..].chars().next();

@@ -4,9 +4,9 @@ use anyhow::{Context, Error, Result, bail, ensure};
 use csv::StringRecord;
 
 use crate::file::Mark;
-use crate::headings::{has_one_cell, has_other_unit, is_total};
+use crate::headings::{has_one_cell, is_total};
 use crate::members::SUMS;
-use crate::{Column, OtherCells, Sheet, money};
+use crate::{Column, OtherCells, Sheet, money, units};
 
 pub struct Row<'a> {
     pub(crate) sheet: &'a Sheet,
@@ -30,8 +30,8 @@ impl Row<'_> {
         self.check_whole(place, column)?;
         let heading = &self.sheet.headings[place].0;
         ensure!(
-            !has_other_unit(heading),
-            "“{heading}” gives its sums another scale or sign: convert them to sums like 15.50, with a minus for a debt, and head the column “{}”",
+            units::is_plain(heading, &self.sheet.currency),
+            "“{heading}” may give its sums another scale or sign: write them like 15.50, with a minus for a debt, and head the column “{}”",
             column[0]
         );
         let cell = match self.mark(place) {

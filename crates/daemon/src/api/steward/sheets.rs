@@ -49,7 +49,8 @@ pub(super) async fn import(
 
 /// Tries each row's change on `charter`, a copy.
 fn plan(file: &[u8], mut charter: Charter, mut register: Register) -> Result<(Import, Vec<Change>)> {
-    let sheet = Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, APPLICATION]].concat())?;
+    let sheet = Sheet::read(file, &[&NAMES[..], &[VILLAGE, LIMIT, APPLICATION]].concat())?
+        .in_currency(&charter.stewardship.currency);
     sheet.require_names().and(sheet.require_somebody())?;
     ensure!(sheet.has(LIMIT) || sheet.has(APPLICATION), "add a column headed “limit” or “application”");
     let mut in_sheet = Names::default();
