@@ -3,7 +3,7 @@
 //! A witness holds all that its own vote rested on, but another ward's payments only as a sum. So an account can be
 //! judged as far as a certificate that is on the disk of one of its signers, if the audit has seen as much as those sums.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::Disk;
@@ -19,6 +19,8 @@ pub struct Skew<'a> {
     editions: BTreeMap<RelayId, u32>,
     /// Each payer's last number whose certificate one of its signers holds.
     signed_until: BTreeMap<MemberId, Seq>,
+    /// The signers that hold such a certificate of each payer's.
+    signers: BTreeSet<(MemberId, RelayId)>,
     /// What each of a member's witnesses knows another ward to have paid them.
     credits: BTreeMap<(MemberId, WardId), BTreeMap<RelayId, i128>>,
     /// What the audit has counted of each ward's payments to a member.
@@ -27,8 +29,8 @@ pub struct Skew<'a> {
 
 impl<'a> Skew<'a> {
     pub fn new(charter: &'a Charter) -> Self {
-        let (editions, signed_until, credits, counted) = Default::default();
-        Self { charter, editions, signed_until, credits, counted }
+        let (editions, signed_until, signers, credits, counted) = Default::default();
+        Self { charter, editions, signed_until, signers, credits, counted }
     }
 
     pub fn note_disk(&mut self, relay: RelayId, disk: &Disk, edition: u32) {
@@ -43,6 +45,7 @@ impl<'a> Skew<'a> {
         let seats = self.charter.ward(certificate.batch.ward).seats;
         if certificate.tally.votes.keys().any(|&seat| seats[seat] == holder) {
             certificate.certified().for_each(|(_, it)| raise(&mut self.signed_until, it.payer, it.seq));
+            self.signers.extend(certificate.certified().map(|(_, it)| (it.payer, holder)));
         }
     }
 
@@ -82,8 +85,10 @@ impl<'a> Skew<'a> {
             *doubts.entry(own).or_default() += order.heeded().map_or(order.amount(), |_| excess);
         }
         for (source, credits) in self.credits.range((member, WardId(0))..=(member, WardId(u16::MAX))) {
-            let uncounted =
-                self.attested(own, credits).saturating_sub(*self.counted.get(source).unwrap_or(&0));
+            // One signer's disk has an order judged, so one is also believed about the sums that it rested on.
+            let of_signers = credits.iter().filter(|&(&relay, _)| self.signers.contains(&(member, relay)));
+            let known = of_signers.map(|(_, &sum)| sum).fold(self.attested(own, credits), i128::max);
+            let uncounted = known.saturating_sub(*self.counted.get(source).unwrap_or(&0));
             *doubts.entry(source.1).or_default() += uncounted.clamp(0, excess);
         }
         doubts.retain(|_, sum: &mut i128| *sum > 0);

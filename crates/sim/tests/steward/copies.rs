@@ -20,6 +20,11 @@ fn two_wards() -> (Draft, [(MemberId, MemberId); 2]) {
 
 /// The findings if the witnesses of `early` are copied before most of the trade, and the rest after it.
 fn findings(scenario: &Scenario, tasks: &[(u64, Task)], early: MemberId) -> Vec<String> {
+    findings_of_each(scenario, tasks, &[scenario.charter.witnesses(early).to_vec()]).concat()
+}
+
+/// The same for each of these sets of early relays.
+fn findings_of_each(scenario: &Scenario, tasks: &[(u64, Task)], early: &[Vec<RelayId>]) -> Vec<Vec<String>> {
     let (charter, mut simulation) = (&scenario.charter, play(scenario, tasks, FIRST_COPY));
     let copy = |it: &Simulation<()>| {
         Vec::from_iter(charter.relays_in_service().map(|relay| (relay, it.disk(relay.into()).clone())))
@@ -33,7 +38,7 @@ fn findings(scenario: &Scenario, tasks: &[(u64, Task)], early: MemberId) -> Vec<
         harrow_node::audit(charter, &harrow_charter::signature::Pairings, disks.map(|(id, disk)| (*id, disk)))
     };
     assert_eq!(audit(&[]).findings, [""; 0]);
-    audit(charter.witnesses(early)).findings
+    early.iter().map(|old| audit(old).findings).collect()
 }
 
 fn assert_only_asks_for_new_copies(findings: &[String]) {
@@ -49,6 +54,21 @@ fn one_who_has_spent_takings_from_a_ward_that_was_copied_earlier_is_not_accused(
     let (valley, [(_, payer), (payee, shop)]) = two_wards();
     let trade = twenty_payments(payer, payee).chain([(4 * HOUR, pay(20, payee, shop, 2000))]);
     assert_only_asks_for_new_copies(&findings(&scenario_in(valley, trade), &[], payer));
+}
+
+#[test]
+fn whichever_of_their_own_witnesses_were_copied_earlier_too() {
+    let (valley, [(_, payer), (payee, shop)]) = two_wards();
+    let trade = twenty_payments(payer, payee).chain([(4 * HOUR, pay(20, payee, shop, 2000))]);
+    let scenario = scenario_in(valley, trade);
+    let [others, own] = [payer, payee].map(|it| scenario.charter.witnesses(it));
+    let early = |seats: u8| {
+        let chosen = (0..own.len()).filter(|seat| seats >> seat & 1 == 1).map(|seat| own[seat]);
+        Vec::from_iter(chosen.chain(others.iter().copied()))
+    };
+    let findings = findings_of_each(&scenario, &[], &Vec::from_iter((0..128).map(early))).concat();
+    assert!(!findings.is_empty());
+    findings.chunks(1).for_each(assert_only_asks_for_new_copies);
 }
 
 /// The payee's ward is shown the certificate, but not the payer's earlier number, nor the taking that covered both.
