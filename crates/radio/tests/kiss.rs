@@ -348,3 +348,25 @@ fn a_board_that_has_refused_a_tuning_is_given_no_frame_for_it_until_it_takes_it(
     host.modem.handle_command(Time::ZERO, send(ROOM, b"hello"));
     assert_eq!((host.modem.owes_answer(), host.modem.mismatch()), (true, None));
 }
+
+#[test]
+fn nor_is_one_that_gives_no_error_and_reports_the_tuning_that_it_had() {
+    for is_only_listening in [false, true] {
+        let (_folder, _, mut board, mut host) = plugged_in();
+        let command = if is_only_listening { Command::Listen(ROOM) } else { Command::Sense(ROOM) };
+        host.modem.handle_command(Time::ZERO, command);
+        host.modem.handle_timeout(Time::ZERO);
+        board.say(TUNED_COMMON);
+        (0..2).for_each(|_| host.take_signal());
+        assert_eq!(host.modem.mismatch(), None, "that may be its answer to an earlier question");
+        if is_only_listening {
+            host.modem.handle_timeout(host.modem.poll_timeout().unwrap());
+        } else {
+            board.say(b"\xc0\x06\x8e\x00\xc0");
+            host.next_event();
+        }
+        assert_eq!(host.modem.mismatch(), Some(Mismatch::TuningNotSet));
+        host.modem.handle_command(Time::ZERO, send(ROOM, b"astray"));
+        assert_eq!((host.modem.owes_answer(), host.modem.refusals().count), (false, 1));
+    }
+}

@@ -43,8 +43,7 @@ pub struct Modem {
     told: Option<Tuning>,
     /// What the modem last said of itself, which labels the packets that follow.
     tuned: Option<Tuning>,
-    /// The modem's last reply was an error. If its tuning comes next, that was its answer to being tuned.
-    has_just_erred: bool,
+    retuning: Retuning,
     /// The tunings that it has refused, and not taken since.
     refused: Vec<Tuning>,
     busy_run: Option<BusyRun>,
@@ -58,6 +57,15 @@ pub struct Modem {
     noise_floors: NoiseFloors,
     refusals: Refusals,
     events: VecDeque<Event>,
+}
+
+/// What the modem has said of its tuning since it was last told one.
+#[derive(PartialEq)]
+enum Retuning {
+    Unanswered,
+    /// It has reported another, perhaps in answer to an earlier question.
+    Contradicted,
+    Confirmed,
 }
 
 /// The test of whether the modem listens before it calls a channel clear.
@@ -110,7 +118,7 @@ impl Modem {
             listening: None,
             told: None,
             tuned: None,
-            has_just_erred: false,
+            retuning: Retuning::Unanswered,
             refused: Vec::new(),
             busy_run: None,
             packet: None,
@@ -147,6 +155,7 @@ impl Modem {
             messages.extend([slow, ToModem::GetRadio, ToModem::IsChannelBusy]);
         }
         if is_retuning {
+            self.retuning = Retuning::Unanswered;
             messages.extend([ToModem::SetRadio(modulation), ToModem::GetRadio]);
         }
         if self.probe.has_failed && message == Some(ToModem::IsChannelBusy) {
@@ -161,10 +170,8 @@ impl Modem {
     }
 
     fn handle_message(&mut self, now: Time, message: FromModem) {
-        let follows_error = self.has_just_erred;
         if !matches!(message, FromModem::Data(_) | FromModem::RxMeta { .. }) {
             (self.is_answering, self.hung_at) = (self.line.is_some(), None);
-            self.has_just_erred = matches!(message, FromModem::Error(code) if code != REPLIES_DROPPED);
         }
         match message {
             FromModem::Data(packet) => self.packet = Some(packet),
@@ -177,7 +184,11 @@ impl Modem {
             FromModem::Radio(modulation) => {
                 (self.tuned, self.probe.is_tuned) =
                     (modulation.tuning(&self.plan), modulation.sf == PROBE_SF);
-                self.refused.extend(self.told.filter(|told| follows_error && !self.refused.contains(told)));
+                if self.tuned == self.told {
+                    self.retuning = Retuning::Confirmed;
+                } else if self.retuning == Retuning::Unanswered {
+                    self.retuning = Retuning::Contradicted;
+                }
                 self.refused.retain(|&it| Some(it) != self.tuned);
             }
             FromModem::TxPower(dbm) => self.power_dbm = Some(dbm),
@@ -201,13 +212,19 @@ impl Modem {
                 self.answer(now, if busy || is_loud { Answer::Busy } else { Answer::Clear });
             }
             FromModem::Error(REPLIES_DROPPED) => {
-                (self.tuned, self.probe.is_tuned) = (None, false);
+                (self.tuned, self.probe.is_tuned, self.retuning) = (None, false, Retuning::Unanswered);
                 if let Some(tuning) = self.told {
                     self.say(now, tuning, Some(ToModem::GetRadio));
                 }
             }
             FromModem::Ok | FromModem::Error(_) => {}
         }
+    }
+
+    /// For when the modem, which answers in order, has answered all that it was asked.
+    fn judge_tuning(&mut self) {
+        let refused = self.told.filter(|_| self.retuning == Retuning::Contradicted);
+        self.refused.extend(refused.filter(|it| !self.refused.contains(it)));
     }
 
     fn drop_line(&mut self) {
@@ -229,6 +246,7 @@ impl Modem {
 
     fn answer(&mut self, now: Time, answer: Answer) {
         if self.owed.take_if(|owed| owed.is_sending == (answer == Answer::Sent)).is_some() {
+            self.judge_tuning();
             match answer {
                 Answer::Busy => self.note_busy(now),
                 Answer::Clear => self.busy_run = None,
@@ -304,6 +322,7 @@ impl Radio for Modem {
             self.say(now, tuning, None);
         } else if let Some(tuning) = self.told.filter(|_| self.owed.is_none() && self.check_at <= now) {
             self.check_at = now + CHECK_EVERY;
+            self.judge_tuning();
             self.told = self.tuned.filter(|&tuned| tuned == tuning);
             self.say(now, tuning, Some(ToModem::GetRadio));
         }
