@@ -21,7 +21,7 @@ const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left ou
 const HAS_OWN_PAYMENTS: &str = "This handset has payments or sales of its own, so it has kept those and not the backup's. It has added the backup's takings and days.";
 const HAS_OWN_TEXTS: &str = "Where this handset has written to someone since, the texts that the backup had sent to them were left out.";
 const UNVOUCHED_DESK: &str = "A steward's key in the backup was left out, since no member who has held this handset's desk sealed it. \
-    Give the handset today's charter, and restore the backup again.";
+    If they have been appointed since, give the handset today's charter, and restore the backup again.";
 
 pub struct Restored {
     pub rows: Disk,
@@ -117,7 +117,7 @@ fn knows_everyone(handset: &Handset) -> bool {
 impl Restored {
     /// Takes the place of any notice of damage, since the backup was its cure.
     pub fn save(&self, store: &Store, folder: &Folder) -> Result<(), Problem> {
-        self.desk.values().try_for_each(|files| files.add_to(folder))?;
+        self.desk.iter().try_for_each(|(&owner, files)| files.add_to(folder, owner))?;
         self.left_out
             .as_deref()
             .map(|words| folder.note_loss(words))

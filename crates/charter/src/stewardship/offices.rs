@@ -19,6 +19,8 @@ struct Offices<'a> {
     /// The appointee, or a housemate while the appointee has left.
     holder: MemberId,
     holders: BTreeSet<MemberId>,
+    /// Who held the desk when the stewardship went to another handset, unless it has come back.
+    former_steward: Option<MemberId>,
 }
 
 impl Offices<'_> {
@@ -39,7 +41,8 @@ impl Offices<'_> {
         }
         match *change {
             Change::HandOver(ref to) => {
-                (self.is_steward, self.is_deputy) = (to.handset == self.handset, false)
+                (self.is_steward, self.is_deputy) = (to.handset == self.handset, false);
+                self.former_steward = self.former_steward.or(Some(self.holder)).filter(|_| !self.is_steward);
             }
             Change::Deputy(ref to) => {
                 self.is_deputy = to.as_ref().is_some_and(|it| it.handset == self.handset)
@@ -73,6 +76,12 @@ impl Charter {
         self.offices(handset, edition).holder
     }
 
+    /// Whose the audits on this handset are: its steward's, or its last steward's though they have left since.
+    pub fn records_keeper(&self, handset: HandsetId) -> MemberId {
+        let offices = self.offices(handset, self.edition());
+        offices.former_steward.unwrap_or(offices.holder)
+    }
+
     /// Whether the member holds their handset's desk, or ever has.
     pub fn has_held_desk(&self, member: MemberId) -> bool {
         self.offices(self.member(member).handset, self.edition()).holders.contains(&member)
@@ -96,6 +105,7 @@ impl Charter {
             is_deputy: false,
             holder: household[0],
             holders: [household[0]].into(),
+            former_steward: None,
         };
         for amendment in self.amendments() {
             if let Change::Join { member, .. } = amendment.change {

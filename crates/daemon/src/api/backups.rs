@@ -34,8 +34,10 @@ async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
         seeds.retain(|&member, _| !charter.has_left(member));
     }
     let holder = charter.desk_holder(charter.member(caller.members()[0]).handset);
-    if seeds.contains_key(&holder) {
-        DeskFiles::read(&caller.folder)?.put(&mut desk, holder);
+    for (owner, files) in DeskFiles::by_owner(&caller.folder, holder, &charter)? {
+        if seeds.contains_key(&owner) {
+            files.put(&mut desk, owner);
+        }
     }
     let gather = move |turn: Turn<Handset>| {
         let mut sealer = Sealer::new(&seeds);

@@ -235,7 +235,7 @@ async fn finish(
         blank.seeds.keys().for_each(|&member| open_account(member, &mut accounts));
         store.keep(&accounts)?;
     }
-    blank.steward_seed.map(|seed| blank.folder.add_steward_key(&seed)).transpose()?;
+    blank.steward_seed.map(|seed| blank.folder.add_steward_key(seed, None)).transpose()?;
     blank.folder.recover(&blank.keys())?;
     joining::forget_applicant(&blank.folder);
     blank.finished.notify_one();

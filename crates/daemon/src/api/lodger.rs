@@ -97,9 +97,9 @@ async fn enter(
         home.handle.restart_after(|_, _| ()).await?;
     }
     if let Some(seed) = charter.steward_seed_from(member, &words).filter(|_| !home.is_guest)
-        && !home.folder.steward_seeds()?.contains(&seed)
+        && !home.folder.steward_seeds()?.iter().any(|it| it.seed == seed)
     {
-        home.handle.restart_after(move |_, folder| folder.add_steward_key(&seed)).await??;
+        home.handle.restart_after(move |_, folder| folder.add_steward_key(seed, Some(member))).await??;
     }
     hold(&home.past_seeds).insert(member, words::seeds(&words, member, &charter));
     *hold(&home.charter) = charter.clone();

@@ -16,9 +16,9 @@ use harrow_steward::desk::{AUDITS, Audit, TaskError};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
-use super::{Steward, problem};
+use super::{Steward, check_is, problem};
 use crate::api::till::zone_named;
-use crate::api::{Household, Problem, Reply};
+use crate::api::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::journal::journal;
 use crate::statement::{inert, local_time, sheet};
@@ -52,7 +52,8 @@ pub(super) fn routes() -> Router<Arc<Household>> {
 }
 
 /// They outlast the office, and the key that the handset erases with it.
-async fn kept(Steward(caller): &Steward) -> Result<BTreeMap<u32, Audit>, Problem> {
+async fn kept(caller: &Caller) -> Result<BTreeMap<u32, Audit>, Problem> {
+    check_is(Charter::records_keeper, caller)?;
     let read = |turn: Turn<Handset>| {
         let is_in_office = turn.node.desk().is_some_and(Desk::is_in_office);
         (is_in_office, turn.node.charter().clone(), turn.store.table(AUDITS.prefix))
@@ -65,20 +66,20 @@ async fn kept(Steward(caller): &Steward) -> Result<BTreeMap<u32, Audit>, Problem
     Ok(audits.into_iter().map(|(number, audit)| (number, audit.under(&charter))).collect())
 }
 
-async fn list(steward: Steward) -> Reply<Vec<Kept>> {
+async fn list(caller: Caller) -> Reply<Vec<Kept>> {
     let summary = |(number, audit): (u32, Audit)| Kept {
         number,
         as_of_s: audit.as_of.as_secs_f64(),
-        as_of: local_time(&steward.0.clock, &TimeZone::system(), audit.as_of.as_secs_f64()),
+        as_of: local_time(&caller.clock, &TimeZone::system(), audit.as_of.as_secs_f64()),
         payments: audit.payments.len(),
         complete: audit.is_complete,
         in_order: audit.is_in_order(),
     };
-    Ok(Json(kept(&steward).await?.into_iter().map(summary).collect()))
+    Ok(Json(kept(&caller).await?.into_iter().map(summary).collect()))
 }
 
-async fn export(steward: Steward, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
-    let mut audits = kept(&steward).await?;
+async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
+    let mut audits = kept(&caller).await?;
     let Query(Choice { number, zone }) = choice?;
     let zone = zone_named(zone.as_deref())?;
     let audit = match number {
@@ -91,12 +92,12 @@ async fn export(steward: Steward, choice: Result<Query<Choice>, QueryRejection>)
             .map(|(_, audit)| audit)
             .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into())),
     };
-    Ok(journal(&audit?, &steward.0.charter(), &steward.0.clock, &zone))
+    Ok(journal(&audit?, &caller.charter(), &caller.clock, &zone))
 }
 
 /// Balances are those of the last complete audit. A cell is empty where no audit has shown its value.
 async fn members(steward: Steward) -> Result<String, Problem> {
-    let (audit, clock) = (kept(&steward).await?.into_values().rfind(|it| it.is_complete), steward.0.clock);
+    let (audit, clock) = (kept(&steward.0).await?.into_values().rfind(|it| it.is_complete), steward.0.clock);
     let write = move |desk: &Desk, charter: &Charter, _| {
         let zone = TimeZone::system();
         // Without the balances that wait for their members, the rest would not sum to zero.

@@ -167,7 +167,7 @@ async fn offer(caller: Caller, body: Bytes) -> Reply<Offered> {
     // On the node's thread, so that two requests cannot each write the file.
     let ask = move |turn: Turn<Handset>| {
         let secret = Secret::from_seed(&seed);
-        folder.add_steward_key(&seed)?;
+        folder.add_steward_key(seed, Some(member))?;
         turn.node.open_desk(turn.now, secret.clone(), &turn.store.disk()?, Start::Restart)?;
         anyhow::Ok(Candidacy::sign(Successor::sign(handset, &secret, &charter), &own, &charter).to_slip())
     };

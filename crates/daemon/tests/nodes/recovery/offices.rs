@@ -94,9 +94,43 @@ async fn a_steward_who_is_leaving_hands_over_to_a_housemate() {
     assert_eq!([refusals_of_desk(&cy).await, refusals_of_desk(&ann).await], [[Some(423); 2], [None; 2]]);
 }
 
-/// The handset has erased the retired key, and has started again.
+/// Whoever would be appointed when the backup is saved.
+#[tokio::test]
+async fn a_backup_seals_an_offered_key_for_the_member_who_made_it() {
+    for steward_stays in [false, true] {
+        let valley = unpack("1");
+        let (client, ann, charter) = desk_recovered_by_ann(&valley, "Ada").await;
+        client.post::<Value>("/v1/household/words", &claim(8)).await.unwrap();
+        let ([leaving, _], member) = (departure(&charter, "Cy"), charter.named("Cy").unwrap());
+        let charter = after(charter, &steward(), [leaving]);
+        give(&client, &charter).await;
+        ann.post::<Value>("/v1/succession", &json!({ "words": claim(7)["words"] })).await.unwrap();
+        let staying = Change::Membership { member, membership: Membership::Staying };
+        give(&client, &after(charter.clone(), &steward(), steward_stays.then_some(staying))).await;
+
+        let file = ann.download("/v1/backup").await.unwrap().to_vec();
+        let keys = [[100; 32], charter.next_steward_seed(charter.named("Ann").unwrap(), &Words([7; 32]))];
+        let opened_by = |(name, words)| {
+            let seeds = [(charter.named(name).unwrap(), vec![Words([words; 32]).seed(0)])].into();
+            let rows = backup::open(file.clone(), charter.id, &seeds).unwrap().rows;
+            keys.map(|key| rows.iter().any(|(_, row)| row.windows(32).any(|it| it == key)))
+        };
+        assert_eq!([("Cy", 8), ("Ann", 7)].map(opened_by), [[true, false], [false, true]]);
+    }
+}
+
 #[tokio::test]
 async fn the_audits_stay_readable_to_the_steward_who_made_them_and_to_no_housemate() {
+    assert_only_ada_reads_her_audits(false).await;
+}
+
+#[tokio::test]
+async fn and_so_once_that_steward_has_left() {
+    assert_only_ada_reads_her_audits(true).await;
+}
+
+/// The handset has erased the retired key, and has started again.
+async fn assert_only_ada_reads_her_audits(has_left: bool) {
     let valley = unpack("1");
     let mut charter = with_steward(&valley);
     charter = charter.amended(&join(&charter, "Ann"), &Pairings).unwrap();
@@ -111,6 +145,10 @@ async fn the_audits_stay_readable_to_the_steward_who_made_them_and_to_no_housema
     client.post::<Value>("/v1/household/words", &claim(7)).await.unwrap();
     let (ada, ann) = (unlock(&client, "Ada").await, unlock(&client, "Ann").await);
     assert_eq!(refusals_of_desk(&ada).await, [Some(403); 2]);
+    if has_left {
+        let leaving = departure(&charter, "Ada");
+        give(&client, &after(charter, &Secret::from_seed(&RANDOM_SEED), leaving)).await;
+    }
     assert_eq!(ada.get::<Value>("/v1/steward/audits").await.unwrap()[0]["number"], 1);
     assert!(!ada.download("/v1/steward/journal").await.unwrap().is_empty());
     assert!(ann.download("/v1/steward/journal").await.is_err());
