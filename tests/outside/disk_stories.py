@@ -393,7 +393,10 @@ def every_node_is_upgraded(valley, sam, ann, bob, cat, farm):
         handset.cursors = {}
     earlier, valley.harrow = valley.harrow, valley.latest_harrow
     together(lambda node: node.start(), running)
-    valley.expect("A12", "the feed outlasts an upgrade", ann.aside("/v1/feed", member="ann")["notices"][:len(notices)] == notices)
+    # A later version may add fields.
+    upgraded = ann.aside("/v1/feed", member="ann")["notices"]
+    kept = [{field: value for field, value in new.items() if field in old} for old, new in zip(notices, upgraded)]
+    valley.expect("A12", "the feed outlasts an upgrade", kept, notices)
     for payee, amount in (cat, 1200), (ann, 1300):
         valley.expect("A11", f"the payment of {amount} arrives", valley.wait_for(lambda: payee.find("takings", amount=amount), 6))
     pays(valley, ann, "bob", 1100, sale=sale["number"]), refunds(valley, bob, 1000)

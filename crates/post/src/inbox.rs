@@ -34,7 +34,7 @@ impl Inbox {
 
     pub fn store(&mut self, now: Time, pair: Pair, arrival: Arrival, keys: &Keys, effects: &mut Effects) {
         let Arrival { origin, order, is_late, has_key, waited, body } = arrival;
-        if order == Order::Unknown || has_key && self.may_hold_first_try(pair, origin, &body, keys) {
+        if order != Order::Latest || has_key && self.may_hold_first_try(pair, origin, &body, keys) {
             self.unordered.insert((pair, origin), ());
             UNORDERED.put(&mut effects.writes, &(pair, origin), &());
         }

@@ -99,11 +99,13 @@ impl Listening {
             .fold(0, |wanted, position| wanted | 1 << (position - self.next))
     }
 
-    /// Places the next text. The latest proves nothing against it, if that may be a repeat of one which this text follows.
+    /// Places the next text. A stored one proves nothing against it, if this text follows another try of the same request.
     fn order(&self, reached: &Reached, keys: &Keys) -> Order {
-        let is_repeat = |latest| keys.has_try_of(latest, &self.lineage, self.next);
+        let is_repeat = |stored| keys.has_try_of(stored, &self.lineage, self.next);
         match reached.order(&self.lineage, self.next, is_repeat) {
-            Order::Latest if self.next < self.passed => Order::Unknown,
+            Order::Latest if self.next < self.passed && !reached.outside(&self.lineage).all(is_repeat) => {
+                Order::MayBePassed
+            }
             order => order,
         }
     }
@@ -289,10 +291,7 @@ impl Incoming {
             // A repeat was first written at some earlier time, so it leaves the record of their order as it is.
             if !key.is_some_and(|key| self.keys.contains(key)) {
                 let order = listening.order(&self.reached, &self.keys);
-                self.reached.note(&listening.lineage, listening.next + 1);
-                if order == Order::Unknown {
-                    self.reached.doubt_latest();
-                }
+                self.reached.note(&listening.lineage, listening.next + 1, order);
                 let is_late = run.life != listening.lineage.life;
                 self.arrived.push(Arrival {
                     origin,

@@ -45,6 +45,15 @@ pub struct Run {
 /// Stands last in [`Reached`] while the recipient cannot tell which of the texts that it has stored was written last.
 const UNKNOWN: Run = Run { life: Life(1), end: 0 };
 
+/// Stands for [`UNKNOWN`] after a text that [may be passed](Order::MayBePassed).
+const MAY_BE_PASSED: Run = Run { life: Life(2), end: 0 };
+
+impl Run {
+    fn is_doubt(&self) -> bool {
+        self.end == 0
+    }
+}
+
 /// When a new text was written, as far as its recipient can prove.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -54,6 +63,8 @@ pub enum Order {
     Overtaken,
     /// On another history of the sender's disk than the latest, and nothing links the two.
     Unknown,
+    /// By the running life, and so after all that ended lives wrote. But it waited, and a second handset may have written since.
+    MayBePassed,
 }
 
 /// How many runs a lineage names on each side of the first unacknowledged text. Each costs 5 bytes of a
@@ -94,6 +105,10 @@ impl Lineage {
         self.runs().find(|run| position < run.end)
     }
 
+    fn holds(&self, other: Run) -> bool {
+        self.runs().any(|run| run.life == other.life && other.end <= run.end)
+    }
+
     fn runs(&self) -> impl Iterator<Item = Run> {
         let open = self.complete.then_some(Run { life: self.life, end: u64::MAX });
         self.earlier.iter().copied().chain(open)
@@ -112,9 +127,9 @@ impl Reached {
         self.0.last()
     }
 
-    /// Notes that every text of `lineage` below `next` has been stored.
-    pub fn note(&mut self, lineage: &Lineage, next: u64) {
-        self.0.retain(|&run| run != UNKNOWN);
+    /// Notes that every text of `lineage` below `next` has been stored, and the `order` of the last.
+    pub fn note(&mut self, lineage: &Lineage, next: u64, order: Order) {
+        self.0.retain(|run| !run.is_doubt());
         // A life that has not advanced keeps its place, ahead of those that followed it on another fork of the sender's disk.
         let mut has_advanced = false;
         for run in lineage.runs() {
@@ -128,11 +143,16 @@ impl Reached {
                 break;
             }
         }
+        match order {
+            Order::Unknown => self.0.push(UNKNOWN),
+            Order::MayBePassed => self.0.push(MAY_BE_PASSED),
+            Order::Latest | Order::Overtaken => {}
+        }
     }
 
     /// Notes that the text which came last may not be the latest. The next from a running life will be.
     pub fn doubt_latest(&mut self) {
-        self.0.retain(|&run| run != UNKNOWN);
+        self.0.retain(|run| !run.is_doubt());
         self.0.push(UNKNOWN);
     }
 
@@ -141,13 +161,15 @@ impl Reached {
     /// still running, or follows that of the latest.
     pub fn order(&self, lineage: &Lineage, position: u64, is_repeat: impl Fn(Origin) -> bool) -> Order {
         let mut runs = lineage.runs().skip_while(|run| run.end <= position);
-        let (Some(&latest), Some(author)) = (self.0.last(), runs.next()) else { return Order::Latest };
+        let latest = self.0.iter().rfind(|&&run| run != MAY_BE_PASSED);
+        let (Some(&latest), Some(author)) = (latest, runs.next()) else { return Order::Latest };
         if self.knows(author.life.overtaken()) || runs.any(|later| self.knows(later.life)) {
             Order::Overtaken
         } else if author.life == lineage.life || !self.has_forked_from(lineage) {
             Order::Latest
         } else if self.knows(author.life)
             && latest != UNKNOWN
+            && !lineage.holds(latest)
             && !is_repeat(Origin { author: latest.life, position: latest.end.saturating_sub(1) })
         {
             Order::Overtaken
@@ -158,8 +180,15 @@ impl Reached {
 
     /// Whether the latest text comes from outside this lineage, or may.
     pub fn has_forked_from(&self, lineage: &Lineage) -> bool {
-        self.latest()
-            .is_some_and(|latest| lineage.runs().all(|run| run.life != latest.life || run.end < latest.end))
+        self.latest().is_some_and(|&latest| !lineage.holds(latest))
+    }
+
+    /// The texts that have been stored at some time, and that `lineage` does not hold. It may name more.
+    pub fn outside(&self, lineage: &Lineage) -> impl Iterator<Item = Origin> {
+        self.0.iter().flat_map(|known| {
+            let held = lineage.runs().find(|run| run.life == known.life).map_or(0, |run| run.end);
+            (held..known.end).map(|position| Origin { author: known.life, position })
+        })
     }
 
     fn knows(&self, life: Life) -> bool {
@@ -169,7 +198,7 @@ impl Reached {
     /// The pairs of lives that only their dates can order: each record lacks one, and no life of both stands between them.
     pub fn unlinked_with(&self, other: &Self) -> Vec<[Life; 2]> {
         let [own, others] = [(self, other), (other, self)]
-            .map(|(one, other)| Vec::from_iter(one.0.split(|run| *run != UNKNOWN && other.knows(run.life))));
+            .map(|(one, other)| Vec::from_iter(one.0.split(|run| !run.is_doubt() && other.knows(run.life))));
         let pairs = own.into_iter().zip(others).flat_map(|(own, others)| {
             own.iter().flat_map(move |one| others.iter().map(|other| [one.life, other.life]))
         });
@@ -190,7 +219,7 @@ impl Reached {
     /// Notes all that `other` has stored, too. Each of its lives that is news stays after those before it, and is taken to
     /// be the latest unless the `dates`, which are [these](crate::store::DATES), put it before one of this record's.
     pub fn add(&mut self, other: &Self, dates: impl Fn(Life) -> Option<Option<Time>>) {
-        let is_in_doubt = [self.latest(), other.latest()].contains(&Some(&UNKNOWN));
+        let is_in_doubt = self.latest().into_iter().chain(other.latest()).any(Run::is_doubt);
         let mut first = 0;
         for (index, &run) in other.0.iter().enumerate() {
             if let Some(place) = self.0.iter().position(|known| known.life == run.life) {

@@ -281,3 +281,45 @@ fn a_merge_dates_a_text_by_when_it_was_written() {
         assert_eq!(shown(&mut valley), ["One", "Two"]);
     }
 }
+
+/// Bob's challenge takes a day, so he cannot tell by the times whether Ann's waiting texts are older than his latest.
+fn delay_the_challenge(valley: &mut Valley) {
+    valley.take_air().iter().for_each(|sent| valley.deliver(sent));
+    valley.wait(24 * HOUR);
+}
+
+#[test]
+fn a_text_behind_a_repeat_of_all_that_a_lost_disk_wrote_is_in_order_however_slow_the_proof() {
+    for (lost, expected) in
+        [(&["Eggs"][..], &["Eggs", "Milk"][..]), (&["Ham", "Eggs"], &["Ham", "Eggs", "?Milk"])]
+    {
+        for mut valley in valleys() {
+            valley.back_up(ANN);
+            lost.iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
+            valley.run(HOUR);
+            valley.restore(ANN);
+            ["Eggs", "Milk"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
+            delay_the_challenge(&mut valley);
+            assert_eq!(shown(&mut valley), expected);
+        }
+    }
+}
+
+#[test]
+fn a_backups_text_is_overtaken_though_the_later_one_was_written_while_its_reader_was_off() {
+    for mut valley in valleys() {
+        send(&mut valley, "Hello");
+        valley.write(ANN, BOB, "At noon");
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        valley.write(ANN, BOB, "Not at noon");
+        valley.wait(HOUR);
+        valley.take_air();
+        valley.restart(BOB);
+        valley.run(24 * HOUR);
+        valley.restart(BOB);
+        valley.restore(ANN);
+        valley.run(HOUR);
+        assert_eq!(valley.inbox(BOB), ["Hello", "Not at noon"], "the old text came last");
+    }
+}
