@@ -2,7 +2,7 @@
 
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 
-import { expect, follow, press, problem, test } from "./valley.js";
+import { call, expect, follow, press, problem, test } from "./valley.js";
 
 test("a member hands in the steward's upgrade file, and no other, and reads what came of it", async ({ valley }, info) => {
   const [plain, signed] = [info.outputPath("harrow-handset.deb"), info.outputPath("upgrade")];
@@ -16,7 +16,13 @@ test("a member hands in the steward's upgrade file, and no other, and reads what
   await press(ada, "Install it");
   await expect(problem(ada)).toContainText("not an upgrade file");
   await ada.getByLabel("Upgrade file").setInputFiles(signed);
-  await press(ada, "Install it");
+  // Slow witnesses may need a second request.
+  await expect.poll(async () => {
+    const answer = ada.waitForResponse((it) => it.url().includes("/v1/upgrade") && it.request().method() === "POST");
+    await expect(ada.locator("form[aria-busy]")).toHaveCount(0);
+    await press(ada, "Install it");
+    return (await answer).status();
+  }).not.toBe(409);
   await expect(ada.getByText("waiting to be installed")).toBeVisible();
 
   // The installer's part.
@@ -34,4 +40,40 @@ test("signing an upgrade takes the steward's PIN", async ({ valley }, info) => {
   await valley.cli("Sam", ["pin"], { HARROW_NEW_PIN: "2468" });
   await expect(valley.cli("Sam", words, { HARROW_PIN: "1111" })).rejects.toThrow("not the PIN");
   await valley.cli("Sam", words, { HARROW_PIN: "2468" });
+});
+
+/** Has Sam sign a package, and gives the file. */
+async function release(valley, info) {
+  const [plain, signed] = [info.outputPath("plain.deb"), info.outputPath("signed")];
+  writeFileSync(plain, "!<arch>\ndebian-binary");
+  await valley.cli("Sam", ["sign-release", plain, "--out", signed]);
+  return signed;
+}
+
+test("a handset that hears no relay asks its member who the steward is", async ({ valley }, info) => {
+  const { nodes } = (await call(valley.link, "/v1/valley")).body;
+  const relays = nodes.filter(({ folder }) => readFileSync(`${folder}/settings.toml`, "utf8").includes("[relay]"));
+  for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
+  const ada = await valley.open("Ada", "upgrade");
+  await ada.getByLabel("Upgrade file").setInputFiles(await release(valley, info));
+  await press(ada, "Install it");
+  await expect(problem(ada)).toContainText("have not confirmed who the steward is");
+  await ada.getByLabel("The steward who gave you this file").fill("Sam");
+  await press(ada, "Install it");
+  await expect(ada.getByText("waiting to be installed")).toBeVisible();
+});
+
+test("a handset that was off at a handover takes no file from the former steward", async ({ valley }, info) => {
+  const [body, { name: node }] = [readFileSync(await release(valley, info)), await valley.handset("Ada")];
+  await valley.mischief({ do: "kill", node });
+  await valley.cli("Sam", ["steward", "hand-over", "Bruno", JSON.parse(await valley.cli("Bruno", ["keys", "steward", "--json"])).slip]);
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/steward")).body.amendments?.every((it) => it.in_force)).toBe(true);
+  await valley.mischief({ do: "start", node });
+  async function status() {
+    const { origin, hash } = new URL((await valley.handset("Ada")).link);
+    const headers = { Authorization: `Bearer ${hash.slice("#token=".length)}` };
+    return (await fetch(`${origin}/v1/upgrade`, { method: "POST", body, headers })).status;
+  }
+  await expect.poll(() => status().catch(String), { intervals: [10] }).toBe(422);
+  expect((await valley.api("Ada", "/v1/upgrade")).body.waiting).toBe(false);
 });

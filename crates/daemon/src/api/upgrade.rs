@@ -3,22 +3,37 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::DefaultBodyLimit;
-use axum::extract::rejection::BytesRejection;
+use axum::extract::rejection::{BytesRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, Query};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
+use harrow_node::Handset;
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, Household, Problem, Reply};
+use crate::driver::Turn;
 use crate::{release, write_durably};
 
 const PACKAGE: &str = "upgrade.deb";
 const OUTCOME: &str = "upgrade-outcome";
 /// Many times the package, and a small part of a handset's memory.
 const RELEASE_BYTES_MAX: usize = 64 << 20;
+/// An answer that comes too late for one request does for the next.
+const CONFIRMATION_LIFE: Duration = Duration::from_secs(600);
+/// Together they end before a client gives up.
+const TRIES: u8 = 2;
+const TRY_GAP: Duration = Duration::from_secs(10);
+const LOOK_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Giver {
+    steward: Option<String>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upgrade {
@@ -41,10 +56,58 @@ async fn standing(caller: Caller) -> Reply<Upgrade> {
     Ok(Json(Upgrade { version: env!("CARGO_PKG_VERSION").into(), waiting, outcome }))
 }
 
-async fn take(caller: Caller, file: Result<Bytes, BytesRejection>) -> Reply<Upgrade> {
+/// Whether the witnesses have just said that the charter lacks nothing. With no answer it is `None`.
+async fn is_charter_current(caller: &Caller) -> Result<Option<bool>, Problem> {
+    let since = caller.handle.ask(|turn| turn.now - CONFIRMATION_LIFE).await?;
+    let is_confirmed = move |turn: Turn<Handset>| turn.node.charter_confirmed_at() >= Some(since);
+    for tries in 0..TRIES {
+        let began = Instant::now();
+        caller.handle.ask(move |turn| turn.node.confirm_charter(turn.now, tries)).await?;
+        while began.elapsed() < TRY_GAP && caller.handle.ask(|turn| turn.is_radio_answering).await? {
+            if caller.handle.ask(is_confirmed).await? {
+                return Ok(Some(true));
+            }
+            tokio::time::sleep(LOOK_GAP).await;
+        }
+    }
+    let is_behind = caller.handle.ask(|turn| turn.node.is_charter_behind(turn.now)).await?;
+    Ok((is_behind == Some(true)).then_some(false))
+}
+
+/// The handset may have missed a handover, and a retired key must not give root. One whose relays were upgraded first
+/// cannot ask them, so it asks its member who the steward is.
+async fn confirm_steward(caller: &Caller, named: Option<&str>) -> Result<(), Problem> {
+    let is_current = is_charter_current(caller).await?;
+    caller.catch_up().await?;
+    let charter = caller.charter();
+    let steward = charter.steward().map(|it| charter.desk_holder(it.handset));
+    let sentence = match (is_current, named) {
+        (Some(true), _) => return Ok(()),
+        (Some(false), _) => "this handset is fetching changes that it has missed: try again in a few minutes",
+        (None, None) => {
+            "steward: the relays have not confirmed who the steward is now: try again in their reach. If they have been upgraded already, take the file from the present steward and nobody else, and give that steward's name"
+        }
+        (None, Some(name)) if Some(caller.anyone("steward", name)?) == steward => return Ok(()),
+        (None, Some(_)) => {
+            "steward: that member has not signed this file: ask them for theirs, and for today's charter"
+        }
+    };
+    Err(Problem(StatusCode::CONFLICT, sentence.into()))
+}
+
+async fn take(
+    caller: Caller,
+    giver: Result<Query<Giver>, QueryRejection>,
+    file: Result<Bytes, BytesRejection>,
+) -> Reply<Upgrade> {
     let (file, path) = (file?, caller.folder.path().join(PACKAGE));
-    let package = release::open(&file, &caller.charter())
-        .map_err(|error| Problem::invalid(format!("file: {error}")))?;
+    let open = || {
+        release::open(&file, &caller.charter()).map_err(|error| Problem::invalid(format!("file: {error}")))
+    };
+    open()?;
+    confirm_steward(&caller, giver?.steward.as_deref()).await?;
+    // The wait may have brought a handover.
+    let package = open()?;
     match fs::read(&path) {
         Ok(waiting) if waiting == package => {}
         Ok(_) => {

@@ -40,7 +40,7 @@ async fn only_the_stewards_package_is_left_for_the_installer_and_one_at_a_time()
     let waiting = client.0.path().join("upgrade.deb");
     let status = async |package: &[u8], signer: &Secret| match client
         .visit()
-        .upload::<Value>("/v1/upgrade", release::sign(package, signer, &charter).unwrap())
+        .upload::<Value>("/v1/upgrade?steward=Ada", release::sign(package, signer, &charter).unwrap())
         .await
     {
         Ok(_) => 200,
@@ -93,15 +93,15 @@ fn the_installer_follows_a_handover_but_takes_no_steward_on_the_nodes_word() {
     }
 }
 
-/// It has heard no relay. Neither has one whose relays were upgraded before it, which must take the steward's file.
+/// It has heard no relay, and takes Ada for the steward. Its member knows that Bruno is.
 #[tokio::test]
-#[should_panic(expected = "a retired key's package is taken")]
 async fn a_handset_that_missed_a_handover_takes_no_package_from_the_retired_key() {
     let valley = unpack("12");
     let file = release::sign(PACKAGE, &steward(), &with_steward(&valley)).unwrap();
     let client = start(folder(&valley, "payee"), run_handset).await;
-    assert!(
-        client.visit().upload::<Value>("/v1/upgrade", file).await.is_err(),
-        "a retired key's package is taken"
-    );
+    for path in ["/v1/upgrade", "/v1/upgrade?steward=Bruno"] {
+        let answer = client.visit().upload::<Value>(path, file.clone()).await;
+        assert!(matches!(answer, Err(ClientError::Refused { status: 409, .. })), "{answer:?}");
+    }
+    assert!(!client.0.path().join("upgrade.deb").exists());
 }

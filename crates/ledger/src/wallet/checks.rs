@@ -135,6 +135,12 @@ impl Views {
         nth_greatest(QUORUM, unused.map(|it| it.asked_at))
     }
 
+    /// The latest moment at which five seats are known to have held no amendment beyond this edition.
+    pub fn level_at(&self, edition: u32) -> Option<Time> {
+        let level = self.by_seat.values().filter(|it| it.view.edition <= edition);
+        nth_greatest(QUORUM, level.map(|it| it.asked_at))
+    }
+
     /// As of when an honest seat had the other wards' totals.
     pub fn totals_at(&self) -> Option<Time> {
         nth_greatest(VOUCHERS, self.by_seat.values().filter_map(|it| it.totals_at))
@@ -181,7 +187,7 @@ impl Views {
         charter: &Charter,
     ) -> Option<Testimony> {
         let level = self.by_seat.iter().filter(|(_, it)| it.view.edition <= edition);
-        let at = nth_greatest(QUORUM, level.clone().map(|(_, it)| it.asked_at))?;
+        let at = self.level_at(edition)?;
         let latest = level.filter(|(_, it)| it.asked_at >= at).map(|(&seat, it)| (seat, it.clone()));
         let latest = Self { by_seat: latest.collect(), ..Self::default() };
         let at_most = |takings: &Takings| {

@@ -9,6 +9,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::stewardship::Change;
 use harrow_charter::{Address, Charter, MemberId, RelayId};
 use harrow_mesh::Trouble;
+use harrow_payments::message::Try;
 use harrow_payments::wallet::{Payment, Purchase, Terms, Waiting};
 use harrow_steward::desk::{Task, TaskError};
 use harrow_steward::message::Message;
@@ -52,6 +53,18 @@ impl Handset {
         if let Some(reader) = &mut self.reader {
             self.chassis.with_turn(now, |turn| reader.refresh(turn));
         }
+    }
+
+    /// The same, and asks the witnesses too, whose answers nobody can forge. Each further try takes another way.
+    pub fn confirm_charter(&mut self, now: Time, earlier_tries: u8) {
+        self.refresh_charter(now);
+        let attempt = Try { number: earlier_tries.into(), is_urgent: true };
+        self.chassis.with_turn(now, |turn| self.wallet.ask_for_editions(turn, attempt));
+    }
+
+    /// The latest moment at which the charter is known to have had every amendment that was in force in its ward.
+    pub fn charter_confirmed_at(&self) -> Option<Time> {
+        self.wallet.level_at(self.charter().edition())
     }
 
     /// Says by what terms a new request can be keyed in, or `None` if it is worth asking again in a moment. A refusal that a
@@ -109,7 +122,7 @@ impl Handset {
     }
 
     /// See [`Reader::is_behind`].
-    fn is_charter_behind(&self, now: Time) -> Option<bool> {
+    pub fn is_charter_behind(&self, now: Time) -> Option<bool> {
         self.reader.as_ref().map_or(Some(false), |reader| reader.is_behind(now, self.charter()))
     }
 

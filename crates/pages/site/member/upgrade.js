@@ -1,7 +1,7 @@
 // @ts-check
 // Installing a release that the steward has signed.
 
-import { get, post } from "../shared/api.js";
+import { get, post, withQuery } from "../shared/api.js";
 import { field, form, h, show } from "../shared/dom.js";
 import { link } from "../shared/shell.js";
 
@@ -15,8 +15,14 @@ const describe = ({ version, waiting, outcome }) => [
 export function upgrade() {
   const standing = h("div.stack");
   const refresh = async () => show(standing, await get("/v1/upgrade"), describe);
-  /** @param {{file: File}} chosen */
-  const submit = ({ file }) => post("/v1/upgrade", file).then(refresh);
+  const giver = field("The steward who gave you this file", { name: "steward" }, "Leave it empty if the file came from anyone else.");
+  /** @param {Error} refusal */
+  function askForGiver(refusal) {
+    if (refusal.message.startsWith("steward:")) file.after(giver);
+    throw refusal;
+  }
+  /** @param {{file: File, steward?: string}} chosen */
+  const submit = ({ file, steward }) => post(withQuery("/v1/upgrade", { steward: steward?.trim() }), file).then(refresh, askForGiver);
   const file = field("Upgrade file", { name: "file", type: "file" }, "Get it from the steward. Your money, texts and phones stay as they are.");
   return { title: "Upgrade", back: link("more"), tab: "more", body: [standing, form(submit, file, h("button", {}, "Install it"))], refresh };
 }

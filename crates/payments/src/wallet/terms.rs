@@ -1,9 +1,13 @@
 //! Getting a relay's word on the terms, for which the ledger holds a refusal back, and acting on the steward's amendments.
 
+use harrow_base::Time;
+
 use super::attempt::Attempt;
 use super::bustle::Bustle;
+use super::checker::Demand;
 use super::purse::Purse;
 use super::{Purchase, Wallet};
+use crate::message::Try;
 use crate::turn::Turn;
 
 impl Bustle {
@@ -29,6 +33,16 @@ impl Wallet {
     pub fn awaits_witnesses(&mut self, turn: &mut Turn, purchase: &Purchase) -> bool {
         let mut own = self.purses.iter_mut().filter(|it| it.member == purchase.payer);
         own.any(|purse| purse.awaits_witnesses(turn, purchase, &self.bustle))
+    }
+
+    /// Asks each member's witnesses once for their views, which give their editions.
+    pub fn ask_for_editions(&mut self, turn: &mut Turn, attempt: Try) {
+        self.purses.iter_mut().for_each(|it| it.till.ask_for_views(turn, Demand::Any, None, attempt));
+    }
+
+    /// When five witnesses of a member were last asked, and knew of no amendment beyond this edition.
+    pub fn level_at(&self, edition: u32) -> Option<Time> {
+        self.purses.iter().filter_map(|it| it.till.checker.views.level_at(edition)).max()
     }
 
     /// Whether a relay is to be asked for amendments afresh, since a request would be refused.
