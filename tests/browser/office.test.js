@@ -64,6 +64,26 @@ test("a steward who has handed over still saves the audits that they made", asyn
   expect((await saved(more, label)).text).toContain("members:Bruno");
 });
 
+test("a former steward's records bring the audits to the new desk", async ({ valley }, info) => {
+  await pays(valley, "Ada", "Bruno", "2");
+  await valley.cli("Sam", ["steward", "audit"]);
+  await valley.cli("Sam", ["steward", "hand-over", "Ada", JSON.parse(await valley.cli("Ada", ["keys", "steward", "--json"])).slip]);
+  const { path } = await saved(await valley.open("Sam", "more"), "Save the desk’s records");
+  await expect.poll(async () => (await valley.api("Ada", "/v1/steward")).status).toBe(200);
+
+  const desk = await valley.open("Ada", "more");
+  for (const name of ["Open the steward’s pages", "Audit"]) await desk.getByRole("link", { name }).click();
+  await desk.getByLabel("Former steward’s name").fill("Sam");
+  await desk.getByLabel("Their records").setInputFiles(path);
+  await press(desk, "Add the records");
+  await expect(desk.getByRole("list", { name: "Kept audits" }).getByRole("listitem")).toHaveText([/1 payment/]);
+
+  const words = ["steward", "records", info.outputPath("records")];
+  await valley.cli("Sam", words);
+  expect(await valley.cli("Ada", [...words, "--saved-by", "Sam"])).toContain("added");
+  expect((await valley.api("Ada", "/v1/steward/audits")).body).toHaveLength(1);
+});
+
 test.describe("at 200 times life", () => {
   test.use({ demoOptions: [["--quiet", "--speed", "200"], { scope: "test" }] });
 

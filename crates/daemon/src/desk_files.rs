@@ -95,6 +95,10 @@ impl DeskFiles {
     /// Adds to what the folder has, and takes nothing from it.
     pub fn add_to(&self, folder: &Folder, owner: MemberId) -> Result<()> {
         self.seeds.iter().try_for_each(|&seed| folder.add_steward_key(seed, Some(owner)))?;
+        self.add_list_to(folder)
+    }
+
+    pub fn add_list_to(&self, folder: &Folder) -> Result<()> {
         let mut list: Vec<Expected> = serde_json::from_slice(&self.expected).unwrap_or_default();
         let own = expected::read(folder).unwrap_or_default();
         list.retain(|person| own.iter().all(|it| it.name != person.name));

@@ -27,6 +27,7 @@ use crate::member::handset::{Handset, lines, with_query};
 use crate::output;
 use crate::saving::save;
 
+const RECORDS: &str = "/v1/steward/records";
 const JOURNAL: &str = "/v1/steward/journal";
 const A_JOURNAL: &str = "a journal of this exchange";
 const AUDIT_LOOK_GAP: Duration = Duration::from_secs(1);
@@ -177,6 +178,15 @@ enum Command {
         #[command(flatten)]
         desk: Handset,
     },
+    /// After a handover, save the audits, the notices and the list of those yet to join, for the new steward
+    Records {
+        file: PathBuf,
+        /// As the new steward, add those of the file that this member saved
+        #[arg(long, value_name = "NAME")]
+        saved_by: Option<String>,
+        #[command(flatten)]
+        desk: Handset,
+    },
     /// Save today's charter, for a new handset or relay. It holds the network's key: keep it among members
     ///
     /// After an amendment it waits until four relays of a ward have noted that.
@@ -233,6 +243,18 @@ async fn work(command: Command) -> Result<()> {
             let path = with_query(JOURNAL, [("number", number.map(|it| it.to_string()))]);
             desk.visit(async |visit| export(visit, &path, &file, A_JOURNAL).await).await?;
             report_saved(&desk, &file)
+        }
+        Command::Records { file, saved_by: None, desk } => {
+            let records = desk.visit(async |visit| visit.download(RECORDS).await).await?;
+            // It looks like a backup, and must replace none.
+            save(&file, &records, "an empty file", <[u8]>::is_empty)?;
+            report_saved(&desk, &file)
+        }
+        Command::Records { file, saved_by, desk } => {
+            let records = std::fs::read(&file).reading(&file, "check its name")?;
+            let path = with_query(RECORDS, [("from", saved_by)]);
+            desk.visit(async |visit| visit.upload::<()>(&path, records).await).await?;
+            desk.report(&json!({ "file": file }), |_| "added the records".into())
         }
         Command::Members { csv: Some(file), desk } => {
             desk.visit(async |visit| {

@@ -41,11 +41,12 @@ const HANDSET: Table = &[
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),
+    (StewardsPin, "GET", "steward/records"),
     (StewardsPin, "POST", "steward/admit steward/import steward/welcome steward/limit steward/freeze"),
     (StewardsPin, "POST", "steward/move steward/replace steward/proceed steward/notice steward/relays"),
     (StewardsPin, "POST", "steward/audit steward/rename steward/opening steward/room steward/join"),
     (StewardsPin, "POST", "steward/add-relay steward/leave steward/successor steward/hand-over"),
-    (StewardsPin, "POST", "steward/deputy succession succession/take-over"),
+    (StewardsPin, "POST", "steward/deputy steward/records succession succession/take-over"),
     // Last, since it ends the caller's session.
     (NoPin, "POST", "lock"),
 ];

@@ -1,13 +1,15 @@
 //! Who is given the opening balances of the founding's list.
 
+mod handovers;
 mod names;
 
+use harrow_base::disk::Writes;
 use harrow_charter::keys::Words;
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Amendment, Change, Slip, Steward};
 use harrow_charter::{Charter, HandsetId, MemberId, OpeningBalance};
 use harrow_daemon::expected::Awaited;
-use harrow_daemon::{Client, ClientError, run_handset, write_charter};
+use harrow_daemon::{Client, ClientError, Store, run_handset, write_charter};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -25,6 +27,10 @@ pub struct Desk {
 impl Desk {
     /// As release 0.4.0 founded it: the charter has the balances, and the list is a file on the steward's handset.
     pub async fn open() -> Self {
+        Self::open_with(|_, _| ()).await
+    }
+
+    async fn open_with(add_rows: fn(&Charter, &mut Writes)) -> Self {
         let valley = unpack("1");
         let folder = folder(&valley, "payer");
         let mut charter = folder.charter().unwrap();
@@ -42,6 +48,9 @@ impl Desk {
         let list = LISTED.map(|(name, _)| json!({ "name": name, "home": home, "limit": 10_000 }));
         std::fs::write(folder.path().join("expected.json"), json!(list).to_string()).unwrap();
         folder.set_steward_key(&[100; 32]).unwrap();
+        let mut rows = Writes::default();
+        add_rows(&charter, &mut rows);
+        Store::open(&folder.database()).unwrap().keep(&rows).unwrap();
         let client = start(folder, run_handset).await;
         client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
         Self { client, home, valley }
@@ -170,18 +179,4 @@ async fn a_balance_that_waits_again_has_its_listed_limit() {
     let taken_back = (charter.named("Lê Hùng").unwrap(), charter.vacancies().next().unwrap().0);
     let awaited = Awaited::read(&desk.client.0, &reassigned(charter, &[taken_back])).unwrap();
     assert_eq!(awaited.find("Lê Hùng").unwrap().map(|it| (it.balance, it.limit)), Some((3000, 10_000)));
-}
-
-/// All that a successor's handset has of the list is in the charter.
-#[tokio::test]
-#[should_panic(expected = "a successor does not await Lê Hưng")]
-async fn a_successor_awaits_those_whom_an_earlier_release_listed_with_no_balance() {
-    let desk = Desk::open().await;
-    let charter = desk.client.0.charter().unwrap();
-    let [founders, successors] = [desk.client.0.clone(), folder(&desk.valley, "payee")]
-        .map(|folder| Awaited::read(&folder, &charter).unwrap());
-    for (name, _) in LISTED {
-        assert!(founders.iter().any(|it| it.name == name));
-        assert!(successors.iter().any(|it| it.name == name), "a successor does not await {name}");
-    }
 }

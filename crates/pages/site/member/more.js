@@ -29,11 +29,12 @@ const keptAudit = ({ number, as_of_s }) => action(`Save the audit of ${time(as_o
 
 export async function more() {
   const [atDesk, { deputy }] = await Promise.all([isSteward(), get("/v1/succession").catch(() => ({}))]);
-  const audits = atDesk ? [] : await get("/v1/steward/audits").catch(() => []);
+  const audits = !atDesk && (await get("/v1/steward/audits").catch(() => false));
   const body = [
     deputy && card("Deputy", "You can take the steward’s place if they cannot go on.", way("takeOver", "Take over as steward")),
     atDesk && card("Steward", "Members, relays, notices and the audit.", h("a.button", { href: "/site/steward/" }, "Open the steward’s pages")),
-    audits.length > 0 && card("Your audits", "You made these as the steward. Save them for your successor.", h("div.stack", {}, audits.toReversed().map(keptAudit))),
+    audits && card("Your time as the steward", "Give the records to the new steward, who adds them under Audit. Nobody else can open them.",
+      h("div.stack", {}, action("Save the desk’s records", () => download("desk-records", "/v1/steward/records"), ".plain"), audits.toReversed().map(keptAudit))),
     me.hasPin
       ? card("PIN", "The handset locks after five idle minutes, except at the till.", way("pin", "Change my PIN"))
       : card("PIN", "You have no PIN, so whoever picks up this handset can read and spend.", way("pin", "Choose a PIN")),

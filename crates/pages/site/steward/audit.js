@@ -1,7 +1,7 @@
 // The audit: gathered over the radio, and added up from certificates alone.
 
 import { download, get, post } from "../shared/api.js";
-import { action, badge, h, show, showEach, theirs } from "../shared/dom.js";
+import { action, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
 import { money, plural, when } from "../shared/format.js";
 import { saveJournal } from "../shared/journal.js";
 import { desk } from "./desk.js";
@@ -67,5 +67,16 @@ export function audit() {
     listedFor = stage;
   }
   const sheet = action("Save the members as a sheet", () => download("members.csv", "/v1/steward/members.csv"), ".plain");
-  return { title: "Audit", body: [sheet, latest, h("h2", {}, "Kept audits"), kept], refresh };
+  const added = h("p", { role: "status" });
+  async function inherit({ from, file }) {
+    added.textContent = "";
+    await post(`/v1/steward/records?${new URLSearchParams({ from: from.trim() })}`, file);
+    added.textContent = "The records have been added.";
+    listedFor = undefined;
+  }
+  const records = form(inherit,
+    field("Former steward’s name", { name: "from" }),
+    field("Their records", { name: "file", type: "file" }, "They save this file under More, once they have handed over."),
+    added, h("button.plain", {}, "Add the records"));
+  return { title: "Audit", body: [sheet, latest, h("h2", {}, "Kept audits"), kept, h("h2", {}, "After a handover"), records], refresh };
 }

@@ -12,7 +12,7 @@ use crate::parameters::audits::KEPT_MAX;
 
 /// By number, from 1.
 pub const AUDITS: Table<u32, Audit> = Table::new(0x85);
-const LAST_TRADES: Table<MemberId, Time> = Table::new(0x86);
+pub const LAST_TRADES: Table<MemberId, Time> = Table::new(0x86);
 
 pub struct Archive {
     numbers: BTreeSet<u32>,

@@ -12,7 +12,7 @@ use harrow_charter::Charter;
 use harrow_charter::stewardship::Membership;
 use harrow_node::Handset;
 use harrow_steward::Desk;
-use harrow_steward::desk::{AUDITS, Audit, TaskError};
+use harrow_steward::desk::{AUDITS, Audit, RECORD_TABLES, TaskError};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ use crate::api::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::journal::journal;
 use crate::statement::{inert, local_time, sheet};
-use crate::{StoreError, money};
+use crate::{StoreError, expected, money};
 
 const MEMBER_COLUMNS: [&str; 7] =
     ["name", "village", "limit", "balance", "balance as of", "last trade", "state"];
@@ -56,11 +56,13 @@ async fn kept(caller: &Caller) -> Result<BTreeMap<u32, Audit>, Problem> {
     check_is(Charter::records_keeper, caller)?;
     let read = |turn: Turn<Handset>| {
         let is_in_office = turn.node.desk().is_some_and(Desk::is_in_office);
-        (is_in_office, turn.node.charter().clone(), turn.store.table(AUDITS.prefix))
+        let has_rows = |table| turn.store.table(table).is_ok_and(|rows| !rows.is_empty());
+        let has_desk = is_in_office || RECORD_TABLES.into_iter().any(has_rows);
+        (has_desk, turn.node.charter().clone(), turn.store.table(AUDITS.prefix))
     };
-    let (is_in_office, charter, rows) = caller.handle.ask(read).await?;
+    let (has_desk, charter, rows) = caller.handle.ask(read).await?;
     let audits: Vec<_> = AUDITS.load(&rows?).map_err(StoreError::Unusable)?;
-    if audits.is_empty() && !is_in_office {
+    if !has_desk && expected::read(&caller.folder).unwrap_or_default().is_empty() {
         return Err(problem(TaskError::NotTheSteward));
     }
     Ok(audits.into_iter().map(|(number, audit)| (number, audit.under(&charter))).collect())

@@ -5,6 +5,7 @@ pub mod books;
 pub mod forms;
 pub mod growth;
 pub mod readiness;
+mod records;
 mod sheets;
 pub mod succession;
 mod terms;
@@ -67,6 +68,7 @@ pub fn routes() -> Router<Arc<Household>> {
         .route("/v1/steward/opening", post(admitting::reassign))
         .merge(super::names::routes())
         .merge(books::routes())
+        .merge(records::routes())
         .merge(succession::routes())
         .merge(growth::routes())
 }

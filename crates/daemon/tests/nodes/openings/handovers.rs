@@ -1,0 +1,73 @@
+//! The records that a former steward hands to the next.
+
+use harrow_base::disk::Table;
+use harrow_charter::SiteId;
+use harrow_charter::signature::Signature;
+use harrow_steward::desk::{AUDITS, reckon};
+
+use super::*;
+use crate::support::handover;
+
+const ISSUED: Table<u32, (u32, Option<SiteId>, String, Signature)> = Table::new(0x72);
+const RECORDS: &str = "/v1/steward/records";
+
+async fn records(desk: &Client) -> [Value; 4] {
+    let journal = desk.visit().download("/v1/steward/journal").await.ok();
+    [
+        get(desk, "/v1/steward/expected").await,
+        get(desk, "/v1/steward").await["notices"].take(),
+        get(desk, "/v1/steward/audits").await.as_array().unwrap().len().into(),
+        // Its dates go by each handset's clock.
+        json!(journal.map(|it| String::from_utf8_lossy(&it).matches("members:").count())),
+    ]
+}
+
+/// Ada has an audit, a notice to a village and the list of an earlier release, and hands over to Bruno.
+async fn handed_over() -> (Desk, Client, [Value; 4]) {
+    let ada = Desk::open_with(|charter, rows| {
+        AUDITS.put(rows, &1, &reckon(charter, true, &[], &[].into(), [].into_iter()));
+        ISSUED.put(rows, &5, &(5, Some(SiteId(0)), "market".into(), Signature::NONE));
+    })
+    .await;
+    let charter = ada.client.0.charter().unwrap();
+    let before = records(&ada.client).await;
+    assert!(ada.client.visit().download(RECORDS).await.is_err());
+
+    let heir = folder(&ada.valley, "payee");
+    heir.set_steward_key(&[101; 32]).unwrap();
+    let (bruno, today) =
+        (start(heir, run_handset).await, charter.amended(&handover(&charter), &Pairings).unwrap());
+    for client in [&ada.client, &bruno] {
+        client.visit().upload::<Value>("/v1/household/charter", today.to_file()).await.unwrap();
+    }
+    (ada, bruno, before)
+}
+
+async fn add(desk: &Client, from: &str, file: &[u8]) -> Result<(), ClientError> {
+    desk.visit().upload(&format!("{RECORDS}?from={from}"), file.to_vec()).await
+}
+
+#[tokio::test]
+async fn a_handover_keeps_the_audits_the_notices_and_those_yet_to_join() {
+    let (ada, bruno, before) = handed_over().await;
+    assert!(records(&bruno).await.iter().zip(&before).all(|(now, then)| now != then));
+    let file = ada.client.visit().download(RECORDS).await.unwrap();
+    for _ in 0..2 {
+        add(&bruno, "Ada", &file).await.unwrap();
+        assert_eq!(records(&bruno).await, before);
+    }
+}
+
+#[tokio::test]
+async fn only_whole_records_from_the_member_who_is_named_are_added() {
+    let (ada, bruno, _) = handed_over().await;
+    let (file, before) = (ada.client.visit().download(RECORDS).await.unwrap(), records(&bruno).await);
+    let backup = ada.client.visit().download("/v1/backup").await.unwrap();
+    for (from, file) in
+        [("Bruno", &file[..]), ("Ada", &file[..file.len() - 1]), ("Ada", &backup), ("Ada", b"")]
+    {
+        assert!(matches!(add(&bruno, from, file).await, Err(ClientError::Refused { status: 422, .. })));
+    }
+    assert!(add(&ada.client, "Bruno", &file).await.is_err());
+    assert_eq!(records(&bruno).await, before);
+}
