@@ -13,7 +13,7 @@ use harrow_daemon::{Client, ClientError, Store, run_handset, write_charter};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{folder, get, start, steward, unpack};
+use crate::support::{folder, get, hurried, proceed, start, steward, unpack};
 
 const PAT: &str = "Pat O'Neill";
 const LISTED: [(&str, i64); 4] = [(PAT, -8000), ("Lê Hùng", 3000), ("Mary-Ann Day", 5000), ("Lê Hưng", 0)];
@@ -51,8 +51,8 @@ impl Desk {
         let mut rows = Writes::default();
         add_rows(&charter, &mut rows);
         Store::open(&folder.database()).unwrap().keep(&rows).unwrap();
-        let client = start(folder, run_handset).await;
-        client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
+        let client = start(hurried(folder), run_handset).await;
+        proceed(&client.visit()).await.unwrap();
         Self { client, home, valley }
     }
 

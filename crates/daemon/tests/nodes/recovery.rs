@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann,
-    sealed_by_ann, steward, unlock, unpack, with_steward,
+    AMENDMENTS, WITHHELD, blank_payee,  claim, folder, freeze, get,  join, join_household,
+    planted_by_ann, proceed, sealed_by_ann, steward, unlock, unpack, with_steward,
 };
 
 /// Ann is of another household than the payee, and then of the same.
@@ -87,7 +87,7 @@ async fn desk_recovered_by_ann(valley: &TempDir, host: &str) -> (Client, Visit, 
 
 /// The status with which the desk refuses to be looked at, and to sign without waiting for the wards.
 async fn refusals_of_desk(visit: &Visit) -> [Option<u16>; 2] {
-    let answers = [visit.get::<Value>("/v1/steward").await, visit.post("/v1/steward/proceed", &()).await];
+    let answers = [visit.get::<Value>("/v1/steward").await, proceed(visit).await];
     answers.map(|answer| match answer.err()? {
         ClientError::Refused { status, .. } => Some(status),
         error => panic!("{error}"),

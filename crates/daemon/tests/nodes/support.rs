@@ -59,6 +59,25 @@ pub fn folder(valley: &TempDir, name: &str) -> Folder {
     folder
 }
 
+/// For a desk with no radio, which must ask its relays in vain before it can [`proceed`].
+pub fn hurried(folder: Folder) -> Folder {
+    let mut settings = folder.settings().unwrap();
+    (settings.clock.start_unix_s, settings.clock.speed) = (Clock::unix_now().as_secs() - 2, 2000.0);
+    folder.set_settings(&settings).unwrap();
+    folder
+}
+
+pub async fn proceed(desk: &Visit) -> Result<Value, ClientError> {
+    loop {
+        match desk.post("/v1/steward/proceed", &()).await {
+            Err(ClientError::Refused { status: 409, .. }) => {
+                tokio::time::sleep(Duration::from_millis(10)).await
+            }
+            answer => return answer,
+        }
+    }
+}
+
 pub async fn start(folder: Folder, run: fn(&Folder) -> anyhow::Result<()>) -> Client {
     let client = Client(folder.clone());
     let node = thread::spawn(move || run(&folder));
@@ -118,7 +137,7 @@ pub fn join_household(charter: &Charter, name: &str, household: HandsetId) -> Am
 
 /// The payee's handset, with its keys moved away and this charter.
 pub async fn blank_payee(valley: &TempDir, charter: &Charter) -> Client {
-    let client = Client(folder(valley, "payee"));
+    let client = Client(hurried(folder(valley, "payee")));
     fs::remove_file(client.0.path().join("keys.toml")).unwrap();
     thread::spawn({
         let folder = client.0.clone();

@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, claim, folder, freeze, join, rows_of, shared_with_ann, start, steward, unpack,
-    with_steward,
+    AMENDMENTS, WITHHELD, claim, folder, freeze, hurried, join, proceed, rows_of, shared_with_ann, start,
+    steward, unpack, with_steward,
 };
 
 /// A desk that withholds Ann's admission, and the charter as it was before that.
@@ -25,7 +25,7 @@ async fn desk_that_withholds(valley: &TempDir, admit: fn(&Charter, &str) -> Amen
     AMENDMENTS.put(&mut writes, &1, &admit(&charter, "Ann"));
     WITHHELD.put(&mut writes, &(), &1);
     Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
-    (start(folder, run_handset).await, charter)
+    (start(hurried(folder), run_handset).await, charter)
 }
 
 /// Ann's admission and then her limit were withheld. Her number has since gone to Joe, on a disk or in a charter's file.
@@ -95,7 +95,7 @@ async fn displace(client: &Client, charter: &Charter) {
     tokio::time::sleep(Duration::from_millis(550)).await;
     let file = charter.amended(&join(charter, "Joe"), &Pairings).unwrap().to_file();
     client.visit().upload::<Value>("/v1/household/charter", file).await.unwrap();
-    client.post::<Value>("/v1/steward/proceed", &()).await.unwrap();
+    proceed(&client.visit()).await.unwrap();
 }
 
 #[tokio::test]

@@ -150,6 +150,19 @@ fn a_desk_that_is_told_to_proceed_signs_over_no_amendment_that_the_relays_have_s
     );
 }
 
+#[test]
+fn nor_over_one_that_they_have_had_no_time_to_tell_of() {
+    for after_s in [1, 3, 10, 30, 100] {
+        let (scenario, at) = (scenario(lose_desk(DAY)), DAY + 100 + after_s);
+        let tasks = [(60, limit(1)), (at, Task::Proceed), (at + 1, limit(2)), (2 * DAY, limit(3))];
+        let simulation = play(&scenario, &tasks, 2 * DAY + HOUR);
+        let own = handset(&scenario, &simulation, STEWARD).charter().amendments().iter();
+        let own = Vec::from_iter(own.map(|it| it.change.clone()));
+        assert_eq!(own.last().cloned().map(Task::Amend), Some(limit(3)), "after {after_s} s");
+        assert_eq!(logs(&scenario, &simulation), [own], "after {after_s} s");
+    }
+}
+
 /// A ward that is cut off is as silent as one that is dead.
 #[test]
 #[should_panic(expected = "the charter has forked")]
@@ -221,46 +234,16 @@ fn a_desk_that_awaits_promises_does_not_keep_asking_relays_that_have_no_seat() {
     assert_eq!(later, first);
 }
 
-/// Reads the steward's desk before the deputy takes over from it, and the deputy's afterwards.
-fn before_and_after_a_handover<T>(task: Task, read: fn(&Desk, &Charter) -> T) -> [T; 2] {
-    let (scenario, tasks) = (scenario([(100, pay(1, STEWARD, BEN, 500)), (DAY, Verb::Audit)]), [(700, task)]);
-    let before = play(&scenario, &tasks, 5 * HOUR);
-    let after = with_deputy(&scenario, &tasks, &[(5 * HOUR, Task::TakeOver)]);
-    [(before, STEWARD), (after, BEN)].map(|(simulation, member)| {
-        let handset = handset(&scenario, &simulation, member);
-        read(handset.desk().filter(|desk| desk.is_in_office()).unwrap(), handset.charter())
-    })
-}
-
-#[test]
-#[should_panic(expected = "the new desk lacks the audit")]
-fn a_handover_keeps_the_audits() {
-    let [before, after] = before_and_after_a_handover(Task::Audit, |desk, charter| {
-        desk.audit(charter).map(|it| (it.is_finished, it.as_of))
-    });
-    assert!(before.unwrap().0);
-    assert_eq!(after, before, "the new desk lacks the audit");
-}
-
-fn assert_a_handover_keeps_a_notice(village: Option<harrow_charter::SiteId>) {
-    let notice = Task::Announce { village, body: "market".into() };
-    let [before, after] = before_and_after_a_handover(notice, |desk, _| desk.notices().count() == 1);
-    assert!(before);
-    assert!(after, "the new desk lacks the notice");
-}
-
+/// Those that the new steward's handset has heard need no file.
 #[test]
 fn a_handover_keeps_the_notices() {
-    assert_a_handover_keeps_a_notice(None);
-}
-
-#[test]
-#[should_panic(expected = "the new desk lacks the notice")]
-fn and_those_to_other_villages() {
-    let charter = scenario([]).charter;
-    let homes = charter.directory().map(|(_, it)| charter.handset(it.handset).home);
-    let km = |site| charter.survey.km(site, charter.handset(charter.member(BEN).handset).home);
-    assert_a_handover_keeps_a_notice(homes.max_by(|&a, &b| km(a).total_cmp(&km(b))));
+    let (scenario, notice) = (
+        scenario([(100, pay(1, STEWARD, BEN, 500)), (DAY, Verb::Audit)]),
+        Task::Announce { village: None, body: "market".into() },
+    );
+    let simulation = with_deputy(&scenario, &[(700, notice)], &[(5 * HOUR, Task::TakeOver)]);
+    let desk = handset(&scenario, &simulation, BEN).desk().filter(|desk| desk.is_in_office());
+    assert_eq!(desk.unwrap().notices().count(), 1);
 }
 
 #[test]

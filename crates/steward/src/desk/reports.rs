@@ -473,6 +473,12 @@ impl Reports {
         heads.filter(|head| head.agrees_with(charter)).map(|head| head.edition)
     }
 
+    /// Whether a seat that the desk waits for has neither answered yet, nor been asked often enough to count as silent.
+    pub fn is_still_asking(&self, charter: &Charter) -> bool {
+        let mut rounds = self.holding_up(charter).into_iter().map(|seat| &self.rounds[seat.index()]);
+        rounds.any(|it| it.promise.is_none() && !it.is_unanswered())
+    }
+
     /// On the steward's word, in place of the relays'.
     pub fn assume_level(&mut self) {
         self.may_lag = false;

@@ -250,6 +250,7 @@ fn problem(error: TaskError) -> Problem {
     let (status, field) = match error {
         TaskError::NotTheSteward | TaskError::NotTheDeputy => (StatusCode::FORBIDDEN, ""),
         TaskError::CatchingUp
+        | TaskError::StillAsking
         | TaskError::SeatChanging(_)
         | TaskError::PeerRefilling(_)
         | TaskError::NoticeWaiting
