@@ -33,9 +33,9 @@ impl Server {
         folder.token()?;
         publish(folder, local.local_addr()?);
         let address = wifi.as_ref().map(|it| it.pages.local_addr()).transpose()?;
-        let fingerprint = wifi.as_ref().and_then(|it| Some(it.identity.as_ref()?.fingerprint.clone()));
+        let identity = wifi.as_ref().and_then(|it| it.identity.clone());
         let pairing =
-            Pairing { folder: folder.clone(), phones: Phones::load(folder)?.into(), address, fingerprint };
+            Pairing { folder: folder.clone(), phones: Phones::load(folder)?.into(), address, identity };
         Ok(Self { local, wifi, pairing: Arc::new(pairing) })
     }
 

@@ -20,8 +20,8 @@ use crate::{FileError, Folder, write_durably};
 pub(crate) const FILE: &str = "tls.json";
 const CURE: &str = "remove it, and print a new card";
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Identity {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
     /// The certificate's SHA-256, which browsers show. It also reveals damage to the file.
     pub fingerprint: String,
     #[serde(with = "hex")]
@@ -31,16 +31,24 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    /// On a full disk it lasts only for this run, so that the pages can say what is wrong.
+    /// On a full disk it is used unsaved, so that the pages can say what is wrong.
     pub fn of(folder: &Folder, address: IpAddr) -> Result<Self> {
         if let Some(kept) = Self::load(folder)? {
             return Ok(kept);
         }
         let made = Self::new(address)?;
-        if let Err(error) = write_durably(&folder.path().join(FILE), &serde_json::to_vec(&made)?) {
-            say(&format!("{error:#}; phones will be shown another certificate after the next start"));
+        if let Err(error) = made.keep(folder) {
+            say(&format!("{error:#}; phones may be shown another certificate after the next start"));
         }
         Ok(made)
+    }
+
+    /// Saves it, unless the folder has it already.
+    pub fn keep(&self, folder: &Folder) -> Result<()> {
+        if Self::load(folder).ok().flatten().is_some_and(|kept| kept.fingerprint == self.fingerprint) {
+            return Ok(());
+        }
+        write_durably(&folder.path().join(FILE), &serde_json::to_vec(self)?)
     }
 
     pub fn load(folder: &Folder) -> Result<Option<Self>> {

@@ -42,7 +42,7 @@ async fn a_phones_key_serves_only_the_handsets_own_site_and_only_until_it_is_unp
     let (folder, own) = (Folder::at(scratch.path()), listener.local_addr().unwrap());
     let mut phones = Phones::load(&folder).unwrap();
     let cookie = format!("Cookie: harrow-phone-a=other; harrow-phone-b={}", phones.pair("mine", 0).unwrap());
-    let pairing = Arc::new(Pairing { folder, phones: phones.into(), address: Some(own), fingerprint: None });
+    let pairing = Arc::new(Pairing { folder, phones: phones.into(), address: Some(own), identity: None });
     let shared = pairing.clone();
     let unpaired_meanwhile = async move || hold(&shared.phones).unpair(1).map(|_| "news").unwrap();
     let routes = axum::Router::new()

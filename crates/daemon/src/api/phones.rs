@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::forms::Code;
 use super::{Problem, Reply};
 use crate::phones::{self, Phones};
+use crate::tls::Identity;
 use crate::wifi::{self, Network};
 use crate::{Clock, Folder, hold};
 
@@ -28,8 +29,8 @@ pub struct Pairing {
     pub phones: Mutex<Phones>,
     /// Where phones reach the handset, if it has Wi-Fi.
     pub address: Option<SocketAddr>,
-    /// Of the certificate that they are shown there.
-    pub fingerprint: Option<String>,
+    /// Has the certificate that they are shown there.
+    pub identity: Option<Identity>,
 }
 
 /// The phone that a request came from.
@@ -94,7 +95,9 @@ async fn invite(
         Problem::invalid("this handset has no Wi-Fi of its own: open its pages with `harrow open`, or add [handset.wifi] to its settings.toml and restart it")
     })?;
     let network = Network::of(&pairing.folder)?;
-    let code = hold(&pairing.phones).new_code(Clock::unix_now().as_secs() + valid_s, sells_for)?;
+    let mut phones = hold(&pairing.phones);
+    pairing.identity.iter().try_for_each(|it| it.keep(&pairing.folder))?;
+    let code = phones.new_code(Clock::unix_now().as_secs() + valid_s, sells_for)?;
     let draw = |link| {
         super::code::draw(link).ok_or_else(|| anyhow::anyhow!("wifi.toml does not fit a code: shorten its name and passphrase, and restart the service harrow-wifi"))
     };
@@ -104,7 +107,7 @@ async fn invite(
         network,
         pair,
         valid_s,
-        fingerprint: pairing.fingerprint.clone(),
+        fingerprint: pairing.identity.as_ref().map(|it| it.fingerprint.clone()),
     }))
 }
 

@@ -116,7 +116,7 @@ async fn words_pair_a_phone_though_the_charter_has_a_move_for_which_they_have_no
         folder: ada.0,
         phones: phones.into(),
         address: Some(address),
-        fingerprint: None,
+        identity: None,
     };
     tokio::spawn(harrow_daemon::connections::serve(
         wifi,

@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{
-    AMENDMENTS, WITHHELD, blank_payee,  claim, folder, freeze, get,  join, join_household,
-    planted_by_ann, proceed, sealed_by_ann, steward, unlock, unpack, with_steward,
+    AMENDMENTS, WITHHELD, blank_payee, claim, folder, freeze, get, join, join_household, planted_by_ann,
+    proceed, sealed_by_ann, steward, unlock, unpack, with_steward,
 };
 
 /// Ann is of another household than the payee, and then of the same.

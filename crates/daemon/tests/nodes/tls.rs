@@ -138,3 +138,20 @@ async fn the_certificate_outlasts_a_restart_and_a_damaged_one_is_replaced() {
         assert_ne!(started_with(Some(damaged)).await.0, first);
     }
 }
+
+/// The start cannot write the file's draft, as on a full disk.
+#[tokio::test]
+async fn no_card_has_a_fingerprint_that_the_disk_lacks() {
+    let valley = unpack("12");
+    let folder = folder(&valley, "payee");
+    let draft = folder.path().join("tls.json.new");
+    fs::create_dir(&draft).unwrap();
+    give_wifi(&folder, ADDRESS);
+    let handset = start(folder, run_handset).await;
+    let invite = async || handset.post::<Value>("/v1/phones/invitation", &json!({ "printed": true })).await;
+    assert!(!handset.0.path().join("tls.json").exists());
+    assert!(invite().await.is_err());
+    fs::remove_dir(draft).unwrap();
+    invite().await.unwrap();
+    assert_eq!(Air::of(&handset).open_page("").status, 401);
+}
