@@ -31,3 +31,4 @@ in the right exchange would have texts left undelivered, which is far the common
 A second reader found nothing in such a backup that names its exchange, and so made the exchange tell instead: the new id above is from that review.
 A later reading of the checks on amendments and on members' numbers found no backup of the right exchange that they refuse, given today's charter.
 A third reader went through the rows that such a backup can have. They hold members' numbers, bodies, random lives and readings of the handset's clock, none of which is tied to an exchange, so the argument stands.
+A fourth reading agrees that the handset cannot tell. Payments in such a backup are now held until their member confirms them, so no money moves. To refuse the file would keep a sound backup from opening, and the expected failure asks for just that.

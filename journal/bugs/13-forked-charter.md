@@ -90,3 +90,6 @@ A fourth reading broke the other waits. They took "no longer withheld" for "rele
 and a lodger's entry put it back in the rival's place on the desk itself. `harrow steward charter` is nearly always in such a wait while an amendment is withheld.
 The wait now fails unless the desk still holds the very amendments that were waited for: `no_file_or_lodger_that_waits_for_an_amendment…` in `upgrade.rs`. `nor_does_a_welcome_code`, beside it, gets a code for the admission if the welcome waits in the old way.
 The same reading found [bug 97](97-a-limit-taken-back.md).
+
+A fifth reading tried what is left: a reservation that carries the amendment, so that a successor could finish it, as in Paxos. That would end the wait, and so "no fix is possible" holds only for today's reservations, which carry a hash.
+One reservation covers a whole sheet of admissions, so seats would have to store, and give back, any number of amendments that are not yet in force. That was not built. The wait is safe, and `proceed` ends it.

@@ -1,5 +1,5 @@
 # 473. An upgrade was signed with no PIN, and what stolen keys can still do (K27 to K30)
-**State:** the command is fixed. The rest is argued to be outside the design, and no fix was tried. **Found by** a model, reading the documents.
+**State:** the command is fixed. The rest is outside the design, as `docs/threats.md` says, and no fix was tried. **Found by** a model, reading the documents.
 
 ## How it showed
 `harrow sign-release` read `steward.key` and signed. Every route of the API already took the steward's PIN, as `daemon/tests/nodes/doors.rs` now shows.
@@ -23,3 +23,11 @@ A locked handset must also sign and decrypt after a power cut. Recorded texts op
 A cut-off that the next bench signs could narrow this for verifiers who have heard it. That is a new protocol, for five faults in a ward that bears two.
 
 **K30, aggregators and acks.** A node that takes an order or a frame and drops it looks like one whose onward link is bad. A proof in the ack would not stop that, though it would stop acks in another's name.
+
+## Review
+A second reader checked the four arguments, by reading alone. None is a proof that nothing could be done. Each remedy is a new protocol or new hardware.
+- **K27** stands. The argument leaves out that a thief also goes on reading payers, payees and sums.
+- **K28** stands for a PIN. The steward's key could be sealed under the recovery words, but the same key tags every question to a relay. So after a power cut no alarm would be heard, and no audit kept, until the words were typed. It would take a second key in the charter.
+- **K29** stands. A relay could erase its key on hearing that it has been replaced, but relays are replaced because they are dead or stolen, and a retired steward's key could then destroy a sound one.
+- **K30** stands for delay. Backdating can do more than delay, and that stays a known issue ([450](450-a-young-request-was-not-held.md)).
+- **A false access point** serves the page itself, so no code of the handset's runs, and no test of it could ever pass. It is now listed with these.

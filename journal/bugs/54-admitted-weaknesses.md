@@ -48,6 +48,9 @@ Only others' word could decide, such as five seats signing for one log under the
 Destroy every copy of the old `steward.key`. Give a misled node today's charter as a file. Wipe it as well if the rival replaced a relay or handed over.
 `a_copy_of_a_retired_key_does_not_mislead…` in `charter/tests/stewardship.rs` shows it.
 
+A second reading looked for a way to wait or ask. A handset now does so before an upgrade ([336](336-a-retired-keys-package.md)). To ask five witnesses before each amendment would cost a check for every handset and amendment,
+and a relay that is cut off has only peers to ask who lag with it. Once in reach, they would give it the handover anyway. So it was not built.
+
 **The phone's link is plain HTTP,** sealed only by the Wi-Fi's password. A browser trusts HTTPS only with a certificate that a public authority keeps renewing,
 which a valley with no internet cannot get. A self-signed one brings a warning that members would learn to accept from an impostor too, and encryption in
 the page's own script is served over the same link. Keep the Wi-Fi's password within the household, and type recovery words only at home. See `docs/threats.md`.
