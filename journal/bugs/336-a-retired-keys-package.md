@@ -18,5 +18,5 @@ and asks its member for the name of the present steward, who must have given the
 `only_the_stewards_package…` has no relays, and now names the steward. So does `tests/packages/inside`, which was not run.
 
 ## Cost
-One or two checks on the air for each member of the handset, and up to 20 seconds. An answer counts for ten minutes, and so does a handover that has yet to reach three of the ward go unseen.
+One or two checks on the air for each member of the handset, and up to 20 seconds. An answer counts for ten minutes. A handover goes unseen until three honest witnesses of the ward have it.
 With no relay in reach, a member who names the former steward gets that steward's file. Nor does a name tell two keys of one steward apart. Refusing outright would leave every late handset to be upgraded by hand.
