@@ -63,7 +63,9 @@ impl Payer {
         let Elsewhere::Order(order, date) = sign else { return asked_at.is_none() };
         let is_rivals = self.may_be_rivals(order);
         let may_replace = order.pays(keyed.purchase.payee) || is_rivals && order.takes_over();
-        let is_sign = match asked_at {
+        // A guest is the usual way to pay again, and the member's own handset seldom has to catch up on one. So its stamp
+        // is never believed.
+        let is_sign = match asked_at.filter(|_| self.is_guest || !order.is_from_guest()) {
             Some(asked_at) => may_replace && !asked_at.is_after(cx, date),
             None => may_replace || is_rivals && order.is_unique(),
         };

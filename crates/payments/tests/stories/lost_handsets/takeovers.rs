@@ -525,9 +525,12 @@ fn a_blank_handset_pays_the_usual_sum_unasked_though_it_was_last_paid_a_minute_a
 }
 
 /// Ann mislays her handset with a payment pending, pays again from a guest, and finds the handset after this further wait.
-fn pay_again_under_a_false_stamp(wait_s: u64) {
+fn pay_again_under_a_false_stamp(wait_s: u64, has_just_started: bool) {
     let mut exchange = Exchange::in_use();
     exchange.wait_s(7200);
+    if has_just_started {
+        exchange.switch_on(handset(ANN));
+    }
     exchange.mute(handset(ANN));
     exchange.pay(ANN, BEN, 800);
     let mislaid = exchange.pause(handset(ANN));
@@ -542,18 +545,39 @@ fn pay_again_under_a_false_stamp(wait_s: u64) {
 
 #[test]
 fn an_old_request_is_held_though_an_aggregator_has_backdated_its_second_try() {
-    pay_again_under_a_false_stamp(900);
+    pay_again_under_a_false_stamp(900, false);
 }
 
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
 fn a_young_request_is_held_though_an_aggregator_has_backdated_its_second_try() {
-    pay_again_under_a_false_stamp(0);
+    pay_again_under_a_false_stamp(0, false);
+}
+
+#[test]
+fn and_so_it_is_on_a_handset_that_has_yet_to_reach_its_ward() {
+    pay_again_under_a_false_stamp(0, true);
+}
+
+/// The same, with the two devices the other way round.
+#[test]
+#[should_panic(expected = "Ben was paid twice")]
+fn a_guests_young_request_is_held_though_its_second_try_was_backdated() {
+    let mut exchange = Exchange::in_use();
+    exchange.wait_s(7200);
+    exchange.switch_on(GUEST);
+    exchange.mute(GUEST);
+    exchange.pay_from(GUEST, ANN, BEN, 800);
+    exchange.wait_s(1);
+    let mislaid = exchange.pause(GUEST);
+    backdate_next_order(&mut exchange, handset(ANN), |it| _ = it.pay(ANN, BEN, 800));
+    assert_eq!(exchange.balance(BEN), 800);
+    exchange.resume(mislaid);
+    exchange.settle();
+    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
 }
 
 /// The two share an address here, so they run by turns.
 #[test]
-#[should_panic(expected = "they are still taking over from each other")]
 fn two_idle_handsets_with_one_key_come_to_rest() {
     let mut exchange = Exchange::in_use();
     let mut other = exchange.set_aside(ANN);
