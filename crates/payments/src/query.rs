@@ -1,6 +1,6 @@
 //! The retry timer of one request to a ward.
 
-use harrow_base::Time;
+use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Urgency, WardId};
 use rand::seq::IteratorRandom;
 
@@ -41,6 +41,10 @@ impl Query {
         self.next.is_urgent
     }
 
+    pub fn has_asked_within(&self, now: Time, span: Duration) -> bool {
+        self.asked_at.is_some_and(|at| now.since(at) < span)
+    }
+
     /// The last try was answered, and the next question goes at once, by the same way.
     pub fn follow_up(&mut self, now: Time) {
         self.asked_at = None;
@@ -73,8 +77,7 @@ impl Query {
             self.deferred_since.or(Some(turn.now)).filter(|_| is_busy && !attempt.is_urgent);
         let deferral = (DEFERRAL + DEFERRAL_PER_MEMBER * turn.charter.members.len() as u32).min(DEFERRAL_MAX);
         // Tries differ, so no queue merges them. In a jam that outlasts the deferral they would pile up.
-        let may_be_queued =
-            turn.is_any_jam_on() && self.asked_at.is_some_and(|at| turn.now.since(at) < deferral);
+        let may_be_queued = turn.is_any_jam_on() && self.has_asked_within(turn.now, deferral);
         if self.deferred_since.is_some_and(|since| turn.now.since(since) < deferral || may_be_queued) {
             self.due = turn.after_about(BUSY_POLL);
             return None;

@@ -177,12 +177,13 @@ impl Views {
         differences.iter().find(is_agreed).map(|it| it.digest)
     }
 
-    /// From the latest answers. Other wards' totals count whatever their age. The device started at `start`, and cannot
-    /// tell what it held before that.
+    /// From the latest answers. Other wards' totals count if they are from `totals_from` or later. The device started at
+    /// `start`, and cannot tell what it held before that.
     pub(super) fn testimony<'a>(
         &self,
         wards: impl Iterator<Item = &'a Takings>,
         start: Time,
+        totals_from: Option<Time>,
         edition: u32,
         charter: &Charter,
     ) -> Option<Testimony> {
@@ -192,7 +193,8 @@ impl Views {
         let latest = Self { by_seat: latest.collect(), ..Self::default() };
         let at_most = |takings: &Takings| {
             let (views, quorum) = latest.on(takings, charter);
-            let (views, moments): (Vec<_>, Vec<_>) = views.into_iter().unzip();
+            let (views, moments): (Vec<_>, Vec<_>) =
+                views.into_iter().filter(|it| it.1 >= totals_from).unzip();
             let oldest = moments.into_iter().min().flatten().filter(|&it| it >= start);
             let counted = oldest.map_or(0, |it| takings.total_before(it).sum);
             Some(takings.total().sum + takings.subsets().most_unseen(&views, quorum, counted)?)

@@ -229,6 +229,11 @@ impl Payments {
         keyed.place >= self.loaded
     }
 
+    /// When it was keyed in, or else the device's `start`, since an earlier run may have had another clock.
+    pub fn pending_since(&self, keyed: &Keyed, start: Time) -> Time {
+        if self.is_fresh(keyed) { keyed.keyed_at } else { start }
+    }
+
     pub fn line(&self) -> impl ExactSizeIterator<Item = (RequestId, &Keyed)> {
         self.line.iter().map(|request| (*request, &self.all[request]))
     }

@@ -55,13 +55,41 @@ fn nor_if_the_taking_is_so_new_that_only_another_ward_knows_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "it was affordable")]
 fn nor_if_that_ward_cannot_be_asked() {
     let mut exchange = with_a_missed_taking(VENDOR, 0);
     exchange.witnesses(BEN)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
     let request = exchange.pay(VENDOR, CAT, 500);
     exchange.wait_s(900);
     assert_ne!(exchange.outcome(request), Some(Outcome::Refused), "it was affordable");
+}
+
+#[test]
+fn such_a_payment_lets_others_pass_and_is_decided_once_that_ward_is_back() {
+    for (sum, outcome) in [(500, Outcome::Completed), (501, Outcome::Refused)] {
+        let mut exchange = with_a_missed_taking(VENDOR, 0);
+        let seats = exchange.witnesses(BEN).map(|seat| exchange.pause(seat));
+        let [request, later, cancelled] = [sum, 0, 900].map(|sum| exchange.pay(VENDOR, DAN, sum));
+        exchange.release(VENDOR, cancelled);
+        exchange.wait_s(DAY_S);
+        let outcomes = [request, later, cancelled].map(|it| exchange.outcome(it));
+        assert_eq!(outcomes, [None, Some(Outcome::Completed), Some(Outcome::Released)]);
+        assert_eq!(exchange.payments(VENDOR)[0].waiting, Some(Waiting::Funds));
+        seats.into_iter().for_each(|seat| exchange.resume(seat));
+        exchange.wait_s(1800);
+        assert_eq!(exchange.outcome(request), Some(outcome));
+    }
+}
+
+#[test]
+fn on_a_busy_market_day_it_asks_only_hourly() {
+    let mut exchange = with_a_missed_taking(VENDOR, 0);
+    exchange.witnesses(BEN)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
+    (exchange.is_market_day, exchange.scarcity_at_home) = (true, 0.6);
+    let request = exchange.pay(VENDOR, CAT, 500);
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.outcome(request), None);
+    let said = exchange.said.iter().filter(|(from, ..)| *from == handset(VENDOR)).count();
+    assert!(said <= 8, "it asked {said} times");
 }
 
 #[test]

@@ -255,6 +255,7 @@ impl Payer {
     fn refuses_at_once(&mut self, purchase: &Purchase, takings: TakingsBounds, charter: &Charter) -> bool {
         self.is_surely_refused(purchase.payee, purchase.amount.into(), takings, charter)
             && self.seek_terms_for(self.payments.count(), charter)
+            && self.knows_takings_for(self.payments.count(), purchase.payee, charter)
     }
 
     /// Notes the wish to cancel a request. Says whether the open number now has to be unlocked afresh.

@@ -18,7 +18,7 @@ pub enum Verdict {
         from_takings: i128,
     },
     Void(Reason),
-    /// It would be refused, but a relay must first say that the terms are current.
+    /// It would be refused, but the terms and the takings must first be shown to be current.
     AwaitTerms,
     /// It needs takings that are neither proven nor ruled out.
     AwaitTakings,
@@ -52,7 +52,7 @@ impl Payer {
             } else {
                 Verdict::AwaitTakings
             }
-        } else if self.knows_terms_for(keyed.place, charter) {
+        } else if self.may_refuse(keyed, charter) {
             Verdict::Void(Reason::Refused)
         } else {
             Verdict::AwaitTerms

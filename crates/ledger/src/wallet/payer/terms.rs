@@ -2,7 +2,8 @@
 //!
 //! A refusal is final, and the device may have missed a taking, a higher limit, a thaw or a member's return. So it refuses a
 //! request only on what its own witnesses have said since that request was made: five know of no amendment that it lacks and
-//! of no takings that would cover the payment, or they have turned the order down for a curb. Until then the request is pending.
+//! of no takings that would cover the payment, or they have turned the order down for a curb. For want of funds it also takes
+//! the other wards' totals from since then. Until it has those, the request is pending.
 
 use alloc::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use super::{Payer, Phase};
 use crate::papers::{Deed, Order};
 use crate::wallet::checks::Testimony;
-use crate::wallet::{Context, Takings, Views};
+use crate::wallet::{Context, Keyed, Takings, Views};
 
 /// The last amendment that each account was seen to heed, and its limit.
 const HEEDED: Table<MemberId, (u32, Amount)> = Table::new(0x2f);
@@ -40,6 +41,10 @@ pub struct Inquiry {
     pub answered: usize,
     /// These were made before the witnesses were asked and answered.
     witnessed: usize,
+    /// These were made before the other wards gave the totals in that answer,
+    totalled: usize,
+    /// which was no earlier than this.
+    totals_from: Option<Time>,
     testimony: Option<Testimony>,
     /// When a client last made a request that was to be keyed in after the answers.
     announced_at: Option<Time>,
@@ -70,6 +75,9 @@ impl Inquiry {
         self.answered = self.answered.max(place + 1);
         if self.is_announcement_answered() {
             self.witnessed = self.witnessed.max(place + 1);
+            if self.totals_from >= self.announced_at {
+                self.totalled = self.totalled.max(place + 1);
+            }
         }
     }
 }
@@ -92,16 +100,27 @@ impl Payer {
     pub fn hear_witnesses<'a>(
         &mut self,
         views: &Views,
-        takings: impl Iterator<Item = &'a Takings>,
+        takings: impl Iterator<Item = &'a Takings> + Clone,
         start: Time,
         charter: &Charter,
     ) {
         let edition = self.deciding_curb(charter).unwrap_or(charter.edition());
-        let Some(testimony) = views.testimony(takings, start, edition, charter) else { return };
-        let line = self.payments.line().map(|(_, keyed)| keyed);
-        let earlier = line.filter(|it| !self.payments.is_fresh(it) || it.keyed_at <= testimony.at);
-        self.inquiry.witnessed = earlier.map(|it| it.place + 1).fold(self.inquiry.witnessed, usize::max);
-        self.inquiry.testimony = Some(testimony);
+        let weigh = |totals_from| views.testimony(takings.clone(), start, totals_from, edition, charter);
+        let Some(mut testimony) = weigh(None) else { return };
+        let Self { payments, inquiry, .. } = self;
+        let line = || payments.line().map(|(_, it)| (it.place, payments.pending_since(it, start)));
+        let made_by = |moment| line().filter(|&(_, at)| at <= moment).map(|(place, _)| place + 1).max();
+        inquiry.witnessed = inquiry.witnessed.max(made_by(testimony.at).unwrap_or(0));
+
+        let moments = line().map(|(_, at)| at).chain(inquiry.announced_at);
+        if let Some(from) = moments.filter(|&at| at <= testimony.at && Some(at) <= views.totals_at()).max()
+            && let Some(takings) = weigh(Some(from)).and_then(|it| it.takings)
+        {
+            testimony.takings = testimony.takings.max(Some(takings));
+            inquiry.totalled = inquiry.totalled.max(made_by(from).unwrap_or(0));
+            inquiry.totals_from = inquiry.totals_from.max(Some(from));
+        }
+        inquiry.testimony = Some(testimony);
     }
 
     /// The number of a curb that has come ahead of the log, if no amendment before it could save a request that is in line.
@@ -137,7 +156,18 @@ impl Payer {
         self.is_retired || is_answered && place < self.inquiry.witnessed
     }
 
-    /// The same, and if not it wants a relay asked.
+    /// Whether it is known that no taking from before the request at this place has been missed, or none could save it.
+    pub fn knows_takings_for(&self, place: usize, payee: MemberId, charter: &Charter) -> bool {
+        place < self.inquiry.totalled || self.is_retired || charter.bars(self.member, payee)
+    }
+
+    /// Whether the request ends, if it is [surely refused](Self::is_surely_refused).
+    pub fn may_refuse(&self, keyed: &Keyed, charter: &Charter) -> bool {
+        self.knows_terms_for(keyed.place, charter)
+            && self.knows_takings_for(keyed.place, keyed.purchase.payee, charter)
+    }
+
+    /// As [`Self::knows_terms_for`], and if not it wants a relay asked.
     pub(super) fn seek_terms_for(&mut self, place: usize, charter: &Charter) -> bool {
         let is_known = self.knows_terms_for(place, charter);
         if !is_known {

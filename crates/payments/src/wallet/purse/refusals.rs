@@ -7,10 +7,11 @@ use alloc::vec::Vec;
 use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::MemberId;
-use harrow_ledger::wallet::Verdict;
+use harrow_ledger::wallet::{Keyed, Verdict};
 
 use super::Purse;
 use crate::message::Try;
+use crate::parameters::checks::CONGESTED_GAP;
 use crate::parameters::queries::BUSY_POLL;
 use crate::query::Query;
 use crate::turn::Turn;
@@ -31,7 +32,7 @@ impl Purse {
     pub(in crate::wallet) fn announce(&mut self, turn: &mut Turn, purchase: &Purchase, bustle: &Bustle) {
         self.payer.inquiry.announce(turn.now);
         if self.awaits_witnesses(turn, purchase, bustle) {
-            let since = self.is_short_for(turn, purchase).then_some(turn.now);
+            let since = (!turn.charter.bars(self.member, purchase.payee)).then_some(turn.now);
             self.till.ask_for_views(turn, Demand::Any, since, FIRST_TRY);
         }
     }
@@ -62,11 +63,6 @@ impl Purse {
             })
     }
 
-    /// Whether only funds stand in its way, which another ward may just have paid.
-    fn is_short_for(&self, turn: &Turn, purchase: &Purchase) -> bool {
-        !turn.charter.bars(self.member, purchase.payee) && self.would_refuse(turn, [purchase])
-    }
-
     /// Views that tell of takings which the till lacks begin a check, and that fetches them.
     pub(super) fn weigh_views(&mut self, turn: &mut Turn) {
         let till = &mut self.till;
@@ -89,26 +85,41 @@ impl Purse {
         }
         let first = self.payer.payments().first_in_line().map(|(_, it)| &it.purchase);
         let holds_number = self.payer.account().signed.is_some() && self.would_refuse(turn, first);
+        let short = self.undecided(turn).filter(|it| !turn.charter.bars(self.member, it.purchase.payee));
+        let since = short.map(|it| self.payer.payments().pending_since(it, self.till.started_at)).max();
+        // Another answer from old totals would add nothing, and a ward makes no refresh during its market.
+        let lacks_only_totals = self.undecided(turn).all(|it| {
+            self.payer.knows_terms_for(it.place, turn.charter) && !self.payer.may_refuse(it, turn.charter)
+        });
+        let is_congested = turn.carrier.is_market_day() && !turn.are_relays_idle() || turn.is_any_jam_on();
         let query = self.refusal_query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
-        if query.due <= turn.now && !holds_number && bustle.is_at_busy_market(turn) {
+        let is_too_soon =
+            lacks_only_totals && is_congested && query.has_asked_within(turn.now, CONGESTED_GAP);
+        if query.due <= turn.now && (is_too_soon || !holds_number && bustle.is_at_busy_market(turn)) {
             query.due = turn.after_about(BUSY_POLL);
         } else if let Some(attempt) = query.poll(turn) {
-            let short = self.payer.payments().line().filter(|(_, it)| self.is_short_for(turn, &it.purchase));
-            let since = short.map(|(_, it)| it.keyed_at).max();
-            self.till.ask_for_views(turn, Demand::Any, since, attempt);
+            let demand = if lacks_only_totals { Demand::Fresh } else { Demand::Any };
+            self.till.ask_for_views(turn, demand, since, attempt);
         }
     }
 
     fn has_undecided_refusal(&self, turn: &Turn) -> bool {
-        let undecided = self.payer.payments().line().map(|(_, it)| it).filter(|it| {
-            !self.payer.knows_terms_for(it.place, turn.charter)
-                || !self.is_surely_refused(turn, it.purchase.payee, it.purchase.amount.into())
+        self.undecided(turn).next().is_some()
+    }
+
+    /// The requests that the handset would refuse if it did not have to ask.
+    fn undecided(&self, turn: &Turn) -> impl Iterator<Item = &Keyed> {
+        let awaiting = self.payer.next_to_sign().filter(|(_, it)| {
+            self.payer.verdict(it, self.till.bounds(), turn.charter) == Verdict::AwaitTerms
         });
-        let next = self.payer.next_to_sign();
-        self.would_refuse(turn, undecided.map(|it| &it.purchase))
-            || next.is_some_and(|(_, it)| {
-                self.payer.verdict(it, self.till.bounds(), turn.charter) == Verdict::AwaitTerms
-            })
+        let is_undecided = move |&(request, it): &(RequestId, &Keyed)| {
+            let is_decided = || {
+                self.payer.may_refuse(it, turn.charter)
+                    && self.is_surely_refused(turn, it.purchase.payee, it.purchase.amount.into())
+            };
+            awaiting.unzip().0 == Some(request) || self.would_refuse(turn, [&it.purchase]) && !is_decided()
+        };
+        self.payer.payments().line().filter(is_undecided).map(|(_, it)| it)
     }
 
     /// For a request that this device has just chosen to refuse, behind signed payments of so much. If it knows of nothing

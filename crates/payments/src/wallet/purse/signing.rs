@@ -55,7 +55,7 @@ impl Purse {
             if keyed.wants_release {
                 false
             } else if self.is_surely_refused(turn, payee, amount) {
-                !self.payer.knows_terms_for(keyed.place, turn.charter)
+                !self.payer.may_refuse(keyed, turn.charter)
             } else {
                 spendable.is_some_and(|spendable| amount > self.credit_left(turn) + spendable)
             }

@@ -22,7 +22,12 @@ fn assert_can_spend_a_new_taking(mut exchange: Exchange, old: u64) {
     assert_eq!(checked_balance(&mut exchange, VENDOR), Some((old + 5).into()));
     let requests = [old + 5, 1].map(|sum| exchange.pay(VENDOR, CAT, sum));
     exchange.wait_s(DAY_S);
-    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed), Some(Refused)]);
+    assert_eq!(requests.map(|it| exchange.outcome(it)), [Some(Completed), None]);
+    // Only that ward can say that it has paid no more.
+    exchange.heal();
+    exchange.witnesses(BEN).into_iter().for_each(|it| exchange.switch_on(it));
+    exchange.wait_s(1800);
+    assert_eq!(exchange.outcome(requests[1]), Some(Refused));
 }
 
 #[test]
