@@ -74,8 +74,8 @@ impl Purse {
         }
     }
 
-    /// Keeps asking while a request waits for the witnesses' word. A busy market has hundreds of refusals and no airtime
-    /// for them, so there only one that holds the open number is asked about.
+    /// Keeps asking while a request waits for the witnesses' word. A busy market has hundreds of refusals for want of
+    /// funds and no airtime for them, so there such a one is asked about only if it holds the open number.
     pub(super) fn tend_refusals(&mut self, turn: &mut Turn, bustle: &Bustle) {
         if self.has_undecided_refusal(turn) {
             self.weigh_views(turn);
@@ -85,8 +85,10 @@ impl Purse {
         }
         let first = self.payer.payments().first_in_line().map(|(_, it)| &it.purchase);
         let holds_number = self.payer.account().signed.is_some() && self.would_refuse(turn, first);
-        let short = self.undecided(turn).filter(|it| !turn.charter.bars(self.member, it.purchase.payee));
+        let is_barred = |it: &&Keyed| turn.charter.bars(self.member, it.purchase.payee);
+        let short = self.undecided(turn).filter(|it| !is_barred(it));
         let since = short.map(|it| self.payer.payments().pending_since(it, self.till.started_at)).max();
+        let is_common = !holds_number && !self.undecided(turn).any(|it| is_barred(&it));
         // Another answer from old totals would add nothing, and a ward makes no refresh during its market.
         let lacks_only_totals = self.undecided(turn).all(|it| {
             self.payer.knows_terms_for(it.place, turn.charter) && !self.payer.may_refuse(it, turn.charter)
@@ -95,7 +97,7 @@ impl Purse {
         let query = self.refusal_query.get_or_insert(Query::from_try(turn.now, FIRST_TRY));
         let is_too_soon =
             lacks_only_totals && is_congested && query.has_asked_within(turn.now, CONGESTED_GAP);
-        if query.due <= turn.now && (is_too_soon || !holds_number && bustle.is_at_busy_market(turn)) {
+        if query.due <= turn.now && (is_too_soon || is_common && bustle.is_at_busy_market(turn)) {
             query.due = turn.after_about(BUSY_POLL);
         } else if let Some(attempt) = query.poll(turn) {
             let demand = if lacks_only_totals { Demand::Fresh } else { Demand::Any };
