@@ -36,3 +36,5 @@ A payment with no `start` is now bound to its number while its handset is in a m
 |---|--:|--:|--:|
 | With `start` | 62 s | 402 s | 0.263 |
 | With none | 63 s | 588 s | 0.266 |
+
+That was undone for [bug 580](580-a-markets-repeat-had-no-true-end.md).

@@ -36,13 +36,20 @@ fn plan(
     taking: &Taking,
     id: Option<RequestId>,
     wanted: Option<Amount>,
-    payments: Vec<Payment>,
+    handset: &Handset,
 ) -> Result<Plan, Problem> {
     let (payer, payee, paid_for) = (taking.payee, taking.payer, PaidFor::Refund(taking.seq));
     let purchase = |amount| Purchase { payer, payee, amount, note: "Refund".into(), paid_for };
+    let payments = handset.payments();
     if let Some(made) = payments.iter().find(|payment| Some(payment.request) == id) {
         let is_same = made.purchase == purchase(wanted.unwrap_or(made.purchase.amount));
         return if is_same { Ok(Plan::Repeat(made.clone())) } else { Err(taken(made.request)) };
+    }
+    // A first try that a lost disk made moves no more money, so no bound concerns it.
+    let mut past = handset.past_payments(payer).into_iter().map(|(order, _)| order);
+    let first_try = id.and_then(|id| past.find(|order| purchase(taking.amount).was_tried_by(id, order)));
+    if let Some((_, sum)) = first_try.and_then(|order| order.payment()) {
+        return Ok(Plan::New(purchase(wanted.unwrap_or(sum))));
     }
     let refunds = Refunds::among(payments);
     let (made, left) = (refunds.of(taking), refunds.left_of(taking));
@@ -88,7 +95,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
         (paid.taking, form.id.map(RequestId), form.amount.map(amount).transpose()?);
     let refunded = taking.clone();
     let decide = move |turn: &Turn<Handset>| match (
-        plan(&refunded, given_id, wanted, turn.node.payments())?,
+        plan(&refunded, given_id, wanted, turn.node)?,
         retired_key(turn, taking.payee),
     ) {
         (Plan::New(_), Some(retired)) => Err(Problem::invalid(retired.to_string())),
@@ -111,7 +118,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
                     let made = turn.node.pay_as(turn.now, id, purchase, terms, Novelty::MayBeRepeat);
                     made.map_err(|error| Problem::invalid(error.to_string()))?;
                     // With no `amount` it takes the sum of its first try.
-                    let Plan::Repeat(payment) = plan(&taking, Some(id), wanted, turn.node.payments())? else {
+                    let Plan::Repeat(payment) = plan(&taking, Some(id), wanted, turn.node)? else {
                         return Err(taken(id));
                     };
                     // Only a first try on a lost disk can have moved the money already.

@@ -34,6 +34,11 @@ impl Purchase {
         u32::from_be_bytes([a, b, c, d]) & !Mark::TAKEOVER
     }
 
+    /// Whether another disk made this order for the same request.
+    pub fn was_tried_by(&self, request: RequestId, order: &Order) -> bool {
+        self.fits(order) && order.mark.is_some_and(|it| it.names(self.mark(request)))
+    }
+
     /// Whether an order that names this request can stand for it: it pays what was asked, or pays nothing.
     pub(super) fn fits(&self, order: &Order) -> bool {
         order.payment().is_none_or(|it| it == self.payment())

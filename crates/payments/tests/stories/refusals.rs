@@ -129,6 +129,29 @@ fn a_refusal_takes_one_question_and_waits_while_the_witnesses_are_out_of_reach()
     assert_eq!(exchange.outcome(second), Some(Outcome::Refused));
 }
 
+/// Keying in waits for the witnesses, as the API does.
+#[test]
+fn only_a_refusal_for_want_of_funds_takes_any_time_and_that_is_one_refresh() {
+    let mut exchange = stewards_word::exchange();
+    for (sum, is_frozen, outcome, longest_s) in [
+        (1, false, Outcome::Completed, 0),
+        (LIMIT, false, Outcome::Refused, 10),
+        (1, true, Outcome::Refused, 0),
+        (LIMIT, true, Outcome::Refused, 0),
+    ] {
+        if is_frozen != exchange.charter.is_frozen(ANN) {
+            amend(&mut exchange, freeze(is_frozen), &[]);
+        }
+        exchange.wait_s(600);
+        let (asked_at, request) = (exchange.now, exchange.pay(ANN, BEN, sum));
+        assert!(exchange.now.since(asked_at).as_secs() <= longest_s, "{sum}, frozen: {is_frozen}");
+        if outcome == Outcome::Completed {
+            exchange.wait_s(1);
+        }
+        assert_eq!(exchange.outcome(request), Some(outcome));
+    }
+}
+
 #[test]
 fn a_restored_handset_invents_no_reason_for_a_refusal_that_it_has_forgotten() {
     let mut exchange = stewards_word::exchange();

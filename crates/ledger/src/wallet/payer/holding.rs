@@ -41,6 +41,8 @@ impl Moment {
 pub(super) enum Elsewhere<'a> {
     /// An order that it does not know, with the date of its certificate.
     Order(&'a Order, Time),
+    /// Another disk's order for a request that has been repeated on this one.
+    FirstTry(&'a Order),
     /// Numbers whose orders it has not seen. The history shows the latest that could hold a request, so these are older.
     Skipped,
 }
@@ -60,7 +62,11 @@ impl Payer {
             self.payments.is_fresh(keyed).then_some(Moment { at: keyed.keyed_at, on: keyed.keyed_on });
         let asked_at = self.confirmed.get(&request).copied().or(keyed_at);
         let asked_at = asked_at.filter(|it| cx.now.since(it.at) < STAMPS_BELIEVED);
-        let Elsewhere::Order(order, date) = sign else { return asked_at.is_none() };
+        let (order, date) = match sign {
+            Elsewhere::Order(order, date) => (order, date),
+            Elsewhere::FirstTry(order) => return self.may_be_duplicate(request, keyed, order),
+            Elsewhere::Skipped => return asked_at.is_none(),
+        };
         let is_rivals = self.may_be_rivals(order);
         let may_replace = order.pays(keyed.purchase.payee) || is_rivals && order.takes_over();
         // A guest is the usual way to pay again, and the member's own handset seldom has to catch up on one. So its stamp

@@ -67,7 +67,10 @@ impl Payer {
         if is_rivals {
             self.meet_rival(cx, &order);
         }
-        if !is_foreign && is_fresh && order.mark.is_some() {
+        // A handset that was given the same request would take its order for its own, and see no takeover.
+        let may_be_repeat =
+            request.is_some_and(|it| self.payments.get(it).is_some_and(|keyed| keyed.may_be_repeat(it)));
+        if !is_foreign && is_fresh && order.mark.is_some() && !may_be_repeat {
             self.note_caught_up(cx, dates.likely);
         }
         self.held = self.held.filter(|_| keeps_epoch);
@@ -99,6 +102,8 @@ impl Payer {
         self.move_on(cx, account);
         if is_foreign {
             self.hold_doubtful(cx, Elsewhere::Order(&order, dates.latest));
+        } else if may_be_repeat && !keeps_epoch {
+            self.hold_doubtful(cx, Elsewhere::FirstTry(&order));
         }
         Settled { order, date: dates.likely, request, is_fresh, is_foreign, is_rivals, may_hide_refund }
     }

@@ -12,6 +12,7 @@ use harrow_base::{RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::catching_up::IDS_MAX;
+use super::holding::Elsewhere;
 use super::{Payer, TakingsBounds};
 use crate::papers::{HistoryAnswer, HistoryQuery, Nonce, Order, Stamp};
 use crate::rules::Seq;
@@ -35,11 +36,7 @@ pub struct Trace {
 impl Payer {
     /// The order of an earlier try at this request and its date, if the device has seen one.
     pub fn first_try(&self, request: RequestId, purchase: &Purchase) -> Option<(Order, Time)> {
-        let mark = purchase.mark(request);
-        self.past
-            .orders()
-            .find(|(it, _)| it.mark.is_some_and(|it| it.names(mark)) && purchase.fits(it))
-            .copied()
+        self.past.orders().find(|(it, _)| purchase.was_tried_by(request, it)).copied()
     }
 
     /// Whether an order of this date, which stands for the request, is older than this disk's record of it.
@@ -48,23 +45,19 @@ impl Payer {
         self.payments.get(request).is_some_and(|it| it.may_be_repeat(request) && is_older(it))
     }
 
-    /// As [`Self::key_in`], for a request that may be a repeat. If it `may_omit_id`, its order is as short as any other,
-    /// and a repeat of it on another disk is held.
+    /// As [`Self::key_in`], for a request that may be a repeat.
     pub fn key_in_repeatable(
         &mut self,
         cx: &mut Context,
         request: RequestId,
         purchase: Purchase,
         takings: TakingsBounds,
-        may_omit_id: bool,
     ) {
         let (first_try, stage) = (self.first_try(request, &purchase), self.first_stage(&purchase, true));
         // A refusal takes a void, which the next try must find. A retired key can neither sign one nor pay that try.
         let is_refused = self.is_retired && self.refuses_at_once(&purchase, takings, cx.charter);
         let mark = self.flag_takeover(purchase.mark(request));
-        let joins_line = first_try.is_none() && !is_refused && stage.is_none();
-        let binding = if may_omit_id && joins_line { self.bind() } else { Binding::Id };
-        self.take(cx, request, purchase, mark, binding);
+        self.take(cx, request, purchase, mark, Binding::Id);
         if let Some((order, date)) = first_try {
             self.adopt(cx, request, &order, date);
         } else if let Some(stage) = is_refused.then_some(Stage::Done(Outcome::Refused)).or(stage) {
@@ -153,11 +146,14 @@ impl Payer {
         };
         self.tracer = None;
         let mut has_moved = false;
-        for (request, keyed, trace) in Vec::from_iter(self.next_traced().map(|it| (it.0, it.1.clone(), it.2)))
-        {
-            match self.read_page(cx, (request, &keyed), trace, &agreed) {
+        // All are read first, since an order that one request adopts may still be a duplicate of another.
+        let read = |(request, keyed, trace): (_, &Keyed, _)| {
+            (request, keyed.stage, self.read_page(cx, (request, keyed), trace, &agreed))
+        };
+        for (request, before, reading) in Vec::from_iter(self.next_traced().map(read)) {
+            match reading {
                 Reading::Found(order, date) => self.adopt(cx, request, &order, date),
-                Reading::Next(stage) if stage == keyed.stage => continue,
+                Reading::Next(stage) if stage == before => continue,
                 Reading::Next(stage) => self.payments.move_to(cx, request, stage),
             }
             has_moved = true;
@@ -215,6 +211,7 @@ impl Payer {
         self.payments.note_first_try(cx, request, date);
         self.past.forget(cx, order.seq);
         self.payments.end_by(cx, request, order);
+        self.hold_doubtful(cx, Elsewhere::FirstTry(order));
         if order.payment().is_some() {
             self.note_found(cx, order.seq, Some(request));
         }

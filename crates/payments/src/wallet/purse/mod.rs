@@ -188,11 +188,7 @@ impl Purse {
         if novelty == Novelty::New && !is_repeat {
             self.payer.key_in(&mut turn.context(), request, purchase, takings, self.fence_at.is_some());
         } else {
-            // A market jams if all its orders bear ids. Refunds are few, and one that is held cannot be confirmed.
-            let may_omit_id = turn.carrier.is_in_crowd()
-                && self.fence_at.is_none()
-                && purchase.paid_for.refund_of().is_none();
-            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings, may_omit_id);
+            self.payer.key_in_repeatable(&mut turn.context(), request, purchase, takings);
         }
         if self.payer.payments().get(request).is_some_and(|it| it.stage == Stage::Done(Outcome::Refused)) {
             self.note_obstacle(turn, request, 0);
@@ -208,7 +204,7 @@ impl Purse {
 
     pub fn confirm(&mut self, turn: &mut Turn, request: RequestId) -> Result<(), PayError> {
         let held = self.payer.payments().get(request).filter(|it| it.stage == Stage::Held);
-        if held.is_some_and(|it| self.may_refund_twice(&it.purchase)) {
+        if held.is_some_and(|it| self.is_doubtful_refund(&it.purchase)) {
             return Err(PayError::MayBeRefunded);
         }
         self.payer.confirm(&mut turn.context(), request);

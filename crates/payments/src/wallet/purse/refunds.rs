@@ -10,6 +10,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_charter::{Amount, MemberId, WardId};
+use harrow_ledger::wallet::Stage;
 
 use super::Purse;
 use crate::papers::PaidFor;
@@ -56,6 +57,17 @@ impl Purse {
         matches!(purchase.paid_for, PaidFor::Refund(seq) if self.may_have_refunded(purchase.payee, seq))
     }
 
+    /// For one that is pending. Since it was keyed in, a repeat of another may have turned out to have given back more.
+    pub(super) fn is_doubtful_refund(&self, purchase: &Purchase) -> bool {
+        let PaidFor::Refund(seq) = purchase.paid_for else { return false };
+        let paid = self.payer.payments().oldest_first().into_iter().filter(|(_, it)| it.is_paid());
+        let of_taking = (paid.map(|(_, it)| &it.purchase).chain([purchase]))
+            .filter(|it| (it.payee, it.paid_for) == (purchase.payee, purchase.paid_for));
+        let given: i128 = of_taking.map(|it| i128::from(it.amount)).sum();
+        self.may_refund_twice(purchase)
+            || self.till.held(purchase.payee, seq).is_some_and(|it| given > it.taking.amount.into())
+    }
+
     /// Whether it is a refund that would, with those that this device knows of, give back more than was paid.
     pub(super) fn refunds_too_much(&self, purchase: &Purchase) -> bool {
         let PaidFor::Refund(seq) = purchase.paid_for else { return false };
@@ -74,8 +86,11 @@ impl Purse {
     }
 
     pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
-        let doubtful =
-            self.payer.payments().open().filter(|(_, keyed)| self.may_refund_twice(&keyed.purchase));
+        let doubtful = self
+            .payer
+            .payments()
+            .open()
+            .filter(|(_, it)| it.stage != Stage::Held && self.is_doubtful_refund(&it.purchase));
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
             self.payer.hold(&mut turn.context(), request);
         }

@@ -16,6 +16,7 @@ const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn, bustle: &Bustle) {
         let was_unlocking = self.payer.is_unlocking();
+        self.release_doubtful_refunds(turn);
         self.give_way(turn);
         let is_lapsing = self.payer.payments().lapsing().next().is_some();
         let has_request = self.payer.payments().first_in_line().is_some();

@@ -2,10 +2,9 @@
 
 use harrow_base::RequestId;
 use harrow_base::disk::Disk;
-use harrow_ledger::audit::certificates;
 use harrow_ledger::papers::{Deed, Mark, Order, SaleNumber, Stamp};
 use harrow_payments::wallet::Outcome::{self, Completed, Released};
-use harrow_payments::wallet::{Novelty, PaidFor, Purchase, Terms};
+use harrow_payments::wallet::{Novelty, PaidFor, PayError, Purchase, Terms};
 use itertools::iproduct;
 
 use crate::closing_the_books::{WEEK_S, trade};
@@ -291,21 +290,73 @@ fn a_sale_that_a_lost_disk_has_paid_is_not_paid_again_unasked() {
 }
 
 #[test]
-fn in_a_crowd_an_order_bears_no_id_and_the_member_is_asked_about_its_repeat() {
+fn nor_if_the_client_then_repeats_the_payment_that_paid_it() {
+    let sale = (0..=u16::MAX).map(SaleNumber).find(|it| it.is_challenge()).unwrap();
+    let buy = || purchase(ANN, CAT, 100, PaidFor::Sale(sale));
+    after_each_loss(
+        |exchange| send(exchange, ID, buy()),
+        |exchange| {
+            let again = exchange.key_in(handset(ANN), buy()).unwrap();
+            send(exchange, OTHER_ID, buy());
+            send(exchange, ID, buy());
+            exchange.settle();
+            assert_eq!((listed(exchange, ID), exchange.balance(CAT)), (Some(Completed), 100));
+            assert_eq!(exchange.held_on(handset(ANN)), [again, OTHER_ID]);
+        },
+    );
+}
+
+#[test]
+fn a_repeat_of_a_payment_that_was_made_in_a_crowd_ends_as_that_did() {
     let first_try = |exchange: &mut Exchange| {
         exchange.market = Some(0.0);
         pay_cat(exchange, ID, 100);
         exchange.wait_s(600);
         exchange.market = None;
-        let held = certificates(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap();
-        let order = held.iter().flat_map(|it| &it.batch.orders).find(|it| it.pays(CAT)).unwrap();
-        assert_eq!(order.mark, None, "it is longer than one with a start");
     };
     after_each_loss(first_try, |exchange| {
         pay_cat(exchange, ID, 100);
         exchange.settle();
-        assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![ID], 100));
+        assert_eq!((listed(exchange, ID), exchange.balance(CAT)), (Some(Completed), 100));
     });
+}
+
+#[test]
+fn a_replacement_whose_only_payment_is_a_repeat_still_has_the_lost_handset_hold_the_rest() {
+    let mut exchange = Exchange::in_use();
+    exchange.mute(handset(ANN));
+    pay_cat(&mut exchange, ID, 100);
+    let other = exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(1);
+    let lost = exchange.copy_disk(ANN);
+    exchange.restart_from(handset(ANN), Disk::new());
+    pay_cat(&mut exchange, ID, 100);
+    exchange.settle();
+    assert!(exchange.is_balance_checked(handset(ANN), ANN));
+    exchange.settle_from(ANN, lost);
+    assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![other], 100));
+}
+
+#[test]
+fn refunds_do_not_pass_the_taking_once_a_repeat_has_turned_out_to_have_given_it_all() {
+    for wait_s in [0, 3600] {
+        let mut exchange = Exchange::in_use();
+        exchange.pay(BEN, ANN, 1000);
+        exchange.wait_s(300);
+        let backup = noticed(exchange.copy_disk(ANN));
+        send(&mut exchange, ID, refund(1000));
+        exchange.settle();
+        exchange.restart_from(handset(ANN), backup);
+        send(&mut exchange, OTHER_ID, refund(300));
+        if wait_s > 0 {
+            exchange.wait_s(wait_s);
+        }
+        send(&mut exchange, ID, refund(700));
+        exchange.settle();
+        let answer = exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, OTHER_ID));
+        exchange.settle();
+        assert_eq!((exchange.balance(BEN), answer), (0, Err(PayError::MayBeRefunded)), "{wait_s} s");
+    }
 }
 
 #[test]
