@@ -12,15 +12,19 @@ A request is held for any unknown payment to its payee, and any takeover, that i
 
 The 15 minutes no longer decide whether a payment is wanted. They bound how long a stamp is believed, and so only add questions. Without them a cheating aggregator could have any old request paid.
 
-**Left open:** within them it still can, by backdating a guest's second payment, and the payee is then paid twice. Believing no stamp would ask every blank handset about every payee that it had ever paid.
-The fix to try is to believe no stamp of an order at a number that the handset had seen still open in this run. That order is newer than the check, whatever its stamp says.
+The member's own handset now believes no stamp of a guest's order, so no aggregator can have its request paid beside a guest's second try.
+
+**Left open:** the other way round. A request that is pending on a guest, or on a second handset, is paid twice if the member's handset pays again, an aggregator backdates that, and the first device is back within the 15 minutes.
+Tried and undone: believing no stamp once the device has reached its ward in this run. That mended a guest that had already paid someone, and not a new one. And three stories of plain use then had a payment held,
+such as `a_guest_and_the_members_own_handset_take_turns…`. Believing none at all would ask every new guest about every payee that the member has ever had. A date that no aggregator can alter would have to be in each signed order.
 
 Tried and dropped: holding a young request for another handset's first order of an epoch too. Finishing a half-done order gives it a new stamp, so an ordinary recovery asked about each new payment. Two stories showed that.
 
 ## Tests
 In `lost_handsets/takeovers.rs`, `and_though_its_handset_has_only_just_started`, `a_new_payment_is_held_though_it_was_made_again_with_another_sum` and the two after it failed before. `a_blank_handset_pays_the_usual_sum_unasked…` is the control.
 `an_equal_payment_at_a_requests_number…` now expects a question about both its requests, since a takeover came after them.
-`a_young_request_is_held_though_an_aggregator_has_backdated…` is expected to fail. `an_old_request_is_held_though…` is its control.
+`a_young_request_is_held_though_an_aggregator_has_backdated…` and `and_so_it_is_on_a_handset_that_has_yet_to_reach_its_ward` failed before. `a_guests_young_request_is_held…` is expected to fail.
 
 ## Cost
 About two bytes for each order in a page of history. A handset and a guest that pay one payee at the same time can hold each other's payments, whatever the sums.
+A handset that has missed a guest's payment asks about its next to the same payee, if that is keyed in before it has caught up.

@@ -1,5 +1,5 @@
 # 457. A payment was refused though another ward had just certified a taking that covered it
-**State:** partly fixed. It was left over from [bug 340](340-refused-with-a-final-taking.md), with the slow refusals that its fix brought.
+**State:** fixed. It was left over from [bug 340](340-refused-with-a-final-taking.md), with the slow refusals that its fix brought.
 
 ## How it showed
 A vendor's handset missed a taking of 5.00 whose payer's handset then died, and refused a payment of 5.00. And at any busy market a refusal waited until the trade was over.
@@ -13,12 +13,16 @@ It asks for totals from after the request, less the 20 s that every check allows
 **Tried and undone:** asking at a busy market unless relays are queueing. The 120 s of 0.4.0 then held in one build and not in the next. Making the first try unless they have a backlog missed it at all six moments that were played.
 Always asking, ahead of the trade, was not tried, since it has to be measured on a whole day. So a refusal there still waits for a lull.
 
-**Left open:** during the ward's market, with no refresh left in the ration, or while the other ward is out of reach, the seat answers from the totals that it has.
-To wait would keep every refusal pending for the whole of a market day. That was reasoned, and not built. The taking is then not yet completed, since its payee lacks the certificate.
+A seat that cannot refresh still answers from the totals that it has, which may show that the payment is covered. But the handset now refuses for want of funds only on three views whose totals are from after the request.
+Until then the payment waits for `funds`, lets later ones pass, and can be released. Its next questions are answered only with fresh totals, and are an hour apart on a busy market day or in a jam.
+
+One exception is kept: a payment that was already signed when a lower limit came is refused on its own ward's word. It holds the open number, so to wait would stop every later payment.
 
 ## Tests
 `nor_if_the_taking_is_so_new…` was expected to fail, and passes. The stories' harness now waits up to 20 s for the witnesses, as the API does.
-`nor_if_that_ward_cannot_be_asked` and `…whose_leaving_was_missed…` are expected to fail.
+`nor_if_that_ward_cannot_be_asked` and the two after it failed before. `only_a_refusal_for_want_of_funds_takes_any_time…` bounds the harness's wait.
+`assert_can_spend_a_new_taking` demanded a refusal while the paying ward was down, which is this bug. It now demands one within half an hour of that ward's return.
 
 ## Cost
 A refusal for want of funds can take a refresh, from the ration that checks use. Neither that nor the earlier questions were measured on a whole day.
+A payment beyond the member's funds stays pending until 20 minutes after their ward's market, and for as long as any other ward is down. If takings come meanwhile, it is paid.

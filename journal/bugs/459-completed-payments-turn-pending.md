@@ -1,5 +1,5 @@
 # 459. After a recovery, completed payments are shown as pending
-**State:** open. Found by a model, testing the API on real processes.
+**State:** partly fixed. Found by a model, testing the API on real processes.
 
 ## How it showed
 Ann paid Eve, whose handset was off, and then completed eight payments to Bob. Bob switched off, and Ann recovered on a blank handset. An hour later her statement showed all eight as pending. The lines kept `moved: true`, and the balance was right.
@@ -7,8 +7,10 @@ Ann paid Eve, whose handset was off, and then completed eight payments to Bob. B
 ## Cause
 By reading: an order has one bit, `all_receipted`, so one absent payee pins `unreceipted_from`. `hear_history` takes every later payment to lack its receipt, and `past_lines` calls those pending until each payee has answered again.
 
-## Fix to try
-Have an order say which earlier payments still lack receipts. That lengthens orders, so measure a market with it. Failing that, give such a line a state that says that the money has moved and the receipt is unknown. Neither has been tried: it was found too late to check a change.
+## Fix
+Such a line is now `unreceipted`, "Paid, not confirmed", until its payee answers. That is all that the handset knows. A model found the same after a run of payments with every payee on, since no order in a run has the bit.
+
+**Left open:** it is not `completed`. A longer order would not mend that for the last payment: only the lost disk and the payee know of its receipt, and the witnesses hold the same either way. So orders were left as they are.
 
 ## Tests
-`and_stays_completed_though_an_earlier_payee_is_away` is expected to fail. `a_completed_payment_stays_completed_after_a_recovery` is the control.
+"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail.

@@ -39,6 +39,8 @@ pub struct Statement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Line {
     pub at_s: f64,
+    /// Of a taking that reached this handset at `at_s`, and was made before it started.
+    pub made_s: Option<f64>,
     pub with: String,
     /// Below zero for a payment out.
     pub amount: i128,
@@ -104,9 +106,10 @@ impl Statement {
             )
         });
         let lines = self.lines.iter().rev().map(|line| {
-            let date = clock.date(line.at_s);
+            let at_s = line.made_s.unwrap_or(line.at_s);
+            let date = clock.date(at_s);
             let time = humantime::format_rfc3339_seconds(date).to_string();
-            let local = local_time(clock, zone, line.at_s);
+            let local = local_time(clock, zone, at_s);
             let state = format!("{:?}", line.state).to_lowercase();
             let words = [time, inert(&line.with), inert(&line.note), state];
             (

@@ -82,6 +82,7 @@ fn line(at_s: f64, amount: i128) -> Line {
     let (with, note) = ("Ben".into(), String::new());
     Line {
         at_s,
+        made_s: None,
         with,
         amount,
         state: State::Completed,
@@ -135,4 +136,9 @@ fn a_payment_is_exported_as_not_paid_only_if_its_money_has_not_moved() {
         let filled = rows[0].iter().zip(&rows[1]).filter(|(_, cell)| **cell == "5.00");
         assert_eq!(filled.map(|(name, _)| name.trim_matches('"')).collect::<Vec<_>>(), [column]);
     }
+}
+
+#[test]
+fn an_export_dates_a_recovered_taking_as_the_lost_handsets_did() {
+    assert_eq!(export(Line { made_s: Some(60.0), ..line(90_000.0, 450) }), export(line(60.0, 450)));
 }

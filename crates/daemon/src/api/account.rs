@@ -16,7 +16,7 @@ use harrow_node::pairing::{Booking, Entry, Source};
 use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
-use super::forms::State;
+use super::forms::{State, made_s};
 use super::till::{Listing, Period, load_till};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
@@ -145,11 +145,12 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, 
         let line = Line {
             server: None,
             at_s: (turn.now - today.since(date)).as_secs_f64(),
+            made_s: None,
             with: charter.member(payee).name.to_owned(),
             amount: -i128::from(amount),
-            state: match turn.node.awaits_receipt(member, order.seq) {
-                _ if charter.has_left(payee) => State::Unreceipted,
-                true => State::Pending,
+            // The other device may have had the receipt, and shown it as completed.
+            state: match turn.node.awaits_receipt(member, order.seq) || charter.has_left(payee) {
+                true => State::Unreceipted,
                 false => State::Completed,
             },
             moved: true,
@@ -220,6 +221,7 @@ fn draw_up(
         (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.to_owned());
     let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
         at_s: paid.taking.received_at.as_secs_f64(),
+        made_s: made_s(turn.node, paid),
         with: name(paid.taking.payer),
         amount: paid.taking.amount.into(),
         state: State::Completed,
@@ -252,6 +254,7 @@ fn draw_up(
     };
     let line_of = |payment: Payment| Line {
         at_s: payment.keyed_at.as_secs_f64(),
+        made_s: None,
         with: name(payment.purchase.payee),
         amount: -i128::from(payment.purchase.amount),
         state: State::of(&payment),

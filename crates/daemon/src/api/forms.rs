@@ -7,6 +7,7 @@ use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::{InboxEntry, Obstacle, OutboxEntry, Outcome, PaidFor, Waiting};
 use serde::{Deserialize, Serialize};
+pub(crate) use till::made_s;
 pub use till::{Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till};
 
 use crate::{Dated, Lag};

@@ -155,7 +155,7 @@ impl TillRefunds {
     }
 }
 
-fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
+pub(crate) fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
     let received_on = handset.arrival(&paid.taking).1;
     paid.made_on.map(|date| (paid.taking.received_at - received_on.since(date)).as_secs_f64())
 }
