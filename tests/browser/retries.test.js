@@ -52,13 +52,42 @@ test("a request whose answer is lost asks its customer once, and leads to its sa
   await expect(heading(bruno, "Paid")).toBeVisible();
 });
 
-test("a request goes by a cancellation in another folder, and not by a payment from before it", async ({ valley }) => {
+test("a corrected request that is sent again after a reload cancels the wrong one", async ({ valley }) => {
+  await valley.api("Bruno", "/v1/sales", { id: 7, amount: 450, customer: "Edith" });
+  const bruno = await valley.open("Bruno", "ask?id=7&amount=450&customer=Ada");
+  await loseAnswer(bruno, "/v1/sales");
+  await press(bruno, "Send the request");
+  await expect(problem(bruno)).toContainText("safe to try again");
+  await bruno.reload();
+  expect.soft(await bruno.getByText("will be cancelled").textContent()).toContain("Edith");
+  await press(bruno, "Send the request");
+  await expect(heading(bruno, "Till")).toBeVisible();
+  expect((await valley.api("Bruno", "/v1/till")).body.waiting).toMatchObject([{ id: 8, customer: "Ada" }]);
+});
+
+test("a request that was paid by its code before it came has no button", async ({ valley }) => {
+  await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 100, sale: 40000 });
+  await valley.cli("Bruno", ["text", "Ada", "Please pay 1.00 (sale 40000)"]);
+  const log = (await valley.open("Ada", "chat?name=Bruno")).getByRole("log");
+  await expect(log).toContainText("before this request came");
+  expect(await log.getByRole("link").count()).toBe(0);
+});
+
+test("a request goes by a cancellation in another folder, and not by a payment from the day before", async ({ valley }) => {
   const inbox = async () => (await valley.api("Ada", "/v1/inbox")).body;
   await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 100, sale: 40000 });
   await valley.cli("Bruno", ["text", "Ada", "Please pay 1.00 (sale 40000)"]);
   await expect.poll(inbox).toHaveLength(1);
   await valley.cli("Ada", ["archive", "Bruno"]);
-  const log = (await valley.open("Ada", "chat?name=Bruno&archived=true")).getByRole("log");
+  const ada = await valley.open("Ada", "chat?name=Bruno&archived=true");
+  const log = ada.getByRole("log");
+  await expect(log).toContainText("Please pay");
+  await ada.addInitScript(() => {
+    Response.prototype.json = async function () {
+      return JSON.parse(await this.text(), (key, value) => (key === "keyed_s" ? value - 86_400 : value));
+    };
+  });
+  await ada.reload();
   await expect(log).toContainText("Please pay");
   expect(await log.getByRole("link", { name: "Pay 1.00" }).count()).toBe(1);
   await expect(log).toContainText("before this request came");

@@ -36,6 +36,7 @@ export async function privateNetwork() {
   const home = await namespace(["unshare", "--user", "--map-root-user", "--net"]);
   await home.shell("for all in all default; do echo 0 > /proc/sys/net/ipv4/conf/$all/rp_filter; done");
   const [scratch, closers] = [mkdtempSync(join(tmpdir(), "harrow-phones")), []];
+  const radios = new Map();
   let count = 0;
 
   async function bridge(name, subnet) {
@@ -68,7 +69,16 @@ export async function privateNetwork() {
       writeFileSync(executablePath, `#!/bin/sh\nexec ${phone.enter.join(" ")} "${config.use.launchOptions.executablePath}" "$@"\n`, { mode: 0o755 });
       const browser = await chromium.launch({ executablePath });
       closers.push(() => browser.close().then(phone.close));
-      return browser.newContext({ ignoreHTTPSErrors: !wary, viewport: config.use.viewport, deviceScaleFactor: config.use.deviceScaleFactor });
+      const context = await browser.newContext({ ignoreHTTPSErrors: !wary, viewport: config.use.viewport, deviceScaleFactor: config.use.deviceScaleFactor });
+      radios.set(context, { number, phone });
+      return context;
+    },
+
+    /** Moves a phone to another handset's access point. */
+    async join(context, { name }) {
+      const { number, phone } = radios.get(context);
+      await home.shell(`ip link set phone${number} master ${name}`);
+      await phone.shell("ip neighbour flush dev wifi");
     },
 
     async close() {

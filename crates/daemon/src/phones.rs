@@ -46,6 +46,23 @@ pub struct Phone {
     /// It takes the place of such a key at its first use, so a lost answer shuts nobody out.
     #[serde(default)]
     next_key: Option<Hashed>,
+    /// What paired it, until the first use of its key shows that the answer has come.
+    #[serde(default)]
+    unanswered: Option<Request>,
+}
+
+/// What is known of a request to pair.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Request {
+    secret: Option<Hashed>,
+    replaces: Option<u32>,
+}
+
+impl Request {
+    /// `secret` is the same in each try, and only its phone knows it. `replaces` is that phone's present pairing.
+    pub fn new(secret: Option<&str>, replaces: Option<u32>) -> Self {
+        Self { secret: secret.map(Hashed::of), replaces }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,14 +122,34 @@ impl Phones {
         self.save(saved).map(|()| next)
     }
 
-    /// If this is a phone's next key, its old one ends.
+    /// The first use of a key ends the key, or the pairing, whose place it takes.
     pub fn note_use(&mut self, key: &str) -> Result<()> {
-        let is_next = |phone: &Phone| phone.next_key.as_ref().is_some_and(|next| next.is(key));
-        let Some(place) = self.all().iter().position(is_next) else { return Ok(()) };
+        let is_new = |phone: &Phone| {
+            phone.next_key.as_ref().is_some_and(|next| next.is(key))
+                || phone.unanswered.is_some() && phone.key.is(key)
+        };
+        let Some(place) = self.all().iter().position(is_new) else { return Ok(()) };
         let mut saved = self.saved.clone();
         let phone = &mut saved.phones[place];
         (phone.key, phone.is_key_private, phone.next_key) = (Hashed::of(key), true, None);
+        if let Some(earlier) = phone.unanswered.take().and_then(|request| request.replaces) {
+            let is_lost_try = |request: &Request| request.replaces == Some(earlier);
+            saved
+                .phones
+                .retain(|it| it.number != earlier && !it.unanswered.as_ref().is_some_and(is_lost_try));
+        }
         self.save(saved)
+    }
+
+    /// A new key for the phone that a request with this secret has paired, if its first has never been used.
+    pub fn answer_again(&mut self, secret: &str) -> Result<Option<String>> {
+        let mut saved = self.saved.clone();
+        let is_same = |request: &Request| request.secret.as_ref().is_some_and(|it| it.is(secret));
+        let paired = saved.phones.iter_mut().find(|it| it.unanswered.as_ref().is_some_and(is_same));
+        let Some(phone) = paired else { return Ok(None) };
+        let key = hex::encode(entropy());
+        phone.key = Hashed::of(&key);
+        self.save(saved).map(|()| Some(key))
     }
 
     /// The new code takes the place of any that is still unused.
@@ -123,18 +160,24 @@ impl Phones {
     }
 
     /// Uses the code up, and returns the phone's key.
-    pub fn pair_by_code(&mut self, secret: &str, name: &str, unix_s: u64) -> Result<String, PairError> {
+    pub fn pair_by_code(
+        &mut self,
+        secret: &str,
+        name: &str,
+        unix_s: u64,
+        request: Request,
+    ) -> Result<String, PairError> {
         let mut saved = self.saved.clone();
         let code = saved
             .code
             .take_if(|code| code.secret.is(secret) && unix_s < code.ends_unix_s)
             .ok_or(PairError::BadCode)?;
-        self.add(saved, name, unix_s, code.sells_for)
+        self.add(saved, name, unix_s, code.sells_for, request)
     }
 
     /// For one who has proved in some other way that the handset is theirs. Returns the phone's key.
-    pub fn pair(&mut self, name: &str, unix_s: u64) -> Result<String, PairError> {
-        self.add(self.saved.clone(), name, unix_s, None)
+    pub fn pair(&mut self, name: &str, unix_s: u64, request: Request) -> Result<String, PairError> {
+        self.add(self.saved.clone(), name, unix_s, None, request)
     }
 
     /// Returns the phone, if there was one with that number. An unused code goes too, since that phone may
@@ -152,6 +195,7 @@ impl Phones {
         name: &str,
         unix_s: u64,
         sells_for: Option<MemberId>,
+        request: Request,
     ) -> Result<String, PairError> {
         if saved.phones.len() >= PHONES_MAX {
             return Err(PairError::Full);
@@ -167,6 +211,7 @@ impl Phones {
             key: Hashed::of(&key),
             is_key_private: true,
             next_key: None,
+            unanswered: Some(request),
         });
         self.save(saved)?;
         Ok(key)

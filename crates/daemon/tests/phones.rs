@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::routing::get;
 use harrow_daemon::api::phones::Pairing;
 use harrow_daemon::connections::{self, CONNECTIONS_MAX};
-use harrow_daemon::phones::{PHONES_MAX, PairError, Phones};
+use harrow_daemon::phones::{PHONES_MAX, PairError, Phones, Request};
 use harrow_daemon::{Folder, hold};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -18,9 +18,12 @@ fn a_code_outlasts_a_restart_and_wrong_guesses_but_not_its_time() {
     let load = || Phones::load(&Folder::at(scratch.path())).unwrap();
     let code = load().new_code(100, None).unwrap();
     for (guess, unix_s) in [("", 0), (&code[1..], 0), (&code, 100)] {
-        assert!(matches!(load().pair_by_code(guess, "mine", unix_s), Err(PairError::BadCode)));
+        assert!(matches!(
+            load().pair_by_code(guess, "mine", unix_s, Request::default()),
+            Err(PairError::BadCode)
+        ));
     }
-    let key = load().pair_by_code(&code, "mine", 99).unwrap();
+    let key = load().pair_by_code(&code, "mine", 99, Request::default()).unwrap();
     assert_eq!(load().holder(&key).unwrap().name, "mine");
     assert!(!std::fs::read_to_string(scratch.path().join("phones.json")).unwrap().contains(&key));
 }
@@ -29,10 +32,10 @@ fn a_code_outlasts_a_restart_and_wrong_guesses_but_not_its_time() {
 fn the_list_is_bounded_and_no_number_is_given_twice() {
     let scratch = tempfile::tempdir().unwrap();
     let mut phones = Phones::load(&Folder::at(scratch.path())).unwrap();
-    (0..PHONES_MAX).for_each(|_| drop(phones.pair("one", 0).unwrap()));
-    assert!(matches!(phones.pair("more", 0), Err(PairError::Full)));
+    (0..PHONES_MAX).for_each(|_| drop(phones.pair("one", 0, Request::default()).unwrap()));
+    assert!(matches!(phones.pair("more", 0, Request::default()), Err(PairError::Full)));
     let last = phones.unpair(PHONES_MAX as u32).unwrap().unwrap();
-    let key = phones.pair("more", 0).unwrap();
+    let key = phones.pair("more", 0, Request::default()).unwrap();
     assert_ne!(phones.holder(&key).unwrap().number, last.number);
 }
 
@@ -41,7 +44,10 @@ async fn a_phones_key_serves_only_the_handsets_own_site_and_only_until_it_is_unp
     let (scratch, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (folder, own) = (Folder::at(scratch.path()), listener.local_addr().unwrap());
     let mut phones = Phones::load(&folder).unwrap();
-    let cookie = format!("Cookie: harrow-phone-a=other; harrow-phone-b={}", phones.pair("mine", 0).unwrap());
+    let cookie = format!(
+        "Cookie: harrow-phone-a=other; harrow-phone-b={}",
+        phones.pair("mine", 0, Request::default()).unwrap()
+    );
     let pairing = Arc::new(Pairing { folder, phones: phones.into(), address: Some(own), identity: None });
     let shared = pairing.clone();
     let unpaired_meanwhile = async move || hold(&shared.phones).unpair(1).map(|_| "news").unwrap();

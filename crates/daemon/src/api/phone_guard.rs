@@ -20,7 +20,7 @@ use super::Problem;
 use super::guard::{check_site, complete};
 use super::locks::read_words;
 use super::phones::{Asker, Pairing};
-use crate::phones::PairError;
+use crate::phones::{self, PairError};
 use crate::{Clock, Folder, hold, wifi, words};
 
 const PAIR_PATH: &str = "/v1/pair";
@@ -40,6 +40,8 @@ struct NewPhone {
     code: String,
     /// A member's recovery words, for a household that has lost its only phone.
     words: Option<String>,
+    /// Random, and the same in each try.
+    id: Option<u64>,
 }
 
 pub fn for_phones(routes: Router, pairing: Arc<Pairing>) -> Router {
@@ -91,11 +93,11 @@ fn identify(pairing: &Pairing, headers: &HeaderMap) -> Option<(Asker, String)> {
     let lines =
         Vec::from_iter(headers.get_all(header::COOKIE)).into_iter().filter_map(|line| line.to_str().ok());
     let cookies = lines.flat_map(|line| line.split(';'));
-    let mut keys =
+    let keys =
         cookies.filter_map(|cookie| Some(cookie.trim().strip_prefix(COOKIE_PREFIX)?.split_once('=')?.1));
     let mut phones = hold(&pairing.phones);
     keys.clone().for_each(|key| phones.note_use(key).unwrap_or_default());
-    keys.find_map(|key| Some((phones.holder(key)?.clone(), key.into())))
+    keys.filter_map(|key| Some((phones.holder(key)?.clone(), key.into()))).max_by_key(|(it, _)| it.number)
 }
 
 fn address_of(pairing: &Pairing) -> SocketAddr {
@@ -119,19 +121,25 @@ async fn pair(
     headers: HeaderMap,
     form: Result<Json<NewPhone>, JsonRejection>,
 ) -> Result<impl IntoResponse, Problem> {
-    let Json(NewPhone { name, code, words }) = form?;
+    let Json(NewPhone { name, code, words, id }) = form?;
     let (name, unix_s) = (name.trim(), Clock::unix_now().as_secs());
     if !(1..=NAME_LETTERS_MAX).contains(&name.chars().count()) {
         return Err(Problem::invalid(format!(
             "name: give the phone a name of 1 to {NAME_LETTERS_MAX} letters"
         )));
     }
-    let paired = match words {
-        Some(words) => {
+    let secret = id.map(|id| format!("{id} {}", words.as_ref().unwrap_or(&code)));
+    // A phone has one pairing with a handset, and its latest says what it may do.
+    let earlier = identify(&pairing, &headers).map(|(phone, _)| phone.number);
+    let again = secret.as_ref().map(|it| hold(&pairing.phones).answer_again(it)).transpose()?.flatten();
+    let request = phones::Request::new(secret.as_deref(), earlier);
+    let paired = match (again, words) {
+        (Some(key), _) => Ok(key),
+        (None, Some(words)) => {
             check_words(&pairing.folder, &words)?;
-            hold(&pairing.phones).pair(name, unix_s)
+            hold(&pairing.phones).pair(name, unix_s, request)
         }
-        None => hold(&pairing.phones).pair_by_code(&code, name, unix_s),
+        (None, None) => hold(&pairing.phones).pair_by_code(&code, name, unix_s, request),
     };
     let key = paired.map_err(|error| {
         let status = match error {
@@ -141,10 +149,6 @@ async fn pair(
         };
         Problem(status, error.to_string())
     })?;
-    // A phone has one pairing with a handset, and its latest says what it may do.
-    if let Some((earlier, _)) = identify(&pairing, &headers) {
-        hold(&pairing.phones).unpair(earlier.number)?;
-    }
     Ok(([(header::SET_COOKIE, cookie(&pairing, &key))], Json(())))
 }
 

@@ -8,13 +8,13 @@ import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { home, statement } from "./home.js";
 import { householdViews } from "./household.js";
-import { me } from "./me.js";
+import { me, nameToday } from "./me.js";
 import { admit, more, pin } from "./more.js";
 import { fetchNews, fetchTakings, showNews } from "./news.js";
 import { notices } from "./notices.js";
 import { confirm, pay } from "./pay.js";
 import { payment } from "./payment.js";
-import { invite, phones, scannedCode, unpair, unpaired } from "./phones.js";
+import { elsewhere, invite, phones, scannedCode, unpair, unpaired } from "./phones.js";
 import { receipt, refund } from "./receipt.js";
 import { lost, recovering } from "./recovery.js";
 import { ask, code, sale } from "./sale.js";
@@ -59,7 +59,17 @@ async function onRefusal({ status }) {
     return wake();
   }
   sessionStorage.clear();
+  sessionStorage.shown = me.name;
   location.reload();
+}
+
+/** The member whose pages open with no PIN, if any do. */
+const openTo = ({ sells_for, members = [] }) => sells_for ?? (members.length === 1 && !members[0].has_pin ? members[0].member : null);
+
+/** All handsets have one address, so a tab that reloads may find another's. */
+async function isAnothers(reached) {
+  const { shown } = sessionStorage;
+  return Boolean(shown && reached) && reached !== shown && reached !== await nameToday(shown);
 }
 
 async function start() {
@@ -67,21 +77,26 @@ async function start() {
   if (scannedCode()) return run({ views: { unpaired } });
   delete sessionStorage.seller;
   const household = await get("/v1/household");
+  const reached = openTo(household);
+  if (await isAnothers(reached)) {
+    const hasMovedOn = async () => openTo(await get("/v1/household")) !== reached;
+    return run({ views: { elsewhere: () => elsewhere(sessionStorage.shown, reached, hasMovedOn) } });
+  }
+  if (household.blank) delete sessionStorage.shown;
   if (household.blank) return run({ views: { blank: (values) => blank(household, values) } });
   if (household.sells_for) {
     Object.assign(me, { name: household.sells_for, sellsOnly: true, clock: household.clock });
     delete sessionStorage.session;
     delete sessionStorage.member;
-    sessionStorage.seller = me.name;
+    sessionStorage.seller = sessionStorage.shown = me.name;
     return run({ views: { till, ask, sale, code }, corner: h("span", {}, "For ", theirs(me.name)), onRefusal });
   }
-  const isOpen = household.members.length === 1 && !household.members[0].has_pin;
-  if (isOpen) Object.assign(sessionStorage, await post("/v1/unlock"));
+  if (reached) Object.assign(sessionStorage, await post("/v1/unlock"));
   const own = household.members.find(({ member }) => member === sessionStorage.member);
   if (!own) return run({ views: { door: () => door(household), lost } });
 
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
-  sessionStorage.seller = me.name;
+  sessionStorage.seller = sessionStorage.shown = me.name;
   if (own.has_pin && lockWhenIdle({ hasTill: true })) return;
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };

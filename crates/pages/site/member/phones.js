@@ -1,6 +1,6 @@
 // The phones that are this handset's screen: pairing this one, inviting another, and unpairing.
 
-import { get, post } from "../shared/api.js";
+import { freshId, get, post } from "../shared/api.js";
 import { qr } from "../shared/code.js";
 import { action, choice, field, form, h, show, theirs } from "../shared/dom.js";
 import { duration } from "../shared/format.js";
@@ -16,7 +16,9 @@ export const scannedCode = () => location.hash.match(/^#pair=(\w+)$/)?.[1];
 export function unpaired() {
   const code = scannedCode();
   const submit = async (typed) => {
-    await post("/v1/pair", { code, ...typed });
+    sessionStorage.pairingId ??= freshId();
+    await post("/v1/pair", { code, id: Number(sessionStorage.pairingId), ...typed });
+    sessionStorage.clear();
     if (code) history.replaceState(null, "", "/");
     location.reload();
   };
@@ -43,6 +45,27 @@ export function unpaired() {
       h("p", {}, "If it is someone else’s, join your own handset’s Wi-Fi and try again."),
       lost,
     ],
+  };
+}
+
+/**
+ * Stands between a tab that showed one member's pages and those of another, which need no PIN.
+ * @param {string} shown
+ * @param {string} reached
+ * @param {() => Promise<boolean>} hasMovedOn
+ */
+export function elsewhere(shown, reached, hasMovedOn) {
+  const goOn = () => {
+    sessionStorage.clear();
+    location.assign("/");
+  };
+  return {
+    title: "Another member",
+    body: [
+      h("p", {}, "This phone no longer reaches the pages of ", theirs(shown), ". Join that handset’s Wi-Fi again, or pair with it again."),
+      h("button.plain", { onclick: goOn }, "Go on as ", theirs(reached)),
+    ],
+    refresh: async () => (await hasMovedOn()) && location.reload(),
   };
 }
 

@@ -31,11 +31,11 @@ export const sumOf = (payments) => payments.reduce((sum, { amount }) => sum + am
 
 /**
  * Going back to correct a request leads here with the id of a sale that is open already. Each correction takes the next
- * id. This gives the first that is free, and the sale before it.
+ * id. This gives the sales that have been made so.
  */
-async function nextRequest(id, earlier) {
+async function requestsFrom(id) {
   const found = await find(`/v1/sales/${id}`);
-  return found ? nextRequest(id + 1, found) : { id, earlier };
+  return found ? [found, ...await requestsFrom(id + 1)] : [];
 }
 
 export async function ask({ id, amount, customer }) {
@@ -44,14 +44,16 @@ export async function ask({ id, amount, customer }) {
     const names = directory("Who is the customer?", ["customers", "texted"], (name) => link("ask", { id, amount, customer: name }));
     return { title: `Ask for ${price}`, back: link("till"), tab: "till", ...names };
   }
-  const next = await nextRequest(Number(id));
-  const replaced = next.earlier?.state === "waiting" && next.earlier;
-  const isSame = next.earlier?.amount === Number(amount) && next.earlier.customer === await nameToday(customer);
-  if (isSame && next.earlier.payments.length > 0) go("sale", { id: next.earlier.id }, { replace: true });
+  const made = await requestsFrom(Number(id));
+  const last = made.at(-1);
+  const same = last?.amount === Number(amount) && last.customer === await nameToday(customer) ? last : null;
+  const waitingBut = (kept) => made.filter((it) => it.state === "waiting" && it !== kept);
+  const isAnswered = same?.payments.length > 0;
+  if (isAnswered && waitingBut(same).length === 0) go("sale", { id: same.id }, { replace: true });
   const send = async ({ note }) => {
-    if (replaced && isSame && replaced.note === note) return go("till");
-    await post("/v1/sales", { id: next.id, amount: Number(amount), customer, note });
-    if (replaced) await post(`/v1/sales/${replaced.id}/cancel`);
+    const isRepeat = isAnswered || (same?.state === "waiting" && same.note === note);
+    if (!isRepeat) await post("/v1/sales", { id: Number(id) + made.length, amount: Number(amount), customer, note });
+    for (const wrong of waitingBut(isRepeat && same)) await post(`/v1/sales/${wrong.id}/cancel`);
     go("till");
   };
   return {
@@ -60,7 +62,7 @@ export async function ask({ id, amount, customer }) {
     tab: "till",
     body: form(send,
       h("p", {}, h("strong", {}, theirs(customer)), ` will get a text with a button to pay ${price}.`),
-      replaced && h("p.note", {}, "This takes the place of your request to ", theirs(replaced.customer), ", which will be cancelled."),
+      waitingBut(same).map((wrong) => h("p.note", {}, "This takes the place of your request to ", theirs(wrong.customer), ", which will be cancelled.")),
       field("What is it for?", { name: "note", maxlength: 100, autofocus: true }, "Optional."),
       h("button.large", {}, "Send the request")),
   };

@@ -94,11 +94,15 @@ export const write = () => ({
   ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
 });
 
+/** How long a sale waits to be paid. */
+const SALE_LIFE_S = 12 * 3600;
+
 const isRequest = ({ progress, body }) => !progress && REQUEST.test(body);
 
 /**
  * Gives each request a payment that names its sale and is of its amount. The oldest request has first call.
  * A till may draw a number again, so a payment from before the request may be another sale's.
+ * One from just before is far likelier to have been made by this sale's code, while the request was on its way.
  */
 function markRequests(conversation, payments, otherFolder) {
   const unclaimed = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
@@ -111,15 +115,16 @@ function markRequests(conversation, payments, otherFolder) {
     const place = unclaimed.findIndex((made) => answers(made) && !isEarlier(made));
     const earlier_s = unclaimed.findLast(answers)?.keyed_s;
     const isCancelled = heard.has(`Cancelled: do not pay ${price} (sale ${sale})`);
-    text.request = { amount, note, sale, isCancelled, earlier_s, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
+    const isDue = !isCancelled && (earlier_s == null || earlier_s < text.at_s - SALE_LIFE_S);
+    text.request = { amount, note, sale, isDue, earlier_s, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
   }
 }
 
 function bubble({ name, body, at_s, progress, request, unordered }) {
-  const answer = ({ amount, note, sale, isCancelled, earlier_s, state }) =>
-    state ? stateBadge(state) : !isCancelled && [
+  const answer = ({ amount, note, sale, isDue, earlier_s, state }) =>
+    state ? stateBadge(state) : [
       earlier_s != null && h("small", {}, `You paid a sale with this number and sum before this request came (${time(earlier_s)}).`),
-      h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`)];
+      isDue && h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`)];
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
