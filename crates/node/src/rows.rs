@@ -11,7 +11,7 @@ use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
 pub use harrow_ledger::wallet::restoring::hold_requests;
 pub use harrow_payments::wallet::has_own_past;
-use harrow_payments::wallet::{self, add_takings};
+use harrow_payments::wallet::{self, add_tills};
 use harrow_post::rows as post;
 
 use crate::{latest_charter, mark_as_restored};
@@ -62,7 +62,9 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     if is_broken(Unit::Money) {
         // A certificate rests on nothing else, and a blank wallet could have been shown any of them.
         let mut blank = Disk::new();
-        add_takings(&mut blank, disk).ok();
+        // A sale would seem unpaid if its taking is among the lost rows.
+        disk.take_table(wallet::pairing::TABLE);
+        add_tills(&mut blank, disk).ok();
         disk.retain(|key, _| !Unit::Money.holds(key));
         disk.extend(blank);
     }
@@ -160,8 +162,8 @@ pub fn are_foreign(
         || harrow_steward::has_foreign_amendments(charter, disk, verifier)?)
 }
 
-/// Adds a backup to a disk, which may be empty. With `takes_money`, the backup's wallet and till replace the disk's,
-/// and keep its takings. Otherwise the disk gains only its takings and days.
+/// Adds a backup to a disk, which may be empty. With `takes_money`, the backup's wallet replaces the disk's.
+/// The two tills are merged either way.
 /// Returns whether there was a place for all the backup's texts.
 pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Result<bool, Damaged> {
     mark_as_restored(&mut backup)?;
@@ -169,10 +171,10 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
     let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
     let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
     if takes_money {
-        add_takings(&mut backup, disk)?;
+        add_tills(&mut backup, disk)?;
         disk.retain(|key, _| !Unit::Money.holds(key));
     } else {
-        wallet::pairing::add_days(disk, &backup)?;
+        add_tills(disk, &backup)?;
     }
     harrow_steward::desk::add_records(disk, &backup)?;
     harrow_steward::drop_rivals(&mut backup, disk)?;

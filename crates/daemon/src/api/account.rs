@@ -217,8 +217,7 @@ fn draw_up(
     let refunded = BTreeSet::from_iter(refunds.values().map(|it| (it.entry.customer, it.entry.seq)));
     let is_refunded = |taking: &Taking| refunded.contains(&(taking.payer, taking.seq));
     let till = load_till(turn, own, |held| is_newest(&held.taking) || is_refunded(&held.taking))?;
-    let (servers, name) =
-        (BTreeMap::from_iter(till.servers()), |member| charter.member(member).name.to_owned());
+    let name = |member| charter.member(member).name.to_owned();
     let paid_in = till.paid.iter().filter(|paid| is_newest(&paid.taking)).map(|paid| Line {
         at_s: paid.taking.received_at.as_secs_f64(),
         made_s: made_s(turn.node, paid),
@@ -233,7 +232,7 @@ fn draw_up(
             None => Kind::Taking,
         },
         sale: paid.for_sale.map(|number| number.0),
-        server: paid.for_sale.and_then(|number| servers.get(&number).copied().cloned()),
+        server: paid.server.clone(),
         note: if paid.is_recovered {
             format!("(earlier payment) {}", paid.note()).trim_end().into()
         } else {
@@ -242,15 +241,12 @@ fn draw_up(
         id: None,
         seq: Some(paid.taking.seq),
     });
-    let sales =
-        BTreeMap::from_iter(till.paid.iter().map(|it| ((it.taking.payer, it.taking.seq), it.for_sale)));
+    let by_number = BTreeMap::from_iter(till.paid.iter().map(|it| ((it.taking.payer, it.taking.seq), it)));
     let name_sale = |source, line: Line| {
-        let sale = refunds
-            .get(&source)
-            .filter(|_| is_tills)
-            .and_then(|it| *sales.get(&(it.entry.customer, it.entry.seq))?);
-        let server = sale.and_then(|number| servers.get(&number).copied().cloned());
-        Line { sale: line.sale.or(sale.map(|number| number.0)), server, ..line }
+        let refund = refunds.get(&source).filter(|_| is_tills);
+        let paid = refund.and_then(|it| by_number.get(&(it.entry.customer, it.entry.seq)));
+        let sale = paid.and_then(|it| it.for_sale).map(|number| number.0);
+        Line { sale: line.sale.or(sale), server: paid.and_then(|it| it.server.clone()), ..line }
     };
     let line_of = |payment: Payment| Line {
         at_s: payment.keyed_at.as_secs_f64(),

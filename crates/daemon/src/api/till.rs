@@ -174,7 +174,7 @@ fn list_trade(
     let taking_of = |line: &DayLine| takings.get(&(line.entry.customer, line.entry.seq)).copied();
     let (node, charter, times) = (&*turn.node, turn.node.charter(), refund_times(turn, own));
     let forms = SaleForms::new(charter, &till, node, sells_only);
-    let server_of = |line: &DayLine| taking_of(line).and_then(|paid| forms.server_of(paid));
+    let server_of = |line: &DayLine| taking_of(line).and_then(|paid| paid.server.as_ref());
     let sale_of = |line: &DayLine| taking_of(line).and_then(|paid| paid.for_sale).map(|number| number.0);
 
     let lines = period.days.iter().flat_map(|day| &day.lines).filter(|it| it.booking != Booking::NotTrade);

@@ -3,13 +3,14 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_charter::MemberId;
 
 use super::Epoch;
 use super::payer::{ACCOUNTS, Account, Rivals};
 use super::payments::{Keyed, OVERTAKEN, PAYMENTS, Payments, Stage};
-use super::takings::{ARCHIVES, Held, Labels, TAKINGS};
+use super::takings::{ARCHIVES, Held, Labels, TAKINGS, Taking};
 use crate::rules::Seq;
 
 /// The tables whose keys are requests. In all others the key begins with the member who owns the row.
@@ -75,23 +76,40 @@ pub fn takings(disk: &Disk) -> Result<BTreeMap<(MemberId, MemberId, Seq), Held>,
     TAKINGS.load(disk)
 }
 
-/// The writes that give a backup the takings that only the disk which it replaces has counted. Their payers have had
-/// receipts, and will not show them again. `label` is given each, oldest first.
+/// Whether the disk has caught up with the account since it was blank or restored.
+pub fn has_caught_up(member: MemberId, disk: &Disk) -> Result<bool, Damaged> {
+    Ok(ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.get(&member).is_none_or(|account| !account.must_read_first))
+}
+
+pub fn requests(disk: &Disk) -> Result<BTreeMap<RequestId, Keyed>, Damaged> {
+    PAYMENTS.load(disk)
+}
+
+/// Tells by payee, payer and number whether the disk has archived a taking, or a later one of that payer's.
+pub fn archived(disk: &Disk) -> Result<impl Fn((MemberId, MemberId, Seq)) -> bool + use<>, Damaged> {
+    let archives = ARCHIVES.load::<BTreeMap<_, _>>(disk)?;
+    Ok(move |(payee, payer, seq)| archives.get(&(payee, payer)).is_some_and(|it| it.covers(seq)))
+}
+
+/// Gives a disk those of another's takings that get a `label`, unless it has archived them. Their payers have had receipts,
+/// and will not show them again. One that it holds keeps its certificate.
 pub fn carry_takings(
-    backup: &Disk,
     disk: &Disk,
-    mut label: impl FnMut(&Held) -> Result<Labels, Damaged>,
-) -> Result<Writes, Damaged> {
-    let (known, archives) = (takings(backup)?, ARCHIVES.load::<BTreeMap<_, _>>(backup)?);
-    let mut lacking = Vec::from_iter(takings(disk)?);
-    lacking.retain(|(key @ (payee, payer, seq), _)| {
-        !known.contains_key(key) && archives.get(&(*payee, *payer)).is_none_or(|it| !it.covers(*seq))
-    });
-    lacking.sort_by_key(|(_, held)| held.arrived);
-    let mut writes = Writes::default();
-    for (_, held) in lacking {
-        let Labels { arrived, received_on, is_recovered, may_be_refunded } = label(&held)?;
-        Held { arrived, received_on, is_recovered, may_be_refunded, ..held }.save(&mut writes);
+    other: &Disk,
+    writes: &mut Writes,
+    label: impl Fn((MemberId, MemberId, Seq)) -> Option<Labels>,
+) -> Result<(), Damaged> {
+    let (mut known, has_archived) = (takings(disk)?, archived(disk)?);
+    for row in TAKINGS.rows(other) {
+        let (key, held) = row?;
+        let received_at = held.taking.received_at;
+        if let Some(Labels { arrived, received_on, is_recovered, may_be_refunded }) = label(key)
+            && let Some(Held { taking, stamp, .. }) =
+                known.remove(&key).or((!has_archived(key)).then_some(held))
+        {
+            let taking = Taking { received_at, ..taking };
+            Held { taking, stamp, arrived, received_on, is_recovered, may_be_refunded }.save(writes);
+        }
     }
-    Ok(writes)
+    Ok(())
 }

@@ -56,7 +56,7 @@ pub use self::links::LinkedOrder;
 use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
 pub use self::purse::refunds::Refunds;
-pub use self::purse::restoring::{add_takings, mark_as_restored, owners};
+pub use self::purse::restoring::{add_tills, mark_as_restored, owners};
 pub use self::sales::SALES_KEPT;
 use self::strangers::Strangers;
 use self::today::Today;

@@ -15,7 +15,6 @@ use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
 
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
-pub use super::purse::restoring::add_days;
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
 use crate::papers::{Certificate, Order, SaleNumber};
@@ -161,6 +160,10 @@ pub struct Paid {
     pub sale: Option<Sale>,
     /// The sale that it was made for, even if it was too little or the sale was paid already.
     pub for_sale: Option<SaleNumber>,
+    /// The id of that sale. Two disks that have been merged may each have given out its number.
+    pub for_id: Option<RequestId>,
+    /// Who rang that sale up.
+    pub server: Option<String>,
     /// The price of that sale.
     pub price: Option<Amount>,
     /// Only its stamp says that it is newer than that sale, so the till must not call the sale paid.
@@ -210,10 +213,25 @@ pub(super) fn order_of(taking: &Taking, charter: &Charter) -> Option<Order> {
     certificate.order_of(taking.payer, taking.seq).map(|(_, order)| *order)
 }
 
+/// Finds the place of a sale by its number. Two disks that have been merged may each have given out the same.
+struct Numbers(BTreeSet<(SaleNumber, Tick, usize)>);
+
+impl Numbers {
+    fn of(sales: &[Sale]) -> Self {
+        Self(sales.iter().enumerate().map(|(at, sale)| (sale.number, sale.opening.tick, at)).collect())
+    }
+
+    /// The last that had been opened by then.
+    fn find(&self, number: Option<SaleNumber>, by: Tick) -> Option<usize> {
+        let opened = self.0.range((number?, Tick::default(), 0)..=(number?, by, usize::MAX));
+        opened.map(|&(.., at)| at).next_back()
+    }
+}
+
 /// What a taking's own order says that it is for, while its link has not come.
-fn implied_link(held: &Held, sales: &BTreeMap<SaleNumber, &Sale>, charter: &Charter) -> Option<LinkedOrder> {
+fn implied_link(held: &Held, sales: &[Sale], numbers: &Numbers, charter: &Charter) -> Option<LinkedOrder> {
     let order = order_of(&held.taking, charter)?;
-    let sale = order.paid_for.sale().and_then(|number| sales.get(&number));
+    let sale = numbers.find(order.paid_for.sale(), held.arrived).map(|at| &sales[at]);
     let pays_sale = sale.is_some_and(|sale| sale.needs_no_link(&order));
     (pays_sale || order.paid_for.refund_of().is_some()).then(|| LinkedOrder::implied_by(order, held.arrived))
 }
@@ -227,12 +245,6 @@ pub struct Till {
 }
 
 impl Till {
-    pub fn servers(&self) -> impl Iterator<Item = (SaleNumber, &String)> {
-        let paid = self.paid.iter().filter_map(|paid| paid.sale.as_ref());
-        let sales = paid.chain(self.unpaid.iter().map(|unpaid| &unpaid.sale));
-        sales.filter_map(|sale| Some((sale.number, sale.server.as_ref()?)))
-    }
-
     /// `sales` are those on the wallet's disk.
     pub fn of(wallet: &Wallet, seller: MemberId, sales: Vec<Sale>, charter: &Charter) -> Self {
         Self::part(wallet, seller, sales, charter, |_, _| true)
@@ -251,9 +263,9 @@ impl Till {
         let (own, mut takings) = (wallet.purse_of(seller), wallet.held_takings());
         takings.retain(|held| held.taking.payee == seller);
         let link_of = |it: &Taking| own.and_then(|purse| purse.till.links.get(it.payer, it.seq));
-        let by_number = sales.iter().map(|sale| (sale.number, sale)).collect();
+        let numbers = Numbers::of(&sales);
         let untold = takings.iter().filter(|held| link_of(&held.taking).is_none());
-        let implied = Vec::from_iter(untold.filter_map(|held| implied_link(held, &by_number, charter)));
+        let implied = Vec::from_iter(untold.filter_map(|held| implied_link(held, &sales, &numbers, charter)));
         let links = own.into_iter().flat_map(|purse| purse.till.links.iter()).chain(&implied).collect();
         let mut till = Self::pair(sales, &takings, links, wallet.given_back(seller), is_wanted);
 
@@ -291,7 +303,7 @@ impl Till {
             };
             *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
                 || sale.customer.is_some() && takings.iter().any(may_have_paid_first_try)
-                || own.is_some_and(|purse| purse.till.may_have_forgotten(sale.opening, sale.amount));
+                || own.is_some_and(|purse| purse.till.may_have_forgotten(sale, charter));
         }
         till
     }
@@ -305,12 +317,13 @@ impl Till {
         is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
     ) -> Self {
         let mut accounts = Vec::from_iter(sales.iter().map(|_| Account::default()));
-        let numbers: BTreeMap<_, _> = sales.iter().enumerate().map(|(at, sale)| (sale.number, at)).collect();
+        let numbers = Numbers::of(&sales);
+        let place_of = |it: &LinkedOrder| numbers.find(it.sale(), it.certified.unwrap_or(it.heard));
         let places: BTreeMap<_, _> =
             takings.iter().enumerate().map(|(place, it)| ((it.taking.payer, it.taking.seq), place)).collect();
         // Of two who pay one sale, it stays with the first whose payment the till could tie to it.
         let tied_at = |it: &LinkedOrder| {
-            let sale = it.sale().and_then(|number| numbers.get(&number)).map(|&at| &sales[at]);
+            let sale = place_of(it).map(|at| &sales[at]);
             let certified = it.certified.unwrap_or(it.heard);
             if sale.is_some_and(|sale| sale.needs_no_link(&it.order)) {
                 certified
@@ -329,8 +342,7 @@ impl Till {
 
         let (mut ties, mut in_hand) = (vec![Tie::default(); takings.len()], Vec::new());
         for linked in links {
-            let named = linked.sale().and_then(|number| numbers.get(&number).copied());
-            let named = named.filter(|&at| sales[at].is_named_by(linked));
+            let named = place_of(linked).filter(|&at| sales[at].is_named_by(linked));
             let Some((certified, &place)) =
                 linked.certified.zip(places.get(&(linked.order.payer, linked.order.seq)))
             else {
@@ -362,8 +374,7 @@ impl Till {
         }
 
         let mut unpaid = Vec::new();
-        for &at in numbers.values() {
-            let (sale, account) = (&sales[at], &mut accounts[at]);
+        for (sale, account) in sales.iter().zip(&mut accounts) {
             if !account.is_paid && whole_from <= Some(sale.opening.tick) {
                 let Account { order_from, may_be_paid, .. } = *account;
                 unpaid.push(Unpaid { sale: sale.clone(), order_from, may_be_paid });
@@ -419,6 +430,8 @@ impl Tie<'_> {
             arrived: held.arrived,
             sale: sale.filter(|_| self.settles).cloned(),
             for_sale: sale.map(|sale| sale.number),
+            for_id: sale.map(|sale| sale.id),
+            server: sale.and_then(|sale| sale.server.clone()),
             price: sale.map(|sale| sale.amount),
             is_only_received: sale.is_some_and(|sale| sale.opening.goes_by_stamps()),
             refund_of: memo.and_then(|memo| memo.paid_for.refund_of()),

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Duration, Time};
 use harrow_charter::keys::AgreementKey;
-use harrow_charter::{Address, Amount, MemberId, Urgency};
+use harrow_charter::{Address, Charter, MemberId, Urgency};
 use harrow_ledger::wallet::{Arrival, Counted, Held, Labels, NewTaking, Takings, TakingsBounds, Tick};
 use rand::Rng;
 
@@ -120,19 +120,21 @@ impl Till {
             self.checker.want(Demand::Fresh, turn.now).hurry(turn.now);
         }
         let memory = if self.is_whole() && !may_have_rival { Memory::Alone } else { Memory::InDoubt };
-        let tick = self.ticker.next;
-        // So that a later start knows the sale for an earlier one.
-        self.ticker.tick(turn);
-        SaleOpening { tick, memory }
+        SaleOpening { tick: self.ticker.tick(turn), memory }
     }
 
     /// Whether a life that the disk has forgotten may have been paid for this sale. Its payer will not say so again.
-    pub fn may_have_forgotten(&self, opening: SaleOpening, price: Amount) -> bool {
+    pub fn may_have_forgotten(&self, sale: &Sale, charter: &Charter) -> bool {
         let may_lack_it = |drawer: &Drawer| match drawer.unseen() {
-            Some(unseen) => unseen >= price.into(),
-            None => self.is_known_stale || drawer.forgotten() >= price.into(),
+            Some(unseen) => unseen >= sale.amount.into(),
+            None => self.is_known_stale || drawer.forgotten() >= sale.amount.into(),
         };
-        opening.tick < self.ticker.first && self.drawers.iter().any(may_lack_it)
+        if sale.opening.tick < self.ticker.first {
+            return self.drawers.iter().any(may_lack_it);
+        }
+        // A request by radio may repeat one of that life's.
+        let asked = sale.customer.filter(|_| self.is_known_stale);
+        asked.is_some_and(|customer| may_lack_it(&self.drawers[charter.member(customer).ward.index()]))
     }
 
     pub fn at_least(&self) -> i128 {

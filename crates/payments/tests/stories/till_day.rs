@@ -1,12 +1,13 @@
 //! What a till counts as today's trade. Ben keeps it.
 
+mod backups;
 mod books;
 
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
 use harrow_payments::wallet::pairing::DayBook;
-use harrow_payments::wallet::{PaidFor, add_takings, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, add_tills, mark_as_restored};
 
 use crate::exchange::*;
 
@@ -86,7 +87,7 @@ fn a_backup_from_last_week_does_not_empty_the_day_of_the_till_that_it_is_added_t
     let mut backup = exchange.copy_disk(BEN);
     exchange.wait_s(7 * DAY_S);
     take(&mut exchange, CAT, 700);
-    add_takings(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
+    add_tills(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
     exchange.restart_from(handset(BEN), backup);
     assert_eq!(today(&mut exchange).0, 700);
 }

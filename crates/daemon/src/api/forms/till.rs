@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use harrow_base::RequestId;
 use harrow_charter::{Charter, MemberId};
 use harrow_node::pairing::{self, Booking, DayLine, GivenBack, Paid, Sums, Unpaid};
-use harrow_node::{Day, Handset, Refunds, SaleNumber};
+use harrow_node::{Day, Handset, Refunds};
 use serde::{Deserialize, Serialize};
 
 use super::{Payment, Taking, name};
@@ -163,9 +164,8 @@ pub(crate) fn made_s(handset: &Handset, paid: &Paid) -> Option<f64> {
 /// Makes the forms of one till's sales and payments.
 pub struct SaleForms<'a> {
     charter: &'a Charter,
-    /// The payments that were made for a sale, sorted by its number.
-    by_sale: Vec<(SaleNumber, &'a Paid)>,
-    servers: BTreeMap<SaleNumber, &'a String>,
+    /// The payments that were made for a sale, sorted by its id.
+    by_sale: Vec<(RequestId, &'a Paid)>,
     refunds: TillRefunds,
     hides_payers_notes: bool,
 }
@@ -177,32 +177,21 @@ impl<'a> SaleForms<'a> {
         handset: &Handset,
         hides_payers_notes: bool,
     ) -> Self {
-        let mut by_sale = Vec::from_iter(till.paid.iter().filter_map(|paid| Some((paid.for_sale?, paid))));
-        by_sale.sort_by_key(|(number, _)| *number);
-        let servers = till.servers().collect();
-        Self {
-            charter,
-            by_sale,
-            servers,
-            refunds: TillRefunds::new(handset, &till.refunds),
-            hides_payers_notes,
-        }
+        let mut by_sale = Vec::from_iter(till.paid.iter().filter_map(|paid| Some((paid.for_id?, paid))));
+        by_sale.sort_by_key(|(id, _)| *id);
+        Self { charter, by_sale, refunds: TillRefunds::new(handset, &till.refunds), hides_payers_notes }
     }
 
-    pub fn server_of(&self, paid: &Paid) -> Option<&'a String> {
-        self.servers.get(&paid.for_sale?).copied()
+    fn takings_for(&self, sale: RequestId) -> impl Iterator<Item = &Paid> {
+        let from = self.by_sale[self.by_sale.partition_point(|(id, _)| *id < sale)..].iter();
+        from.take_while(move |(id, _)| *id == sale).map(|&(_, paid)| paid)
     }
 
-    fn takings_for(&self, sale: SaleNumber) -> impl Iterator<Item = &Paid> {
-        let from = self.by_sale[self.by_sale.partition_point(|(number, _)| *number < sale)..].iter();
-        from.take_while(move |(number, _)| *number == sale).map(|&(_, paid)| paid)
-    }
-
-    fn held_of(&self, sale: SaleNumber) -> u64 {
+    fn held_of(&self, sale: RequestId) -> u64 {
         self.takings_for(sale).map(|paid| self.refunds.left_of(paid)).sum()
     }
 
-    fn payments_for(&self, sale: SaleNumber) -> Vec<SalePayment> {
+    fn payments_for(&self, sale: RequestId) -> Vec<SalePayment> {
         let form = |paid @ Paid { taking, .. }: &Paid| SalePayment {
             customer: name(self.charter, taking.payer),
             seq: taking.seq,
@@ -231,7 +220,7 @@ impl<'a> SaleForms<'a> {
             seq: line.entry.seq,
             amount: line.entry.amount.hundredths(),
             for_sale: paid.and_then(|paid| paid.for_sale).map(|number| number.0),
-            server: paid.and_then(|paid| self.server_of(paid)).cloned(),
+            server: paid.and_then(|paid| paid.server.clone()),
             at_s,
             recovered: line.booking == Booking::Earlier,
         }
@@ -244,8 +233,8 @@ impl<'a> SaleForms<'a> {
             amount: sale.amount.hundredths(),
             price: Some(sale.amount.hundredths()),
             for_sale: None,
-            payments: self.payments_for(sale.number),
-            owed: sale.amount.hundredths().saturating_sub(self.held_of(sale.number)),
+            payments: self.payments_for(sale.id),
+            owed: sale.amount.hundredths().saturating_sub(self.held_of(sale.id)),
             over: 0,
             was_cancelled: !sale.is_open(),
             server: sale.server.clone(),
@@ -270,14 +259,14 @@ impl<'a> SaleForms<'a> {
             amount: taking.amount.hundredths(),
             price: sale.map(|sale| sale.amount.hundredths()),
             for_sale: paid.for_sale.map(|number| number.0),
-            payments: paid.for_sale.map(|number| self.payments_for(number)).unwrap_or_default(),
+            payments: paid.for_id.map(|id| self.payments_for(id)).unwrap_or_default(),
             owed: 0,
             over: paid
-                .for_sale
+                .for_id
                 .zip(paid.price)
                 .map_or(0, |(it, price)| self.held_of(it).saturating_sub(price.hundredths())),
             was_cancelled: sale.is_some_and(|sale| !sale.is_open()),
-            server: self.server_of(paid).cloned(),
+            server: paid.server.clone(),
             customer: Some(name(self.charter, taking.payer)),
             note: if self.hides_payers_notes {
                 sale.map(|it| it.note.clone()).unwrap_or_default()

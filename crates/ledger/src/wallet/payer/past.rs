@@ -96,6 +96,11 @@ impl Payer {
         self.past.payments.values().filter(|(order, _)| order.payment().is_some())
     }
 
+    /// The orders of those that a disk holds.
+    pub fn past_orders_on(member: MemberId, disk: &Disk) -> Result<Vec<Order>, Damaged> {
+        Ok(Past::load(member, disk)?.payments.into_values().map(|(order, _)| order).collect())
+    }
+
     /// Whether one of those gave back some of this member's payment at this number.
     pub fn has_past_refund(&self, customer: MemberId, seq: Seq) -> bool {
         let returns_it = |order: &Order| {

@@ -5,20 +5,23 @@
 
 mod book;
 mod lines;
+pub(super) mod merging;
+mod timeline;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
-use harrow_ledger::wallet::{Held, Tick};
+use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
 pub use self::book::{Booking, Day, DayLine, Entry, Sums};
-use self::lines::REFUND_TICKS;
+pub(super) use self::lines::keep_bookings;
 pub use self::lines::{GivenBack, RefundTicks, Source};
+use self::lines::{KEPT_BOOKINGS, Refunds, rows_of};
 use super::Purse;
 use crate::papers::{DAY, SaleNumber};
 use crate::turn::Turn;
@@ -68,7 +71,8 @@ pub(super) struct Days {
     /// Whether the disk was known to be behind the account, when the date was last known.
     was_behind: bool,
     first_tick: Option<Tick>,
-    refunds: BTreeMap<Source, RefundTicks>,
+    refunds: Refunds,
+    kept_bookings: BTreeMap<Entry, Booking>,
     /// How many payments there were when they were last searched for refunds.
     payments_noted: Option<usize>,
     /// The numbers of the member's sales.
@@ -77,14 +81,14 @@ pub(super) struct Days {
 
 impl Days {
     pub fn load(member: MemberId, disk: &Disk, has_started_behind: bool) -> Result<Self, Damaged> {
-        let refunds = REFUND_TICKS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == member);
         let sales = SALES.load::<Vec<_>>(disk)?.into_iter().filter(|(_, sale)| sale.seller == member);
         Ok(Self {
             recent: load_recent(member, disk)?,
             last_dated: None,
             book: Book::load(member, disk)?,
             whole_from: WHOLE_FROM.load::<BTreeMap<_, _>>(disk)?.remove(&member),
-            refunds: refunds.map(|((_, source), ticks)| (source, ticks)).collect(),
+            refunds: Refunds::load(member, disk)?,
+            kept_bookings: rows_of(member, &KEPT_BOOKINGS, disk)?,
             has_started_behind,
             was_behind: false,
             first_tick: FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member),
@@ -102,53 +106,6 @@ fn load_recent(member: MemberId, disk: &Disk) -> Result<Vec<DayStart>, Damaged> 
     Ok(DAYS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
 }
 
-/// Gives a backup the days of the disk that it is to replace. Of the two open days, the one that began later goes on.
-/// `carried` are the takings that only the disk held, each with its new tick. The backup's own come before `next`.
-pub(super) fn carry_days(
-    member: MemberId,
-    [backup, disk]: [&Disk; 2],
-    (next, carried): (Tick, &[(Held, Tick)]),
-    writes: &mut Writes,
-) -> Result<(), Damaged> {
-    // The takings of a damaged disk are worth keeping without its days.
-    let (mut book, current) =
-        (Book::load(member, backup)?, load_recent(member, disk).unwrap_or_default().pop());
-    Book::load(member, disk).into_iter().for_each(|later| book.merge(writes, later));
-    let own = load_recent(member, backup)?.pop();
-    let began_on =
-        current.map(|it| it.began_on).or(carried.last().map(|(it, _)| midnight_before(it.received_on)));
-    let Some(began_on) = began_on else { return Ok(()) };
-    let start = own.filter(|own| own.began_on >= began_on).unwrap_or_else(|| {
-        let is_earlier =
-            |held: &Held| current.map_or(held.received_on < began_on, |it| held.arrived < it.first_tick);
-        let last_earlier = carried.iter().rfind(|(held, _)| is_earlier(held));
-        let first_tick = last_earlier.map_or(next, |(_, tick)| Tick(tick.0 + 1));
-        DayStart { began_on, first_tick, payments_before: usize::MAX, unaccounted: 0 }
-    });
-    go_on_with(start, member, &book, writes);
-    Ok(())
-}
-
-/// Gives a disk the days that a backup has ended. Its own open day goes on.
-pub(super) fn adopt_days(
-    member: MemberId,
-    [backup, disk]: [&Disk; 2],
-    writes: &mut Writes,
-) -> Result<(), Damaged> {
-    let (mut book, own) = (Book::load(member, backup)?, Book::load(member, disk)?);
-    let names = Vec::from_iter(own.days().map(|day| day.began_on));
-    book.merge(&mut Writes::default(), own);
-    book.save_over(writes, &names);
-    if let Some(start) = load_recent(member, disk)?.pop() {
-        go_on_with(start, member, &book, writes);
-    }
-    Ok(())
-}
-
-fn go_on_with(start: DayStart, member: MemberId, book: &Book, writes: &mut Writes) {
-    DAYS.put(writes, &member, &[DayStart { began_on: book.free_name(start.began_on, &[]), ..start }].into());
-}
-
 pub fn midnight_before(date: Time) -> Time {
     date - Duration::from_micros(date.as_micros() % DAY.as_micros() as u64)
 }
@@ -156,7 +113,8 @@ pub fn midnight_before(date: Time) -> Time {
 impl Purse {
     pub(in crate::wallet) fn day_book(&mut self, turn: &mut Turn) -> DayBook {
         self.tend_day(turn);
-        let (start, whole_from) = (self.current_day(turn), self.days.whole_from);
+        let start = self.current_day(turn);
+        let whole_from = if self.may_lack_any_day() { Some(Time::NEVER) } else { self.days.whole_from };
         let open = self.day_of(start, self.open_lines(turn.charter, |tick, date| !start.follows(tick, date)));
         // These are saved once a relay has given the date.
         let unsaved = self
@@ -210,6 +168,7 @@ impl Purse {
             Some(current) if is_of_date(current) => return,
             Some(&current) => current,
         };
+        self.file_by_dates(turn, current);
         let is_corrected =
             date < current.began_on || expected.is_some_and(|it| it.abs_diff(date) > STAMP_LEAD_MAX);
         if !is_corrected {
@@ -261,9 +220,7 @@ impl Purse {
             began_on: start.began_on,
             dated_on,
             ended_on: None,
-            may_be_incomplete: self.is_guest
-                || self.till.is_known_stale && !self.is_checked()
-                || self.unaccounted() > start.unaccounted,
+            may_be_incomplete: self.may_lack_any_day() || self.unaccounted() > start.unaccounted,
             lines,
             dropped: BTreeMap::new(),
         }
@@ -299,6 +256,10 @@ impl Purse {
             payments_before,
             unaccounted: self.unaccounted(),
         }
+    }
+
+    fn may_lack_any_day(&self) -> bool {
+        self.is_guest || self.till.is_known_stale && !self.is_checked()
     }
 
     fn may_lack_days(&self) -> bool {

@@ -6,8 +6,8 @@ use std::panic::catch_unwind;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
-use harrow_payments::wallet::pairing::{Booking, Sums, add_days};
-use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_takings, has_own_past, midnight_before};
+use harrow_payments::wallet::pairing::{Booking, SALES, Sums};
+use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_tills, has_own_past, midnight_before};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -16,29 +16,29 @@ use super::{DAY_S, day_book, take, today};
 use crate::exchange::*;
 
 /// Ben has paid before, so his disk is not taken for a blank one.
-fn stall() -> Exchange {
+pub fn stall() -> Exchange {
     let mut exchange = Exchange::new();
     exchange.pay(BEN, CAT, 1);
     exchange.settle();
     exchange
 }
 
-fn end_day(exchange: &mut Exchange) {
+pub fn end_day(exchange: &mut Exchange) {
     exchange.with_wallet(BEN, |wallet, turn| wallet.end_day(turn, BEN));
 }
 
-fn nets(exchange: &mut Exchange) -> Vec<i128> {
+pub fn nets(exchange: &mut Exchange) -> Vec<i128> {
     let book = day_book(exchange);
     book.ended.iter().chain([&book.open]).map(Day::sums).map(|it| it.total - it.refunded).collect()
 }
 
-fn add_backup(exchange: &mut Exchange, backup: Disk) {
+pub fn add_backup(exchange: &mut Exchange, backup: Disk) {
     let (mut backup, mut disk) = (noticed(backup), exchange.copy_disk(BEN));
-    if has_own_past(&disk).unwrap() {
-        add_days(&mut disk, &backup).unwrap();
+    if has_own_past(&disk).unwrap() || SALES.rows(&disk).next().is_some() {
+        add_tills(&mut disk, &backup).unwrap();
         exchange.restart_from(handset(BEN), disk);
     } else {
-        add_takings(&mut backup, &disk).unwrap();
+        add_tills(&mut backup, &disk).unwrap();
         exchange.restart_from(handset(BEN), backup);
     }
 }
@@ -152,7 +152,7 @@ fn a_refund_that_a_lost_day_has_counted_is_not_taken_off_today() {
 fn upgrade_after(exchange: &mut Exchange, off_s: u64) {
     exchange.switch_off(handset(BEN));
     let mut disk = exchange.copy_disk(BEN);
-    disk.retain(|key, _| !matches!(key[0], 0x61..=0x64));
+    disk.retain(|key, _| !matches!(key[0], 0x61..=0x66));
     exchange.wait_s(off_s);
     exchange.restart_from(handset(BEN), disk);
 }

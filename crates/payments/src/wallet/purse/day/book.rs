@@ -2,7 +2,7 @@
 //!
 //! A day is saved with its lines as it ends, and the open day has all that no ended one lists. So each is in exactly one day.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet, btree_map};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -60,7 +60,25 @@ pub struct Sums {
     pub not_trade: usize,
 }
 
+impl Sums {
+    /// `None` if they cannot have counted that taking.
+    fn without(self, taking: Self) -> Option<Self> {
+        let less = |sum: i128, part| (part == 0 || part <= sum).then(|| sum - part);
+        Some(Self {
+            count: self.count.checked_sub(taking.count)?,
+            total: less(self.total, taking.total)?,
+            earlier: less(self.earlier, taking.earlier)?,
+            not_trade: self.not_trade.checked_sub(taking.not_trade)?,
+            ..self
+        })
+    }
+}
+
 impl DayLine {
+    fn quarter(&self) -> Time {
+        Time::from_secs(self.date.as_secs() / ZONE_STEP_S * ZONE_STEP_S)
+    }
+
     pub fn sums(&self) -> Sums {
         let (sum, none) = (i128::from(self.entry.amount), Sums::default());
         match (self.booking, self.entry.refund) {
@@ -165,44 +183,77 @@ impl Book {
 
     /// Keeps only the sums of these lines.
     pub fn drop_lines(&mut self, writes: &mut Writes, is_dropped: impl Fn(&DayLine) -> bool) {
-        self.take_out(writes, is_dropped, |day, line| {
-            let quarter = Time::from_secs(line.date.as_secs() / ZONE_STEP_S * ZONE_STEP_S);
-            let sums = day.dropped.entry(quarter).or_default();
-            *sums = [*sums, line.sums()].into_iter().sum();
-        });
-    }
-
-    fn take_out(
-        &mut self,
-        writes: &mut Writes,
-        is_taken: impl Fn(&DayLine) -> bool,
-        note: fn(&mut Day, &DayLine),
-    ) {
-        for day in self.days.values_mut().filter(|day| day.lines.iter().any(&is_taken)) {
-            let taken = Vec::from_iter(day.lines.extract_if(.., |line| is_taken(line)));
-            taken.iter().for_each(|line| _ = self.bookings.remove(&line.entry));
-            taken.iter().for_each(|line| note(day, line));
+        for day in self.days.values_mut().filter(|day| day.lines.iter().any(&is_dropped)) {
+            for line in day.lines.extract_if(.., |line| is_dropped(line)) {
+                self.bookings.remove(&line.entry);
+                let sums = day.dropped.entry(line.quarter()).or_default();
+                *sums = [*sums, line.sums()].into_iter().sum();
+            }
             ENDED_DAYS.put(writes, &(self.member, day.began_on), day);
         }
     }
 
-    /// Saves it on another disk, in place of the days with these names.
-    pub fn save_over(&self, writes: &mut Writes, names: &[Time]) {
-        names.iter().for_each(|&name| ENDED_DAYS.remove(writes, &(self.member, name)));
-        self.days().for_each(|day| ENDED_DAYS.put(writes, &(self.member, day.began_on), day));
+    pub fn lines(&self) -> impl Iterator<Item = &DayLine> {
+        self.days().flat_map(|day| &day.lines)
     }
 
-    /// Adds the days that a later disk has ended. A line that both list stays where it is, unless only the other counts it.
-    pub fn merge(&mut self, writes: &mut Writes, later: Self) {
-        let moves = |it: &DayLine| {
-            it.booking == Booking::Earlier && later.booking(it.entry) == Some(Booking::Counted)
-        };
-        self.take_out(writes, moves, |_, _| {});
-        for mut day in later.days.into_values() {
-            day.lines.retain(|line| self.booking(line.entry).is_none());
+    /// This and the next two ready a book for [`Self::merge`], which saves it.
+    pub fn ticks_mut(&mut self) -> impl Iterator<Item = &mut Tick> {
+        self.days.values_mut().flat_map(|day| &mut day.lines).map(|line| &mut line.tick)
+    }
+
+    /// Takes a dropped line back out of the sums that have it. No day's figures change.
+    pub fn list_again(&mut self, line: DayLine) {
+        for booking in [line.booking, Booking::Counted, Booking::NotTrade, Booking::Earlier] {
+            let line = DayLine { booking, ..line };
+            for day in self.days.values_mut() {
+                if let Some(sums) = day.dropped.get_mut(&line.quarter())
+                    && let Some(rest) = sums.without(line.sums())
+                    && let btree_map::Entry::Vacant(unlisted) = self.bookings.entry(line.entry)
+                {
+                    *sums = rest;
+                    unlisted.insert(booking);
+                    day.lines.push(line);
+                }
+            }
+        }
+    }
+
+    pub fn give_up(&mut self, entries: &BTreeSet<Entry>) {
+        self.days.values_mut().for_each(|day| day.lines.retain(|line| !entries.contains(&line.entry)));
+        self.bookings.retain(|entry, _| !entries.contains(entry));
+    }
+
+    /// Adds the days that another disk has ended. A line that several list stays in the first that counts it.
+    pub fn merge(&mut self, writes: &mut Writes, other: Self) {
+        let bookings = core::mem::take(&mut self.bookings).into_iter().chain(other.bookings);
+        let counted = BTreeSet::from_iter(bookings.filter(|it| it.1 != Booking::Earlier).map(|it| it.0));
+        let mut days = Vec::from_iter(core::mem::take(&mut self.days).into_values());
+        let mut others = Vec::from_iter(other.days.into_values());
+        for day in &mut days {
+            ENDED_DAYS.remove(writes, &(self.member, day.began_on));
             // An upgrade ends several days at one moment.
-            let is_same = |own: &Day| (own.ended_on, own.dated_on) == (day.ended_on, day.dated_on);
-            if !day.lines.is_empty() || !self.days().any(is_same) {
+            let is_same = |it: &Day| (it.ended_on, it.dated_on) == (day.ended_on, day.dated_on);
+            if let Some(place) = others.iter().position(is_same) {
+                let Day { mut lines, dropped, .. } = others.remove(place);
+                // Otherwise its lines may be among this disk's sums.
+                if dropped.into_values().sum::<Sums>() == day.dropped.values().copied().sum() {
+                    day.lines.append(&mut lines);
+                }
+            }
+        }
+        days.append(&mut others);
+        days.sort_by_key(|day| (day.ended_on, day.began_on));
+        for mut day in days {
+            let (had_lines, mut listed) = (!day.lines.is_empty(), BTreeSet::new());
+            day.lines.retain(|line| {
+                (line.booking != Booking::Earlier || !counted.contains(&line.entry))
+                    && self.booking(line.entry).is_none()
+                    && listed.insert(line.entry)
+            });
+            day.lines.sort_by_key(|line| (line.tick, line.date));
+            day.dropped.retain(|_, sums| *sums != Sums::default());
+            if !had_lines || !day.lines.is_empty() || !day.dropped.is_empty() {
                 day.began_on = self.free_name(day.began_on, &[]);
                 self.add(writes, day);
             }

@@ -3,21 +3,26 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use harrow_base::disk::Table;
+use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Charter, MemberId};
-use harrow_ledger::wallet::{Binding, Held, Keyed, Purchase, Taking, Tick};
+use harrow_ledger::wallet::{Binding, Held, Keyed, Payer, Purchase, Stage, Taking, Tick, restoring};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::book::{Booking, DayLine, Entry};
-use super::{Purse, midnight_before};
-use crate::papers::DAY;
+use super::{Days, Purse, midnight_before};
+use crate::papers::{DAY, Order};
 use crate::rules::Seq;
 use crate::turn::Turn;
+use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::order_of;
 use crate::wallet::today::STAMP_LEAD_MAX;
 
-pub(super) const REFUND_TICKS: Table<(MemberId, Source), RefundTicks> = Table::new(0x62);
+const REFUND_TICKS: Table<(MemberId, Source), RefundTicks> = Table::new(0x62);
+pub(super) const CARRIED_REFUNDS: Table<(MemberId, Entry), RefundTicks> = Table::new(0x65);
+/// See [`keep_bookings`].
+pub(super) const KEPT_BOOKINGS: Table<(MemberId, Entry), Booking> = Table::new(0x66);
 
 /// Where the wallet keeps a refund.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,11 +56,139 @@ impl Entry {
     }
 }
 
+pub(super) fn rows_of<K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>(
+    member: MemberId,
+    table: &Table<(MemberId, K), V>,
+    disk: &Disk,
+) -> Result<BTreeMap<K, V>, Damaged> {
+    let own = table.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == member);
+    Ok(own.map(|((_, key), value)| (key, value)).collect())
+}
+
+/// For a backup that is being restored. What came late to its open day stays counted or uncounted, whatever the restored
+/// disk comes to doubt.
+pub(in crate::wallet) fn keep_bookings(
+    member: MemberId,
+    disk: &Disk,
+    writes: &mut Writes,
+) -> Result<(), Damaged> {
+    if !restoring::has_caught_up(member, disk)? {
+        return Ok(());
+    }
+    let (days, takings) = (Days::load(member, disk, false)?, restoring::takings(disk)?);
+    let (links, doubts) = (LINKS.load::<BTreeMap<_, _>>(disk)?, Doubts::default());
+    let booking_at = |key| Some(days.booking_of_trade(takings.get(&key)?, links.get(&key), doubts));
+    let late = takings.iter().filter(|(_, it)| it.taking.payee == member && it.is_recovered);
+    let late = late.filter_map(|(&key, held)| Some((Entry::of(&held.taking), booking_at(key)?)));
+    let refunds = moved_refunds(member, disk)?.into_iter().filter(|(_, ticks)| ticks.made_on.is_some());
+    let refunds = refunds.map(|(entry, ticks)| {
+        let is_trade = booking_at((member, entry.customer, entry.seq)) == Some(Booking::Counted);
+        (entry, days.booking_of_refund(entry, ticks, is_trade, doubts))
+    });
+    days.kept_bookings.keys().for_each(|&entry| KEPT_BOOKINGS.remove(writes, &(member, entry)));
+    for (entry, booking) in late.chain(refunds).filter(|&(entry, _)| days.book.booking(entry).is_none()) {
+        KEPT_BOOKINGS.put(writes, &(member, entry), &booking);
+    }
+    Ok(())
+}
+
+/// What a running till suspects, beyond what its disk says.
+#[derive(Clone, Copy, Default)]
+struct Doubts {
+    may_lack_days: bool,
+    may_lack_refunds: bool,
+}
+
+impl Days {
+    fn booking_or(&self, entry: Entry, is_counted: bool) -> Booking {
+        let settled = self.book.booking(entry).or(self.kept_bookings.get(&entry).copied());
+        settled.unwrap_or(if is_counted { Booking::Counted } else { Booking::Earlier })
+    }
+
+    fn is_for_sale(&self, linked: Option<&LinkedOrder>) -> bool {
+        linked.and_then(LinkedOrder::sale).is_some_and(|number| self.sales.contains(&number))
+    }
+
+    /// A taking that seems to have been made before the start counts unless a day that the book is known to lack may have
+    /// had it, or a forgotten refund may have undone it.
+    fn booking_of_trade(&self, held: &Held, linked: Option<&LinkedOrder>, doubts: Doubts) -> Booking {
+        let is_doubted = held.may_be_refunded
+            || doubts.may_lack_refunds
+            || self.may_be_in_lost_day(held.stamp.time(), held.received_on, doubts);
+        let is_for_sale = self.is_for_sale(linked) && held.arrived > Tick::default();
+        self.booking_or(Entry::of(&held.taking), !held.is_recovered || is_for_sale || !is_doubted)
+    }
+
+    fn booking_of_refund(&self, entry: Entry, ticks: RefundTicks, is_trade: bool, doubts: Doubts) -> Booking {
+        let is_doubted = |(made_on, (_, learned_on))| self.may_be_in_lost_day(made_on, learned_on, doubts);
+        self.booking_or(entry, is_trade && !ticks.made_on.zip(ticks.moved).is_some_and(is_doubted))
+    }
+
+    /// Whether a day that the book is known to lack may have had a taking or a refund with this stamp. One that is of a
+    /// later date than that on which the till learned of it is false, and may hide any date.
+    fn may_be_in_lost_day(&self, made_on: Time, learned_on: Time, doubts: Doubts) -> bool {
+        let whole_from = self.whole_from.or(doubts.may_lack_days.then_some(learned_on));
+        let end = midnight_before(learned_on + STAMP_LEAD_MAX) + DAY;
+        whole_from.is_some_and(|from| !(midnight_before(from.min(learned_on))..end).contains(&made_on))
+    }
+}
+
+/// The places of one member's refunds.
+pub(super) struct Refunds {
+    noted: BTreeMap<Source, RefundTicks>,
+    /// What a backup noted before this disk did. It holds once this wallet too knows that the refund has moved.
+    carried: BTreeMap<Entry, RefundTicks>,
+}
+
+impl Refunds {
+    pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
+        Ok(Self {
+            noted: rows_of(member, &REFUND_TICKS, disk)?,
+            carried: rows_of(member, &CARRIED_REFUNDS, disk)?,
+        })
+    }
+
+    fn describe<'a>(
+        &self,
+        keyed: impl Fn(RequestId) -> Option<&'a Keyed>,
+        past: impl Iterator<Item = &'a Order>,
+    ) -> Vec<GivenBack> {
+        let past = BTreeMap::from_iter(past.map(|order| (order.seq, order)));
+        let terms = |source| match source {
+            Source::Request(request) => {
+                let keyed = keyed(request)?;
+                let Purchase { payee, amount, paid_for, .. } = keyed.purchase;
+                let stands = keyed.is_paid() || !matches!(keyed.stage, Stage::Done(_));
+                stands.then_some((payee, amount)).zip(paid_for.refund_of())
+            }
+            Source::Past(seq) => past.get(&seq).and_then(|it| it.payment().zip(it.paid_for.refund_of())),
+        };
+        let (mut noted, mut alike) = (Vec::from_iter(&self.noted), BTreeMap::new());
+        noted.sort_by_key(|(_, ticks)| (ticks.moved.is_none(), ticks.moved));
+        let describe = |(&source, ticks): (_, &RefundTicks)| {
+            let key @ ((customer, amount), seq) = terms(source)?;
+            let refund = Some(*alike.entry(key).and_modify(|count| *count += 1).or_insert(0));
+            let entry = Entry { customer, seq, amount, refund };
+            let ticks = *ticks.moved.and(self.carried.get(&entry)).unwrap_or(ticks);
+            Some(GivenBack { source, entry, ticks })
+        };
+        noted.into_iter().filter_map(describe).collect()
+    }
+}
+
+/// All that a disk knows to have moved.
+pub(super) fn moved_refunds(member: MemberId, disk: &Disk) -> Result<BTreeMap<Entry, RefundTicks>, Damaged> {
+    let (refunds, requests) = (Refunds::load(member, disk)?, restoring::requests(disk)?);
+    let known = refunds.describe(|it| requests.get(&it), Payer::past_orders_on(member, disk)?.iter());
+    let moved = known.into_iter().filter(|it| it.ticks.moved.is_some()).map(|it| (it.entry, it.ticks));
+    Ok(moved.chain(refunds.carried).collect())
+}
+
 impl Purse {
     /// Gives each refund a tick when it is asked for, and another when its money moves.
     pub(super) fn note_refunds(&mut self, turn: &mut Turn) {
         self.note_new_refunds(turn);
-        let pending = self.days.refunds.iter().filter(|(_, ticks)| ticks.moved.is_none());
+        let pending = self.days.refunds.noted.iter().filter(|(_, ticks)| ticks.moved.is_none());
         for (source, mut ticks) in Vec::from_iter(pending.map(|(&source, &ticks)| (source, ticks))) {
             if let Source::Request(request) = source {
                 let Some(keyed) = self.payer.payments().get(request).filter(|it| it.is_paid()) else {
@@ -86,7 +219,7 @@ impl Purse {
         }
         let past = self.payer.past_payments().filter(|(order, _)| order.paid_for.refund_of().is_some());
         news.extend(past.map(|&(it, date)| (Source::Past(it.seq), is_start.then_some(date), Some(date))));
-        news.retain(|(source, ..)| !self.days.refunds.contains_key(source));
+        news.retain(|(source, ..)| !self.days.refunds.noted.contains_key(source));
         let last = Tick(self.till.first_tick().0.saturating_sub(1));
         for (source, old_date, made_on) in news {
             let asked = if is_start { last } else { self.till.tick(turn) };
@@ -106,47 +239,31 @@ impl Purse {
     /// A request has turned out to repeat an order of this date, and has taken its place in the wallet. So it does here.
     fn take_first_try(&mut self, turn: &mut Turn, made_on: Option<Time>) -> Option<RefundTicks> {
         let is_replaced = |seq| self.payer.past_payments().all(|(order, _)| order.seq != seq);
-        let (&source, _) = self.days.refunds.iter().find(|&(&source, ticks)| {
+        let (&source, _) = self.days.refunds.noted.iter().find(|&(&source, ticks)| {
             ticks.made_on == made_on && matches!(source, Source::Past(seq) if is_replaced(seq))
         })?;
         REFUND_TICKS.remove(turn.writes(), &(self.member, source));
-        self.days.refunds.remove(&source)
+        self.days.refunds.noted.remove(&source)
     }
 
     /// For a request whose order may have been certified before this start.
     pub(in crate::wallet) fn date_refund(&mut self, turn: &mut Turn, request: RequestId, date: Time) {
         self.note_new_refunds(turn);
         let source = Source::Request(request);
-        if let Some(&ticks) = self.days.refunds.get(&source) {
+        if let Some(&ticks) = self.days.refunds.noted.get(&source) {
             self.save_refund(turn, source, RefundTicks { made_on: Some(date), ..ticks });
         }
     }
 
     fn save_refund(&mut self, turn: &mut Turn, source: Source, ticks: RefundTicks) {
         REFUND_TICKS.put(turn.writes(), &(self.member, source), &ticks);
-        self.days.refunds.insert(source, ticks);
+        self.days.refunds.noted.insert(source, ticks);
     }
 
     /// Those that have moved come first, oldest first.
     pub(in crate::wallet) fn given_back(&self) -> Vec<GivenBack> {
-        let past = BTreeMap::from_iter(self.payer.past_payments().map(|(order, _)| (order.seq, order)));
-        let terms = |source| match source {
-            Source::Request(request) => {
-                let keyed = self.payer.payments().get(request)?;
-                let Purchase { payee, amount, paid_for, .. } = keyed.purchase;
-                let stands = keyed.is_paid() || !matches!(keyed.stage, harrow_ledger::wallet::Stage::Done(_));
-                stands.then_some((payee, amount)).zip(paid_for.refund_of())
-            }
-            Source::Past(seq) => past.get(&seq).and_then(|it| it.payment().zip(it.paid_for.refund_of())),
-        };
-        let (mut noted, mut alike) = (Vec::from_iter(&self.days.refunds), BTreeMap::new());
-        noted.sort_by_key(|(_, ticks)| (ticks.moved.is_none(), ticks.moved));
-        let describe = |(&source, &ticks)| {
-            let key @ ((customer, amount), seq) = terms(source)?;
-            let refund = Some(*alike.entry(key).and_modify(|count| *count += 1).or_insert(0));
-            Some(GivenBack { source, entry: Entry { customer, seq, amount, refund }, ticks })
-        };
-        noted.into_iter().filter_map(describe).collect()
+        let past = self.payer.past_payments().map(|(order, _)| order);
+        self.days.refunds.describe(|request| self.payer.payments().get(request), past)
     }
 
     /// The lines that no ended day lists and that are wanted for their tick and date, oldest first.
@@ -172,10 +289,10 @@ impl Purse {
                 self.payer.payments().get(request).is_some_and(|it| it.binding != Binding::FirstTry)
             };
             let is_trade = matches!(source, Source::Request(it) if is_own(it))
+                || matches!((source, ticks.made_on), (Source::Past(_), None))
                 || (self.till.held(entry.customer, entry.seq))
                     .is_some_and(|it| self.booking_of(it, charter) == Booking::Counted);
-            let is_counted = is_trade && !ticks.made_on.is_some_and(|it| self.may_be_in_lost_day(it, date));
-            let booking = if is_counted { Booking::Counted } else { Booking::Earlier };
+            let booking = self.days.booking_of_refund(entry, ticks, is_trade, self.doubts());
             lines.extend(charter.is_member(entry.customer).then_some(DayLine { entry, tick, date, booking }));
         }
         lines.sort_by_key(|line| (line.tick, line.date));
@@ -186,36 +303,21 @@ impl Purse {
     pub(in crate::wallet) fn booking_of(&self, held: &Held, charter: &Charter) -> Booking {
         let taking = &held.taking;
         self.days.book.booking(Entry::of(taking)).unwrap_or_else(|| {
-            let told = self.till.links.get(taking.payer, taking.seq).map(|linked| linked.memo.paid_for);
-            let is_for_sale = told.and_then(|it| it.sale()).is_some_and(|it| self.days.sales.contains(&it));
+            let linked = self.till.links.get(taking.payer, taking.seq);
+            let told = linked.map(|linked| linked.memo.paid_for);
             let paid_for = told.or_else(|| order_of(taking, charter).map(|order| order.paid_for));
             if paid_for.is_some_and(|it| it.refund_of().is_some())
-                || taking.payer == taking.payee && !is_for_sale
+                || taking.payer == taking.payee && !self.days.is_for_sale(linked)
             {
                 Booking::NotTrade
-            } else if !held.is_recovered
-                || is_for_sale && held.arrived > Tick::default()
-                || self.counts_late_taking(held)
-            {
-                Booking::Counted
             } else {
-                Booking::Earlier
+                self.days.booking_of_trade(held, linked, self.doubts())
             }
         })
     }
 
-    /// For a taking that seems to have been made before the start. It counts unless a day that the book is known to lack
-    /// may have had it, or a forgotten refund may have undone it.
-    fn counts_late_taking(&self, held: &Held) -> bool {
-        let may_be_undone = held.may_be_refunded || self.days.has_started_behind && self.payer.is_unfenced();
-        !self.may_be_in_lost_day(held.stamp.time(), held.received_on) && !may_be_undone
-    }
-
-    /// Whether a day that the book is known to lack may have had a taking or a refund with this stamp. One that is of a
-    /// later date than that on which the till learned of it is false, and may hide any date.
-    fn may_be_in_lost_day(&self, made_on: Time, learned_on: Time) -> bool {
-        let whole_from = self.days.whole_from.or(self.may_lack_days().then_some(learned_on));
-        let end = midnight_before(learned_on + STAMP_LEAD_MAX) + DAY;
-        whole_from.is_some_and(|from| !(midnight_before(from.min(learned_on))..end).contains(&made_on))
+    fn doubts(&self) -> Doubts {
+        let may_lack_refunds = self.days.has_started_behind && self.payer.is_unfenced();
+        Doubts { may_lack_days: self.may_lack_days(), may_lack_refunds }
     }
 }

@@ -1,0 +1,292 @@
+//! Backups give the same till in any order and number.
+
+use std::collections::BTreeMap;
+use std::panic::catch_unwind;
+
+use harrow_base::disk::Disk;
+use harrow_base::{Dice, Duration, RequestId, Time};
+use harrow_charter::MemberId;
+use harrow_payments::wallet::pairing::{Booking, DayLine, Entry, SALES, Sale, Till};
+use harrow_payments::wallet::{PaidFor, midnight_before};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+
+use super::books::{add_backup, end_day, nets, stall};
+use super::{DAY_S, day_book, take};
+use crate::exchange::*;
+
+const PRICE: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Waiting,
+    CannotTell,
+    Cancelled,
+    Paid,
+}
+
+fn save(exchange: &mut Exchange, sale: Sale) -> Sale {
+    SALES.insert(exchange.disks.get_mut(&handset(BEN)).unwrap(), &sale.id, &sale);
+    exchange.with_wallet(BEN, |wallet, _| wallet.note_sale(BEN, sale.number));
+    sale
+}
+
+fn ring_up(exchange: &mut Exchange, id: u64, random: u16) -> Sale {
+    let (opening, now) = (exchange.open_sale(BEN).0, exchange.now);
+    let sale = Sale::new(RequestId(id), opening.number(random), BEN, amount(PRICE), opening, now);
+    exchange.wait_s(10);
+    save(exchange, Sale { opened_on: Some(now), ..sale })
+}
+
+fn pay_for(exchange: &mut Exchange, customer: MemberId, sale: &Sale, sum: u64) {
+    exchange.key_in(handset(customer), purchase(customer, BEN, sum, PaidFor::Sale(sale.number))).unwrap();
+    exchange.wait_s(600);
+}
+
+fn sales(exchange: &Exchange) -> Vec<Sale> {
+    SALES.rows(&exchange.disks[&handset(BEN)]).map(|row| row.unwrap().1).collect()
+}
+
+/// By id.
+fn states(exchange: &mut Exchange) -> BTreeMap<u64, State> {
+    let (sales, charter) = (sales(exchange), exchange.charter.clone());
+    let till = Till::of(exchange.wallet(BEN), BEN, sales, &charter);
+    let unpaid = till.unpaid.iter().map(|it| match (it.sale.is_open(), it.may_be_paid) {
+        (false, _) => (it.sale.id.0, State::Cancelled),
+        (true, true) => (it.sale.id.0, State::CannotTell),
+        (true, false) => (it.sale.id.0, State::Waiting),
+    });
+    till.paid.iter().filter_map(|it| Some((it.sale.as_ref()?.id.0, State::Paid))).chain(unpaid).collect()
+}
+
+fn lines(exchange: &mut Exchange) -> Vec<DayLine> {
+    let book = day_book(exchange);
+    book.ended.into_iter().chain([book.open]).flat_map(|day| day.lines).collect()
+}
+
+/// The date on which each taking and refund is counted.
+fn counted(exchange: &mut Exchange) -> BTreeMap<Entry, Time> {
+    let counted = lines(exchange).into_iter().filter(|line| line.booking == Booking::Counted);
+    counted.map(|line| (line.entry, midnight_before(line.date))).collect()
+}
+
+fn replace_handset(exchange: &mut Exchange, clock_lag_s: u64) {
+    exchange.clock_lags.insert(handset(BEN), Duration::from_secs(clock_lag_s));
+    exchange.restart_from(handset(BEN), Disk::new());
+}
+
+#[test]
+fn a_sale_that_waits_in_one_backup_and_is_paid_in_another_is_paid() {
+    for order in [[0, 1], [1, 0]] {
+        let mut exchange = stall();
+        take(&mut exchange, CAT, 1);
+        let sale = ring_up(&mut exchange, 1, 1);
+        let older = exchange.copy_disk(BEN);
+        pay_for(&mut exchange, ANN, &sale, PRICE);
+        let backups = [older, exchange.copy_disk(BEN)];
+        exchange.mute(handset(BEN));
+        replace_handset(&mut exchange, 0);
+        order.into_iter().for_each(|at| add_backup(&mut exchange, backups[at].clone()));
+        assert_eq!(states(&mut exchange), [(1, State::Paid)].into());
+    }
+}
+
+#[test]
+fn takings_keep_their_dates_though_two_backups_are_restored_with_no_relay_in_reach() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 100);
+    let older = exchange.copy_disk(BEN);
+    exchange.wait_s(2 * DAY_S);
+    take(&mut exchange, ANN, 700);
+    let (newer, due) = (exchange.copy_disk(BEN), counted(&mut exchange));
+    exchange.wait_s(DAY_S);
+    exchange.is_date_known = false;
+    replace_handset(&mut exchange, 0);
+    [older, newer].into_iter().for_each(|backup| add_backup(&mut exchange, backup));
+    exchange.is_date_known = true;
+    assert_eq!(counted(&mut exchange), due);
+}
+
+#[test]
+fn a_backup_is_no_news_to_one_who_follows_a_till_whose_clock_is_behind() {
+    let mut exchange = stall();
+    exchange.wait_s(3 * DAY_S);
+    take(&mut exchange, ANN, 700);
+    end_day(&mut exchange);
+    let backup = exchange.copy_disk(BEN);
+    replace_handset(&mut exchange, 2 * DAY_S);
+    ring_up(&mut exchange, 1, 1);
+    let cursor = exchange.wallet(BEN).next_tick(BEN).unwrap();
+    add_backup(&mut exchange, backup);
+    take(&mut exchange, CAT, 100);
+    let news = lines(&mut exchange).into_iter().filter(|line| line.tick >= cursor);
+    assert_eq!(Vec::from_iter(news.map(|line| line.entry.amount)), [amount(100)]);
+}
+
+#[test]
+fn two_disks_sales_with_one_number_are_each_paid_by_their_own_payment() {
+    for (is_old_paid, clock_lag_s) in [(true, 0), (false, 0), (true, DAY_S), (false, DAY_S)] {
+        let mut exchange = stall();
+        exchange.wait_s(2 * DAY_S);
+        let old = ring_up(&mut exchange, 1, 7);
+        pay_for(&mut exchange, ANN, &old, if is_old_paid { PRICE } else { 1 });
+        let (backup, old) = (exchange.copy_disk(BEN), (1, states(&mut exchange)[&1]));
+        replace_handset(&mut exchange, clock_lag_s);
+        let new = ring_up(&mut exchange, 2, 7);
+        add_backup(&mut exchange, backup);
+        exchange.settle();
+        assert_eq!(states(&mut exchange), [old, (2, State::Waiting)].into());
+        pay_for(&mut exchange, CAT, &new, PRICE);
+        assert_eq!(states(&mut exchange), [old, (2, State::Paid)].into());
+    }
+}
+
+#[test]
+fn a_taking_that_one_backup_holds_and_another_has_reduced_to_a_sum_counts_once() {
+    for (is_ended_first, order) in [(true, [0, 1]), (true, [1, 0]), (false, [0, 1]), (false, [1, 0])] {
+        let mut exchange = stall();
+        (0..230).for_each(|_| take(&mut exchange, ANN, 1));
+        if is_ended_first {
+            end_day(&mut exchange);
+        }
+        let older = exchange.copy_disk(BEN);
+        for days in [41, 1, 1] {
+            exchange.wait_s(days * DAY_S);
+            take(&mut exchange, ANN, 1000);
+        }
+        assert!(exchange.wallet(BEN).takings().len() < 230, "nothing is archived");
+        let backups = [older, exchange.copy_disk(BEN)];
+        replace_handset(&mut exchange, 0);
+        order.repeat(2).into_iter().for_each(|at| add_backup(&mut exchange, backups[at].clone()));
+        assert_eq!(nets(&mut exchange), [230, 1000, 1000, 1000], "{is_ended_first} {order:?}");
+    }
+}
+
+#[test]
+fn a_blank_till_cannot_tell_that_a_request_is_unpaid_until_it_has_its_takings() {
+    for (first_try, due) in [(7, State::CannotTell), (8, State::Waiting)] {
+        let mut exchange = stall();
+        let sale = ring_up(&mut exchange, 1, first_try);
+        pay_for(&mut exchange, ANN, &sale, PRICE);
+        exchange.mute(handset(BEN));
+        replace_handset(&mut exchange, 0);
+        let repeat = ring_up(&mut exchange, 1, 7);
+        save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
+        ring_up(&mut exchange, 2, 9);
+        assert_eq!(states(&mut exchange), [(1, State::CannotTell), (2, State::Waiting)].into());
+        exchange.settle();
+        assert_eq!(states(&mut exchange)[&1], due);
+    }
+}
+
+#[test]
+fn neither_a_guest_nor_an_unchecked_replacement_says_that_it_has_every_day() {
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 700);
+    exchange.wait_s(DAY_S);
+    exchange.mute(handset(BEN));
+    replace_handset(&mut exchange, 0);
+    exchange.switch_on(GUEST);
+    let guests = exchange.with_wallet_at(GUEST, |it, turn| it.day_book(turn, ANN)).unwrap();
+    for book in [guests, day_book(&mut exchange)] {
+        assert!(book.whole_from >= Some(exchange.now));
+    }
+}
+
+/// With what the till showed when it was saved.
+struct Backup {
+    disk: Disk,
+    states: BTreeMap<u64, State>,
+    counted: BTreeMap<Entry, Time>,
+}
+
+/// Ben trades on one handset after another, each with its own clock, and saves backups.
+fn trade(seed: u64) -> (Exchange, Vec<Backup>) {
+    let (mut exchange, mut dice, mut backups) = (stall(), Dice::seed_from_u64(seed), Vec::<Backup>::new());
+    exchange.wait_s(3 * DAY_S);
+    for step in 0..=40 {
+        match if step == 40 { 0 } else { dice.random_range(0..17) } {
+            0..3 => {
+                let (states, counted) = (states(&mut exchange), counted(&mut exchange));
+                backups.push(Backup { disk: exchange.copy_disk(BEN), states, counted });
+            }
+            3..5 => _ = ring_up(&mut exchange, step.into(), step),
+            5..9 => {
+                if let Some(sale) = sales(&exchange).choose(&mut dice) {
+                    let (customer, sum) = ([ANN, CAT].choose(&mut dice), [4, 6, PRICE].choose(&mut dice));
+                    pay_for(&mut exchange, *customer.unwrap(), sale, *sum.unwrap());
+                }
+            }
+            9 => take(&mut exchange, CAT, 9),
+            10..12 => {
+                if let Some(it) = exchange.wallet(BEN).takings().pop() {
+                    _ = exchange.key_in(handset(BEN), purchase(BEN, it.payer, 2, PaidFor::Refund(it.seq)));
+                    exchange.settle();
+                }
+            }
+            12 => {
+                if let Some(sale) = sales(&exchange).pop() {
+                    let cancelled_at = Some(exchange.now);
+                    save(&mut exchange, Sale { cancelled_at, ..sale });
+                }
+            }
+            13 => end_day(&mut exchange),
+            14 => {
+                replace_handset(&mut exchange, dice.random_range(0..3) * DAY_S);
+                if let Some(backup) = backups.choose(&mut dice).filter(|_| dice.random()) {
+                    add_backup(&mut exchange, backup.disk.clone());
+                }
+                exchange.settle();
+            }
+            _ => exchange.wait_s(dice.random_range(0..DAY_S / 2)),
+        }
+        exchange.wait_s(5);
+    }
+    exchange.wait_s(DAY_S);
+    (exchange, backups)
+}
+
+/// Restores them all on a blank handset, in the order that `shuffle` draws, some twice and some after a pause.
+fn restore_all(seed: u64, shuffle: u64) -> (BTreeMap<u64, State>, BTreeMap<Entry, Time>) {
+    let ((mut exchange, backups), mut dice) = (trade(seed), Dice::seed_from_u64(seed << 8 | shuffle));
+    let today = midnight_before(exchange.now);
+    if dice.random() {
+        exchange.mute(handset(BEN));
+        exchange.is_date_known = dice.random();
+    }
+    replace_handset(&mut exchange, dice.random_range(0..3) * DAY_S);
+    let mut order = Vec::from_iter(backups.iter().chain(backups.choose(&mut dice)));
+    order.shuffle(&mut dice);
+    for backup in order {
+        add_backup(&mut exchange, backup.disk.clone());
+        exchange.wait_s(*[0, 5, 1800].choose(&mut dice).unwrap());
+    }
+    exchange.is_date_known = true;
+    exchange.settle();
+    let (states, mut counted, lines) = (states(&mut exchange), counted(&mut exchange), lines(&mut exchange));
+    for (id, state) in backups.iter().flat_map(|it| &it.states).filter(|it| *it.1 != State::CannotTell) {
+        assert!(states.get(id) >= Some(state), "sale {id} was {state:?}, and is {:?}", states.get(id));
+    }
+    for entry in backups.iter().flat_map(|it| it.counted.keys()) {
+        let first = backups.iter().filter_map(|it| it.counted.get(entry)).min();
+        assert_eq!(counted.get(entry), first, "{entry:?} has left its date");
+    }
+    let next = exchange.wallet(BEN).next_tick(BEN).unwrap();
+    assert!(lines.iter().all(|line| line.tick < next), "a line will always be news");
+    let by_entry = BTreeMap::from_iter(lines.iter().map(|line| (line.entry, line)));
+    assert_eq!(by_entry.len(), lines.len(), "a line is in two days");
+    counted.retain(|_, date| *date < today);
+    (states, counted)
+}
+
+#[test]
+fn backups_in_any_order_and_number_give_the_same_sales_and_dates() {
+    let play = |seed| {
+        let first = restore_all(seed, 0);
+        (1..4).for_each(|shuffle| assert_eq!(restore_all(seed, shuffle), first, "seed {seed}"));
+    };
+    let failed: Vec<_> =
+        (0..48).into_par_iter().filter(|&seed| catch_unwind(|| play(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+}
