@@ -8,10 +8,9 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
-use harrow_base::disk::Writes;
 use harrow_charter::Amount;
 use harrow_ledger::wallet::Novelty;
-use harrow_node::pairing::{SALES, Sale, draws_for_request, free_number};
+use harrow_node::pairing::{Sale, draws_for_request, free_number};
 use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
 use serde::Deserialize;
 
@@ -21,7 +20,7 @@ use super::texts::key_in_text;
 use super::till::{key_is_gone, load_sales, sells_only, till_of};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::{Client, money};
+use crate::{Client, money, sale_keys};
 
 /// The text that withdraws a request has the sale's id with these bits flipped, so that it is sent only once.
 const WITHDRAWAL_BITS: u64 = 0x000a_5a5a_5a5a_5a5a;
@@ -53,27 +52,21 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         let mut sales = load_sales(&turn)?;
         // Each member has a till of their own, whose ticks say nothing of a housemate's. Only ids are shared.
         sales.retain(|sale| sale.seller == seller || sale.id == id);
-        let known = sales.iter().find(|sale| sale.id == id);
-        let sale = match known {
-            Some(it)
-                if (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note) =>
-            {
-                it.clone()
-            }
-            Some(_) => return Err(taken(id)),
-            None => {
-                let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
-                let key = turn.node.sale_number_key(seller).ok_or_else(|| key_is_gone("seller"))?;
-                let mut draws = customer.map(|customer| draws_for_request(&key, id, customer, amount, &note));
-                let mut draw = || draws.as_mut().map_or_else(|| Client::fresh_id() as u16, |next| next());
-                let number = free_number(sales.iter(), || opening.number(draw()));
-                turn.node.note_sale(seller, number);
-                let opened_on = turn.node.known_date(turn.now);
-                let sale = Sale::new(id, number, seller, amount, opening, turn.now);
-                Sale { customer, note, opened_on, server, ..sale }
-            }
-        };
-        if known.is_some() { ask_customer(turn, &sale) } else { open(turn, &sales, &sale) }
+        if let Some(it) = sales.iter().find(|sale| sale.id == id) {
+            let is_same = (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note);
+            return if is_same { Ok(()) } else { Err(taken(id)) };
+        }
+        let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
+        let key = turn.node.sale_number_key(seller).ok_or_else(|| key_is_gone("seller"))?;
+        let mut draws =
+            customer.map(|it| draws_for_request(&sale_keys::first(turn.folder, key), id, it, amount, &note));
+        let mut draw = || draws.as_mut().map_or_else(|| Client::fresh_id() as u16, |next| next());
+        let number = free_number(sales.iter(), || opening.number(draw()));
+        let opened_on = turn.node.known_date(turn.now);
+        let sale = Sale::new(id, number, seller, amount, opening, turn.now);
+        // Forgetting the oldest loses its note, and never its payment.
+        let oldest = sales.iter().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
+        save(turn, &Sale { customer, note, opened_on, server, ..sale }, oldest.map(|it| it.id))
     };
     caller.handle.ask(ask).await??;
     look_up(caller, Ok(Path(id.0)), false).await
@@ -99,20 +92,12 @@ fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
     if sale.is_open() { sent.map(drop) } else { Ok(()) }
 }
 
-/// The sale is on the disk before its number can reach a customer, and is taken off again if its request is refused.
-fn open(turn: Turn<Handset>, sales: &[Sale], sale: &Sale) -> Result<(), Problem> {
-    let (store, mut writes) = (turn.store, Writes::default());
-    SALES.put(&mut writes, &sale.id, sale);
-    store.keep(&writes)?;
-    let asked = ask_customer(turn, sale);
-    // Forgetting the oldest loses its note, and never its payment.
-    let oldest = sales.iter().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
-    if let Some(dropped) = if asked.is_ok() { oldest } else { Some(sale) } {
-        let mut writes = Writes::default();
-        SALES.remove(&mut writes, &dropped.id);
-        store.keep(&writes)?;
-    }
-    asked
+/// A sale and its text reach the disk together, or neither does.
+fn save(turn: Turn<Handset>, sale: &Sale, dropped: Option<RequestId>) -> Result<(), Problem> {
+    let (node, now) = (turn.node, turn.now);
+    ask_customer(Turn { node: &mut *node, ..turn }, sale)?;
+    node.save_sale(now, sale, dropped);
+    Ok(())
 }
 
 async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: bool) -> Reply<forms::Sale> {
@@ -140,14 +125,12 @@ async fn look_up(caller: Caller, id: Result<Path<u64>, PathRejection>, cancels: 
         }
         let mut unpaid =
             till.unpaid.iter().find(|unpaid| unpaid.sale.id == id).cloned().ok_or_else(unknown)?;
+        unpaid.sale.cancelled_at = unpaid.sale.cancelled_at.or(cancels.then_some(turn.now));
+        let form = forms.unpaid(&unpaid);
         if cancels {
-            let mut writes = Writes::default();
-            unpaid.sale.cancelled_at.get_or_insert(turn.now);
-            SALES.put(&mut writes, &id, &unpaid.sale);
-            turn.store.keep(&writes)?;
-            ask_customer(turn, &unpaid.sale)?;
+            save(turn, &unpaid.sale, None)?;
         }
-        Ok(forms.unpaid(&unpaid))
+        Ok(form)
     };
     caller.handle.ask(ask).await?.map(Json)
 }

@@ -184,6 +184,44 @@ async fn a_full_till_forgets_its_own_oldest_sale_and_none_of_a_housemates() {
 }
 
 #[tokio::test]
+async fn repeating_a_request_that_has_lapsed_sends_no_cancellation() {
+    let valley = unpack("1");
+    let (folder, mut writes) = (folder(&valley, "payee"), Writes::default());
+    let (_, mut sale) = SALES.load::<Vec<_>>(&rows_of(&folder)).unwrap().remove(0);
+    (sale.id.0, sale.number.0, sale.cancelled_at) = (9, 9, Some(sale.opened_at));
+    sale.customer = folder.charter().unwrap().named("Ada");
+    SALES.put(&mut writes, &sale.id, &sale);
+    Store::open(&folder.database()).unwrap().keep(&writes).unwrap();
+    let bruno = start(folder, run_handset).await;
+    let count = async || get(&bruno, "/v1/texts").await.as_array().unwrap().len();
+    let before = count().await;
+    let repeat = json!({ "id": 9, "amount": sale.amount.hundredths(), "customer": "Ada", "note": sale.note });
+    assert_eq!(bruno.post::<Value>("/v1/sales", &repeat).await.unwrap()["state"], "cancelled");
+    assert_eq!(count().await, before);
+}
+
+/// A file's name counts the commits. The handset makes some unasked, so the least of several tries is taken.
+#[tokio::test]
+async fn no_crash_can_part_a_request_or_its_cancellation_from_its_text() {
+    let valley = unpack("1");
+    let bruno = start(folder(&valley, "payee"), run_handset).await;
+    let commits = || {
+        let mut names = bruno.0.path().read_dir().unwrap().map(|it| it.unwrap().file_name());
+        names.find_map(|name| name.to_str()?.strip_prefix("commit-")?.parse::<u64>().ok())
+    };
+    let mut counts = [Vec::new(), Vec::new()];
+    for id in 1..10 {
+        let sale = json!({ "id": id, "amount": 450, "customer": "Ada" });
+        for (path, counts) in ["/v1/sales".into(), format!("/v1/sales/{id}/cancel")].iter().zip(&mut counts) {
+            let before = commits();
+            bruno.post::<Value>(path, &sale).await.unwrap();
+            counts.extend(commits().zip(before).map(|(after, before)| after - before));
+        }
+    }
+    assert_eq!(counts.map(|it| it.into_iter().min()), [Some(1); 2]);
+}
+
+#[tokio::test]
 async fn a_guest_opens_no_sale_since_nobody_can_pay_there() {
     let valley = unpack("1");
     let folder = folder(&valley, "payee");

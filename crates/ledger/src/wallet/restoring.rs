@@ -78,7 +78,7 @@ pub fn takings(disk: &Disk) -> Result<BTreeMap<(MemberId, MemberId, Seq), Held>,
 
 /// Whether the disk has caught up with the account since it was blank or restored.
 pub fn has_caught_up(member: MemberId, disk: &Disk) -> Result<bool, Damaged> {
-    Ok(ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.get(&member).is_none_or(|account| !account.must_read_first))
+    Ok(ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.get(&member).is_some_and(|account| !account.must_read_first))
 }
 
 pub fn requests(disk: &Disk) -> Result<BTreeMap<RequestId, Keyed>, Damaged> {

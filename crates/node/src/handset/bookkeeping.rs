@@ -2,13 +2,13 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::Time;
+use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_payments::wallet::midnight_before;
 
 use super::Handset;
 use crate::SaleNumber;
-use crate::pairing::{DayBook, GivenBack, Run};
+use crate::pairing::{DayBook, GivenBack, Run, SALES, Sale};
 
 impl Handset {
     pub fn day_book(&mut self, member: MemberId, now: Time) -> Option<DayBook> {
@@ -21,6 +21,15 @@ impl Handset {
 
     pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
         self.wallet.note_sale(seller, number);
+    }
+
+    /// Saves a sale, and forgets another, in one transaction with any text that has just been written about it.
+    pub fn save_sale(&mut self, now: Time, sale: &Sale, dropped: Option<RequestId>) {
+        self.wallet.note_sale(sale.seller, sale.number);
+        self.chassis.with_turn(now, |turn| {
+            SALES.put(turn.writes(), &sale.id, sale);
+            dropped.iter().for_each(|id| SALES.remove(turn.writes(), id));
+        });
     }
 
     pub fn sale_number_key(&self, seller: MemberId) -> Option<[u8; 32]> {

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 
-use super::pairing::{DayBook, GivenBack, Run};
+use super::pairing::{DayBook, GivenBack, Run, sale_number_key};
 use super::{Purse, Wallet};
 use crate::papers::SaleNumber;
 use crate::turn::Turn;
@@ -41,7 +41,7 @@ impl Wallet {
     /// For [`super::pairing::draws_for_request`].
     pub fn sale_number_key(&self, seller: MemberId, charter: &Charter) -> Option<[u8; 32]> {
         let secret = self.purse_of(seller)?.payer.key();
-        Some(secret.shared_with(charter.member(seller).key, "harrow 2027 sale number"))
+        Some(sale_number_key(secret, charter.member(seller).key))
     }
 
     /// The member's refunds, whichever device made them.

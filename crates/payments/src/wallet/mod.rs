@@ -414,7 +414,7 @@ impl Wallet {
     pub fn held_takings(&self) -> Vec<&Held> {
         let drawers = self.purses.iter().flat_map(|purse| &purse.till.drawers);
         let mut held: Vec<_> = drawers.flat_map(|drawer| drawer.held.values()).collect();
-        held.sort_by_cached_key(|held| held.arrived);
+        held.sort_by_cached_key(|held| (held.arrived, held.received_on));
         held
     }
 

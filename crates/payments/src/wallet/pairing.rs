@@ -10,6 +10,7 @@ use alloc::{format, vec};
 
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Amount, Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,11 @@ pub fn free_number<'a>(
     }
 }
 
+/// For [`draws_for_request`], from a key of the seller's.
+pub fn sale_number_key(secret: &AgreementKey, public: &PublicKey) -> [u8; 32] {
+    secret.shared_with(public, "harrow 2027 sale number")
+}
+
 /// The draws for a sale that asks its customer by radio. They are the same on every disk, so a request that is repeated after a
 /// restore names the same sale. No payer can foresee them without the seller's key.
 pub fn draws_for_request(
@@ -180,7 +186,7 @@ pub struct Paid {
 impl Paid {
     /// A refund to the member is none, nor is a payment to themselves.
     pub fn is_trade(&self) -> bool {
-        self.for_sale.is_some() || self.refund_of.is_none() && self.taking.payer != self.taking.payee
+        (self.for_sale.is_some() || self.refund_of.is_none()) && self.taking.payer != self.taking.payee
     }
 
     /// The stallholder's note, and the payer's if that says something else.
@@ -287,7 +293,11 @@ impl Till {
                 unlinked.entry(Clue::Tag(tag)).or_default().push(held);
             }
         }
+        let mut parts = BTreeMap::<_, i128>::new();
+        till.paid.iter().for_each(|it| *parts.entry(it.for_id).or_default() += i128::from(it.taking.amount));
         for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
+            // At the least, since a part may have been given back only after the last had come.
+            let owed = (i128::from(sale.amount) - parts.get(&Some(sale.id)).unwrap_or(&0)).max(1);
             let clue =
                 if sale.number.is_challenge() { Clue::Tag(sale.number) } else { Clue::Sum(sale.amount) };
             let newest_first = unlinked.get(&clue).into_iter().flatten().rev();
@@ -303,7 +313,9 @@ impl Till {
             };
             *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
                 || sale.customer.is_some() && takings.iter().any(may_have_paid_first_try)
-                || own.is_some_and(|purse| purse.till.may_have_forgotten(sale, charter));
+                || own.is_some_and(|purse| {
+                    purse.till.may_have_forgotten(sale, owed, purse.whole_from(), charter)
+                });
         }
         till
     }
@@ -331,17 +343,28 @@ impl Till {
                 certified.max(it.heard)
             }
         };
-        links.sort_by_cached_key(|it| tied_at(it));
+        // A merge of two disks can leave several events at one tick, and their dates then order them.
+        let held_of = |it: &LinkedOrder| Some(takings[*places.get(&(it.order.payer, it.order.seq))?]);
+        links.sort_by_cached_key(|it| (tied_at(it), held_of(it).map(|held| held.received_on)));
         let mut refunds_of = BTreeMap::<_, Vec<_>>::new();
         for GivenBack { entry, ticks, .. } in &refunds {
-            refunds_of.entry((entry.customer, entry.seq)).or_default().push((ticks.asked, entry.amount));
+            refunds_of.entry((entry.customer, entry.seq)).or_default().push((*ticks, entry.amount));
         }
+        // The till can learn of another disk's refund after a part that was paid later.
+        let asked_at = |ticks: RefundTicks, sale: usize| {
+            let Some(made_on) = ticks.made_on else { return ticks.asked };
+            let parts = links.iter().filter(|it| it.sale() == Some(sales[sale].number));
+            let parts = parts.filter_map(|it| held_of(it));
+            let paid_on = |it: &Held| if it.is_recovered { it.stamp.time() } else { it.received_on };
+            let later = parts.filter(|it| paid_on(it) > made_on + STAMP_LEAD_MAX);
+            later.map(|it| Tick(it.arrived.0.saturating_sub(1))).fold(ticks.asked, Tick::min)
+        };
         // The taking that paid an older sale than this may have been dropped.
         let latest = LinkedOrder::latest_for_sales(links.iter().copied());
         let whole_from = latest.get(SALES_KEPT - 1).and_then(|it| it.certified);
 
         let (mut ties, mut in_hand) = (vec![Tie::default(); takings.len()], Vec::new());
-        for linked in links {
+        for &linked in &links {
             let named = place_of(linked).filter(|&at| sales[at].is_named_by(linked));
             let Some((certified, &place)) =
                 linked.certified.zip(places.get(&(linked.order.payer, linked.order.seq)))
@@ -354,11 +377,20 @@ impl Till {
             let Some(at) = named else { continue };
             let (sale, account) = (&sales[at], &mut accounts[at]);
             let (order, recovered_from) = (&linked.order, recovered_from(held));
-            let refunds = refunds_of.remove(&(order.payer, order.seq)).unwrap_or_default();
+            let given_back = |it: &Order| refunds_of.get(&(it.payer, it.seq)).into_iter().flatten();
+            let refunds = given_back(order).map(|&(ticks, amount)| (asked_at(ticks, at), amount)).collect();
             let tender = Tender { order, certified, stamp: held.stamp, recovered_from, refunds };
             if sale.opening.accepts(sale.number, &tender) {
-                let makes_up =
-                    || Tender::makes_up(sale.amount, &account.parts, order.amount(), tied_at(linked));
+                let makes_up = || {
+                    let is_just_before = |ticks: RefundTicks| {
+                        asked_at(ticks, at) == tied_at(linked)
+                            && ticks.moved.is_some_and(|(_, date)| date < held.received_on)
+                    };
+                    let refunds = account.parts.iter().flat_map(|part| given_back(part.order));
+                    let just_before = refunds.filter(|it| is_just_before(it.0)).map(|it| i128::from(it.1));
+                    let sum = order.amount() - just_before.sum::<i128>();
+                    Tender::makes_up(sale.amount, &account.parts, sum, tied_at(linked))
+                };
                 (tie.sale, tie.settles) = (Some(at), !account.is_paid && makes_up());
                 account.is_paid |= tie.settles;
                 account.parts.push(tender);

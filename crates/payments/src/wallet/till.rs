@@ -123,18 +123,27 @@ impl Till {
         SaleOpening { tick: self.ticker.tick(turn), memory }
     }
 
-    /// Whether a life that the disk has forgotten may have been paid for this sale. Its payer will not say so again.
-    pub fn may_have_forgotten(&self, sale: &Sale, charter: &Charter) -> bool {
-        let may_lack_it = |drawer: &Drawer| match drawer.unseen() {
-            Some(unseen) => unseen >= sale.amount.into(),
-            None => self.is_known_stale || drawer.forgotten() >= sale.amount.into(),
+    /// Whether a life that the disk has forgotten may have been paid what is `owed` for this sale. Its payers will not say
+    /// so again. The till has forgotten nothing since the date `whole_from`.
+    pub fn may_have_forgotten(
+        &self,
+        sale: &Sale,
+        owed: i128,
+        whole_from: Option<Time>,
+        charter: &Charter,
+    ) -> bool {
+        let lacking = |drawer: &Drawer| {
+            drawer.unseen().unwrap_or(if self.is_known_stale { owed } else { drawer.forgotten() })
         };
-        if sale.opening.tick < self.ticker.first {
-            return self.drawers.iter().any(may_lack_it);
+        if sale.opening.tick >= self.ticker.first {
+            // A request by radio may repeat one of that life's.
+            let asked = sale.customer.filter(|_| self.is_known_stale);
+            return asked.is_some_and(|it| lacking(&self.drawers[charter.member(it).ward.index()]) >= owed);
         }
-        // A request by radio may repeat one of that life's.
-        let asked = sale.customer.filter(|_| self.is_known_stale);
-        asked.is_some_and(|customer| may_lack_it(&self.drawers[charter.member(customer).ward.index()]))
+        // After some days a taking comes back only in a sum.
+        let is_older = sale.opened_on.zip(whole_from).is_some_and(|(opened_on, from)| opened_on < from);
+        let summed = |drawer: &Drawer| if is_older { drawer.held.unlisted() - drawer.forgotten() } else { 0 };
+        self.drawers.iter().map(|drawer| lacking(drawer) + summed(drawer)).sum::<i128>() >= owed
     }
 
     pub fn at_least(&self) -> i128 {

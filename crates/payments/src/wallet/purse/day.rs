@@ -114,7 +114,8 @@ impl Purse {
     pub(in crate::wallet) fn day_book(&mut self, turn: &mut Turn) -> DayBook {
         self.tend_day(turn);
         let start = self.current_day(turn);
-        let whole_from = if self.may_lack_any_day() { Some(Time::NEVER) } else { self.days.whole_from };
+        let knows_no_date = self.may_lack_any_day() && self.days.book.days().next().is_none();
+        let whole_from = if knows_no_date { Some(Time::NEVER) } else { self.days.whole_from };
         let open = self.day_of(start, self.open_lines(turn.charter, |tick, date| !start.follows(tick, date)));
         // These are saved once a relay has given the date.
         let unsaved = self
@@ -132,6 +133,10 @@ impl Purse {
         self.file_day(turn, open);
         self.days.recent.clear();
         self.begin_day(turn, self.day_from_now(turn.date()));
+    }
+
+    pub(in crate::wallet) fn whole_from(&self) -> Option<Time> {
+        self.days.whole_from
     }
 
     pub(in crate::wallet) fn note_sale(&mut self, number: SaleNumber) {

@@ -21,7 +21,8 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     }
     for (member, next) in TICKS.load::<Vec<_>>(disk)? {
         FIRST_TICKS.put(&mut writes, &member, &next);
-        keep_bookings(member, disk, &mut writes)?;
+        // A damaged disk is worth keeping without them.
+        keep_bookings(member, disk, &mut writes).ok();
     }
     writes.apply_to(disk);
     Ok(())

@@ -6,6 +6,7 @@ use std::panic::catch_unwind;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
+use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Booking, DayLine, Entry, SALES, Sale, Till};
 use harrow_payments::wallet::{PaidFor, midnight_before};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -181,6 +182,63 @@ fn a_blank_till_cannot_tell_that_a_request_is_unpaid_until_it_has_its_takings() 
 }
 
 #[test]
+fn a_restored_till_never_says_that_a_sale_is_unpaid_whose_last_part_it_has_forgotten() {
+    for (parts_saved, lost_for_days) in [(1, 0), (0, 0), (1, 9), (0, 9)] {
+        let mut exchange = stall();
+        let sale = ring_up(&mut exchange, 1, 1);
+        exchange.pay(ANN, VENDOR, 100);
+        exchange.settle();
+        let backups = [(VENDOR, 6), (ANN, 4)].map(|(customer, sum)| {
+            let backup = exchange.copy_disk(BEN);
+            pay_for(&mut exchange, customer, &sale, sum);
+            backup
+        });
+        for _ in 0..lost_for_days {
+            exchange.pay(ANN, VENDOR, 1);
+            exchange.pay(VENDOR, ANN, 1);
+            exchange.wait_s(DAY_S);
+        }
+        assert_eq!(states(&mut exchange)[&1], State::Paid);
+        exchange.lose(|_, _, it| matches!(it, Message::Listed { .. }));
+        exchange.restart_from(handset(BEN), noticed(backups[parts_saved].clone()));
+        for minute in 0..240 {
+            assert_ne!(states(&mut exchange)[&1], State::Waiting, "{parts_saved} {lost_for_days} {minute}");
+            exchange.wait_s(60);
+            if minute == 15 {
+                exchange.heal();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_part_that_a_lost_handset_gave_back_pays_nothing_though_the_till_learns_of_that_last() {
+    let mut exchange = stall();
+    let sale = ring_up(&mut exchange, 1, 1);
+    pay_for(&mut exchange, ANN, &sale, 6);
+    let backup = exchange.copy_disk(BEN);
+    exchange.key_in(handset(BEN), purchase(BEN, ANN, 6, PaidFor::Refund(0))).unwrap();
+    exchange.settle();
+    exchange.lose(|from, to, _| from == handset(BEN) && to.handset().is_none());
+    exchange.restart_from(handset(BEN), noticed(backup));
+    pay_for(&mut exchange, CAT, &sale, 4);
+    exchange.settle();
+    assert_eq!(states(&mut exchange)[&1], State::Waiting);
+}
+
+#[test]
+fn a_payment_to_oneself_is_no_trade_though_it_pays_a_sale() {
+    let mut exchange = stall();
+    let sale = ring_up(&mut exchange, 1, 1);
+    pay_for(&mut exchange, BEN, &sale, PRICE);
+    // Here a handset does not hear itself.
+    let link = exchange.said.iter().map(|(.., it)| it).find(|it| matches!(it, Message::Link { .. }));
+    exchange.say(handset(CAT), handset(BEN), link.unwrap().clone());
+    exchange.wait_s(60);
+    assert_eq!((states(&mut exchange)[&1], nets(&mut exchange)), (State::Paid, vec![0]));
+}
+
+#[test]
 fn neither_a_guest_nor_an_unchecked_replacement_says_that_it_has_every_day() {
     let mut exchange = stall();
     take(&mut exchange, ANN, 700);
@@ -286,7 +344,7 @@ fn backups_in_any_order_and_number_give_the_same_sales_and_dates() {
         let first = restore_all(seed, 0);
         (1..4).for_each(|shuffle| assert_eq!(restore_all(seed, shuffle), first, "seed {seed}"));
     };
-    let failed: Vec<_> =
-        (0..48).into_par_iter().filter(|&seed| catch_unwind(|| play(seed)).is_err()).collect();
+    let seeds = Vec::from_iter((0..48).chain([305, 359]));
+    let failed: Vec<_> = seeds.into_par_iter().filter(|&seed| catch_unwind(|| play(seed)).is_err()).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }

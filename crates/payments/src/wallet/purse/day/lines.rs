@@ -105,17 +105,14 @@ impl Days {
         settled.unwrap_or(if is_counted { Booking::Counted } else { Booking::Earlier })
     }
 
-    fn is_for_sale(&self, linked: Option<&LinkedOrder>) -> bool {
-        linked.and_then(LinkedOrder::sale).is_some_and(|number| self.sales.contains(&number))
-    }
-
     /// A taking that seems to have been made before the start counts unless a day that the book is known to lack may have
     /// had it, or a forgotten refund may have undone it.
     fn booking_of_trade(&self, held: &Held, linked: Option<&LinkedOrder>, doubts: Doubts) -> Booking {
         let is_doubted = held.may_be_refunded
             || doubts.may_lack_refunds
             || self.may_be_in_lost_day(held.stamp.time(), held.received_on, doubts);
-        let is_for_sale = self.is_for_sale(linked) && held.arrived > Tick::default();
+        let sale = linked.and_then(LinkedOrder::sale);
+        let is_for_sale = sale.is_some_and(|it| self.sales.contains(&it)) && held.arrived > Tick::default();
         self.booking_or(Entry::of(&held.taking), !held.is_recovered || is_for_sale || !is_doubted)
     }
 
@@ -306,9 +303,7 @@ impl Purse {
             let linked = self.till.links.get(taking.payer, taking.seq);
             let told = linked.map(|linked| linked.memo.paid_for);
             let paid_for = told.or_else(|| order_of(taking, charter).map(|order| order.paid_for));
-            if paid_for.is_some_and(|it| it.refund_of().is_some())
-                || taking.payer == taking.payee && !self.days.is_for_sale(linked)
-            {
+            if paid_for.is_some_and(|it| it.refund_of().is_some()) || taking.payer == taking.payee {
                 Booking::NotTrade
             } else {
                 self.days.booking_of_trade(held, linked, self.doubts())
