@@ -178,7 +178,13 @@ impl Charter {
 
     /// How often the account has been moved to a new key.
     pub fn moves(&self, member: MemberId) -> usize {
-        self.stewardship.retired.iter().filter(|retired| retired.holder == Holder::Member(member)).count()
+        self.moves_by(member, u32::MAX)
+    }
+
+    /// The same, as of this edition.
+    pub fn moves_by(&self, member: MemberId, edition: u32) -> usize {
+        let is_move = |it: &&Retired| it.holder == Holder::Member(member) && it.amendment <= edition;
+        self.stewardship.retired.iter().filter(is_move).count()
     }
 
     /// How often a relay of the ward has been replaced. Witnesses sign this with all that they sign, so
@@ -218,12 +224,25 @@ impl Charter {
     /// Whether `check` passes with today's keys, or with those that stood before some change of key among
     /// the ward's seats or these payers.
     pub fn ever(&self, ward: WardId, payers: &[MemberId], check: impl Fn(&Self) -> bool) -> bool {
+        self.last_edition_when(ward, payers, check).is_some()
+    }
+
+    /// The same, with the last edition that had those keys.
+    pub fn last_edition_when(
+        &self,
+        ward: WardId,
+        payers: &[MemberId],
+        check: impl Fn(&Self) -> bool,
+    ) -> Option<u32> {
         let matters = |retired: &Retired| match retired.holder {
             Holder::Member(member) => payers.contains(&member),
             holder => self.sat_in(ward, holder),
         };
         let mut changes = self.stewardship.retired.iter().rev().filter(|retired| matters(retired));
-        check(self) || changes.any(|retired| check(&self.with_keys_before(retired.amendment)))
+        if check(self) {
+            return Some(self.edition());
+        }
+        changes.find(|it| check(&self.with_keys_before(it.amendment))).map(|it| it.amendment - 1)
     }
 
     fn with_keys_before(&self, amendment: u32) -> Self {

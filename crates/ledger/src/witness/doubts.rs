@@ -4,6 +4,9 @@
 //! may have overtaken the order, or the proof of its funds may be gone. So the peers also state their locks in full.
 //! A pledge that enough seats [deny](Denials) has no quorum behind it. Any other that the witness does not hold is a
 //! *doubt*: it signs nothing that would go against one. That goes for every start, since an old image looks like the latest.
+//!
+//! A pledge that its own lock excludes is only a *reservation*. The witness keeps to the lock, but does not deny the pledge
+//! for sure, since the disk may be an image from before an earlier loss.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -17,6 +20,7 @@ use crate::rules::{Objection, Report, Round, Seq};
 
 /// With the witness's own seat, if its disk has no trace of the pledge and is not known to be old.
 const DOUBTS: Table<(WardId, Pledge), Seats> = Table::new(0x1e);
+const RESERVATIONS: Table<(WardId, Pledge), ()> = Table::new(0x09);
 
 /// What a peer has said of the open numbers since the witness started.
 pub struct Testimony<'a> {
@@ -24,7 +28,7 @@ pub struct Testimony<'a> {
     pub memory: Memory,
     /// What it holds, or doubts after a loss of memory.
     pub pledges: &'a [Pledge],
-    /// What it doubts only because its disk may be an old image.
+    /// What it doubts, or has reservations about, only because its disk may be an old image.
     pub untraced: &'a [Pledge],
 }
 
@@ -72,6 +76,7 @@ pub struct Doubts {
     denials: BTreeMap<Pledge, Denials>,
     /// The peers' denials of the votes that doubted ones hang on, at numbers that are still open.
     conditions: BTreeMap<Order, Denials>,
+    reservations: BTreeSet<Pledge>,
 }
 
 impl Doubts {
@@ -79,7 +84,20 @@ impl Doubts {
         let rows = DOUBTS.load::<Vec<_>>(disk)?.into_iter().filter(|((of, _), _)| *of == ward);
         let memory = |seats: Seats| if seats.contains(seat) { Memory::Unchecked } else { Memory::Lost };
         let denials = rows.map(|((_, pledge), seats)| (pledge, Denials::own(seat, memory(seats)))).collect();
-        Ok(Self { ward, seat, denials, conditions: BTreeMap::new() })
+        let rows = RESERVATIONS.load::<Vec<_>>(disk)?.into_iter();
+        let reservations = rows.filter_map(|((of, pledge), ())| (of == ward).then_some(pledge)).collect();
+        Ok(Self { ward, seat, denials, conditions: BTreeMap::new(), reservations })
+    }
+
+    pub fn reservations(&self) -> impl Iterator<Item = &Pledge> {
+        self.reservations.iter()
+    }
+
+    /// As it wakes.
+    pub fn reserve(&mut self, pledges: Vec<Pledge>, writes: &mut Writes) {
+        for pledge in pledges.into_iter().filter(|&it| self.reservations.insert(it)) {
+            RESERVATIONS.put(writes, &(self.ward, pledge), &());
+        }
     }
 
     pub fn pledges(&self) -> impl Iterator<Item = &Pledge> {
@@ -147,6 +165,9 @@ impl Doubts {
 
     /// Drops those that are moot, or that enough seats deny, or that hang on a vote that enough deny.
     pub fn end(&mut self, is_moot: impl Fn(&Pledge) -> bool, writes: &mut Writes) {
+        for pledge in self.reservations.extract_if(.., |it| is_moot(it)) {
+            RESERVATIONS.remove(writes, &(self.ward, pledge));
+        }
         let is_denied = |it: &Order| self.conditions.get(it).is_some_and(|it| it.rule_out_a_quorum());
         let is_moot = |it: &Pledge| is_moot(it) || it.conditions().any(is_denied);
         for (pledge, _) in

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_charter::signature::Verifier;
-use harrow_charter::{Charter, WardId};
+use harrow_charter::{Charter, MemberId, WardId};
 use serde::{Deserialize, Serialize};
 
 use crate::papers::{Opening, Order, Phase, Reference, Submission};
@@ -75,11 +75,28 @@ impl Paper {
 
     /// Whether it is genuine, or was before some key was replaced.
     pub fn was_genuine(&self, ward: WardId, charter: &Charter, verifier: &dyn Verifier) -> bool {
+        self.genuine_until(ward, charter, verifier).is_some()
+    }
+
+    /// How often this payer's account had been moved when its key signed.
+    pub fn moves_before(&self, payer: MemberId, charter: &Charter, verifier: &dyn Verifier) -> usize {
+        let edition =
+            (charter.moves(payer) > 0).then(|| self.genuine_until(self.ward(charter), charter, verifier));
+        edition.flatten().map_or(0, |it| charter.moves_by(payer, it))
+    }
+
+    /// Whether it is good for only a prevote on this order.
+    pub fn lacks_clearance(&self, order: &Order) -> bool {
+        let place = self.orders().iter().position(|it| it == order);
+        matches!((self, place), (Self::Submission(it), Some(place)) if it.lacks_clearance(place))
+    }
+
+    fn genuine_until(&self, ward: WardId, charter: &Charter, verifier: &dyn Verifier) -> Option<u32> {
         let payers: Vec<_> = match self {
             Self::Submission(submission) => submission.batch.orders.iter().map(|order| order.payer).collect(),
             Self::Opening(opening) => [opening.payer].into(),
         };
-        charter.ever(ward, &payers, |then| self.is_genuine(then, verifier))
+        charter.last_edition_when(ward, &payers, |then| self.is_genuine(then, verifier))
     }
 
     /// A round's opening comes before its vote.

@@ -744,6 +744,10 @@ impl Exchange {
         self.with_machine(relay, |machine, turn| machine.witness().vouch_for_disk(turn));
     }
 
+    pub fn asks_for_keeper(&mut self, relay: Address) -> bool {
+        self.running.get_mut(&relay).unwrap().witness().overdue_doubts(self.now).next().is_some()
+    }
+
     pub fn is_awake(&mut self, relay: Address) -> bool {
         self.running.get_mut(&relay).unwrap().witness().is_awake()
     }

@@ -1,6 +1,7 @@
 //! Three witnesses are wiped or put back after they have voted, and before any of them has learnt of a certificate.
 
 mod chains;
+mod exclusions;
 mod old_images;
 
 use std::collections::BTreeMap;
@@ -118,10 +119,10 @@ fn a_wiped_witness_whose_peers_are_evenly_split_sides_with_neither() {
 }
 
 /// Ann is frozen with a payment half done, and two seats go down. Others are then wiped in turn, and she tries to release it.
-fn release_after_a_freeze(voters: &[usize], wiped: &[usize]) -> (Exchange, RequestId) {
+fn release_after_a_freeze(voters: &[usize], wiped: &[usize]) -> (Exchange, RequestId, [Paused; 2]) {
     let mut exchange = stewards_word::exchange();
     let (witnesses, request) = (exchange.witnesses(ANN), half_pay(&mut exchange, voters));
-    kill(&mut exchange, &[5, 6]);
+    let away = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
     exchange.switch_off(handset(ANN));
     amend(&mut exchange, freeze(true), &[]);
     exchange.heal();
@@ -135,20 +136,20 @@ fn release_after_a_freeze(voters: &[usize], wiped: &[usize]) -> (Exchange, Reque
     exchange.switch_on(handset(ANN));
     exchange.release(ANN, request);
     exchange.wait_s(3 * 3600);
-    (exchange, request)
+    (exchange, request, away)
 }
 
 /// Five have signed it, so whoever has their votes holds a certificate. But the two votes in reach could be liars'.
 #[test]
 fn wiped_witnesses_do_not_swear_against_a_frozen_payment_that_they_may_have_signed() {
-    let (exchange, request) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
+    let (exchange, request, _) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
     assert_eq!(exchange.outcome(request), None);
 }
 
 /// The desk would let Ben leave, and the payment could then be finished.
 #[test]
 fn nor_do_they_say_that_its_accounts_are_at_rest() {
-    let (exchange, _) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
+    let (exchange, ..) = release_after_a_freeze(&[2, 3, 4, 5, 6], &[2, 3, 4]);
     let scratch = &mut Scratch::new();
     let disk = &exchange.disks[&exchange.witnesses(ANN)[4]];
     let core = first_witness(&mut context(&exchange.charter, scratch), ANN, disk, Start::Founding);
@@ -156,11 +157,29 @@ fn nor_do_they_say_that_its_accounts_are_at_rest() {
     assert_eq!(is_at_rest, [false, false, true]);
 }
 
-/// Only the two had voted, and it takes five that did not to release the payment. The two that come back were off at
-/// the freeze, so their disks are those of signers that were put back, until a keeper says otherwise.
+/// Only the two had voted, and it takes five that did not to release the payment.
+#[test]
+fn a_doubt_ends_once_a_third_peer_is_found_to_lack_the_vote() {
+    let (mut exchange, request, away) = release_after_a_freeze(&[3, 4], &[2]);
+    assert_eq!(exchange.outcome(request), None);
+    away.into_iter().for_each(|it| exchange.resume(it));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Released));
+}
+
+/// If the two were off at the freeze, their disks are those of signers that were put back.
+#[test]
+fn with_no_keeper_the_payment_ends_too_if_those_peers_have_restarted() {
+    let (mut exchange, request, _) = release_after_a_freeze(&[3, 4], &[2]);
+    exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// A keeper says that one of them was not put back.
 #[test]
 fn a_doubt_ends_once_a_third_peer_is_known_to_lack_the_vote() {
-    let (mut exchange, request) = release_after_a_freeze(&[3, 4], &[2]);
+    let (mut exchange, request, _) = release_after_a_freeze(&[3, 4], &[2]);
     assert_eq!(exchange.outcome(request), None);
     let witnesses = exchange.witnesses(ANN);
     witnesses[5..].iter().for_each(|&witness| exchange.switch_on(witness));

@@ -121,15 +121,15 @@ fn four_wiped_witnesses_do_not_catch_up_on_each_others_word() {
     assert!(witnesses[..4].iter().all(|&it| exchange.is_awake(it) && !has_caught_up(&exchange, it)));
 }
 
-/// Five are wiped, each as soon as the last votes. The two that hold the old records answer none that is awake.
-fn wipe_five_in_haste(exchange: &mut Exchange) {
+/// So many are wiped, each as soon as the last votes. Those that hold the old records answer none that is awake.
+fn wipe_in_haste(exchange: &mut Exchange, count: usize) {
     let witnesses = exchange.witnesses(ANN);
     exchange.lose(move |_, to, it| {
         matches!(it, Message::AskArchive { .. } | Message::Fetch { is_waking: false, .. })
-            || witnesses[5..].contains(&to)
+            || witnesses[count..].contains(&to)
                 && matches!(it, Message::Compare { question, .. } if !question.is_waking)
     });
-    for &witness in &witnesses[..5] {
+    for &witness in &witnesses[..count] {
         exchange.restart_from(witness, Disk::new());
         exchange.wait_s(60);
         assert!(exchange.is_awake(witness));
@@ -141,7 +141,7 @@ fn nor_do_five_that_were_wiped_in_haste_while_the_other_two_are_away() {
     let mut exchange = with_a_payee_away();
     exchange.wait_s(3600);
     let witnesses = exchange.witnesses(ANN);
-    wipe_five_in_haste(&mut exchange);
+    wipe_in_haste(&mut exchange, 5);
     let away = [5, 6].map(|seat| exchange.pause(witnesses[seat]));
     exchange.heal();
     exchange.wait_s(DAY_S);
@@ -152,15 +152,26 @@ fn nor_do_five_that_were_wiped_in_haste_while_the_other_two_are_away() {
     assert_cat_gets_every_certificate(&mut exchange);
 }
 
-/// The certificates have been dropped by then, and only two peers are left to vouch for an archived order.
-#[test]
-fn five_that_were_wiped_in_haste_get_the_history_back_from_the_other_two() {
+fn assert_history_outlives_haste(count: usize) {
     let mut exchange = with_a_long_history();
     let [wiped, .., whole] = exchange.witnesses(ANN);
-    wipe_five_in_haste(&mut exchange);
+    wipe_in_haste(&mut exchange, count);
     exchange.heal();
     exchange.wait_s(2 * DAY_S);
     assert!(archive(&exchange, wiped) == archive(&exchange, whole), "the history is lost");
+}
+
+/// The certificates have been dropped by then, and only two peers are left to vouch for an archived order.
+#[test]
+fn five_that_were_wiped_in_haste_get_the_history_back_from_the_other_two() {
+    assert_history_outlives_haste(5);
+}
+
+/// It could be a liar, whose made-up order the six would then reissue.
+#[test]
+#[should_panic(expected = "the history is lost")]
+fn and_six_get_it_back_from_the_seventh() {
+    assert_history_outlives_haste(6);
 }
 
 #[test]

@@ -43,10 +43,10 @@ impl WitnessCore {
     }
 
     /// What `peer` lacks, or `None` if its sketch is too short to tell, and the tag that authenticates that.
-    pub fn answer(&self, peer: Seat, question: &Question, charter: &Charter) -> (Option<Lacks>, Nonce) {
+    pub fn answer(&self, peer: Seat, question: &Question, context: &Context) -> (Option<Lacks>, Nonce) {
         let lacks =
-            if self.is_lying() { Some(Lacks::default()) } else { self.lacked_by_asker(question, charter) };
-        let tag = self.answer_tag(peer, self.seat, question, &lacks, charter);
+            if self.is_lying() { Some(Lacks::default()) } else { self.lacked_by_asker(question, context) };
+        let tag = self.answer_tag(peer, self.seat, question, &lacks, context.charter);
         (lacks, tag)
     }
 
@@ -56,7 +56,7 @@ impl WitnessCore {
         keys.filter_map(|key| self.books.record(key))
     }
 
-    fn lacked_by_asker(&self, question: &Question, charter: &Charter) -> Option<Lacks> {
+    fn lacked_by_asker(&self, question: &Question, context: &Context) -> Option<Lacks> {
         let Holding { salt, is_of_tail, from, until, ref sketch, .. } = question.holding;
         let mut records: Vec<_> = self
             .books
@@ -72,7 +72,7 @@ impl WitnessCore {
         }
         // The locks are listed first. Listed last, one could turn into a record behind the comparison's back.
         let locks = if (question.is_waking || question.wants_pledges) && from == 0 {
-            self.page_of_locks(question, charter)
+            self.page_of_locks(question, context)
         } else {
             Lacks::default()
         };
@@ -86,7 +86,8 @@ impl WitnessCore {
 
     /// All go in one order: a fingerprint by its first part, and a pledge or a curb by its member.
     /// Each takes as many places as it is names long.
-    fn page_of_locks(&self, question: &Question, charter: &Charter) -> Lacks {
+    fn page_of_locks(&self, question: &Question, context: &Context) -> Lacks {
+        let charter = context.charter;
         let mut open = self.locks.names();
         if let Some(lacking) = sketch::lacking(&question.locks, &open) {
             open.retain(|name| lacking.contains(name));
@@ -102,13 +103,15 @@ impl WitnessCore {
         };
         let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();
         overtaken.extend(self.locks.last_promises().map(Fingerprint::of_last_promise));
-        if !question.is_waking {
+        if question.is_waking {
+            overtaken.extend(self.warrants(context));
+        } else {
             (open, overtaken) = Default::default();
         }
         let (mut pledges, mut untraced, mut curbs) = match question.wants_pledges {
             true => (
                 self.locks.pledges(),
-                Vec::from_iter(self.locks.untraced().copied()),
+                Vec::from_iter(self.locks.untraced().chain(self.locks.reservations()).copied()),
                 self.early_curbs(charter),
             ),
             false => Default::default(),

@@ -3,6 +3,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
+use super::warrants::Warrant;
 use super::{CatchUp, Memory};
 use crate::Context;
 use crate::papers::Pledge;
@@ -25,17 +26,23 @@ impl CatchUp {
 }
 
 impl WitnessCore {
-    /// While it wakes on a disk that nobody has vouched for: the stated pledges that may have a quorum, and that its
-    /// locks neither hold nor exclude.
-    pub(super) fn unrefuted(&self) -> BTreeMap<Pledge, Denials> {
+    /// While it wakes on a disk that nobody has vouched for: the stated pledges that may have a quorum, and that it does not hold.
+    fn undenied(&self) -> BTreeMap<Pledge, Denials> {
         let memory = self.catch_up.memory;
         let heard = if memory < Memory::Current { self.catch_up.testimonies() } else { Vec::new() };
         let stated = BTreeSet::from_iter(heard.iter().flat_map(|it| it.pledges.iter().chain(it.untraced)));
-        let is_excluded = |it: &Pledge| memory != Memory::Lost && self.locks.exclude(it);
-        let unknown =
-            stated.into_iter().filter(|it| !self.locks.is_moot(it, &self.books) && !is_excluded(it));
+        let unknown = stated.into_iter().filter(|it| !self.locks.is_moot(it, &self.books));
         let weighed = unknown.map(|it| (*it, Denials::own(self.seat, memory).with(it, &heard)));
         weighed.filter(|(_, denials)| !denials.rule_out_a_quorum()).collect()
+    }
+
+    fn is_excluded(&self, pledge: &Pledge) -> bool {
+        self.catch_up.memory != Memory::Lost && self.locks.exclude(pledge)
+    }
+
+    /// Those of them that its locks do not exclude.
+    pub(super) fn unrefuted(&self) -> BTreeMap<Pledge, Denials> {
+        self.undenied().into_iter().filter(|(it, _)| !self.is_excluded(it)).collect()
     }
 
     /// Whether it would wake with a doubt on the word of no more peers than can be lying. Others may end that.
@@ -63,21 +70,25 @@ impl WitnessCore {
         unrefuted.iter().any(|(pledge, it)| it.bearers.count() < VOUCHERS && !is_on_paper(pledge))
     }
 
+    /// What it may have pledged since its disk was in this state, and what only if it lost that state first.
     /// Asked before it takes up any lock, which would then pass for its disk's word.
-    pub(super) fn may_have_pledged(&self, context: &Context) -> Vec<Pledge> {
-        let was_barred = |pledge: &Pledge| matches!(pledge.unchained(), Pledge::DirectVote(it) if self.was_forbidden(&it, context));
+    pub(super) fn may_have_pledged(&self, context: &Context) -> (Vec<Pledge>, Vec<Pledge>) {
+        let was_barred =
+            |pledge: &Pledge| self.was_barred(pledge, |order, it| self.is_warranted(order, it), context);
         // Such a vote cannot be taken up, and the upgrade restarts every relay, so all would doubt it for good.
         let cleared = BTreeSet::from_iter(self.catch_up.papers.iter().flat_map(Paper::cleared));
         let predates_prevotes = |pledge: &Pledge| {
             pledge.vote().is_some_and(|it| {
-                it.mark.is_some_and(|it| it.is_legacy) && !cleared.contains(&(pledge.round(), *it))
+                it.mark.is_some_and(|it| it.is_legacy)
+                    && self.is_warranted(it, Warrant::Uncleared(pledge.round()))
+                    && !cleared.contains(&(pledge.round(), *it))
             })
         };
         let is_lost = self.catch_up.memory == Memory::Lost;
-        self.unrefuted()
+        self.undenied()
             .into_keys()
             .filter(|it| is_lost || !was_barred(it) && !predates_prevotes(it))
-            .collect()
+            .partition(|it| !self.is_excluded(it))
     }
 
     /// After a comparison.

@@ -1,20 +1,36 @@
 //! Votes that a witness cannot have cast and lost, since its disk shows that the steward had forbidden them.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use core::cell::Cell;
 
 use harrow_charter::stewardship::{Amendment, Change, Membership, Move};
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::{Amount, Charter, MemberId};
 
+use super::warrants::Warrant;
 use crate::Context;
 use crate::papers::{Order, Pledge};
 use crate::witness::WitnessCore;
 use crate::witness::paper::Paper;
 
 impl WitnessCore {
-    /// Whether a curb or a move that it held while awake has forbidden a direct vote for this order ever since.
-    pub(super) fn was_forbidden(&self, order: &Order, context: &Context) -> bool {
-        let (charter, retired_by) = (context.charter, self.retiring_move(order, context));
+    /// Whether a curb or a move that it held while awake has forbidden this pledge ever since. Only a direct vote can be.
+    pub(super) fn was_barred(
+        &self,
+        pledge: &Pledge,
+        is_warranted: impl Fn(&Order, Warrant) -> bool,
+        context: &Context,
+    ) -> bool {
+        let Pledge::DirectVote(order) = pledge.unchained() else { return false };
+        self.was_forbidden(&order, |it| is_warranted(&order, it), context)
+    }
+
+    fn was_forbidden(
+        &self,
+        order: &Order,
+        is_warranted: impl Fn(Warrant) -> bool,
+        context: &Context,
+    ) -> bool {
+        let (charter, retired_by) = (context.charter, self.retiring_move(order, &is_warranted, context));
         let log = charter.amendments().iter().filter(|it| retired_by.is_none_or(|number| it.number < number));
         let has_stood = |member: MemberId, is_bar: &dyn Fn(&Change) -> Option<bool>| {
             let words = log.clone().rev().filter_map(|it| Some((it.number, is_bar(&it.change)?)));
@@ -37,7 +53,10 @@ impl WitnessCore {
         };
         retired_by.is_some_and(|number| self.knew(number, order.payer))
             || order.payment().is_some_and(|(payee, _)| {
-                was_frozen || was_gone(order.payer) || was_gone(payee) || self.was_over_limit(order, charter)
+                was_frozen
+                    || was_gone(order.payer)
+                    || was_gone(payee)
+                    || self.was_over_limit(order, is_warranted, charter)
             })
     }
 
@@ -51,26 +70,33 @@ impl WitnessCore {
     }
 
     /// The amendment that retired the latest key with which the order is known to be signed.
-    fn retiring_move(&self, order: &Order, context: &Context) -> Option<u32> {
+    fn retiring_move(
+        &self,
+        order: &Order,
+        is_warranted: impl Fn(Warrant) -> bool,
+        context: &Context,
+    ) -> Option<u32> {
         let Context { charter, verifier, .. } = *context;
         let is_move = |it: &&Amendment| matches!(&it.change, Change::Move(it) if it.member == order.payer);
         let moves = Vec::from_iter(charter.amendments().iter().filter(is_move));
-        let moves_before = |paper: &Paper| {
-            let (payers, count) = (Vec::from_iter(paper.orders().iter().map(|it| it.payer)), Cell::new(0));
-            charter.ever(self.ward, &payers, |then| {
-                count.set(then.moves(order.payer));
-                paper.is_genuine(then, verifier)
-            });
-            count.get()
-        };
-        let latest = self.papers_with(order).filter(|_| !moves.is_empty()).map(moves_before).max()?;
+        let on_paper = self.papers_with(order).map(|it| it.moves_before(order.payer, charter, verifier));
+        let latest = on_paper.chain((1..=moves.len()).filter(|&it| is_warranted(Warrant::Key(it)))).max()?;
         moves.get(latest).map(|it| it.number)
     }
 
-    /// Whether only a lower limit stands in its way, by the takings that it and its peers can prove.
-    fn was_over_limit(&self, order: &Order, charter: &Charter) -> bool {
+    /// Whether only a lower limit stands in its way, by the takings that it can prove or that are warranted.
+    fn was_over_limit(
+        &self,
+        order: &Order,
+        is_warranted: impl Fn(Warrant) -> bool,
+        charter: &Charter,
+    ) -> bool {
         let verdicts = Vec::from_iter(self.papers_with(order).map(|it| self.is_covered(order, it, charter)));
-        verdicts.contains(&[true, false]) && !verdicts.contains(&[true, true])
+        let highest = self.highest_limit(order.payer, charter);
+        let is_enough = |limit| limit <= highest && is_warranted(Warrant::Limit(limit));
+        verdicts.contains(&[true, false])
+            && !verdicts.contains(&[true, true])
+            && !limits_of(order.payer, charter).into_iter().any(is_enough)
     }
 
     /// The orders on this paper that it may have voted for, by these `pledges`, before it heard of a curb or a move.
@@ -89,14 +115,28 @@ impl WitnessCore {
 
     /// By the binding limit, and by the highest that has stood since it stopped.
     fn is_covered(&self, order: &Order, paper: &Paper, charter: &Charter) -> [bool; 2] {
-        let (payer, limits) = (order.payer, charter.limits(order.payer));
+        let binding = charter.binding_limit(order.payer, self.books.account(order.payer).heeded);
+        [binding, self.highest_limit(order.payer, charter)]
+            .map(|it| self.is_within(it, order, paper, charter))
+    }
+
+    fn highest_limit(&self, payer: MemberId, charter: &Charter) -> Amount {
+        let limits = charter.limits(payer);
         let known = limits.iter().rposition(|&(number, _)| self.knew(number, payer));
         let highest = known.and_then(|known| limits[known..].iter().map(|&(_, limit)| limit).max());
         let early = charter.curbs_ahead().filter(|it| it.member == payer && self.knew(it.number, payer));
         let binding = charter.binding_limit(payer, self.books.account(payer).heeded);
-        let limit = early.filter_map(|it| it.limit).chain(highest).fold(binding, Ord::min);
-        let chain = self.books.chain_before(order, paper.orders());
-        [0, i128::from(limit) - i128::from(binding)]
-            .map(|more| self.books.admits_with(more, order, &chain, true, charter).is_ok())
+        early.filter_map(|it| it.limit).chain(highest).fold(binding, Ord::min)
     }
+
+    pub(super) fn is_within(&self, limit: Amount, order: &Order, paper: &Paper, charter: &Charter) -> bool {
+        let binding = charter.binding_limit(order.payer, self.books.account(order.payer).heeded);
+        let chain = self.books.chain_before(order, paper.orders());
+        self.books.admits_with(i128::from(limit) - i128::from(binding), order, &chain, true, charter).is_ok()
+    }
+}
+
+/// Every limit that the account has had, or has ahead of the log.
+pub(super) fn limits_of(payer: MemberId, charter: &Charter) -> BTreeSet<Amount> {
+    charter.limits(payer).iter().map(|&(_, limit)| limit).chain([charter.credit_limit(payer)]).collect()
 }

@@ -73,7 +73,7 @@ impl Fingerprint {
         Self::of_bytes([payer.0.to_be_bytes(), seq.to_be_bytes()].as_flattened())
     }
 
-    fn of_bytes(bytes: &[u8]) -> Self {
+    pub(super) fn of_bytes(bytes: &[u8]) -> Self {
         let hash = blake3::hash(bytes);
         Self(core::array::from_fn(|part| Reference(hash.as_bytes().as_chunks().0[part])))
     }
@@ -88,7 +88,7 @@ pub struct Lacks {
     /// For a waking witness's first stretch: the peer's locks, but for some that the two share.
     pub open: Vec<Reference>,
     /// With those: the orders that it has voted for and that the steward has since overtaken, or that rest on other wards' payments,
-    /// and its promises of the last round.
+    /// its promises of the last round, and the warrants of its votes.
     pub overtaken: Vec<Fingerprint>,
     /// With the first stretch, if they were asked for: all that the peer has pledged at open numbers, or may have
     /// before it lost its memory.

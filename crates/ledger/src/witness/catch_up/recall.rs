@@ -112,7 +112,7 @@ impl WitnessCore {
         self.listers(Fingerprint::of_last_promise((opening.payer, opening.seq)))
     }
 
-    fn listers(&self, fingerprint: Fingerprint) -> usize {
+    pub(super) fn listers(&self, fingerprint: Fingerprint) -> usize {
         self.catch_up.comparisons.values().filter(|it| it.overtaken.contains(&fingerprint)).count()
     }
 
@@ -159,7 +159,9 @@ impl WitnessCore {
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
     /// It doubts the rest.
     pub(super) fn take_peers_locks(&mut self, context: &mut Context) {
-        let (pledges, memory) = (self.may_have_pledged(context), self.catch_up.memory);
+        let ((pledges, excluded), memory) = (self.may_have_pledged(context), self.catch_up.memory);
+        let lawful =
+            Vec::from_iter(pledges.iter().copied().filter(|it| !self.was_barred(it, |_, _| false, context)));
         let (voters, contested) = (self.voters(), self.contested());
         let mut papers = core::mem::take(&mut self.catch_up.papers);
         papers.sort_by_key(|paper| {
@@ -187,7 +189,7 @@ impl WitnessCore {
             };
             let recalled: Vec<_> =
                 paper.orders().iter().copied().filter(|it| self.recallers(it) >= RECALLERS_MIN).collect();
-            let uncurbed = self.uncurbed(&paper, &pledges, context.charter);
+            let uncurbed = self.uncurbed(&paper, &lawful, context.charter);
             let abstentions = match &paper {
                 Paper::Submission(it) => {
                     Vec::from_iter(self.abstentions(it, context.charter).into_iter().copied())
@@ -223,6 +225,7 @@ impl WitnessCore {
             self.locks.prevote(&submission, footing, &self.books, context.charter, context.writes);
             self.locks.take_up_claims(&submission, &self.books, context.charter, context.writes);
         }
+        self.locks.reserve(excluded, context.writes);
         self.locks.doubt(pledges, memory, context.writes);
     }
 }

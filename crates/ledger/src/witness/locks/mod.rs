@@ -398,6 +398,12 @@ impl Locks {
         self.open.values().flat_map(Open::orders)
     }
 
+    /// The same, each with its paper.
+    pub fn voted_on(&self) -> impl Iterator<Item = (&Order, &Paper)> {
+        let votes = self.open.values().flat_map(|open| open.backed().take(open.orders().count()));
+        votes.filter_map(|(order, paper)| Some((order, self.papers.get(paper)?)))
+    }
+
     /// Whether the payer's open votes need takings from other wards, of which a peer may have no proof.
     pub fn is_uncovered(&self, payer: MemberId, books: &Books, charter: &Charter) -> bool {
         let voted = self.open.get(&payer).into_iter().flat_map(Open::orders).map(Order::amount);

@@ -23,6 +23,15 @@ impl Locks {
         self.doubts.untraced()
     }
 
+    /// And what it may have, if that image is from before an earlier loss.
+    pub fn reservations(&self) -> impl Iterator<Item = &Pledge> {
+        self.doubts.reservations()
+    }
+
+    pub(in crate::witness) fn reserve(&mut self, pledges: Vec<Pledge>, writes: &mut Writes) {
+        self.doubts.reserve(pledges, writes);
+    }
+
     pub fn has_doubts(&self) -> bool {
         self.doubts.pledges().next().is_some()
     }
@@ -65,13 +74,14 @@ impl Locks {
     }
 
     pub(super) fn end_moot_doubts(&mut self, books: &Books, writes: &mut Writes) {
-        let moot = BTreeSet::from_iter(self.doubts.pledges().filter(|it| self.is_moot(it, books)).copied());
+        let all = self.doubts.pledges().chain(self.reservations());
+        let moot = BTreeSet::from_iter(all.filter(|it| self.is_moot(it, books)).copied());
         self.doubts.end(|it| moot.contains(it), writes);
     }
 
     /// On a keeper's word that the disk is no old image.
     pub(in crate::witness) fn trust_disk(&mut self, writes: &mut Writes) {
-        let untraced = BTreeSet::from_iter(self.untraced().copied());
+        let untraced = BTreeSet::from_iter(self.untraced().chain(self.reservations()).copied());
         self.doubts.end(|it| untraced.contains(it), writes);
     }
 }

@@ -44,7 +44,7 @@ impl Witness {
             return self.tell_checkpoint(turn, peer);
         }
         self.core.heed_date(&mut turn.context());
-        let (lacks, tag) = self.core.answer(peer, question, turn.charter);
+        let (lacks, tag) = self.core.answer(peer, question, &turn.context());
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
         turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });
     }

@@ -17,7 +17,7 @@ use harrow_ledger::witness::Sources;
 use self::answers::Gist;
 use self::history::HistoryCopier;
 use super::Witness;
-use crate::papers::{Reference, Seat};
+use crate::papers::{Order, Pledge, Reference, Seat};
 use crate::turn::{Backoff, Turn};
 
 /// The most that is asked for at once: a restarted peer earns that much in a few minutes.
@@ -143,10 +143,20 @@ impl Witness {
         self.core.unheard().iter().filter(move |peer| !has_answered(peer))
     }
 
-    /// The accounts that it has long held up, only because its disk may be an old image.
+    /// The accounts that it has long held up, only because its disk may be an old image. In a split, its reservation
+    /// keeps its peers in doubt.
     pub fn overdue_doubts(&self, now: Time) -> impl Iterator<Item = MemberId> {
         let is_overdue = self.is_awake() && now.since(self.catch_up.woke_at) > TROUBLE_AFTER;
-        self.core.locks().untraced().filter(move |_| is_overdue).map(|it| it.number().0)
+        let locks = self.core.locks();
+        let is_split = |pledge: &&Pledge| {
+            let is_rival = |it: &Order| ((it.payer, it.seq), it.round) == (pledge.number(), pledge.round());
+            locks.voted().any(is_rival)
+        };
+        locks
+            .untraced()
+            .chain(locks.reservations().filter(is_split))
+            .filter(move |_| is_overdue)
+            .map(|it| it.number().0)
     }
 
     fn checkpoint_name(&self) -> Option<Reference> {

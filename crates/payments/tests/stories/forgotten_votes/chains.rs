@@ -4,13 +4,13 @@ use harrow_charter::stewardship::{Change, Membership};
 
 use super::*;
 
-fn chain(exchange: &Exchange, orders: &[Order]) -> Submission {
-    let signed = orders[0].sign_with(&orders[1..], &secret(ANN), &exchange.charter);
+pub fn chain(exchange: &Exchange, orders: &[Order]) -> Submission {
+    let signed = orders[0].sign_with(&orders[1..], &anns_key(exchange), &exchange.charter);
     Submission::gather(&[signed], Stamp::at(exchange.now), &exchange.charter).unwrap()
 }
 
 /// A cheat asks each seat on its own, and keeps the votes.
-fn gather(exchange: &mut Exchange, seats: &[Address], orders: &[Order]) {
+pub fn gather(exchange: &mut Exchange, seats: &[Address], orders: &[Order]) {
     let submission = chain(exchange, orders);
     exchange.lose(|from, _, _| from != GUEST);
     seats.iter().for_each(|&it| exchange.submit_stubbornly(GUEST, it, submission.clone()));
@@ -21,7 +21,7 @@ fn gather(exchange: &mut Exchange, seats: &[Address], orders: &[Order]) {
     }
 }
 
-fn only_catch_up(exchange: &mut Exchange) {
+pub fn only_catch_up(exchange: &mut Exchange) {
     exchange.lose(|_, _, it| matches!(it, Message::Tour { .. } | Message::Call { .. }));
 }
 
@@ -104,7 +104,6 @@ fn put_back_after_a_wipe(predates_a_wipe: bool) {
 }
 
 #[test]
-#[should_panic(expected = "a rival of an order with five votes")]
 fn an_image_from_before_an_earlier_wipe_excludes_nothing() {
     put_back_after_a_wipe(true);
 }

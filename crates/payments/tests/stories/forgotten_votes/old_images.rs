@@ -103,10 +103,29 @@ fn split_between(for_ben: &[usize], for_dan: &[usize]) -> Exchange {
 }
 
 #[test]
-fn a_split_of_three_to_two_is_settled_after_a_power_cut() {
+fn a_split_of_three_to_two_is_settled_though_all_but_the_three_restart() {
     let mut exchange = split_between(&[0, 1, 2], &[3, 4]);
-    let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5, 6]]);
+    let request = pay_after_restarts(&mut exchange, &[&[3, 4, 5, 6]]);
     assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The seven hold and hear what they do in `an_image_from_before_an_earlier_wipe_excludes_nothing`.
+#[test]
+fn after_a_power_cut_it_is_settled_on_the_word_of_the_keepers_who_are_asked() {
+    for wiped in [&[][..], &[5, 6]] {
+        let mut exchange = split_between(&[0, 1, 2], &[3, 4]);
+        let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5, 6]]);
+        wipe(&mut exchange, wiped);
+        exchange.wait_s(3 * 3600);
+        assert_eq!(exchange.outcome(request), None);
+        for witness in exchange.witnesses(ANN) {
+            if exchange.asks_for_keeper(witness) {
+                exchange.vouch_for_disk(witness);
+            }
+        }
+        exchange.wait_s(3 * 3600);
+        assert_eq!(exchange.outcome(request), Some(Completed), "{wiped:?} wiped");
+    }
 }
 
 /// The other three may have signed either.
