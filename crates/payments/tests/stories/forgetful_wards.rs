@@ -481,24 +481,46 @@ fn returns_with_two_dead_once_three_are_vouched_for(
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
+fn pay_after_a_power_cut_that_wipes(alive: usize, wiped: usize) -> (Exchange, RequestId) {
+    let mut exchange = Exchange::in_use();
+    let disk = |it: &Exchange, seat| if seat < wiped { Disk::new() } else { own_disk(it, seat) };
+    let request = pay_after_a_power_cut(&mut exchange, alive, disk);
+    (exchange, request)
+}
+
+fn assert_it_returns_by_itself((alive, wiped): (usize, usize)) {
+    let (mut exchange, request) = pay_after_a_power_cut_that_wipes(alive, wiped);
+    exchange.wait_s(900);
+    assert_eq!(exchange.outcome(request), Some(Completed), "it waits with {wiped} wiped");
+}
+
 #[test]
 fn a_ward_returns_by_itself_after_all_seven_lose_power_with_one_dead_or_up_to_four_wiped() {
-    for (alive, wiped) in [(6, 0), (7, 1), (7, 2), (7, 3), (7, 4)] {
-        let mut exchange = Exchange::in_use();
-        let disk = |it: &Exchange, seat| if seat < wiped { Disk::new() } else { own_disk(it, seat) };
-        let request = pay_after_a_power_cut(&mut exchange, alive, disk);
+    [(6, 0), (7, 1), (7, 2), (7, 3), (7, 4)].into_iter().for_each(assert_it_returns_by_itself);
+}
+
+/// The dead one and a wiped one may have signed with three that were put back.
+#[test]
+#[should_panic(expected = "it waits with 1 wiped")]
+fn and_with_one_dead_and_up_to_two_wiped() {
+    [(6, 1), (6, 2)].into_iter().for_each(assert_it_returns_by_itself);
+}
+
+#[test]
+fn it_then_returns_by_itself_as_soon_as_the_seventh_does() {
+    for wiped in 1..=2 {
+        let (mut exchange, request) = pay_after_a_power_cut_that_wipes(6, wiped);
+        exchange.wait_s(900);
+        exchange.switch_on(exchange.witnesses(ANN)[6]);
         exchange.wait_s(900);
         assert_eq!(exchange.outcome(request), Some(Completed), "{wiped} wiped");
     }
 }
 
-/// The dead one and a wiped one may have signed with three that were put back.
 #[test]
 fn with_one_dead_and_up_to_two_wiped_it_returns_on_its_keepers_word() {
     for wiped in 1..=2 {
-        let mut exchange = Exchange::in_use();
-        let disk = |it: &Exchange, seat| if seat < wiped { Disk::new() } else { own_disk(it, seat) };
-        let request = pay_after_a_power_cut(&mut exchange, 6, disk);
+        let (mut exchange, request) = pay_after_a_power_cut_that_wipes(6, wiped);
         exchange.wait_s(3600);
         assert_eq!(exchange.outcome(request), None);
         exchange.witnesses(ANN)[2..5].iter().for_each(|&it| exchange.vouch_for_disk(it));

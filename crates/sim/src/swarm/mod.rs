@@ -268,7 +268,7 @@ impl Trial {
     ) {
         if self.mischief.cheats_skip_claims {
             let ((scrutineer, _), _) = simulation.watcher();
-            splits::excuse_deadlock(failures, &self.scenario, simulation, &scrutineer.open_orders());
+            splits::excuse_deadlock(failures, &self.scenario, simulation, scrutineer);
         }
     }
 

@@ -8,7 +8,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::{MemberId, QUORUM, RelayId, WardId};
 use harrow_ledger::audit::{certificates, chained_votes, closed_books, open_votes};
 use harrow_ledger::papers::{Certificate, ClosedBooks, Height, Order};
-use harrow_ledger::rules::{Round, Seq};
+use harrow_ledger::rules::{Round, Seq, VOUCHERS};
 use harrow_node::Notice;
 use harrow_scenario::{Action, NodeId, Part, Record, Scenario, Seen};
 
@@ -193,6 +193,13 @@ impl<'a> Scrutineer<'a> {
         let settled = BTreeSet::from_iter(self.certified.iter().map(|it| (it.payer, it.seq)));
         let open = self.votes.iter().filter(|(number, _)| !settled.contains(number));
         open.flat_map(|(_, votes)| votes.keys().map(|&(_, order)| order)).collect()
+    }
+
+    /// Whether two orders have three votes each at a number of this account that has no certificate.
+    pub fn is_deadlocked(&self, payer: MemberId) -> bool {
+        let is_open = |seq| self.certified.iter().all(|it| (it.payer, it.seq) != (payer, seq));
+        let is_split = |votes: &Votes| votes.values().filter(|it| it.len() >= VOUCHERS).count() > 1;
+        self.votes.iter().any(|(&(of, seq), votes)| of == payer && is_split(votes) && is_open(seq))
     }
 
     /// Whether the vote was not known before.

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use harrow_base::Dice;
-use harrow_ledger::papers::Order;
 use harrow_node::{Node, Request, Trouble};
 use harrow_scenario::draft::{Line, Verb};
 use harrow_scenario::draw::CATCH_UP_S;
@@ -14,17 +13,18 @@ use harrow_scenario::{Action, Draft, Scenario};
 use rand::Rng;
 
 use super::liars::choose_payer_in_sound_ward;
+use super::scrutineer::Scrutineer;
 use crate::{Simulation, Watcher};
 
-/// Drops the failures of progress that concern an account whose handset says that it is deadlocked: its requests, its handset,
+/// Drops the failures of progress that concern an account whose handset rightly says that it is deadlocked: its requests, its handset,
 /// the witnesses that hold its locks, and the payees of the orders that it has left open.
 pub fn excuse_deadlock<W: Watcher>(
     failures: &mut Vec<String>,
     scenario: &Scenario,
     simulation: &Simulation<W>,
-    open_orders: &[Order],
+    scrutineer: &Scrutineer,
 ) {
-    let charter = &scenario.charter;
+    let (charter, open_orders) = (&scenario.charter, scrutineer.open_orders());
     let troubles = |node| simulation.handset(node).map(|it| it.troubles(simulation.clock(node)));
     let shown =
         scenario.node_ids().flat_map(|node| troubles(node).into_iter().flatten().map(move |it| (node, it)));
@@ -34,7 +34,7 @@ pub fn excuse_deadlock<W: Watcher>(
     });
     let mut excuse =
         |promise: &str, case: &str| failures.retain(|it| *it != format!("broken: {promise} ({case})"));
-    for (device, payer) in deadlocked {
+    for (device, payer) in deadlocked.filter(|&(_, payer)| scrutineer.is_deadlocked(payer)) {
         excuse("every node settles", &scenario.node(device).name);
         excuse("every account can pay again", charter.member(payer).name);
         let mut members = BTreeSet::from([payer]);
