@@ -3,10 +3,11 @@
 //! Only this file can make a [`Verified`], and nothing can change the paper inside one. So a rule that takes one
 //! cannot be reached with a forgery, whatever the transport does.
 
+use alloc::vec::Vec;
 use core::ops::Deref;
 
-use harrow_charter::Charter;
 use harrow_charter::signature::Verifier;
+use harrow_charter::{Charter, MemberId};
 
 use super::{Attestation, Bypass, Certificate, ClosedBooks, Endorsed, Opening, Record, Reports, Submission};
 
@@ -32,6 +33,11 @@ impl<T> Verified<T> {
     pub fn is_current(&self, charter: &Charter) -> bool {
         self.edition == charter.edition()
     }
+
+    /// Whether it was checked by the key that this member has today.
+    pub fn is_current_for(&self, member: MemberId, charter: &Charter) -> bool {
+        self.is_current(charter) || charter.moves_by(member, self.edition) == charter.moves(member)
+    }
 }
 
 impl<T: Clone> Verified<&T> {
@@ -52,6 +58,21 @@ impl<T: Attestation> Endorsed<T> {
     /// Five witnesses signed it.
     pub fn verify(&self, charter: &Charter, verifier: &dyn Verifier) -> Option<Verified<&Self>> {
         self.is_proof(charter, verifier).then(|| Verified { paper: self, edition: charter.edition() })
+    }
+}
+
+impl Submission {
+    /// A batch has one signature for all its payers, which a move of any one spoils. So a batch for the first round also
+    /// passes by the keys that stood before some move, if one of its payers still has that key.
+    pub fn verify_in_part(&self, charter: &Charter, verifier: &dyn Verifier) -> Option<Verified<&Self>> {
+        if self.batch.has_two_phases() {
+            return self.verify(charter, verifier);
+        }
+        let payers = Vec::from_iter(self.batch.orders.iter().map(|it| it.payer));
+        let edition =
+            charter.last_edition_when(self.batch.ward, &payers, |then| self.is_genuine(then, verifier))?;
+        let verified = Verified { paper: self, edition };
+        payers.iter().any(|&it| verified.is_current_for(it, charter)).then_some(verified)
     }
 }
 

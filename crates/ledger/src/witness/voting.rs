@@ -22,11 +22,12 @@ pub struct Cast {
 }
 
 impl WitnessCore {
-    /// Whether the batch is this ward's, is signed with today's keys, and bears about today's date. A false stamp is not
+    /// Whether the batch is this ward's, bears about today's date. A false stamp is not
     /// unsafe, but its certificate would be dropped too soon, or be kept for too long.
+    /// A ballot must be signed with today's keys. In any other batch that is asked of each order.
     pub fn is_in_order(&self, submission: Verified<&Submission>, charter: &Charter, date: Time) -> bool {
         submission.batch.ward == self.ward
-            && submission.is_current(charter)
+            && (submission.is_current(charter) || !submission.batch.has_two_phases())
             && date.abs_diff(submission.batch.stamp.time()) <= DAY
     }
 
@@ -50,8 +51,10 @@ impl WitnessCore {
         if is_new_tally {
             *tally = Tally::default();
         }
+        let is_by_todays_key = |order: &Order| submission.is_current_for(order.payer, charter);
         let submission = Submission { prevotes: prevotes.clone(), ..Submission::clone(&submission) };
-        let objections = self.weigh(context, phase, &submission, tally.votes.keys().copied().collect());
+        let signers = tally.votes.keys().copied().collect();
+        let objections = self.weigh(context, phase, &submission, signers, is_by_todays_key);
         if let Some(signed) = objections.clone().or(self.is_lying().then(Objections::new)) {
             tally.sign_in(phase, &submission.batch, self.seat, signed, &self.secret, charter);
         }
@@ -65,6 +68,7 @@ impl WitnessCore {
         phase: Phase,
         submission: &Submission,
         signers: Seats,
+        is_by_todays_key: impl Fn(&Order) -> bool,
     ) -> Option<Objections> {
         if self.is_lying()
             || !self.is_awake()
@@ -79,13 +83,14 @@ impl WitnessCore {
         let is_open = |it: &&Order| it.seq >= self.books.account(it.payer).next;
         let mut barred = BTreeSet::from_iter(orders.iter().filter(is_open).filter(is_barred));
         barred.extend(self.abstentions(submission, context.charter));
+        barred.extend(orders.iter().filter(|it| !is_by_todays_key(it)));
         let footing = |order: &Order| if barred.contains(order) { Footing::Hearsay } else { Footing::Signed };
         let (books, Context { charter, writes, .. }) = (&mut self.books, context);
         let mut objections = match phase {
             Phase::Prevote => self.locks.prevote(submission, footing, books, charter, writes),
             Phase::Vote => {
                 let mut objections = self.locks.vote(submission, footing, books, charter, writes);
-                objections.extend(self.locks.back_claims(submission, books, charter, writes));
+                objections.extend(self.locks.back_claims(submission, footing, books, charter, writes));
                 objections
             }
         };

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::cell::OnceCell;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, QUORUM, Urgency};
+use harrow_charter::{Address, Charter, QUORUM, Urgency};
 use harrow_ledger::witness::Books;
 use harrow_ledger::witness::is_postdated;
 
@@ -65,7 +65,12 @@ impl Hearsay {
     pub fn verify(&self, turn: &Turn, submission: &Submission) -> Option<Verified<Submission>> {
         let known = self.submission(submission.batch.reference()).map(|(known, _)| known.as_ref());
         let checked = known.filter(|known| known.is_current(turn.charter) && **known == submission);
-        checked.or_else(|| submission.verify(turn.charter, turn.verifier)).map(Verified::cloned)
+        checked.or_else(|| submission.verify_in_part(turn.charter, turn.verifier)).map(Verified::cloned)
+    }
+
+    /// Whether the batch is known, and no payer of its has moved to a new key since they signed.
+    pub fn is_by_todays_keys(&self, batch: Reference, charter: &Charter) -> bool {
+        self.submission(batch).is_some_and(|(it, _)| it.is_current(charter))
     }
 
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {

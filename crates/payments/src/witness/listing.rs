@@ -88,6 +88,10 @@ impl Witness {
             else {
                 continue;
             };
+            let verified = self.hearsay.verify(turn, &submission);
+            if !verified.is_some_and(|it| it.is_current_for(payer, turn.charter)) {
+                continue;
+            }
             // Prevotes are on the old stamp, so the tour gathers them again.
             (submission.batch.stamp, submission.prevotes) = (stamp, None);
             let batch = submission.batch.reference();

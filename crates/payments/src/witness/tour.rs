@@ -36,7 +36,9 @@ const WORTH_A_WAIT: usize = 6;
 impl Witness {
     pub(super) fn begin_tour(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
         let batch = submission.batch.reference();
-        if !self.hear_batch(turn, submission.clone(), clerk) {
+        if !self.hear_batch(turn, submission.clone(), clerk)
+            || !self.hearsay.is_by_todays_keys(batch, turn.charter)
+        {
             return turn.send(clerk, Urgency::Payment, &Message::Spoiled { batch });
         }
         if self.hearsay.is_touring_since(batch, turn.now - ECHO) {

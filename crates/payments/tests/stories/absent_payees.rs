@@ -1,14 +1,19 @@
 //! A payee who was away for weeks gets each certificate from the ward, though the payers are gone.
 
+use harrow_base::Start;
+use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::audit::open_votes;
-use harrow_ledger::papers::{Deed, Order, Stamp, Submission};
+use harrow_ledger::papers::{Deed, Order, Stamp, Submission, Tally};
 use harrow_payments::message::{Listing, Message, Request};
 
+use crate::cheats::{claim, order};
+use crate::clogging::move_key;
 use crate::closing_the_books::{DAY_S, WEEK_S};
 use crate::exchange::*;
 use crate::stewards_word::{self, WORDS, amend};
+use crate::witness_core::{NOW, Scratch, context, first_witness};
 
 /// Cat holds one payment, and her handset is off.
 fn with_cat_owed(payments: usize) -> Exchange {
@@ -104,7 +109,6 @@ fn votes_that_nobody_put_together_reach_a_payee_who_asks_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "Ben's payment has not arrived")]
 fn and_though_another_payer_in_their_batch_has_moved_to_a_new_key() {
     let mut exchange = stewards_word::exchange();
     vote_across_a_cut(&mut exchange, &[ANN, BEN]);
@@ -112,6 +116,26 @@ fn and_though_another_payer_in_their_batch_has_moved_to_a_new_key() {
     amend(&mut exchange, Change::Move(new_key), &[]);
     exchange.wait_s(DAY_S);
     assert!(exchange.takings(CAT).iter().any(|it| it.payer == BEN), "Ben's payment has not arrived");
+    assert_eq!(exchange.audit().balances[&ANN], 0, "her retired key has paid");
+}
+
+/// A thief has a friend sign beside the retired key, and a lying witness brings the batch in.
+#[test]
+fn a_retired_key_gains_nothing_by_sharing_a_batch() {
+    for stolen in [order(ANN, 0, CAT, 500), claim(0, 1, 7)] {
+        let mut exchange = stewards_word::exchange();
+        let orders = [stolen, order(BEN, 0, CAT, 1)].map(|it| it.sign(&secret(it.payer), &exchange.charter));
+        let submission = Submission::gather(&orders, Stamp::at(NOW), &exchange.charter).unwrap();
+        move_key(&mut exchange, 1..=1);
+        let scratch = &mut Scratch::new();
+        let context = &mut context(&exchange.charter, scratch);
+        let (mut core, mut tally) =
+            (first_witness(context, ANN, &Disk::new(), Start::Founding), Tally::default());
+        let verified = submission.verify_in_part(context.charter, context.verifier).unwrap();
+        core.vote(context, verified, &mut None, &mut tally);
+        assert_eq!([0, 1].map(|place| tally.backers(place).count()), [0, 1]);
+        assert!(!core.locks().is_open(ANN));
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use crate::papers::{Bypass, Objections, Opening, Order, Submission, is_keys_own}
 use crate::rules::{CLAIMABLE, LAST_ROUND, Objection, Opener, Report, Round, Seq};
 use crate::witness::books::Books;
 use crate::witness::paper::Paper;
+use crate::witness::terms::Footing;
 
 /// Whether a claim in this submission asks for a round that the account's keys may claim.
 fn is_lawful(claim: &Order, submission: &Submission, charter: &Charter) -> bool {
@@ -46,6 +47,7 @@ impl Locks {
     pub(in crate::witness) fn back_claims(
         &mut self,
         submission: &Submission,
+        footing: impl Fn(&Order) -> Footing,
         books: &Books,
         charter: &Charter,
         writes: &mut Writes,
@@ -54,8 +56,9 @@ impl Locks {
         for (place, claim) in (0..).zip(&submission.batch.orders).filter(|(_, it)| it.is_claim()) {
             let open = self.opened(claim.payer, books);
             let is_holder = self.holder(claim.payer, &open, books) == claim.claimant();
+            let is_lawful = footing(claim) != Footing::Hearsay && is_lawful(claim, submission, charter);
             let verdict = (books.admits(claim, &[], false, charter))
-                .and(if is_lawful(claim, submission, charter) { Ok(()) } else { Err(Objection::Locked) })
+                .and(if is_lawful { Ok(()) } else { Err(Objection::Locked) })
                 .and(self.doubts.allow_claim(claim))
                 .and(open.lock.clone().claim(claim.round, is_holder));
             if let Err(objection) = verdict {
