@@ -222,6 +222,8 @@ fn messages(charter: &Charter) -> Vec<Message> {
         Message::Nudge { payer, seq },
         Message::Notice { member, takings: vec![takings], edition: u32::MAX },
         Message::Noted { member, tag },
+        Message::Owed { payer, seq, payee: member },
+        Message::Holds { payer, seq, tag },
         Message::Signed { ward, draft: Draft::Challenge((Default::default(), vec![tag])) },
         Message::Listed {
             ward,

@@ -6,7 +6,7 @@ use harrow_charter::{MemberId, SEATS};
 
 use super::Nonce;
 use crate::papers::{Seat, Total, Wire};
-use crate::rules::VOUCHERS;
+use crate::rules::{Seq, VOUCHERS};
 
 /// The seats that tell a member of changes, in the order in which they do. They are one more than can be faulty.
 pub fn notifying_seats(member: MemberId) -> impl Iterator<Item = Seat> {
@@ -27,4 +27,15 @@ pub fn noted_tag(secret: &AgreementKey, other: &PublicKey, takings: Total, chart
         &secret.shared_with(other, "harrow 2027 notice"),
         &[&charter.id[..], &takings.to_bytes(charter)].concat(),
     )
+}
+
+/// The same for `Holds`.
+pub fn holds_tag(
+    secret: &AgreementKey,
+    other: &PublicKey,
+    payment: (MemberId, Seq),
+    charter: &Charter,
+) -> Nonce {
+    let key = secret.shared_with(other, "harrow 2027 payment held");
+    Nonce::tag(&key, &[&charter.id[..], &payment.to_bytes(charter)].concat())
 }

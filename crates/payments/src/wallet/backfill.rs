@@ -7,10 +7,12 @@
 use alloc::collections::BTreeSet;
 
 use harrow_base::Time;
-use harrow_charter::MemberId;
+use harrow_charter::keys::AgreementKey;
+use harrow_charter::{Address, MemberId, Urgency};
 
 use super::drawer::Drawer;
-use crate::message::{AskListing, Listing, Request};
+use super::till::Till;
+use crate::message::{AskListing, Listing, Message, Request, holds_tag, notifying_seats};
 use crate::papers::{BroughtForward, Download, Endorsed, Reference, Stamp, Total, Verified};
 use crate::parameters::backfill::*;
 use crate::query::{Query, ask};
@@ -105,6 +107,22 @@ impl Backfill {
         self.silences = 0;
         if self.is_running() {
             self.query.follow_up(now);
+        }
+    }
+}
+
+impl Till {
+    /// A witness names a payment of nothing. It does so again until the till holds it.
+    pub fn hear_owed(&mut self, turn: &mut Turn, key: &AgreementKey, payer: MemberId, seq: Seq) {
+        let ward = turn.charter.member(payer).ward;
+        let Drawer { held, backfill, .. } = &mut self.drawers[ward.index()];
+        if held.contains_key(&(payer, seq)) || held.has_archived(payer, seq) {
+            for relay in notifying_seats(self.member).map(|seat| turn.charter.ward(ward).seats[seat]) {
+                let tag = holds_tag(key, &turn.charter.relay(relay).key, (payer, seq), turn.charter);
+                turn.send(Address::Relay(relay), Urgency::Errand, &Message::Holds { payer, seq, tag });
+            }
+        } else if !backfill.is_running() {
+            (backfill.wanted, backfill.goal, backfill.silences) = ([(payer, seq)].into(), None, 0);
         }
     }
 }

@@ -7,6 +7,7 @@ mod checkpoints;
 mod checks;
 mod copying;
 mod drafts;
+mod empty_payments;
 mod guests;
 mod hearsay;
 mod inquiry;
@@ -35,6 +36,7 @@ use self::checkpoints::Checkpointer;
 use self::checks::HeldChecks;
 use self::copying::Copyist;
 use self::drafts::PassedDrafts;
+use self::empty_payments::EmptyPayments;
 use self::guests::Guests;
 use self::hearsay::Hearsay;
 use self::lobby::Lobby;
@@ -74,6 +76,7 @@ pub struct Witness {
     passed_drafts: PassedDrafts,
     nudges: Nudges,
     notices: Notices,
+    empty_payments: EmptyPayments,
     totals: Totals,
     held_checks: HeldChecks,
     allowances: Allowances,
@@ -113,6 +116,7 @@ impl Witness {
             passed_drafts: PassedDrafts::default(),
             nudges: Nudges::default(),
             notices: Notices::load(ward, disk)?,
+            empty_payments: EmptyPayments::default(),
             totals: Totals::default(),
             held_checks: HeldChecks::default(),
             allowances: Allowances::default(),
@@ -193,6 +197,7 @@ impl Witness {
             }
             Message::Ask { request, attempt, .. } => self.hear_request(turn, from, request, attempt),
             Message::Noted { member, tag } => self.hear_noted(turn, member, tag),
+            Message::Holds { payer, seq, tag } => self.hear_holds(turn, (payer, seq), tag),
             Message::AskHistory { query, attempt } => {
                 if let Some((answer, tag)) = self.core.tell_history(&turn.context(), &query) {
                     turn.send(
@@ -305,6 +310,7 @@ impl Witness {
         self.tend_copying(turn);
         self.send_nudges(turn);
         self.send_notice(turn);
+        self.name_an_empty_payment(turn);
         self.tend_totals(turn);
         self.tend_checks(turn);
     }
@@ -321,6 +327,7 @@ impl Witness {
             self.copyist.as_ref().map(|copyist| copyist.due),
             self.nudges.due(),
             self.notices.due(),
+            self.empty_payments.due(),
             self.totals.due(),
             self.held_checks.due(),
         ])
@@ -344,9 +351,9 @@ impl Witness {
             | Message::Archive { ward, .. }
             | Message::Compared { ward, .. } => *ward,
             Message::AskHistory { query, .. } => turn.charter.member(query.member).ward,
-            Message::Missed { payer, .. } | Message::WantPaper { payer, .. } => {
-                turn.charter.member(*payer).ward
-            }
+            Message::Missed { payer, .. }
+            | Message::WantPaper { payer, .. }
+            | Message::Holds { payer, .. } => turn.charter.member(*payer).ward,
             Message::Noted { member, .. } => turn.charter.member(*member).ward,
             Message::Inquiry { opening, .. } | Message::Open { opening } => {
                 turn.charter.member(opening.payer).ward
@@ -377,6 +384,7 @@ impl Witness {
                 self.lobby.hear_end(batch.reference());
                 self.hearsay.note_sealed(turn.now, batch.reference(), record.key());
                 batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
+                batch.orders.iter().for_each(|order| self.follow_empty_payments(turn, order));
                 batch
                     .orders
                     .iter()

@@ -48,6 +48,7 @@ impl Nudges {
 impl Witness {
     pub(super) fn watch_all(&mut self, turn: &Turn) {
         let payers: BTreeSet<_> = self.core.books().accounts().chain(self.core.locks().payers()).collect();
+        payers.iter().for_each(|&payer| self.review_empty_payments(turn, payer));
         payers.into_iter().for_each(|payer| self.watch(turn, payer));
         self.review_all_takings(turn);
     }

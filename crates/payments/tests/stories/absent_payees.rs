@@ -6,7 +6,7 @@ use harrow_charter::MemberId;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Deed, Order, Stamp, Submission, Tally};
-use harrow_payments::message::{Listing, Message, Request};
+use harrow_payments::message::{Listing, Message, Nonce, Request};
 
 use crate::cheats::{claim, order};
 use crate::clogging::move_key;
@@ -139,7 +139,6 @@ fn a_retired_key_gains_nothing_by_sharing_a_batch() {
 }
 
 #[test]
-#[should_panic(expected = "she lacks the certificate")]
 fn a_payment_of_nothing_reaches_its_payee_though_its_payer_has_gone() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(CAT));
@@ -151,4 +150,25 @@ fn a_payment_of_nothing_reaches_its_payee_though_its_payer_has_gone() {
     exchange.switch_on(handset(CAT));
     exchange.wait_s(8 * 3600);
     assert_eq!(exchange.takings(CAT).len(), 1, "she lacks the certificate");
+}
+
+#[test]
+fn so_do_several_to_another_ward_after_weeks_and_forged_answers_and_then_the_witnesses_rest() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(VENDOR));
+    for sum in [0, 0, 5, 0, 0] {
+        exchange.pay(BEN, VENDOR, sum);
+        exchange.wait_s(900);
+    }
+    exchange.switch_off(handset(BEN));
+    for (witness, seq) in itertools::iproduct!(exchange.witnesses(BEN), 0..5) {
+        exchange.say(handset(VENDOR), witness, Message::Holds { payer: BEN, seq, tag: Nonce(7) });
+    }
+    exchange.wait_s(2 * WEEK_S);
+    exchange.switch_on(handset(VENDOR));
+    exchange.wait_s(3 * DAY_S);
+    assert_eq!(exchange.takings(VENDOR).len(), 5);
+    exchange.said.clear();
+    exchange.wait_s(2 * DAY_S);
+    assert!(!exchange.said.iter().any(|(.., it)| matches!(it, Message::Owed { .. })));
 }

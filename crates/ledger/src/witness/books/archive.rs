@@ -210,12 +210,18 @@ impl Books {
     /// Those of them that are not known to have reached the member.
     pub fn archived_and_unreceipted(&self, member: MemberId) -> impl Iterator<Item = (MemberId, Seq)> {
         let accounts = self.accounts.iter().filter(|(_, it)| it.unreceipted_from + 1 < it.next);
-        let endings = accounts.flat_map(|(&payer, it)| self.history(payer, it.unreceipted_from).endings);
-        let paid = endings.filter_map(move |ending| match ending {
-            Ending::Settled(order, _) if order.payment()?.0 == member => Some((order.payer, order.seq)),
-            _ => None,
-        });
+        let orders = accounts.flat_map(|(&payer, _)| self.unreceipted(payer));
+        let paid = orders.filter_map(move |it| (it.payment()?.0 == member).then_some((it.payer, it.seq)));
         paid.filter(|&(payer, seq)| !self.holds(payer, seq))
+    }
+
+    /// The account's settled orders from the first that may lack a receipt.
+    pub fn unreceipted(&self, payer: MemberId) -> impl Iterator<Item = Order> {
+        let endings = self.history(payer, self.account(payer).unreceipted_from).endings;
+        endings.into_iter().filter_map(|ending| match ending {
+            Ending::Settled(order, _) => Some(order),
+            Ending::Bypassed { .. } => None,
+        })
     }
 
     /// An archived order, and the stamp of its certificate.

@@ -304,6 +304,9 @@ impl Purse {
             {
                 self.hear_notice(turn, takings);
             }
+            &Message::Owed { payer, seq, payee } if payee == self.member && !self.is_guest => {
+                self.till.hear_owed(turn, self.payer.key(), payer, seq);
+            }
             Message::Listed { ward, listing } if listing.member == self.member => {
                 self.till.drawers[ward.index()].hear_listing(turn, listing);
             }
