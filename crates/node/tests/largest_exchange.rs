@@ -233,6 +233,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 total: takings,
                 payments: vec![(payer, seq)],
                 has_more: true,
+                tag,
             },
         },
         Message::Page { ward, name: batch, page: 2000, bytes: vec![255; PAGE_BYTES] },

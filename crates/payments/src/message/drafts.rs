@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Address, Charter, MemberId, QUORUM, RelayId, SEATS, Urgency, WardId};
 use harrow_ledger::{wire_fields, wire_variants};
 
@@ -82,8 +83,9 @@ pub struct AskListing {
     pub member: MemberId,
     pub held: Total,
     pub page: u32,
+    pub salt: Nonce,
 }
-wire_fields!(AskListing { member, held, page });
+wire_fields!(AskListing { member, held, page, salt });
 
 /// One seat's unsigned word on its ward's payments to a member.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,8 +96,24 @@ pub struct Listing {
     pub total: Total,
     pub payments: Vec<(MemberId, Seq)>,
     pub has_more: bool,
+    pub tag: Nonce,
 }
-wire_fields!(Listing { member, page, total, payments, has_more });
+wire_fields!(Listing { member, page, total, payments, has_more, tag });
+
+impl Listing {
+    /// Authenticates it as one seat's answer to that question. The secret is the member's or the witness's, and the public key
+    /// the other's.
+    pub fn tag_for(
+        &self,
+        ask: (WardId, AskListing),
+        secret: &AgreementKey,
+        other: &PublicKey,
+        charter: &Charter,
+    ) -> Nonce {
+        let untagged = Self { tag: Nonce(0), ..self.clone() };
+        Nonce::tag(&secret.shared_with(other, "harrow 2027 listing"), &(ask, untagged).to_bytes(charter))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Draft {

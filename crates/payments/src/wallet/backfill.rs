@@ -3,20 +3,23 @@
 //! One seat names the ward's payments to the member, newest first, and the ward reissues those that the till lacks, many
 //! to a certificate. Older ones come as a signed sum, with the cut that says which they are. The names are one seat's
 //! word, so nothing is concluded from them: a check says whether the till is whole, and begins this again if not.
+//! The sum would hide any name that was left out, so the till takes it only once it has read three seats' lists.
 
 use alloc::collections::BTreeSet;
 
 use harrow_base::Time;
 use harrow_charter::keys::AgreementKey;
-use harrow_charter::{Address, MemberId, Urgency};
+use harrow_charter::{Address, MemberId, RelayId, Urgency};
+use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::drawer::Drawer;
 use super::till::Till;
-use crate::message::{AskListing, Listing, Message, Request, holds_tag, notifying_seats};
-use crate::papers::{BroughtForward, Download, Endorsed, Reference, Stamp, Total, Verified};
+use crate::message::{AskListing, Listing, Message, Nonce, Request, holds_tag, notifying_seats};
+use crate::papers::{BroughtForward, Download, Endorsed, Reference, Seat, Seats, Stamp, Total, Verified};
 use crate::parameters::backfill::*;
 use crate::query::{Query, ask};
-use crate::rules::Seq;
+use crate::rules::{Seq, VOUCHERS};
 use crate::turn::Turn;
 
 pub struct Backfill {
@@ -25,6 +28,10 @@ pub struct Backfill {
     step: Step,
     /// What the ward's payments come to, by the last listing. With none, a base is fetched only for its signatures.
     goal: Option<Total>,
+    /// The last question for a page of names.
+    asked: Option<AskListing>,
+    /// The seats whose lists this run has read from end to end.
+    listers: Seats,
     /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
     query: Query,
     silences: u32,
@@ -37,17 +44,18 @@ pub struct Backfill {
 #[expect(clippy::large_enum_variant, reason = "a till has one for each ward")]
 enum Step {
     Done,
-    /// The next page of names, and whether the till lacked any on the pages before.
+    /// The next page of names, whether the till lacked any on the pages before, and the seat that gave all those.
     List {
         page: u32,
         has_lacked: bool,
+        lister: Option<Seat>,
     },
     Base,
     Cut(Verified<Endorsed<BroughtForward>>, Download),
 }
 
 impl Step {
-    const FIRST: Self = Self::List { page: 0, has_lacked: false };
+    const FIRST: Self = Self::List { page: 0, has_lacked: false, lister: None };
 }
 
 impl Backfill {
@@ -57,6 +65,8 @@ impl Backfill {
             wanted,
             step: Step::Done,
             goal: None,
+            asked: None,
+            listers: Seats::default(),
             query,
             silences: 0,
             wants_amendment: false,
@@ -84,6 +94,7 @@ impl Backfill {
         let is_for_signatures = self.goal.is_none() && matches!(self.step, Step::Base | Step::Cut(..));
         if is_for_signatures || matches!(self.step, Step::Done) {
             (self.step, self.goal, self.silences) = (Step::FIRST, None, 0);
+            (self.asked, self.listers) = (None, Seats::default());
         }
     }
 
@@ -153,41 +164,68 @@ impl Drawer {
             (self.backfill.step, self.backfill.goal) = (Step::Done, None);
             return self.backfill.wanted.clear();
         }
-        let Backfill { wanted, step, query, silences, .. } = &mut self.backfill;
+        let Backfill { wanted, step, query, silences, asked, listers, .. } = &mut self.backfill;
         let Some(attempt) = query.poll(turn) else { return };
-        let member = self.held.payee();
+        let (member, ward, mut seat) = (self.held.payee(), self.held.ward(), None);
         let request = match step {
             _ if !wanted.is_empty() => {
                 Request::Reissue((wanted.iter().copied().take(REISSUED_MAX).collect(), Some(since_start)))
             }
-            &mut Step::List { page, .. } => {
-                Request::Listing(AskListing { member, held: self.held.total(), page })
+            &mut Step::List { page, lister, .. } => {
+                // One that is silent twice running is passed over.
+                let others = listers.others().iter().filter(|_| listers.count() > 0);
+                seat = lister.filter(|_| *silences < 2).or_else(|| others.choose(turn.dice));
+                let salt = asked.map_or_else(|| Nonce(turn.dice.random()), |it| it.salt);
+                Request::Listing(*asked.insert(AskListing { member, held: self.held.total(), page, salt }))
             }
             Step::Base | Step::Done => Request::BroughtForward(member),
             Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
         };
         *silences += 1;
-        ask(turn, self.held.ward(), request, attempt);
+        match seat.map(|seat| Address::Relay(turn.charter.ward(ward).seats[seat])) {
+            Some(to) => turn.send(to, attempt.urgency(), &Message::Ask { ward, request, attempt }),
+            None => ask(turn, ward, request, attempt),
+        }
     }
 
-    pub fn hear_listing(&mut self, turn: &Turn, listing: &Listing) {
+    pub fn hear_listing(&mut self, turn: &Turn, key: &AgreementKey, from: Address, listing: &Listing) {
         let is_held = self.holds(listing.total);
         let (held, backfill) = (&self.held, &mut self.backfill);
-        let Step::List { page, has_lacked } = backfill.step else { return };
-        if page != listing.page {
+        let Step::List { page, has_lacked, lister } = backfill.step else { return };
+        let Some(asked) = backfill.asked.filter(|it| it.page == page && backfill.wanted.is_empty()) else {
             return;
-        }
+        };
+        let has_answered = |&relay: &RelayId| {
+            from == Address::Relay(relay)
+                && listing.tag
+                    == listing.tag_for(
+                        (held.ward(), asked),
+                        key,
+                        &turn.charter.relay(relay).key,
+                        turn.charter,
+                    )
+        };
+        let Some(seat) = turn.charter.ward(held.ward()).seats.iter().position(has_answered) else { return };
+        // A seat that lies or lags must not end what another's list has begun.
+        let is_first = backfill.listers.count() == 0;
+        let is_held = is_held && is_first;
         let is_lacking = |&&(payer, seq): &&(MemberId, Seq)| {
             !is_held && !held.contains_key(&(payer, seq)) && !held.is_in_base(payer, seq)
         };
         backfill.wanted = listing.payments.iter().take(LISTED_MAX).filter(is_lacking).copied().collect();
-        backfill.goal = Some(listing.total);
+        backfill.goal =
+            backfill.goal.filter(|it| !is_first && it.sum >= listing.total.sum).or(Some(listing.total));
         let has_lacked = has_lacked || !backfill.wanted.is_empty();
+        let lister = Some(seat).filter(|&it| page == 0 || lister == Some(it));
+        // The list may have shrunk while the till fetched, so that a name slipped past.
+        let may_have_skipped = page > 0 && has_lacked;
+        if lister.is_some() && !listing.has_more && !may_have_skipped {
+            backfill.listers = backfill.listers.with(seat);
+        }
         backfill.step = match () {
             () if is_held => Step::Done,
-            () if listing.has_more => Step::List { page: page.saturating_add(1), has_lacked },
-            // The list may have shrunk while the till fetched, and the base would hide any name that slipped past.
-            () if page > 0 && has_lacked => Step::FIRST,
+            () if listing.has_more => Step::List { page: page.saturating_add(1), has_lacked, lister },
+            () if backfill.listers.count() < VOUCHERS => Step::FIRST,
             () => Step::Base,
         };
         backfill.go_on(turn.now);

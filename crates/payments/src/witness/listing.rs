@@ -49,7 +49,7 @@ fn full_list(books: &Books, member: MemberId) -> Vec<(MemberId, Seq)> {
 impl Witness {
     /// Newest first. A payee who lacks none is short of one that has votes and no certificate here, so the seat sees to those.
     pub(super) fn list_payments(&mut self, turn: &mut Turn, ask: AskListing, route: Route) {
-        let (AskListing { member, held, page }, books) = (ask, self.core.books());
+        let (AskListing { member, held, page, salt: tag }, books) = (ask, self.core.books());
         let total = books.paid_by(self.ward, member);
         let short = (page == 0).then(|| short_list(books, member, total - held)).flatten();
         let short = short.filter(|it| it.len() <= LISTED_MAX);
@@ -58,11 +58,17 @@ impl Witness {
         let named = short.unwrap_or_else(|| full_list(books, member));
         let mut unexplained = named.into_iter().skip((page as usize).saturating_mul(LISTED_MAX));
         let payments = Vec::from_iter(unexplained.by_ref().take(LISTED_MAX));
-        let listing = match self.core.is_lying() {
-            true => Listing { member, page, total: held, payments: Vec::new(), has_more: false },
-            false => Listing { member, page, total, payments, has_more: unexplained.next().is_some() },
+        let mut listing = match self.core.is_lying() {
+            true => Listing { member, page, total: held, payments: Vec::new(), has_more: false, tag },
+            false => Listing { member, page, total, payments, has_more: unexplained.next().is_some(), tag },
         };
-        if is_able {
+        if is_able && turn.charter.is_member(member) {
+            listing.tag = listing.tag_for(
+                (self.ward, ask),
+                &self.agreement,
+                turn.charter.member(member).key,
+                turn.charter,
+            );
             turn.send(route.asker.0, route.attempt.urgency(), &Message::Listed { ward: self.ward, listing });
         }
         if self.is_awake() && total.sum <= held.sum {

@@ -2,11 +2,12 @@
 
 use harrow_base::Start;
 use harrow_base::disk::Disk;
-use harrow_charter::MemberId;
 use harrow_charter::stewardship::{Change, Move};
+use harrow_charter::{Address, MemberId};
 use harrow_ledger::audit::open_votes;
 use harrow_ledger::papers::{Deed, Order, Stamp, Submission, Tally};
 use harrow_payments::message::{Listing, Message, Nonce, Request};
+use itertools::Itertools;
 
 use crate::cheats::{claim, order};
 use crate::clogging::move_key;
@@ -66,7 +67,6 @@ fn and_though_the_list_shrinks_between_two_pages() {
 }
 
 #[test]
-#[should_panic(expected = "she lacks certificates")]
 fn and_though_a_false_list_names_none_of_them() {
     let mut exchange = with_cat_owed(10);
     let is_list = |it: &Message| matches!(it, Message::Listed { .. });
@@ -78,6 +78,41 @@ fn and_though_a_false_list_names_none_of_them() {
     exchange.heal();
     exchange.say(from, to, Message::Listed { ward, listing: Listing { payments: Vec::new(), ..listing } });
     assert_cat_gets(&mut exchange, 10);
+}
+
+/// Each says that the ward has paid her that much, and has the key to tag its word.
+#[test]
+fn and_though_any_two_seats_give_such_lists() {
+    for liars in (0..7).combinations(2) {
+        let mut exchange = with_cat_owed(10);
+        let (charter, relays) = (exchange.charter.clone(), exchange.charter.witnesses(CAT));
+        let liars = Vec::from_iter(liars.into_iter().map(|seat| Address::Relay(relays[seat])));
+        let is_withheld = move |from, it: &Message| {
+            liars.contains(&from)
+                && matches!(it, Message::Listed { listing, .. } if !listing.payments.is_empty())
+        };
+        let is_lost = is_withheld.clone();
+        exchange.lose(move |from, _, it| is_lost(from, it));
+        exchange.switch_on(handset(CAT));
+        for _ in 0..600 {
+            exchange.said.clear();
+            exchange.wait_s(1);
+            let withheld = exchange.said.iter().find(|(from, _, it)| is_withheld(*from, it)).cloned();
+            let Some((from @ Address::Relay(relay), to, Message::Listed { ward, mut listing })) = withheld
+            else {
+                continue;
+            };
+            let ask = exchange.said.iter().rev().find_map(|(.., it)| match it {
+                Message::Ask { request: Request::Listing(ask), .. } => Some(*ask),
+                _ => None,
+            });
+            listing.payments.clear();
+            let key = relay_secret(relay).agreement();
+            listing.tag = listing.tag_for((ward, ask.unwrap()), &key, charter.member(CAT).key, &charter);
+            exchange.say(from, to, Message::Listed { ward, listing });
+        }
+        assert_cat_gets(&mut exchange, 10);
+    }
 }
 
 /// These pay Cat 500 each in one batch, and are gone. All seven witnesses vote for it, on two sides of a cut.

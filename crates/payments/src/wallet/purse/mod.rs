@@ -308,7 +308,7 @@ impl Purse {
                 self.till.hear_owed(turn, self.payer.key(), payer, seq);
             }
             Message::Listed { ward, listing } if listing.member == self.member => {
-                self.till.drawers[ward.index()].hear_listing(turn, listing);
+                self.till.drawers[ward.index()].hear_listing(turn, self.payer.key(), from, listing);
             }
             Message::Signed { draft: Draft::BroughtForward(paper), .. }
                 if paper.body.member == self.member =>
