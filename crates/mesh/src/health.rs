@@ -73,6 +73,10 @@ pub enum Trouble {
     Deadlock {
         name: String,
     },
+    /// A witness lacks an earlier payment of this member's, and the next is stuck.
+    RecordsLost {
+        name: String,
+    },
 }
 
 impl Trouble {
@@ -116,6 +120,7 @@ impl Trouble {
             Self::Replaced => "replaced".into(),
             Self::KeyRetired { name } => ["key ", name].concat(),
             Self::Deadlock { name } => ["deadlock ", name].concat(),
+            Self::RecordsLost { name } => ["records ", name].concat(),
         }
     }
 }
@@ -178,6 +183,12 @@ impl fmt::Display for Trouble {
                 "The account of {name} cannot pay: someone who had its key signed two payments at once, and the witnesses \
                  are split between them. Have the steward move the account to a new key. It then pays again, \
                  but the larger of the two sums counts as spent."
+            ),
+            Self::RecordsLost { name } => write!(
+                out,
+                "The account of {name} is held up: a witness says that it lacks an earlier payment, which this handset \
+                 is seeking from its payee. Keep both switched on and in reach. If this lasts a day, show the steward \
+                 \"A ward that has lost its records\" in the guide to setting up a relay."
             ),
             Self::OtherVersion { is_newer, is_relay, name } => {
                 let who = if *is_relay { "Relay" } else { "A handset at" };

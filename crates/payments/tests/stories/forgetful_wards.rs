@@ -289,6 +289,18 @@ fn and_goes_on_past_a_payment_that_nobody_holds() {
     assert_eq!(exchange.outcome(request), Some(Completed), "Ann cannot pay");
 }
 
+#[test]
+fn her_handset_says_why_she_waits_for_as_long_as_she_does() {
+    let is_told = |it: &mut Exchange| it.wallet(ANN).awaiting_lost_records().eq([ANN]);
+    let (mut exchange, _) = pay_after_a_payee_has_lost_its_certificate_too();
+    assert!(is_told(&mut exchange));
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3600);
+    assert!(is_told(&mut exchange), "after a restart");
+    let (mut exchange, _) = pay_after_the_survivors_have_missed(|it| pay_each(it, &[DAN, BEN, CAT, BEN]));
+    assert!(!is_told(&mut exchange));
+}
+
 /// As `docs/relay-setup.md` advises. Only the payment that nobody holds is lost.
 #[test]
 fn a_blank_handset_goes_on_past_it_under_a_new_key() {

@@ -14,6 +14,7 @@ use crate::message::Message;
 use crate::papers::{Certificate, Record};
 use crate::rules::Seq;
 use crate::turn::Turn;
+use crate::wallet::Wallet;
 use crate::wallet::attempt::Attempt;
 
 const SPARES: Table<MemberId, Vec<Certificate>> = Table::new(0x5a);
@@ -33,7 +34,19 @@ pub(super) fn load_spares(
     if is_sound { Ok(spares) } else { Err(SPARES.damaged()) }
 }
 
+impl Wallet {
+    /// The members whose payments wait, by a witness's word, for the certificate of an earlier one.
+    pub fn awaiting_lost_records(&self) -> impl Iterator<Item = MemberId> {
+        let waits = |it: &&Purse| it.is_stuck() && it.gap_named_at == Some(it.payer.account().next);
+        self.purses.iter().filter(waits).map(|it| it.member)
+    }
+}
+
 impl Purse {
+    fn is_stuck(&self) -> bool {
+        self.attempt.as_ref().is_some_and(Attempt::is_repeated)
+    }
+
     /// For an order that has no payee, or that is for no request of this device's.
     pub(super) fn keep_spare(&mut self, turn: &mut Turn, certificate: &Certificate) {
         let spares = &mut self.spare_certificates;
@@ -44,11 +57,10 @@ impl Purse {
 
     /// The witness's word is not authenticated, so it is heeded only while an order is stuck, and as seldom as a nudge.
     pub(super) fn fill_gap(&mut self, turn: &mut Turn, seq: Seq) {
-        let is_stuck = self.attempt.as_ref().is_some_and(Attempt::is_repeated);
-        if !is_stuck || self.nudged_at.is_some_and(|at| turn.now.since(at) < NUDGE_GAP) {
+        if !self.is_stuck() || self.nudged_at.is_some_and(|at| turn.now.since(at) < NUDGE_GAP) {
             return;
         }
-        self.nudged_at = Some(turn.now);
+        (self.nudged_at, self.gap_named_at) = (Some(turn.now), Some(self.payer.account().next));
         let payer = self.member;
         let mut others = BTreeSet::new();
         for spare in &self.spare_certificates {

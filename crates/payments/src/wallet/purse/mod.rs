@@ -60,6 +60,8 @@ pub struct Purse {
     pub(super) returned_by: Option<u32>,
     /// The latest that no payee can be asked for, oldest first.
     spare_certificates: Vec<Certificate>,
+    /// The account's next number when a witness last said that it lacks an earlier one.
+    gap_named_at: Option<Seq>,
     pub(super) attempt: Option<Attempt>,
     /// What is ready for the handset's clerk to take.
     pub(super) handover: Option<Handover>,
@@ -113,6 +115,7 @@ impl Purse {
             is_guest,
             returned_by: turn.charter.returns().remove(&member),
             spare_certificates,
+            gap_named_at: None,
             attempt: None,
             handover: None,
             deliveries: Deliveries::default(),
