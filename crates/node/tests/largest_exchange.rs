@@ -244,6 +244,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
             closed: Some(batch),
             question: Question {
                 is_waking: true,
+                started: Some(Stamp(u32::MAX)),
                 has_forgotten: true,
                 wants_pledges: true,
                 of: trip.visited,

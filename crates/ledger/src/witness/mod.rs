@@ -48,7 +48,6 @@ pub use self::catch_up::{
 };
 use self::checks::Freshness;
 use self::fence::Fence;
-pub use self::fence::is_postdated;
 pub use self::locks::Locks;
 use self::lost_numbers::LostNumbers;
 pub use self::paper::Paper;
@@ -111,7 +110,7 @@ impl WitnessCore {
             books,
             locks,
             was_replaced,
-            fence: Fence::load(ward, disk)?,
+            fence: Fence::load(context.now, ward, seat, disk, start)?,
             lost_numbers: LostNumbers::load(ward, disk)?,
             deadlocked: BTreeMap::new(),
             signed: checkpoints::load_signed(ward, disk)?,

@@ -9,7 +9,7 @@ use super::WitnessCore;
 use super::fence::is_postdated;
 use super::terms::Footing;
 use crate::Context;
-use crate::papers::{DAY, Objections, Order, Phase, Seats, Submission, Tally, Verified};
+use crate::papers::{DAY, Objections, Order, Phase, Seats, Stamp, Submission, Tally, Verified};
 use crate::rules::Objection;
 
 /// What came of [`WitnessCore::vote`].
@@ -29,6 +29,11 @@ impl WitnessCore {
         submission.batch.ward == self.ward
             && (submission.is_current(charter) || !submission.batch.has_two_phases())
             && date.abs_diff(submission.batch.stamp.time()) <= DAY
+    }
+
+    /// Whether it would cast no first vote under this stamp, and would under a true new one.
+    pub fn wants_new_stamp(&self, stamp: Stamp, context: &Context) -> bool {
+        is_postdated(stamp, context) || self.fence.predates_starts(stamp, Seats::default(), context)
     }
 
     /// Adds this seat's vote to `tally`, or its prevote if the batch needs `prevotes` and has none yet. Prevotes or a
@@ -74,6 +79,7 @@ impl WitnessCore {
             || !self.is_awake()
             || signers.count() == 0 && is_postdated(submission.batch.stamp, context)
             || self.fence.bars(submission.batch.stamp, signers, context.date)
+            || self.fence.predates_starts(submission.batch.stamp, signers, context)
         {
             return None;
         }

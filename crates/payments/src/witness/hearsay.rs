@@ -8,7 +8,6 @@ use core::cell::OnceCell;
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Charter, QUORUM, Urgency};
 use harrow_ledger::witness::Books;
-use harrow_ledger::witness::is_postdated;
 
 use super::Witness;
 use crate::message::{Message, Want};
@@ -160,8 +159,8 @@ impl Witness {
         true
     }
 
-    /// A till would take a misdated payment for an earlier one, and a postdated batch gets no vote. So the first voter tells
-    /// the aggregator the date, once, in place of voting.
+    /// A till would take a misdated payment for an earlier one, and a batch that is postdated, or older than a start, gets no vote.
+    /// So the first voter tells the aggregator the date, once, in place of voting.
     /// Says whether it did. Behind queues the batch is more likely to be that old.
     pub(super) fn sends_back_misdated(&mut self, turn: &mut Turn, batch: Reference) -> bool {
         let is_sure = self.is_awake()
@@ -171,7 +170,7 @@ impl Witness {
             && !self.totals.is_market_on(turn.now);
         let is_misdated = |it: &Batch, turn: &mut Turn| {
             let is_far_out = turn.date().abs_diff(it.stamp.time()) > STAMP_ERROR_MAX;
-            is_postdated(it.stamp, &turn.context())
+            self.core.wants_new_stamp(it.stamp, &turn.context())
                 || is_sure && is_far_out && !it.has_two_phases() && !it.is_from_market()
         };
         if let Some(Rumour { submission: Some((submission, clerk)), was_sent_back, .. }) =

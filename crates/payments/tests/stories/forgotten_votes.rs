@@ -364,6 +364,34 @@ fn and_though_the_third_is_started_only_after_the_tour_has_gone_on() {
     assert_eq!(findings_after_late_starts(false, lose_disks, &[2]), [""; 0]);
 }
 
+fn put_three_back(exchange: &mut Exchange) {
+    let images = stewards_word::exchange().disks;
+    exchange.witnesses(ANN)[..3].iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
+}
+
+#[test]
+fn and_so_do_three_that_are_put_back() {
+    assert_eq!(findings_after_unheard_votes(false, put_three_back), [""; 0]);
+}
+
+#[test]
+fn and_though_a_cheat_takes_their_votes_to_each_late_voter_alone() {
+    let mut exchange = exchange();
+    let (witnesses, first) = (exchange.witnesses(ANN), submission(&exchange, order(ANN, 0, BEN, LIMIT), ANN));
+    submit_only_to(&mut exchange, &first, &[0, 1, 2]);
+    exchange.heal();
+    put_three_back(&mut exchange);
+    exchange.wait_s(300);
+    exchange.switch_on(witnesses[3]);
+    exchange.wait_s(300);
+    exchange.lose(|from, _, _| from != GUEST);
+    for witness in &witnesses[3..] {
+        exchange.submit_stubbornly(GUEST, *witness, first.clone());
+        exchange.wait_s(1);
+        assert_eq!(open_votes(&exchange.disks[witness]).unwrap(), []);
+    }
+}
+
 /// Each of the three is asked in turn to vote first. Whatever lead they accept, the fence covers.
 #[test]
 fn and_though_a_cheat_has_dated_the_batch_after_their_wiping() {

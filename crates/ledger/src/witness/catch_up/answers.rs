@@ -31,6 +31,9 @@ impl Question {
 impl WitnessCore {
     /// A peer's question may show that it has lost its memory, so that its earlier answers count for nothing.
     pub fn hear_question(&mut self, context: &mut Context, peer: Seat, question: &Question) {
+        if question.is_waking {
+            self.fence.note_start(context, peer, question.started);
+        }
         if question.has_forgotten {
             self.fence.note_loss(context, peer);
         }

@@ -6,7 +6,7 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Charter, MemberId};
 
 use super::EarlyCurb;
-use crate::papers::{Nonce, Order, Pledge, Reference, Seats, Wire};
+use crate::papers::{Nonce, Order, Pledge, Reference, Seats, Stamp, Wire};
 use crate::rules::Seq;
 use crate::wire_fields;
 
@@ -33,6 +33,8 @@ pub enum Memory {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Question {
     pub is_waking: bool,
+    /// When a waking asker started, if it knows the date.
+    pub started: Option<Stamp>,
     /// The asker's memory is [`Memory::Lost`], which it may have found out since it last answered.
     pub has_forgotten: bool,
     /// The asker is waking, or has doubts left from that, and wants the peer's locks in full.
@@ -109,6 +111,9 @@ impl Wire for Question {
         to.flag(self.is_waking);
         to.flag(self.has_forgotten);
         to.flag(self.wants_pledges);
+        if self.is_waking {
+            self.started.emit(to, charter);
+        }
         self.of.emit(to, charter);
         (*salt, *is_of_tail).emit(to, charter);
         emit_position(to, Some(*from).filter(|&from| from > 0));
@@ -120,6 +125,7 @@ impl Wire for Question {
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let (is_waking, has_forgotten, wants_pledges) = (from.flag()?, from.flag()?, from.flag()?);
+        let started = if is_waking { Wire::parse(from, charter)? } else { None };
         let (of, (salt, is_of_tail)) = (Wire::parse(from, charter)?, Wire::parse(from, charter)?);
         let (start, until) = (parse_position(from)?.unwrap_or(0), parse_position(from)?);
         let (sketch, locks_from) = Wire::parse(from, charter)?;
@@ -127,7 +133,7 @@ impl Wire for Question {
         let locks = Wire::parse(from, charter)?;
         until
             .is_none_or(|until| start <= until)
-            .then_some(Self { is_waking, has_forgotten, wants_pledges, of, holding, locks })
+            .then_some(Self { is_waking, started, has_forgotten, wants_pledges, of, holding, locks })
             .ok_or(Malformed)
     }
 }

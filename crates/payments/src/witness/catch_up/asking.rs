@@ -149,7 +149,7 @@ impl Witness {
 
     /// The question goes to the furthest, and the others overhear it on its way.
     fn ask(&mut self, turn: &mut Turn, furthest: Seat, of: Seats) {
-        let Some(question) = self.core.ask(furthest, of) else { return };
+        let Some(question) = self.core.ask(&turn.context(), furthest, of) else { return };
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
         let until = wait_until(turn, urgency, self.catch_up.waits[&furthest].silences);
         for (_, wait) in self.catch_up.waits.iter_mut().filter(|(peer, _)| of.contains(**peer)) {
