@@ -39,6 +39,9 @@ const RETRY_SPREAD: Duration = Duration::from_secs(6);
 const SLOW_ANSWER_WAIT: Duration = Duration::from_secs(600);
 /// From an objection to the next try, which leaves time for the cure to arrive first.
 const OBJECTION_WAIT: Backoff = Backoff::secs(2, 120);
+/// The same among queueing relays, once the ward has named a certificate that it lacks. That travels as a text does, and
+/// the tries of a few payers would leave it no airtime.
+const GAP_WAIT: Backoff = Backoff::secs(240, 7200);
 const REPORTS_WAIT: Backoff = Backoff::secs(40, 240);
 /// An unanswered ballot is most likely waiting for its tour, and an inquiry costs the ward as much as that tour. So it is
 /// sent again so many times before the reports are asked for anew.
@@ -71,6 +74,8 @@ pub struct Attempt {
     /// When it last answered, or else was first asked.
     answered_at: Time,
     objections: u32,
+    /// How often in a row it has had such a wait, and when the last ends.
+    gap_waits: (u32, Time),
     /// How often the number was said to be settled. Only an order that goes alone is told how.
     told_settled: u32,
     /// One that has had no answer, and the last try at which it is sent again as it is.
@@ -90,13 +95,23 @@ impl Attempt {
             stalled_at: now,
             answered_at: now,
             objections: 0,
+            gap_waits: (0, Time::ZERO),
             told_settled: 0,
             ballot: None,
         }
     }
 
     pub fn due(&self) -> Time {
-        self.rests_until.unwrap_or(self.due)
+        self.rests_until.unwrap_or(self.due).max(self.gap_waits.1)
+    }
+
+    /// The payees have been asked for a certificate that the ward lacks.
+    pub fn await_missing_record(&mut self, turn: &mut Turn) {
+        let (waits, _) = self.gap_waits;
+        self.gap_waits = match turn.is_queueing() || turn.is_any_jam_on() {
+            true => (waits + 1, turn.after_about(GAP_WAIT.after(waits))),
+            false => (0, Time::ZERO),
+        };
     }
 
     /// Whatever has held the order back has spaced its tries enough.

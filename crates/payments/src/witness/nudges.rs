@@ -85,7 +85,9 @@ impl Witness {
     /// Tells a payer of a number that was settled and is missing, as when the ward has gone on from one survivor's disk.
     /// Its payee holds the certificate, and the payer's handset is best placed to find that payee.
     pub(super) fn name_a_gap(&self, turn: &mut Turn, from: Address, orders: &[Order]) {
-        if !self.is_awake() || turn.is_queueing() || turn.is_any_jam_on() {
+        // In a rush it has most likely only missed a seal. At other times the stuck payers' own tries may be the load.
+        let is_rush = self.totals.is_market_on(turn.now) && (turn.is_queueing() || turn.is_any_jam_on());
+        if !self.is_awake() || is_rush {
             return;
         }
         let (books, charter) = (self.core.books(), turn.charter);
@@ -96,7 +98,7 @@ impl Witness {
                 .filter(|&it| books.settled(payer, it).is_none());
             // By chance, since one that nobody holds must not hide the rest.
             if let Some(&seq) = Vec::from_iter(gaps.take(GAPS_MAX)).choose(turn.dice) {
-                return turn.send(from, Urgency::Text, &Message::Lacking { payer, seq });
+                return turn.send(from, Urgency::Payment, &Message::Lacking { payer, seq });
             }
         }
     }

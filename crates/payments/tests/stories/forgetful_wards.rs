@@ -211,6 +211,26 @@ fn such_a_ward_gets_the_payments_that_its_survivors_missed_back_from_their_payee
     }
 }
 
+/// A few payers' own tries keep the relays queueing.
+#[test]
+fn and_does_so_among_queueing_relays_which_a_stuck_payer_spares() {
+    let (exchange, request) = pay_after_the_survivors_have_missed(|exchange| {
+        pay_each(exchange, &[DAN, BEN, CAT, BEN]);
+        exchange.scarcity_at_home = 0.9;
+    });
+    assert_eq!(exchange.outcome(request), Some(Completed));
+
+    let (mut exchange, _) = pay_after_a_payee_has_lost_its_certificate_too();
+    exchange.scarcity_at_home = 0.9;
+    exchange.said.clear();
+    exchange.wait_s(12 * 3600);
+    let tries = exchange
+        .said
+        .iter()
+        .filter(|(from, _, it)| *from == handset(ANN) && matches!(it, Message::Submit { .. }));
+    assert!((4..=12).contains(&tries.count()));
+}
+
 /// The first waits for word of a higher limit, and lets the second go before it.
 #[test]
 fn and_those_that_were_paid_out_of_turn() {

@@ -61,6 +61,7 @@ impl Purse {
             return;
         }
         (self.nudged_at, self.gap_named_at) = (Some(turn.now), Some(self.payer.account().next));
+        self.attempt.iter_mut().for_each(|it| it.await_missing_record(turn));
         let payer = self.member;
         let mut others = BTreeSet::new();
         for spare in &self.spare_certificates {
