@@ -24,3 +24,6 @@ To give a payment up takes a move to a new key: bug [205](205-a-blank-handset-af
 
 ## Review
 A tester showed on real processes that the count fell short when a payment had let a later one go first, so that its payee was never asked. The one who is asked by chance mends that, and `and_those_that_were_paid_out_of_turn` failed first.
+
+## Later
+The handset now has a trouble that says why the payment waits (`her_handset_says_why_she_waits…`). Bug [563](563-a-revived-ward-jams-itself.md) kept certificates from coming back when several payers waited.

@@ -25,3 +25,7 @@ A disk of 0.4.0 has no edition, so at first the upgrade itself finished a long-f
 **Cost.** Each answer to a restarted witness states the open pledges in full. A payment with two votes that is curbed while three or more seats are off is finished, where it was refused, and a curb is in force only once its restarted holders are awake. After three restart together, a keeper can be needed for a cheat's split of two against two, for two votes whose funds nobody else can prove, and for whatever two liars name in a power cut, in which their silence would halt the ward anyway. One row.
 
 **What is left.** Votes that are lost before the fifth is cast: `three_keep_to_votes_that_each_has_lost…` is expected to fail. A fence after any three starts was weighed and not built. It would bar every queued batch after a power cut, and would not stop that case.
+
+## Later
+Bug [561](561-no-fence-for-old-images.md) built a fence for starts. A stronger one was then tried, in which any *one* start bars every batch stamped up to two minutes after it.
+The story that is left then no longer ran as before, since its second voter has heard the first start. But `two_liars_leave_a_wiped_witness_in_no_doubt…` failed, and one relay that keeps restarting, or says so, would halt its ward for good.

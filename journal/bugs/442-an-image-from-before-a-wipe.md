@@ -1,12 +1,23 @@
 # 442. An image from before an earlier wipe excludes a vote that its relay did cast
-**State:** open, and beyond the fault model. A model found it by reading the proof of bug [430](430-a-restored-witness-kept-no-doubts.md), and wrote the story.
+**State:** fixed for an image that holds a rival's vote, and open for one that holds a lost curb. See *Later*. A model found it by reading the proof of bug [430](430-a-restored-witness-kept-no-doubts.md), and wrote the story.
 
 **How it shows.** A seat votes for a rival unheard, is imaged and wiped, and then is one of five that vote for the order. Put back, it is the third seat that holds the rival and denies the order. Two more signers are put back, and the rival is certified.
 
 **Cause.** The proof took each image for a state that the vote was cast from, or an earlier one. The theorem now says so.
 
-**Why it stays.** That seat holds and hears just what it would after a plain restart in a split of three to three with one relay dead. The other two then see what a restart in a split with three for the rival shows. To doubt there, a witness would have to distrust its own lock after every start, and such a split would wait for keepers with only one relay faulty.
+**Why it stayed.** That seat holds and hears just what it would after a plain restart in a split of three to three with one relay dead. The other two then see what a restart in a split with three for the rival shows. To doubt there, a witness would have to distrust its own lock after every start, and such a split would wait for keepers with only one relay faulty.
 
 **What failed.** With `Locks::exclude` turned off the story passes, but `a_split_of_three_to_two_is_settled_after_a_power_cut` fails. That would halt an account after a mere power cut, to save one after four lost disks. No other story changed.
 
-**Test.** `an_image_from_before_an_earlier_wipe_excludes_nothing` is expected to fail.
+**Test.** `an_image_from_before_an_earlier_wipe_excludes_nothing` was expected to fail.
+
+## Later
+The seat need not distrust its lock. It is enough that it is no *sure* denier: it keeps a reservation, and the other two then doubt the order. With two such images a rival still has only four seats, and three are bug 430.
+
+**Cost.** After a power cut, a cheat's split of three to two waits for keepers, as one of two to two did already. `harrow status` asks for them. One new table.
+`a_split_of_three_to_two_is_settled_after_a_power_cut` required a guess, since its seven seats hold just what they do in this bug. Its two successors demand that it is settled with no keeper while the three stay awake, and otherwise by the keepers who are asked.
+
+**Weighed and not built.** Peers could tell a seat of a waking that its disk has no trace of. That costs no availability, but those peers may be put back or wiped too, so it proves nothing.
+
+**What is left.** The image may instead hold a freeze that only its relay had, and lost in the wipe: `and_though_one_image_holds_a_freeze…` is expected to fail. That seat holds and hears what it would after a restart beside a frozen payment with two votes.
+A reservation there would have any seat that was off at the freeze cast the third vote, so two liars and ordinary restarts could finish a thief's payment. That is within the fault envelope, and this takes four lost disks.
