@@ -8,10 +8,10 @@ A refund of 3.00 was keyed in on a backup, and a forgotten refund of the whole w
 The bound was checked only at keying in. The repeat then took the larger sum of its first try, whose order no longer counted as another disk's.
 
 ## Fix
-Before anything is signed, and at a confirmation, a pending refund is held against those that have been paid. One that would pass the taking is held, and can only be released.
+Before anything is signed, and at a confirmation, a pending refund is held against the others that are paid or in line. One that would pass the taking is held, and can only be released.
 
 ## Tests
-`refunds_do_not_pass_the_taking_once_a_repeat…` failed before.
+`refunds_do_not_pass_the_taking_once_a_repeat…` failed before. So did `nor_do_two_that_would_each_fit…` under the first fix, which counted only those that were paid.
 
 ## Cost
 None.

@@ -57,15 +57,22 @@ impl Purse {
         matches!(purchase.paid_for, PaidFor::Refund(seq) if self.may_have_refunded(purchase.payee, seq))
     }
 
-    /// For one that is pending. Since it was keyed in, a repeat of another may have turned out to have given back more.
+    /// For one that is held.
     pub(super) fn is_doubtful_refund(&self, purchase: &Purchase) -> bool {
+        self.may_refund_twice(purchase) || self.refunds_pass_taking(purchase, purchase.amount)
+    }
+
+    /// Whether the refunds of the same taking that are not held, and so much more, would. Since they were keyed in, a repeat
+    /// may have turned out to have given back more.
+    fn refunds_pass_taking(&self, purchase: &Purchase, more: Amount) -> bool {
         let PaidFor::Refund(seq) = purchase.paid_for else { return false };
-        let paid = self.payer.payments().oldest_first().into_iter().filter(|(_, it)| it.is_paid());
-        let of_taking = (paid.map(|(_, it)| &it.purchase).chain([purchase]))
-            .filter(|it| (it.payee, it.paid_for) == (purchase.payee, purchase.paid_for));
-        let given: i128 = of_taking.map(|it| i128::from(it.amount)).sum();
-        self.may_refund_twice(purchase)
-            || self.till.held(purchase.payee, seq).is_some_and(|it| given > it.taking.amount.into())
+        let all = self.payer.payments().oldest_first().into_iter().map(|(_, it)| it);
+        let unheld = all.filter(|it| {
+            (it.purchase.payee, it.purchase.paid_for) == (purchase.payee, purchase.paid_for)
+                && (it.is_paid() || !matches!(it.stage, Stage::Held | Stage::Done(_)))
+        });
+        let given: i128 = unheld.map(|it| it.purchase.amount).chain([more]).map(i128::from).sum();
+        self.till.held(purchase.payee, seq).is_some_and(|it| given > it.taking.amount.into())
     }
 
     /// Whether it is a refund that would, with those that this device knows of, give back more than was paid.
@@ -86,11 +93,11 @@ impl Purse {
     }
 
     pub(super) fn release_doubtful_refunds(&mut self, turn: &mut Turn) {
-        let doubtful = self
-            .payer
-            .payments()
-            .open()
-            .filter(|(_, it)| it.stage != Stage::Held && self.is_doubtful_refund(&it.purchase));
+        let doubtful = self.payer.payments().open().filter(|(_, it)| {
+            it.stage != Stage::Held
+                && (self.may_refund_twice(&it.purchase)
+                    || self.refunds_pass_taking(&it.purchase, Amount::ZERO))
+        });
         for request in Vec::from_iter(doubtful.map(|(request, _)| request)) {
             self.payer.hold(&mut turn.context(), request);
         }

@@ -337,16 +337,22 @@ fn a_replacement_whose_only_payment_is_a_repeat_still_has_the_lost_handset_hold_
     assert_eq!((exchange.held_on(handset(ANN)), exchange.balance(CAT)), (vec![other], 100));
 }
 
+/// The taking was of 1000.
+fn restored_from_before_a_refund_of(sum: u64) -> Exchange {
+    let mut exchange = Exchange::in_use();
+    exchange.pay(BEN, ANN, 1000);
+    exchange.wait_s(300);
+    let backup = noticed(exchange.copy_disk(ANN));
+    send(&mut exchange, ID, refund(sum));
+    exchange.settle();
+    exchange.restart_from(handset(ANN), backup);
+    exchange
+}
+
 #[test]
 fn refunds_do_not_pass_the_taking_once_a_repeat_has_turned_out_to_have_given_it_all() {
     for wait_s in [0, 3600] {
-        let mut exchange = Exchange::in_use();
-        exchange.pay(BEN, ANN, 1000);
-        exchange.wait_s(300);
-        let backup = noticed(exchange.copy_disk(ANN));
-        send(&mut exchange, ID, refund(1000));
-        exchange.settle();
-        exchange.restart_from(handset(ANN), backup);
+        let mut exchange = restored_from_before_a_refund_of(1000);
         send(&mut exchange, OTHER_ID, refund(300));
         if wait_s > 0 {
             exchange.wait_s(wait_s);
@@ -356,6 +362,21 @@ fn refunds_do_not_pass_the_taking_once_a_repeat_has_turned_out_to_have_given_it_
         let answer = exchange.with_wallet(ANN, |wallet, turn| wallet.confirm(turn, OTHER_ID));
         exchange.settle();
         assert_eq!((exchange.balance(BEN), answer), (0, Err(PayError::MayBeRefunded)), "{wait_s} s");
+    }
+}
+
+#[test]
+fn nor_do_two_that_would_each_fit_beside_its_first_try() {
+    const THIRD_ID: RequestId = RequestId(1 << 42);
+    for wait_s in [None, Some(3600)] {
+        let mut exchange = restored_from_before_a_refund_of(600);
+        [OTHER_ID, THIRD_ID].into_iter().for_each(|id| send(&mut exchange, id, refund(300)));
+        wait_s.into_iter().for_each(|it| exchange.wait_s(it));
+        send(&mut exchange, ID, refund(400));
+        exchange.settle();
+        exchange.with_wallet(ANN, |wallet, turn| _ = [OTHER_ID, THIRD_ID].map(|id| wallet.confirm(turn, id)));
+        exchange.settle();
+        assert_eq!(exchange.balance(BEN), -100, "{wait_s:?}");
     }
 }
 
