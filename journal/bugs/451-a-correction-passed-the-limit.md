@@ -16,6 +16,7 @@ Not built: going by the last audit, since the member can spend after it. Nor doe
 ## Tests
 `a_correction_takes_nobody_below_their_limit` moved to the simulator's `growth.rs`, since the story of that name signed the amendment with no desk. It failed before, as did `a_balance_that_waits_again_has_its_listed_limit`.
 `no_balance_is_lowered_until_its_member_is_frozen…` has the API's refusals. Those tests have no relays, so the one about a nickname now gives a credit, and the exchange of two balances is signed outside the desk.
+`real_processes/openings.rs` has both as they were, through the API. `nor_one_who_spends_while_the_desk_asks…` holds her balance against her limit.
 
 ## Cost
 The steward freezes, waits some minutes, and thaws. The owner waits for their balance until it is earned back or the limit is raised. Freezing a member who joined later costs a question to each seat, in an exchange that kept opening balances.

@@ -284,19 +284,25 @@ fn admitting_m3(scenario: &Scenario, limit: u64, later: impl IntoIterator<Item =
     Mischief { founding: Some(founding.into()), ..mischief }
 }
 
-/// A newcomer with no credit is given Pat's 500, and spends 300 of it.
+/// A newcomer with no credit is given Pat's 500, and spends 300 of it. Also gives a vacancy where that could wait again.
+fn with_a_newcomer_who_has_spent_pats_balance(
+    later: impl IntoIterator<Item = (u64, Verb)>,
+) -> (Scenario, MemberId) {
+    let comes = [(0, Verb::Destroy { node: "h3".into() }), (2000, Verb::Recover { handset: "h3".into() })];
+    let mut scenario = found(&draft(comes.into_iter().chain([(2001, pay("m3", "m1"))]).chain(later)), 1);
+    let charter = std::sync::Arc::make_mut(&mut scenario.charter);
+    charter.openings.insert(MemberId(3), OpeningBalance { hundredths: 500, kept_for: Some("Pat".into()) });
+    charter.openings.insert(CAT, OpeningBalance { hundredths: -500, kept_for: None });
+    let free = charter.vacancies().next().unwrap().0;
+    (scenario, free)
+}
+
 #[test]
 fn a_correction_takes_nobody_below_their_limit() {
     for is_repaid in [false, true] {
         let member = MemberId(3);
-        let comes =
-            [(0, Verb::Destroy { node: "h3".into() }), (2000, Verb::Recover { handset: "h3".into() })];
-        let trade = [(2001, pay("m3", "m1"))].into_iter().chain(is_repaid.then(|| (16_000, pay("m1", "m3"))));
-        let mut scenario = found(&draft(comes.into_iter().chain(trade)), 1);
-        let charter = std::sync::Arc::make_mut(&mut scenario.charter);
-        charter.openings.insert(member, OpeningBalance { hundredths: 500, kept_for: Some("Pat".into()) });
-        charter.openings.insert(CAT, OpeningBalance { hundredths: -500, kept_for: None });
-        let to = charter.vacancies().next().unwrap().0;
+        let (scenario, to) =
+            with_a_newcomer_who_has_spent_pats_balance(is_repaid.then(|| (16_000, pay("m1", "m3"))));
 
         let tries =
             [8000, 10_001, 15_000, 25_000, 28_000].map(|at| (at, Change::Reassign { from: member, to }));
@@ -312,6 +318,35 @@ fn a_correction_takes_nobody_below_their_limit() {
         assert_eq!(spent, 500, "she is below her limit");
         assert_eq!(covered, 0, "{:?}", simulation.take_stock().troubles);
     }
+}
+
+/// Her limit of 300 covers the correction only if she spends no more.
+#[test]
+fn nor_one_who_spends_while_the_desk_asks_and_a_witness_lacks_her_freeze() {
+    let member = MemberId(3);
+    let ends = [9_990, 10_000, 10_010, 10_060, 11_001].into_par_iter().map(|at| {
+        let (id, payer, payee) = ("more".into(), "m3".into(), "m1".into());
+        let more = (at, Verb::Pay { id, payer, payee, amount: 1, handset: None });
+        let (scenario, to) =
+            with_a_newcomer_who_has_spent_pats_balance(deaf("r6", 9_900, 11_000).into_iter().chain([more]));
+        let tries = [10_001, 10_100, 10_500, 11_100, 15_000, 20_000]
+            .map(|at| (at, Change::Reassign { from: member, to }));
+        let limit = Change::Limit { member, limit: 300.try_into().unwrap() };
+        let steps = [(8000, limit), (10_000, Change::Freeze { member, is_frozen: true })];
+        let mut simulation =
+            Simulation::new(&scenario, admitting_m3(&scenario, 0, steps.into_iter().chain(tries)), ());
+        play_until(&mut simulation, 30_000);
+        let spent = handset(&scenario, &simulation, BEN)
+            .takings()
+            .iter()
+            .map(|it| i128::from(it.amount))
+            .sum::<i128>();
+        let balance = handset(&scenario, &simulation, STEWARD).charter().opening_balance(member) - spent;
+        assert_eq!(handset(&scenario, &simulation, member).balance(member), Some(balance));
+        assert!(balance >= -300, "she is below her limit after paying at {at} s");
+        balance
+    });
+    assert_eq!(ends.collect::<std::collections::BTreeSet<_>>(), [-300, 199].into());
 }
 
 /// The newcomer pays Ben and writes to him.

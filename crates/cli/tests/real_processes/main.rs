@@ -10,6 +10,7 @@ mod founding;
 mod idle;
 mod link_test;
 mod old_terms;
+mod openings;
 mod rehearsals;
 mod upgrades;
 

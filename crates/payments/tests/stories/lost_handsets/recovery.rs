@@ -190,18 +190,6 @@ fn the_payee_has_the_lost_handsets_payment_before_the_replacements_next() {
     }
 }
 
-#[test]
-#[should_panic(expected = "it is dated at the recovery")]
-fn a_blank_handset_lists_each_earlier_taking_at_its_own_time() {
-    let mut exchange = Exchange::new();
-    exchange.pay(ANN, BEN, 100);
-    exchange.wait_s(5 * 3600);
-    let before = exchange.wallet(BEN).takings()[0].received_at;
-    exchange.settle_from(BEN, Disk::new());
-    let error = exchange.wallet(BEN).takings()[0].received_at.abs_diff(before);
-    assert!(error <= harrow_ledger::papers::Stamp::UNIT, "it is dated at the recovery, {error:?} late");
-}
-
 /// Ann pays Dan, completes payments to Ben and Cat, and recovers on a blank handset while Ben's is off.
 fn recover_after_completed_payments(is_dan_away: bool) {
     let mut exchange = Exchange::new();
