@@ -26,3 +26,10 @@ One exception is kept: a payment that was already signed when a lower limit came
 ## Cost
 A refusal for want of funds can take a refresh, from the ration that checks use. Neither that nor the earlier questions were measured on a whole day.
 A payment beyond the member's funds stays pending until 20 minutes after their ward's market, and for as long as any other ward is down. If takings come meanwhile, it is paid.
+
+`market-hour-warm`, seed 1, one run each, before and after that last step and the day's other fixes. Both kept every promise, and completed 5,436 payments.
+
+| | before | after |
+|---|--:|--:|
+| relay seconds in the seven hours | 4,461 | 4,496 |
+| payments' p50 and p99, s | 69, 1,131 | 68, 979 |
