@@ -11,6 +11,7 @@ In the simulator, a blank desk was told to proceed five minutes after its start,
 Three seats of one ward that report a later edition now outweigh it. Two may lie. What they hold can be fetched, so the wait ends.
 
 That left the likeliest case: a `proceed` in the first seconds, with every relay in reach. It is now refused until each seat that the desk waits for has answered, or has been asked four times. So a restored desk releases nothing before then.
+The first form counted within one term, so a rival that kept outbidding the desk put `proceed` off for ever. `a_desk_that_a_thief_keeps_outbidding…` failed on that.
 
 ## Tests
 In `crates/sim/tests/steward/office.rs`: `a_desk_that_is_told_to_proceed…`, and `nor_over_one_that_they_have_had_no_time_to_tell_of`, which forked before its fix. `nor_over_one_that_only_relays_beyond_a_cut_hold` is expected to fail.

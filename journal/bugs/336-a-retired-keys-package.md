@@ -20,3 +20,4 @@ and asks its member for the name of the present steward, who must have given the
 ## Cost
 One or two checks on the air for each member of the handset, and up to 20 seconds. An answer counts for ten minutes. A handover goes unseen until three honest witnesses of the ward have it.
 With no relay in reach, a member who names the former steward gets that steward's file. Nor does a name tell two keys of one steward apart. Refusing outright would leave every late handset to be upgraded by hand.
+A handset that the retired key has first given rival amendments ([54](54-admitted-weaknesses.md)) can still take its file. Views give only a count, and rivals could name other witnesses anyway.

@@ -232,6 +232,25 @@ fn a_desk_outbids_a_lost_one_that_reached_two_seats_once_it_needs_them_in_place_
     assert!(wires.releases(own, &[limit(2)], &alive));
 }
 
+/// Each new term asks every seat afresh.
+#[test]
+fn a_desk_that_a_thief_keeps_outbidding_can_still_proceed_without_four_dead_seats() {
+    let scenario = scenario([]);
+    let (mut wires, alive) = (Wires::new(&scenario), &scenario.charter.witnesses(STEWARD)[..3]);
+    let own = &mut wires.start(Start::Restart);
+    let may_proceed = (0..20).any(|_| {
+        // So many starts take the seats past the term that the desk bids next.
+        for _ in 0..6 {
+            let thief = &mut wires.start(Start::Restart);
+            wires.connect(thief, alive);
+        }
+        wires.exchange(own, alive);
+        let proceed = |turn: &mut Turn| own.desk.handle_task(turn, &mut own.reader, Task::Proceed);
+        turn(&mut wires.dice, wires.now_s, &own.charter, proceed).0.is_ok()
+    });
+    assert!(may_proceed);
+}
+
 /// The seats would say the same if the amendment had gone out in a file, so it takes the steward's word to go on.
 #[test]
 #[should_panic(expected = "the desk cannot sign")]

@@ -130,6 +130,8 @@ pub struct Reports {
     /// The desk may be an old backup, and must not use an amendment's number twice.
     may_lag: bool,
     term: u32,
+    /// How often each seat has been asked since the desk was last level, in any term, since a rival can force new ones for ever.
+    askings: BTreeMap<RelayId, u32>,
     /// While it is short of airtime.
     rests_until: Time,
     /// The last lower limit that may use the airtime kept for curbs, and when their bucket will be full again.
@@ -146,6 +148,7 @@ impl Reports {
             rounds: Vec::new(),
             may_lag: false,
             term,
+            askings: BTreeMap::new(),
             rests_until: Time::ZERO,
             urgent_limits_until: 0,
             urgent_limits_rested: Time::ZERO,
@@ -156,6 +159,9 @@ impl Reports {
 
     /// At the desk's start, and when its key comes into office.
     pub fn begin(&mut self, turn: &mut Turn, start: Start) {
+        if !self.may_lag {
+            self.askings.clear();
+        }
         (self.rounds, self.may_lag) = (Vec::new(), start == Start::Restart);
         self.enrol_relays(turn);
         if self.may_lag {
@@ -373,6 +379,7 @@ impl Reports {
                 continue;
             }
             asked += 1;
+            *self.askings.entry(relay).or_default() += u32::from(need == Need::Promise);
             budget.has_reported |= need == Need::Report;
             pages += usize::from(curbs.is_some());
             if need != Need::Promise {
@@ -475,8 +482,9 @@ impl Reports {
 
     /// Whether a seat that the desk waits for has neither answered yet, nor been asked often enough to count as silent.
     pub fn is_still_asking(&self, charter: &Charter) -> bool {
-        let mut rounds = self.holding_up(charter).into_iter().map(|seat| &self.rounds[seat.index()]);
-        rounds.any(|it| it.promise.is_none() && !it.is_unanswered())
+        self.holding_up(charter).iter().any(|seat| {
+            self.rounds[seat.index()].promise.is_none() && self.askings.get(seat) < Some(&OVERDUE_TRIES)
+        })
     }
 
     /// On the steward's word, in place of the relays'.
