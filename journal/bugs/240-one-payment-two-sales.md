@@ -45,3 +45,8 @@ Fewer bits would make that common, and the table shows what more would cost.
    since a till that does not answer may still have those sales open. The account would then run out after 32,768 sales, which is 17 market days at the busiest stall.
 
 The stall has the money once in any case: no balance is wrong.
+
+A second reader tried three ways round this, on paper, and the argument holds.
+- *Bind the link to the till.* The payer makes the link, and can make one for each till.
+- *Make the tag a hash of the sale's own longer secret, the payer and the order's number.* The order still has 15 bits, so two sales agree as often, and a cheat who can pick among payers and numbers gets more tries.
+- *Give each handset a part of the numbers, by its takeover.* Two copies of one disk have the same part, and then agree more often. Fewer random bits also let a forgotten sale's tag come round sooner.

@@ -19,4 +19,4 @@ A key in each request's text.
 
 ## What is left
 A number that another sale has is passed over, and two disks can differ in that. `a_repeated_request_has_its_number_though…` is expected to fail. Refusing such an id would end it, and would refuse up to three requests in ten at a full till.
-The number also changes if the account has moved to a new key, or 0.4.0 made the first try.
+The number also changes if 0.4.0 made the first try. A move to a new key is [615](615-a-sale-asked-again-after-a-move.md).

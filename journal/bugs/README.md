@@ -377,6 +377,4 @@ Not every number is used.
 | [552](552-two-liars-drawn-in-a-row.md) | A witness could go on comparing its log with two liars alone | fixed |
 | [553](553-a-receipt-for-a-sum.md) | A stall receipted a payment whose certificate it never stored or showed | fixed |
 | [554](554-gaps-in-the-marks.md) | Five cases that the fixes for two handsets and damaged outboxes got wrong | fixed |
-| [555](555-added-backups-and-the-till.md) | Six wrong answers of a till that has been restored | open |
-| [556](556-doors-desk-and-pages.md) | Ten cases that the fixes of doors, offices, pages and sheets leave or bring | open |
 | [557](557-three-slips-of-fixes.md) | Three bugs that came with other fixes | partly fixed |
