@@ -11,7 +11,7 @@ Two procedures added a backup. A blank handset took its whole till. Any other to
 One merge serves both (`wallet/purse/day/merging.rs`). The till has all that either disk knew, and of what both knew the first record stands. Only the wallet still comes whole from one disk.
 
 - The disk that keeps its wallet keeps its ticks. The other's are fitted between them, by the dates by radio where the clocks disagree (`timeline.rs`).
-- Sales are merged by id, and a cancellation on either disk stands. Two disks can each have given out one number, so a payment is for the last sale with that number that was open when it came.
+- Sales are merged by id, and a cancellation on either disk stands unless the other saw the sale paid in time. Two disks can each have given out one number, so a payment is for the last sale with that number that was open when it came.
 - A refund is another request or number in each wallet. So what a backup noted of it is carried under its terms, and holds once this wallet knows of the refund.
 
 ## Tests

@@ -94,6 +94,21 @@ fn a_sale_that_waits_in_one_backup_and_is_paid_in_another_is_paid() {
 }
 
 #[test]
+fn and_was_paid_in_time_though_it_lapsed_on_the_disk_that_had_forgotten_that() {
+    for order in [[0, 1], [1, 0]] {
+        let mut exchange = stall();
+        let sale = ring_up(&mut exchange, 1, 1);
+        let mut older = exchange.copy_disk(BEN);
+        pay_for(&mut exchange, ANN, &sale, PRICE);
+        SALES.insert(&mut older, &sale.id, &Sale { cancelled_at: Some(exchange.now), ..sale.clone() });
+        let backups = [older, exchange.copy_disk(BEN)];
+        replace_handset(&mut exchange, 0);
+        order.repeat(2).into_iter().for_each(|at| add_backup(&mut exchange, backups[at].clone()));
+        assert!(sales(&exchange)[0].is_open(), "its payment is said to have come late");
+    }
+}
+
+#[test]
 fn takings_keep_their_dates_though_two_backups_are_restored_with_no_relay_in_reach() {
     let mut exchange = stall();
     take(&mut exchange, ANN, 100);

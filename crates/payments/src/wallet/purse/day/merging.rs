@@ -62,7 +62,7 @@ fn merge(member: MemberId, disk: &Disk, other_disk: &Disk) -> Result<Writes, Dam
     let dropped = other.links.iter().filter(|(key, _)| is_dropped(key));
     let dropped = BTreeSet::from_iter(dropped.filter_map(|(_, linked)| linked.sale()));
     let sales = other.sales.values().filter(|sale| !dropped.contains(&sale.number));
-    merge_sales(member, disk, sales, &mut writes)?;
+    merge_sales(member, disk, sales, &(&own.paid_in_time() | &other.paid_in_time()), &mut writes)?;
     for (&entry, ticks) in other.refunds.iter().filter(|(entry, _)| other.had_first(&own, **entry)) {
         CARRIED_REFUNDS.put(&mut writes, &(member, entry), ticks);
     }
@@ -97,12 +97,13 @@ fn merge_links(links: [Option<&LinkedOrder>; 2], arrived: Tick) -> Option<Linked
     Some(LinkedOrder { heard, certified: Some(arrived), ..first })
 }
 
-/// A sale was opened when either disk first opened it, and is cancelled if either cancelled it. An id that the disk has
-/// given to another sale stays with that.
+/// A sale was opened when either disk first opened it, and is cancelled if either cancelled it, unless the other saw it
+/// `paid_in_time`. An id that the disk has given to another sale stays with that.
 fn merge_sales<'a>(
     seller: MemberId,
     disk: &Disk,
     others: impl Iterator<Item = &'a Sale>,
+    paid_in_time: &BTreeSet<RequestId>,
     writes: &mut Writes,
 ) -> Result<(), Damaged> {
     let mut sales = SALES.load::<BTreeMap<_, _>>(disk)?;
@@ -112,7 +113,10 @@ fn merge_sales<'a>(
         if terms(own) == terms(other) {
             let (first, second) = if other.age() < own.age() { (other, &*own) } else { (&*own, other) };
             *own = Sale {
-                cancelled_at: first.cancelled_at.or(second.cancelled_at),
+                cancelled_at: first
+                    .cancelled_at
+                    .or(second.cancelled_at)
+                    .filter(|_| !paid_in_time.contains(&other.id)),
                 opened_on: first.opened_on.or(second.opened_on),
                 ..first.clone()
             };
@@ -178,6 +182,22 @@ impl Rows {
         rows.sales.retain(|_, sale| sale.seller == member);
         rows.open = rows.open.or_else(|| rows.day_of_last_line());
         Ok(rows)
+    }
+
+    /// The sales that are not cancelled, and whose price the stall has had in one payment or holds in parts.
+    fn paid_in_time(&self) -> BTreeSet<RequestId> {
+        let (mut parts, mut refunded) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, i128>::new());
+        self.links.values().for_each(|linked| parts.entry(linked.sale()).or_default().push(linked));
+        for refund in self.refunds.keys() {
+            *refunded.entry((refund.customer, refund.seq)).or_default() += i128::from(refund.amount);
+        }
+        let is_paid = |sale: &&Sale| {
+            let named = parts.get(&Some(sale.number)).into_iter().flatten();
+            let orders = named.filter(|it| it.certified >= Some(sale.opening.tick)).map(|it| it.order);
+            let held = orders.clone().map(|it| it.amount() - refunded.get(&(it.payer, it.seq)).unwrap_or(&0));
+            orders.map(|it| it.amount()).fold(held.sum(), i128::max) >= sale.amount.into()
+        };
+        self.sales.values().filter(|sale| sale.is_open()).filter(is_paid).map(|sale| sale.id).collect()
     }
 
     /// For a disk that has never had the date.
