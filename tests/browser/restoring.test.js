@@ -226,15 +226,20 @@ test("a handset that has lost a page of amendments fetches them again, and keeps
   await expect.poll(() => ada("sent").catch(String)).toContain("Welcome to the valley");
 });
 
-test("a moved account that is recovered under an older charter is told so, and its old backup opens", async ({ valley }) => {
-  const [ada, env] = [as(valley, "Ada"), { HARROW_WORDS: await valley.words("Ada") }];
-  await receive(valley, "Ada", "under the old key");
-  await ada("backup", file("ada.harrow"));
-  await lose(valley, "Ada");
+async function loseAndMove(valley, member) {
+  const env = { HARROW_WORDS: await valley.words(member) };
+  await lose(valley, member);
   await steward(valley, "charter", file("charter.bin"));
   const { slip } = JSON.parse(await harrow(["keys", "--json", "move", "--charter", file("charter.bin")], env));
   await steward(valley, "move", slip);
   await expect.poll(async () => (await valley.api("Sam", "/v1/steward")).body.amendments.at(-1).in_force).toBe(true);
+}
+
+test("a moved account that is recovered under an older charter is told so, and its old backup opens", async ({ valley }) => {
+  const ada = as(valley, "Ada");
+  await receive(valley, "Ada", "under the old key");
+  await ada("backup", file("ada.harrow"));
+  await loseAndMove(valley, "Ada");
 
   await recover(valley, "Ada");
   await expect.poll(() => ada("account")).toContain("has been moved to a new key");
@@ -265,6 +270,31 @@ test("a sale that is repeated after a restore does not ask its customer again, n
   await as(valley, "Ada")("text", "Hugo", "Thank you");
   await expect.poll(requests).toContain("Thank you");
   expect(await requests()).toEqual(["Please pay", "Thank you"]);
+});
+
+test("a sale that is repeated after a move to a new key has its first number", async ({ valley }) => {
+  const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
+  const { number } = await sell();
+  await loseAndMove(valley, "Ada");
+  await steward(valley, "charter", file("charter.bin"));
+  await recover(valley, "Ada", "--charter", file("charter.bin"));
+  await whileOff(valley, "Ada", () => {});
+  expect(await sell()).toMatchObject({ number });
+});
+
+test("a cancelled sale that is repeated on a blank handset stays cancelled", async ({ valley }) => {
+  const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
+  await sell();
+  await valley.api("Ada", "/v1/sales/4242/cancel", {});
+  await expect.poll(() => valley.cli("Hugo", ["inbox"])).toContain("Cancelled");
+  await lose(valley, "Ada");
+  await recover(valley, "Ada");
+  await sell();
+  await as(valley, "Ada")("text", "Hugo", "Thank you");
+  await expect.poll(() => valley.cli("Hugo", ["inbox"])).toContain("Thank you");
+  const { state } = await sell();
+  test.fail();
+  expect(state).toBe("cancelled");
 });
 
 test("a refund that is repeated before a recovered till has its taking again is not told that there was none", async ({ valley }) => {
