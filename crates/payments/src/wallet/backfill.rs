@@ -32,6 +32,9 @@ pub struct Backfill {
     asked: Option<AskListing>,
     /// The seats whose lists this run has read from end to end.
     listers: Seats,
+    /// A list may never end. So one that has this many more pages than the till's takings would fill is left for
+    /// another seat's, which may have twice as many.
+    spare_pages: u32,
     /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
     query: Query,
     silences: u32,
@@ -67,6 +70,7 @@ impl Backfill {
             goal: None,
             asked: None,
             listers: Seats::default(),
+            spare_pages: 0,
             query,
             silences: 0,
             wants_amendment: false,
@@ -164,7 +168,7 @@ impl Drawer {
             (self.backfill.step, self.backfill.goal) = (Step::Done, None);
             return self.backfill.wanted.clear();
         }
-        let Backfill { wanted, step, query, silences, asked, listers, .. } = &mut self.backfill;
+        let Backfill { wanted, step, query, silences, asked, listers, spare_pages, .. } = &mut self.backfill;
         let Some(attempt) = query.poll(turn) else { return };
         let (member, ward, mut seat) = (self.held.payee(), self.held.ward(), None);
         let request = match step {
@@ -173,7 +177,7 @@ impl Drawer {
             }
             &mut Step::List { page, lister, .. } => {
                 // One that is silent twice running is passed over.
-                let others = listers.others().iter().filter(|_| listers.count() > 0);
+                let others = listers.others().iter().filter(|_| listers.count() > 0 || *spare_pages > 0);
                 seat = lister.filter(|_| *silences < 2).or_else(|| others.choose(turn.dice));
                 let salt = asked.map_or_else(|| Nonce(turn.dice.random()), |it| it.salt);
                 Request::Listing(*asked.insert(AskListing { member, held: self.held.total(), page, salt }))
@@ -224,6 +228,12 @@ impl Drawer {
         }
         backfill.step = match () {
             () if is_held => Step::Done,
+            () if listing.has_more
+                && page.saturating_sub(backfill.spare_pages) as usize > held.len() / LISTED_MAX =>
+            {
+                backfill.spare_pages = backfill.spare_pages.saturating_mul(2).max(1);
+                Step::FIRST
+            }
             () if listing.has_more => Step::List { page: page.saturating_add(1), has_lacked, lister },
             () if backfill.listers.count() < VOUCHERS => Step::FIRST,
             () => Step::Base,

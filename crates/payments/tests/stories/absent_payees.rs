@@ -80,16 +80,25 @@ fn and_though_a_false_list_names_none_of_them() {
     assert_cat_gets(&mut exchange, 10);
 }
 
-/// Each says that the ward has paid her that much, and has the key to tag its word.
 #[test]
 fn and_though_any_two_seats_give_such_lists() {
+    assert_empty_pages_hide_nothing(false);
+}
+
+#[test]
+fn or_lists_that_never_end() {
+    assert_empty_pages_hide_nothing(true);
+}
+
+/// Two seats give the ward's true total and no names, each with its tag.
+fn assert_empty_pages_hide_nothing(has_more: bool) {
     for liars in (0..7).combinations(2) {
         let mut exchange = with_cat_owed(10);
         let (charter, relays) = (exchange.charter.clone(), exchange.charter.witnesses(CAT));
         let liars = Vec::from_iter(liars.into_iter().map(|seat| Address::Relay(relays[seat])));
         let is_withheld = move |from, it: &Message| {
             liars.contains(&from)
-                && matches!(it, Message::Listed { listing, .. } if !listing.payments.is_empty())
+                && matches!(it, Message::Listed { listing, .. } if !listing.payments.is_empty() || listing.has_more != has_more)
         };
         let is_lost = is_withheld.clone();
         exchange.lose(move |from, _, it| is_lost(from, it));
@@ -106,11 +115,12 @@ fn and_though_any_two_seats_give_such_lists() {
                 Message::Ask { request: Request::Listing(ask), .. } => Some(*ask),
                 _ => None,
             });
-            listing.payments.clear();
+            (listing.payments, listing.has_more) = (Vec::new(), has_more);
             let key = relay_secret(relay).agreement();
             listing.tag = listing.tag_for((ward, ask.unwrap()), &key, charter.member(CAT).key, &charter);
             exchange.say(from, to, Message::Listed { ward, listing });
         }
+        assert_eq!(exchange.takings(CAT).len(), 11, "she lacks certificates while they lie");
         assert_cat_gets(&mut exchange, 10);
     }
 }
