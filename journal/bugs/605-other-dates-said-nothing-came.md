@@ -11,7 +11,7 @@ The warning needed the date of the recovery, which is saved only once a relay ha
 A guest, and a replacement that is not yet checked, may lack any day.
 
 ## Tests
-`neither_a_guest_nor_an_unchecked_replacement…` failed before.
+`neither_a_guest_nor_an_unchecked_replacement…` failed before. `a_date_with_no_day_may_be_short…` failed under a first fix, which covered only a till with no ended day.
 
 ## Cost
 None.

@@ -97,6 +97,16 @@ async fn a_date_that_has_a_day_may_be_short_if_a_recovery_has_brought_takings_th
     }
 }
 
+/// The till is unchecked, and its disk is known to be old.
+#[tokio::test]
+async fn a_date_with_no_day_may_be_short_though_an_old_disk_has_an_earlier_day() {
+    let (on, (lines, dropped)) = (Time::from_secs(3600), Default::default());
+    let ended =
+        Day { began_on: on, dated_on: on, ended_on: Some(on), may_be_incomplete: false, lines, dropped };
+    let (_, day) = date_with(Some(ended), &[(125, false)], "UTC").await;
+    assert_eq!([&day["total"], &day["may_be_incomplete"]], [&json!(0), &json!(true)]);
+}
+
 /// Both takings are in one of the relays' days, and at least one of these zones has its midnight between them.
 #[tokio::test]
 async fn a_date_has_only_its_own_takings_in_a_zone_whose_midnight_is_not_the_exchanges() {

@@ -31,7 +31,7 @@ impl Period {
         span_s: Option<&Range<f64>>,
         hides_ended_days: bool,
     ) -> Result<Self, Problem> {
-        let DayBook { ended: mut days, open, whole_from, first_tick } =
+        let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick } =
             turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
         let last_date = |day: &Day| day.lines.iter().map(|line| line.date).fold(day.dated_on, Time::max);
@@ -77,6 +77,7 @@ impl Period {
             trade: lines.map(|line| (line.entry, *line)).collect(),
             since_s: span_s.map(|span_s| span_s.start).or(began_s).unwrap_or_default(),
             may_be_incomplete: may_lack_days && (days.is_empty() || has_unplaced)
+                || may_lack_any_day && days.is_empty()
                 || days.iter().any(|it| it.may_be_incomplete),
             first_tick,
             days,

@@ -43,6 +43,8 @@ pub struct DayBook {
     pub open: Day,
     /// Days before this date may be missing.
     pub whole_from: Option<Time>,
+    /// So may any other, at a guest or until a replacement is checked.
+    pub may_lack_any_day: bool,
     /// What has come since the disk was blank or restored has this tick or a later one. If it never was, since the start.
     pub first_tick: Tick,
 }
@@ -114,8 +116,7 @@ impl Purse {
     pub(in crate::wallet) fn day_book(&mut self, turn: &mut Turn) -> DayBook {
         self.tend_day(turn);
         let start = self.current_day(turn);
-        let knows_no_date = self.may_lack_any_day() && self.days.book.days().next().is_none();
-        let whole_from = if knows_no_date { Some(Time::NEVER) } else { self.days.whole_from };
+        let (whole_from, may_lack_any_day) = (self.days.whole_from, self.may_lack_any_day());
         let open = self.day_of(start, self.open_lines(turn.charter, |tick, date| !start.follows(tick, date)));
         // These are saved once a relay has given the date.
         let unsaved = self
@@ -125,7 +126,7 @@ impl Purse {
         let mut ended = Vec::from_iter(self.days.book.days().cloned().chain(unsaved));
         ended.sort_by_key(|day| day.began_on);
         let first_tick = self.days.first_tick.unwrap_or(self.till.first_tick());
-        DayBook { ended, open, whole_from, first_tick }
+        DayBook { ended, open, whole_from, may_lack_any_day, first_tick }
     }
 
     pub(in crate::wallet) fn end_day(&mut self, turn: &mut Turn) {

@@ -263,7 +263,7 @@ fn neither_a_guest_nor_an_unchecked_replacement_says_that_it_has_every_day() {
     exchange.switch_on(GUEST);
     let guests = exchange.with_wallet_at(GUEST, |it, turn| it.day_book(turn, ANN)).unwrap();
     for book in [guests, day_book(&mut exchange)] {
-        assert!(book.whole_from >= Some(exchange.now));
+        assert!(book.may_lack_any_day);
     }
 }
 
