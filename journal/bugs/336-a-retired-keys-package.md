@@ -1,5 +1,5 @@
 # 336. A handset that missed a handover takes the retired key's package
-**State:** fixed. Found by a model, reading the daemon.
+**State:** fixed, but for the cases under *Cost*. Found by a model, reading the daemon.
 
 ## How it showed
 A handset that has heard no relay takes a file from the steward of its old charter.
