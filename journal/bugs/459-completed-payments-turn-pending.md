@@ -11,6 +11,8 @@ By reading: an order has one bit, `all_receipted`, so one absent payee pins `unr
 Such a line is now `unreceipted`, "Paid, not confirmed", until its payee answers. That is all that the handset knows. A model found the same after a run of payments with every payee on, since no order in a run has the bit.
 
 **Left open:** it is not `completed`. A longer order would not mend that for the last payment: only the lost disk and the payee know of its receipt, and the witnesses hold the same either way. So orders were left as they are.
+A model also found that a `completed` line turns `unreceipted` when its payee leaves. A payer that gives up on a leaver sets the bit too, so the bit then proves nothing. Keeping the state that was last shown was weighed and not built:
+a blank handset with an old charter would keep `completed` for a payment that its payee never got.
 
 ## Tests
-"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail.
+"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail, and so is "a recovered payment stays completed once its payee has left".

@@ -226,7 +226,7 @@ fn state(state: State, has_moved: bool) -> &'static str {
         State::Completed => "completed",
         State::Refused => "refused",
         State::Released => "released",
-        State::Unreceipted => "paid, but the payee left the exchange without confirming it",
+        State::Unreceipted => "paid, but the payee has not confirmed it to this handset",
         State::Lapsed => {
             "lapsed: it is from an old backup or a deadlock, and will not be paid now, so ask the payee whether it was"
         }

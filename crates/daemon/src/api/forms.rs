@@ -158,7 +158,8 @@ pub enum State {
     Released,
     /// It came back with a backup older than the witnesses' records. Only the payee may know whether it was paid.
     Lapsed,
-    /// It is final and the money has moved, but its payee left the exchange without confirming it.
+    /// It is final and the money has moved, but its payee left the exchange without confirming it. Or another disk made
+    /// it, and this one knows of no receipt.
     Unreceipted,
 }
 
