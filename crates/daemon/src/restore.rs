@@ -18,7 +18,7 @@ use crate::{Folder, Store, StoreError, run};
 
 const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts and a steward's audits. \
     Restore it again once everyone who shared the handset has entered their recovery words.";
-const HAS_OWN_PAYMENTS: &str = "This handset has payments or sales of its own, so it has kept those and not the backup's. It has added the backup's takings and days.";
+const HAS_OWN_PAYMENTS: &str = "This handset has payments or sales of its own, so the backup's list of payments that you made was left out. It has added the backup's takings, sales and days.";
 const HAS_OWN_TEXTS: &str = "Where this handset has written to someone since, the texts that the backup had sent to them were left out.";
 const UNVOUCHED_DESK: &str = "A steward's key in the backup was left out, since no member who has held this handset's desk sealed it. \
     If they have been appointed since, give the handset today's charter, and restore the backup again.";
