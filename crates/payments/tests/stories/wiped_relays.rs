@@ -85,6 +85,22 @@ fn and_though_the_witness_that_it_asks_first_has_yet_to_get_its_history_back() {
     assert_cat_gets_every_certificate(&mut exchange);
 }
 
+/// A till takes a sum once it has read three lists.
+#[test]
+fn such_a_witness_gives_no_list_that_could_count_as_one_of_three() {
+    let mut exchange = with_a_payee_away();
+    exchange.wait_s(WEEK_S);
+    let wiped = exchange.witnesses(ANN)[0];
+    exchange.lose(|_, _, it| matches!(it, Message::AskArchive { .. }));
+    exchange.restart_from(wiped, Disk::new());
+    exchange.wait_s(600);
+    exchange.said.clear();
+    assert_cat_gets_every_certificate(&mut exchange);
+    assert!(
+        !exchange.said.iter().any(|(from, _, it)| *from == wiped && matches!(it, Message::Listed { .. }))
+    );
+}
+
 #[test]
 fn a_witness_that_votes_has_not_caught_up_while_it_lacks_records_or_history_even_after_a_restart() {
     let losses: [fn(&Message) -> bool; 2] = [
