@@ -15,4 +15,4 @@ A model also found that a `completed` line turns `unreceipted` when its payee le
 a blank handset with an old charter would keep `completed` for a payment that its payee never got.
 
 ## Tests
-"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail, and so is "a recovered payment stays completed once its payee has left".
+"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail, and so is `and_stays_so_once_its_payee_has_left`.

@@ -41,17 +41,3 @@ test("the repeat of a refund that a lost disk paid is answered, though a held on
   expect(await refund(1)).toMatchObject({ amount: 600, repeated: true });
   expect((await read(valley, "Bruno", "takings")).map((it) => it.amount)).toEqual([600]);
 });
-
-test("a recovered payment stays completed once its payee has left", async ({ valley }) => {
-  for (const [payer, payee] of [["Ada", "Hugo"], ["Hugo", "Bruno"]]) await valley.cli(payer, ["pay", payee, "1", "--wait"]);
-  await replace(valley, "Ada");
-  const states = async () => (await read(valley, "Ada", "statement")).lines.map((it) => it.state);
-  await expect.poll(states).toEqual(["completed"]);
-  await expect(() => valley.cli("Sam", ["steward", "leave", "Hugo"])).toPass();
-  await expect.poll(async () => {
-    await valley.cli("Ada", ["refresh"], PIN);
-    return valley.cli("Ada", ["directory"], PIN);
-  }).not.toContain("Hugo");
-  test.fail();
-  expect(await states()).toEqual(["completed"]);
-});

@@ -13,6 +13,7 @@ mod recovery;
 mod relays;
 mod releases;
 mod repairs;
+mod statements;
 mod support;
 mod terms;
 mod texts;

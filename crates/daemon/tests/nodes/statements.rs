@@ -1,0 +1,41 @@
+//! What a statement says of the payments that another disk made.
+
+use harrow_base::Time;
+use harrow_base::disk::{Table, Writes};
+use harrow_charter::signature::Pairings;
+use harrow_charter::stewardship::{Amendment, Change, Membership};
+use harrow_daemon::{Store, run_handset};
+use harrow_ledger::papers::{Deed, Order};
+use serde_json::Value;
+
+use crate::support::{AMENDMENTS, folder, get, start, steward, unpack, with_steward};
+
+/// Ada's payment to Bruno was receipted before these changes to his membership.
+async fn state_after(changes: &[Membership]) -> Value {
+    let valley = unpack("12");
+    let (mut charter, payer, mut writes) =
+        (with_steward(&valley), folder(&valley, "payer"), Writes::default());
+    let [ada, member] = ["Ada", "Bruno"].map(|name| charter.named(name).unwrap());
+    let order = Order::plain(ada, 90, Deed::Pay { payee: member, amount: 4711.try_into().unwrap() });
+    Table::new(0x47).put(&mut writes, &(ada, order.seq), &(order, Time::ZERO));
+    for &membership in changes {
+        let amendment = Amendment::sign(Change::Membership { member, membership }, &steward(), &charter);
+        AMENDMENTS.put(&mut writes, &amendment.number, &amendment);
+        charter = charter.amended(&amendment, &Pairings).unwrap();
+    }
+    Store::open(&payer.database()).unwrap().keep(&writes).unwrap();
+    let statement = get(&start(payer, run_handset).await, "/v1/statement").await;
+    statement["lines"].as_array().unwrap().iter().find(|it| it["amount"] == -4711).unwrap()["state"].clone()
+}
+
+#[tokio::test]
+async fn a_recovered_payment_that_was_receipted_is_completed() {
+    assert_eq!(state_after(&[Membership::Leaving]).await, "completed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is no longer completed")]
+async fn and_stays_so_once_its_payee_has_left() {
+    let state = state_after(&[Membership::Leaving, Membership::Left]).await;
+    assert_eq!(state, "completed", "it is no longer completed");
+}
