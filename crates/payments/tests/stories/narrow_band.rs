@@ -101,3 +101,16 @@ fn one_who_stays_in_a_square_that_has_gone_quiet_is_not_held_as_if_at_home() {
     exchange.wait_s(4200);
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
+
+/// Word of a jam dies 48 minutes after the last claim, true or forged.
+#[test]
+fn a_false_claim_of_a_jam_holds_a_payment_that_is_taken_home_for_less_than_an_hour() {
+    for claimed_at in (0..12).map(|it| it * 900) {
+        let (mut exchange, request) = turned_away();
+        (exchange.market, exchange.is_jammed) = (None, true);
+        exchange.wait_s(claimed_at + 48 * 60);
+        exchange.is_jammed = false;
+        exchange.wait_s(12 * 60);
+        assert_eq!(exchange.outcome(request), Some(Completed), "last claimed after {claimed_at} s");
+    }
+}

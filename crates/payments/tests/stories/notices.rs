@@ -399,6 +399,21 @@ fn a_balance_that_lacks_a_dead_payers_payment_is_dated_before_it_and_a_check_fin
     exchange.assert_balance_is_dated(BEN, paid_from, 1100);
 }
 
+pub fn assert_true_or_unchecked(exchange: &mut Exchange, member: MemberId, truth: i128) {
+    let is_checked = exchange.is_balance_checked(handset(member), member);
+    assert!(!is_checked || exchange.balance(member) == truth, "a stale balance is called checked");
+}
+
+#[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_balance_is_not_called_checked_before_the_first_notice() {
+    let mut exchange = Exchange::new();
+    orphan_payment(&mut exchange, BEN);
+    exchange.heal();
+    exchange.wait_s(600);
+    assert_true_or_unchecked(&mut exchange, BEN, 1100);
+}
+
 #[test]
 fn a_check_that_is_asked_for_during_the_one_after_a_start_is_not_dropped() {
     let mut exchange = Exchange::new();

@@ -10,6 +10,7 @@ use harrow_payments::message::Message;
 use super::with_a_replacement;
 use crate::exchange::*;
 use crate::kinds::*;
+use crate::notices::assert_true_or_unchecked;
 use crate::stewards_word;
 
 /// The longest that a replacement in so small a ward calls its balance checked on old answers.
@@ -356,4 +357,18 @@ fn a_replacement_that_has_been_restarted_proves_its_takings_again_on_meeting_the
     exchange.bring_back(replacement);
     exchange.wait_s(3 * 3600);
     assert_eq!((exchange.is_balance_checked(handset(ANN), ANN), exchange.balance(ANN)), (true, -2950));
+}
+
+#[test]
+#[should_panic(expected = "a stale balance is called checked")]
+fn a_replacements_balance_is_not_called_checked_just_after_the_lost_handset_was_paid() {
+    assert_true_or_unchecked(&mut after_the_lost_handset_was_paid(), ANN, -950);
+}
+
+#[test]
+fn a_replacements_balance_is_not_called_checked_with_a_new_taking_and_without_the_lost_handsets_payment() {
+    let mut exchange = after_the_lost_handset_paid_its_own_member();
+    exchange.pay(CAT, ANN, 50);
+    exchange.wait_s(60);
+    assert_true_or_unchecked(&mut exchange, ANN, 30);
 }

@@ -146,8 +146,7 @@ fn while_the_air_is_quiet_an_unchecked_till_takes_no_old_payment_whatever_its_st
 
 #[test]
 fn a_busy_unchecked_till_does_not_call_a_sale_paid_by_an_old_payment_stamped_just_after_its_start() {
-    let (mut exchange, sale) = cheat_an_unchecked_old_disk(300, true);
-    assert!(!exchange.is_sale_proven(VENDOR, sale, 450), "an old payment paid a new sale");
+    assert!(!does_an_unchecked_old_disk_take_an_old_payment(300, true), "an old payment paid a new sale");
 }
 
 /// Ben's till has been on for ten minutes, and is not checked. Ann pays its sale, and the certificate is held up while
