@@ -341,6 +341,35 @@ fn one_who_goes_home_brings_a_text_through_a_stop_of_most_of_an_hour_and_sends_n
     assert!(days >= 7, "{days}");
 }
 
+/// There the relays take a text on after half an hour, and so overtake a longer stop.
+#[test]
+fn from_a_small_market_a_text_comes_by_hand_through_a_short_stop_and_arrives_despite_a_long_one() {
+    let [short, _] = [1200, 3300].map(|stop_s| {
+        days_by_hand(10, |valley| {
+            write(valley, SHOPPER, STAYER);
+            valley.carry(FRIEND, WEST);
+            trade(valley, stop_s);
+            walk(valley, FRIEND, EAST);
+            assert!(stop_s < 1800 || valley.has(STAYER, LETTER));
+            STAYER
+        })
+    });
+    assert!(short >= 7, "{short}");
+}
+
+#[test]
+fn what_was_shared_with_another_village_at_a_small_market_arrives_within_the_hour() {
+    let atlas = two_villages_and(survey(), &[WEST]);
+    for seed in 0..10 {
+        let valley = &mut market_day_in(atlas.clone(), seed);
+        write(valley, SHOPPER, WESTERNER);
+        trade(valley, 180);
+        walk(valley, SHOPPER, EAST);
+        trade(valley, 3000);
+        assert!(valley.has(WESTERNER, LETTER), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_text_that_was_carried_is_no_older_than_it_says() {
     let days = days(|valley| {
