@@ -393,9 +393,9 @@ def every_node_is_upgraded(valley, sam, ann, bob, cat, farm):
         handset.cursors = {}
     earlier, valley.harrow = valley.harrow, valley.latest_harrow
     together(lambda node: node.start(), running)
-    # A later version may add fields.
+    # A later version may add fields, which say nothing of an old notice.
     upgraded = ann.aside("/v1/feed", member="ann")["notices"]
-    kept = [{field: value for field, value in new.items() if field in old} for old, new in zip(notices, upgraded)]
+    kept = [{field: value for field, value in new.items() if field in old or value} for old, new in zip(notices, upgraded)]
     valley.expect("A12", "the feed outlasts an upgrade", kept, notices)
     for payee, amount in (cat, 1200), (ann, 1300):
         valley.expect("A11", f"the payment of {amount} arrives", valley.wait_for(lambda: payee.find("takings", amount=amount), 6))

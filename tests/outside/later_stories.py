@@ -59,10 +59,10 @@ def rolls_are_called(valley: Valley, sam: Handset, ann: Handset, bob: Handset, c
 def roll_is_called_as_relays_start(valley: Valley, ann: Handset, bob: Handset, cat: Handset) -> None:
     pays(valley, ann, "bob", 100)
     valley.sleep(HOUR)
-    for handset, names in (ann, ["r3"]), (bob, ["r0", "r5", "r6"]), (cat, list(valley.relays)):
+    for handset, names, within_s in (ann, ["r3"], CALL_S), (bob, ["r0", "r5", "r6"], CALL_S), (cat, list(valley.relays), START_UP_S):
         together(lambda name: valley.relays[name].restart(), names)
         valley.sleep(10)
-        valley.expect("A13", f"silent just after {len(names)} relays have started", calls_the_roll(valley, handset, START_UP_S), [])
+        valley.expect("A13", f"silent just after {len(names)} relays have started", calls_the_roll(valley, handset, within_s), [])
         valley.sleep(1800)
     valley.relays["r1"].kill()
     valley.relays["r4"].restart()
