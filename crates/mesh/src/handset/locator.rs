@@ -248,14 +248,13 @@ impl Locator {
         }
         if self.place.spot != before.spot {
             self.note_move(atlas, now, before.spot, site, snr_db);
-            self.keeper_said_gone = None;
+            (self.keeper_heard, self.keeper_said_gone) = (now, None);
             self.wanderings = (self.wanderings + u8::from(is_unkept)).min(WANDERINGS_MAX);
         }
         if self.place != before {
             let is_close = now.since(core::mem::replace(&mut self.moved_at, now)) < FLAP;
             self.tell_doublings =
                 if is_close { (self.tell_doublings + 1).min(TELL_DOUBLINGS_MAX) } else { 0 };
-            self.keeper_heard = now;
             self.tell_soon(now);
         }
         was_lost || self.place != before

@@ -64,8 +64,10 @@ impl Whereabouts {
         self.known.get(&pocket).is_some_and(|known| known.is_told)
     }
 
+    /// Whether it has left this spot, and would send word of coming back. A guest sends none.
     pub fn has_left(&self, pocket: Pocket, spot: SiteId) -> bool {
-        self.known.get(&pocket).is_some_and(|known| known.left == Some(spot))
+        matches!(pocket, Pocket::Handset(_))
+            && self.known.get(&pocket).is_some_and(|known| known.left == Some(spot))
     }
 
     pub fn find(&self, atlas: &Atlas, now: Time, pocket: Pocket) -> Option<(Place, Time)> {

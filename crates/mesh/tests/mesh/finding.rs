@@ -122,14 +122,59 @@ fn a_visitor_whose_keeper_is_dead_does_not_take_itself_for_home_for_hours() {
     assert!(missed.iter().sum::<usize>() < 20 * 2, "of ten texts, so many did not come: {missed:?}");
 }
 
+/// A wallet's later tries go as texts, and bear no age.
+fn ask_again(valley: &mut Valley, from: usize, to: usize, bytes: &[u8]) {
+    let parcel = Parcel { to: address(to), urgency: Text, purpose: Purpose::Upkeep, bytes: bytes.into() };
+    valley.with(from, |mesh, now| mesh.send(now, Port::Ledger, parcel));
+}
+
+/// Hal's home also hears relays 5 and 6. He hears relay 5 so faintly in the east that each answer to a hail can change how he listens.
+#[test]
+fn nor_does_one_that_keeps_trying_to_send() {
+    let hollow = [(1, -5.0), (2, -2.0), (3, 11.0), (4, -2.0), (5, 1.0), (6, -7.0), (7, -9.0)];
+    let survey = survey_with(&[(HOLLOW, &hollow), (EAST, &[(4, -16.0), (5, -6.0), (6, -1.0), (7, 9.0)])]);
+    always_in(&atlas_of(BAND, survey.clone(), &HOMES), &survey, |valley| {
+        valley.switch_off(7);
+        valley.carry(HAL, EAST);
+        for number in 0..36 {
+            ask_again(valley, HAL, ANN, &[number; 17]);
+            valley.run(300);
+            valley.send(ANN, address(HAL), Payment, &[number; 5]);
+            valley.run(300);
+        }
+        let count = |node, length| (12..36).filter(|&number| valley.has(node, &vec![number; length])).count();
+        let (sent, received) = (count(ANN, 17), count(HAL, 5));
+        assert!(sent >= 16 && received >= 8, "of the last 24 each way, {sent} got out and {received} in");
+    });
+}
+
+/// A guest sends no word of its moves, so the market's relays know only that it wrote from the east and then from the west.
+#[test]
+fn a_guest_is_answered_at_a_place_that_it_had_left() {
+    always(|valley| {
+        let guest = valley.add_guest(ANN, EAST);
+        for next in [WEST, EAST] {
+            assert!(valley.delivers(guest, MAX, Payment, 120, 8));
+            valley.carry(guest, next);
+        }
+        for number in 0..8 {
+            ask_again(valley, guest, MAX, &[number; 5]);
+            valley.run(450);
+            for (_, from) in valley.arrivals(MAX, &[number; 5]) {
+                valley.send(MAX, from, Payment, b"receipt");
+            }
+        }
+        assert!(valley.has(guest, b"receipt"), "it was not answered within the hour");
+    });
+}
+
 /// Ann asks a relay that is off, and then goes east.
 #[test]
 fn an_old_piece_that_is_still_being_tried_does_not_undo_word_of_a_move() {
     let arrived = |seed| {
         let valley = &mut Valley::new(seed);
         valley.switch_off(5);
-        let parcel = Parcel { to: address(5), urgency: Text, purpose: Purpose::Upkeep, bytes: [7; 7].into() };
-        valley.with(ANN, |mesh, now| mesh.send(now, Port::Ledger, parcel));
+        ask_again(valley, ANN, 5, &[7; 7]);
         valley.run(600);
         valley.carry(ANN, EAST);
         valley.run(5400);
