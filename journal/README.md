@@ -121,6 +121,7 @@ No node runs it. Its network is `crates/network` at `d44d5b49`, and its payments
 | [planted-bugs.md](planted-bugs.md), [fuzzing.md](fuzzing.md) | Whether the tests can fail, and whether input can crash a node |
 | [swarm-count.md](swarm-count.md) | The seeds, models and planted bugs that were played for 0.4.0, and each failure |
 | [review.md](review.md) | The code as an attacker reads it, and what was left unmended |
+| [eased-tests.md](eased-tests.md) | Each test that was eased before 0.4.0, held against its earlier form |
 | [independent-check.md](independent-check.md) | The promises, checked from outside, on real processes |
 | [outside-runs.md](outside-runs.md) | What each run of the outside check found |
 | [power-cuts.md](power-cuts.md) | Real power cuts on several machines |
