@@ -33,3 +33,5 @@ A payment beyond the member's funds stays pending until 20 minutes after their w
 |---|--:|--:|
 | relay seconds in the seven hours | 4,461 | 4,496 |
 | payments' p50 and p99, s | 69, 1,131 | 68, 979 |
+
+One whole `market-day` in valley 5 afterwards kept every promise, with a p50 of 62 s, a p99 of 363 s and 27,457 relay seconds. Its slowest payment took 13,184 s, which was not traced.
