@@ -190,6 +190,20 @@ fn and_six_get_it_back_from_the_seventh() {
     assert_history_outlives_haste(6);
 }
 
+/// No disk is left that holds them, since a relay votes before it has fetched what its checkpoint counts.
+#[test]
+#[should_panic(expected = "the certificates are lost")]
+fn a_payee_gets_every_certificate_though_all_seven_were_wiped_in_haste() {
+    let mut exchange = with_a_payee_away();
+    exchange.wait_s(3600);
+    wipe_in_haste(&mut exchange, 7);
+    exchange.heal();
+    exchange.switch_on(handset(CAT));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.balance(CAT), 886);
+    assert_eq!(exchange.takings(CAT).len(), 9, "the certificates are lost");
+}
+
 #[test]
 fn history_that_only_two_in_reach_hold_is_copied_once_a_third_is_back() {
     let mut exchange = with_a_long_history();
