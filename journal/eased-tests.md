@@ -15,7 +15,7 @@ K42 and the excuse under `swarm --splits` were left to those who mend that code.
 | K37 | The check of balances dates a taking by its own arrival | **As strict.** It differs only where one number has two payments, and M4 fails on that with no excuse. The limit of 30 s was not changed |
 | K38 | `harrow cluster --real-time` judges its pace in that stretch | **Weaker, but a measure of the machine's speed.** It decides one warning, and no promise or exit status. Both shares are printed. Unchecked balances still fail the run: [692](bugs/692-unchecked-after-a-rehearsal.md) |
 | K39 | Stories that wipe relays wait until they have caught up | **The same code, with an easier fault.** The old fault is back as an expected failure. See below |
-| K40 | `roll_is_called_as_relays_start` | **Weaker, and restored** for one and three restarted relays. With all seven, a call takes 5 to 9 minutes, since none has airtime to answer, and to stop at three would name them as down. That is speed, and the manual says so. A13's three minutes hold only with that exception |
+| K40 | `roll_is_called_as_relays_start` | **Weaker, and restored** for one and three restarted relays. It passed ten plays of ten, but one call with three took 240 s, which is all that the story allows a busy machine. With all seven, a call takes up to 9 minutes, since none has airtime to answer, and to stop at three would name them as down. That is speed, and the manual says so. A13's three minutes hold only with that exception |
 | K41 | `nearly_dry_relays_slow_only…` | **Weaker, but a measure of speed.** With 6 s of reserve a batch waits 138 s, and the old bound was 102. Its point, that another ward is not slowed, is demanded as it was |
 | K41 | `wait_for_lost_batch` | **Weaker, but a measure of speed.** With the old 10 s of reserve it fails: the repeat comes after 129 s, against 116 s if no other batch was answered, since the answer also lengthens the interval. With 14 s it comes after 97 s |
 | K43 | The ordeal's forged refusal | **As strict.** The checker was not changed. A forgery must be a sure breach, and the old one was not: later payments can rightly use up the funds first |
@@ -27,7 +27,7 @@ K42 and the excuse under `swarm --splits` were left to those who mend that code.
 ## Hasty wipes (K39)
 
 The stories wipe the next relay once `harrow audit` counts the last. That used to mean that it votes, and now means that it has caught up. They were played on real processes with each wipe following the last one's vote instead.
-One at a time, with a long log, lost nothing in seven plays. Four and then three, once a payment had the votes of at least two of the four, **left the ward with 27 of 33 certificates in one play of seven.**
+One at a time, with a long log, lost nothing in ten plays. Four and then three, once a payment had the votes of at least two of the four, **left the ward with 27 of 33 certificates in two plays of ten.**
 No money moved wrongly, and the absent payees had their certificates.
 
 No rule brings back what all seven disks have lost. Only voting later would narrow the gap, and a keeper who ignores *catching up* is not stopped by that. Since those plays turn on a race, they were not kept.
