@@ -34,6 +34,8 @@ const DEVICES_MAX: usize = 64;
 const CALL_BYTES: usize = 40;
 /// In a jam an amendment often loses a piece, and backing off at each loss left it hours on one hop.
 const WANTS_IN_A_ROW: u32 = 6;
+/// A relay that has been sent an amendment asks for the next, and the desk can afford that, within this.
+const NEXT_WANT_WAIT: Duration = Duration::from_secs(300);
 const SOURCES_MAX: usize = 4;
 /// An amendment takes two or three frames, so it counts as this many of a device's requests.
 const REQUESTS_PER_AMENDMENT: u32 = 2;
@@ -183,6 +185,8 @@ pub struct Gossip {
     owed_due: Option<Time>,
     /// The latest amendment that has been sent to a relay.
     sent_furthest: u32,
+    /// On a desk that has later ones to send: who was sent it, and until when other relays are left to fetch it from that one.
+    first_copy: Option<(Address, Time)>,
     /// On a relay: its number, and the key that signs its requests.
     relay: Option<(RelayId, Secret)>,
     /// When the bucket for unsigned requests will be full again.
@@ -416,7 +420,13 @@ impl Gossip {
             )
         };
         let has_share = self.devices_share.allows(turn);
-        let may_go = |&place: &usize| !is_device(self.owed[place].0) || has_share;
+        let may_go = |&place: &usize| match self.owed[place] {
+            (to, _) if is_device(to) => has_share,
+            (to, number) => {
+                number > self.sent_furthest
+                    || self.first_copy.is_none_or(|(holder, until)| holder == to || until <= turn.now)
+            }
+        };
         if self.budget.allows(turn)
             && let Some(place) =
                 (0..self.owed.len()).filter(may_go).min_by_key(|&place| rank(&self.owed[place]))
@@ -424,7 +434,11 @@ impl Gossip {
             && let Some(amendment) = self.released(turn.charter).get(number as usize - 1)
         {
             if !is_device(to) {
-                self.sent_furthest = number.max(self.sent_furthest);
+                if number > self.sent_furthest {
+                    let has_more = self.relay.is_none() && number < self.edition(turn.charter);
+                    self.first_copy = has_more.then_some((to, turn.now + NEXT_WANT_WAIT));
+                    self.sent_furthest = number;
+                }
                 // A relay asks a handset only once, so after a long wait it takes a call to make it ask for the next.
                 if let Some(call) = self.calls.get_mut(&to) {
                     *call = Call { due: after_patience(turn, AGAIN.after(0)), tries: 0 };
