@@ -109,13 +109,17 @@ impl Handset {
             && held.piece.sharing == Sharing::Carry
             && !self.is_neighbour(held.piece.to);
         let is_lodged = held.lodging != Lodging::None;
+        // The square's relays have lulls, and what a large market's crowd has been given is most likely on its way.
+        let is_with_travellers = held.piece.sharing == Sharing::Carry && self.core.jams.is_market_large(now);
         // A copy may use a relay only to cross its reader's village. Its writer's own will go the whole way if need be.
         let is_astray = !(held.own || self.journey.stop == Stop::Home && self.is_neighbour(held.piece.to));
         held.lodging == Lodging::Elsewhere
             || is_astray
             || now.since(held.since) < WAIT_MAX
                 && if self.was_in_crowd(now) || self.journey.stop == Stop::Market {
-                    has_backlog || may_travel && (self.are_relays_needed(now, held) || !held.own)
+                    has_backlog
+                        || may_travel
+                            && (self.are_relays_needed(now, held) || is_with_travellers || !held.own)
                 } else {
                     may_travel && is_lodged && (self.core.market_holds(now, held) || awaits_ack || !held.own)
                         || self.is_passing_through(now)

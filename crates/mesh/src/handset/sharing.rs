@@ -187,7 +187,8 @@ impl Handset {
             if fate == Some(Fate::Done) || is_stranger {
                 self.confirm(now, u8::from(fate.is_some() && is_stranger), digest);
             }
-            if is_for_stall && fate.is_none() && is_for_us && self.is_among(STALL_BRINGERS) {
+            // Only part of a village is in the square, so one lot often has no winner there. Each try draws another.
+            if is_for_stall && fate != Some(Fate::Done) && is_for_us && self.is_among(STALL_BRINGERS) {
                 let from = now + self.core.jitter(STALL_SPREAD);
                 self.forward(now, from..now + BROUGHT_LIFE, Held { lodging: Lodging::Elsewhere, ..copy });
             }
