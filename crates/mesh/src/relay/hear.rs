@@ -100,7 +100,7 @@ impl Relay {
             if self.core.neighbours.heard(now, id, scarcity) {
                 self.reroute_all(now);
             }
-            self.core.jams.hear(now, frame.body.jams);
+            self.hear_of_jams(now, id, frame);
             frame.body.outage.into_iter().for_each(|outage| self.hear_of_outage(now, heard, outage));
             let is_surveyed = self.core.atlas.was_surveyed(id) && self.core.atlas.was_surveyed(self.id);
             if let Some(link) = link.filter(|_| !is_copy && is_surveyed) {

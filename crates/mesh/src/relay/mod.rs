@@ -13,6 +13,7 @@ mod express;
 mod fairness;
 mod find;
 mod hear;
+mod jams;
 mod link_state;
 mod market;
 mod market_day;
@@ -42,6 +43,7 @@ use self::ears::Ears;
 use self::exits::Exits;
 use self::express::Express;
 use self::fairness::Fairness;
+use self::jams::Tellings;
 use self::link_state::LinkState;
 use self::posers::Posers;
 use self::spent::Spent;
@@ -99,8 +101,7 @@ pub struct Relay {
     inquiry: Inquiry,
     /// When it will have all the airtime for broadcasts on request saved up again.
     cries_rested: Time,
-    /// When it last told of jams on a trunk, and on the common channel.
-    jams_told_at: [Time; 2],
+    tellings: Tellings,
     links: LinkState,
     crowd: Crowd,
     spent: Spent,
@@ -135,7 +136,7 @@ impl Relay {
             time_answers: TimeAnswers::default(),
             inquiry: Inquiry::default(),
             cries_rested: Time::ZERO,
-            jams_told_at: [Time::ZERO; 2],
+            tellings: Tellings::default(),
             links: LinkState::new(&mut core, id, secret, now),
             crowd: Crowd::default(),
             spent: Spent::default(),

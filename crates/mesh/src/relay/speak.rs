@@ -14,7 +14,7 @@ use crate::channels::COMMON;
 use crate::hop::{Draft, Held, patience};
 use crate::parameters::backpressure::REVIEW;
 use crate::route::{Route, cost};
-use crate::wire::{Body, End, Hop, JamAges, Piece, Speaker};
+use crate::wire::{Body, End, Hop, Piece, Speaker};
 
 /// A next hop that was chosen longer ago is chosen again.
 const ROUTE_LIFE: Duration = Duration::from_secs(15);
@@ -92,37 +92,9 @@ impl Relay {
         Some(draft)
     }
 
-    fn backlog(&self, now: Time, counts: impl Fn(&Held) -> bool) -> Duration {
+    pub(super) fn backlog(&self, now: Time, counts: impl Fn(&Held) -> bool) -> Duration {
         let due = self.core.custody.waiting.iter().filter(|held| held.due <= now && counts(held));
         SpreadingFactor::Sf7.time_on_air(due.map(|held| held.piece.bytes.len() + 8).sum())
-    }
-
-    /// Adds word of this relay's jams and of others' to a frame, before it is filled. Errands
-    /// count, since the acks of a backlog of texts are the last of it to go.
-    fn tell_of_jams(&mut self, now: Time, draft: &mut Draft, allowed: Duration) {
-        for port in [Port::Ledger, Port::Post] {
-            if self.core.shares.is_long(self.backlog(now, |held| held.piece.port == port)) {
-                self.core.jams.note(now, port);
-            }
-        }
-        // A small valley has too few senders to make a long backlog. But where a ward takes all the airtime, a short one
-        // lasts for hours, and payers in quiet villages would go on asking after receipts that are in it.
-        if !self.core.atlas.has_travellers() && self.core.custody.is_starving(now, Port::Ledger) {
-            self.core.jams.note_slow(now, Port::Ledger);
-        }
-        // A market's frames come every few seconds, and the word changes far more slowly.
-        let is_trade =
-            draft.is_prompt || draft.body.pieces.iter().any(|(_, it)| it.urgency == Urgency::Payment);
-        let told_at = &mut self.jams_told_at[usize::from(draft.tuning.channel == COMMON)];
-        if is_trade && now.since(*told_at) < JamAges::STEP {
-            return;
-        }
-        draft.body.jams = self.core.jams.ages(now);
-        if !draft.fits(&self.core.atlas, allowed) {
-            draft.body.jams = JamAges::default();
-        } else if draft.body.jams != JamAges::default() {
-            *told_at = now;
-        }
     }
 
     pub(super) fn empty_draft(&self, tuning: Tuning) -> Draft {
@@ -357,6 +329,7 @@ impl Relay {
         self.core.add_head(now, &mut draft);
         for _ in 0..STAMPS_MAX {
             self.posers.vouch(&self.core, now, &mut draft);
+            self.attest(now, &mut draft);
             if self.receipts.is_new(draft.receipt(&self.core, now)) {
                 break;
             }

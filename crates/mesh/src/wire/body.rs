@@ -8,7 +8,7 @@ use harrow_charter::{RelayId, SiteId};
 
 use super::echo::{emit_spot, parse_spot};
 use super::end::{emit_sf, emit_site, parse_sf, parse_site};
-use super::{Echo, End, Exit, Head, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
+use super::{Attestation, Echo, End, Exit, Head, JamAges, Outage, Piece, Place, Speaker, TAG_BYTES, Who};
 use crate::Atlas;
 
 /// A lost frame is taken for heard about once in 10,000 hops, which the ends then mend.
@@ -176,6 +176,8 @@ pub struct Body {
     pub exit: Option<Exit>,
     /// Relays only.
     pub jams: JamAges,
+    /// Only beside word of a jam or a market.
+    pub attestation: Option<Attestation>,
     pub echo: Option<Echo>,
     /// Relays only: the spot that is to echo the acks alone, in a frame of its own.
     pub ack_echo: Option<SiteId>,
@@ -195,6 +197,7 @@ impl Default for Body {
             outage: None,
             exit: None,
             jams: JamAges::default(),
+            attestation: None,
             echo: None,
             ack_echo: None,
             acks,
@@ -251,6 +254,10 @@ impl Body {
             out.flag(self.exit.is_some());
             self.exit.into_iter().for_each(|exit| exit.emit(atlas, &mut out));
             self.jams.emit(&mut out);
+            if self.jams != JamAges::default() {
+                out.flag(self.attestation.is_some());
+                self.attestation.iter().for_each(|it| it.emit(&mut out));
+            }
         }
         out.flag(self.echo.is_some());
         if let Some(echo) = self.echo {
@@ -312,6 +319,9 @@ impl Body {
             body.outage = input.flag()?.then(|| Outage::parse(atlas, &mut input)).transpose()?;
             body.exit = input.flag()?.then(|| Exit::parse(atlas, &mut input)).transpose()?;
             body.jams = JamAges::parse(&mut input)?;
+            if body.jams != JamAges::default() && input.flag()? {
+                body.attestation = Some(Attestation::parse(&mut input)?);
+            }
         }
         if input.flag()? {
             body.echo = Some(Echo::parse(atlas, speaker.site(), &mut input)?);

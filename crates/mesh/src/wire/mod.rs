@@ -26,7 +26,7 @@ use harrow_base::bits::{Malformed, width};
 use harrow_charter::{Charter, HandsetId, SiteId};
 pub use head::Head;
 pub use header::{Header, Hint, STAMP_CYCLE, Speaker, TICK, Who};
-pub use jam::JamAges;
+pub use jam::{Ages, Attestation, JamAges};
 pub use outage::Outage;
 pub use piece::{AVOID_MAX, Moment, PLACE_PROOF_BITS, Part, Piece, Sharing};
 pub use reserve::LeastReserve;
