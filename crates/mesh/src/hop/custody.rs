@@ -288,7 +288,13 @@ impl Custody {
 
     /// Whether one of this port's pieces has long been waiting its turn among the texts.
     pub fn is_starving(&self, now: Time, port: Port) -> bool {
-        self.waiting.iter().any(|held| held.is_text_of(port) && held.due + UNTRIED < now)
+        self.longest_wait(now, port) > UNTRIED
+    }
+
+    /// The longest that one of this port's pieces has been waiting its turn among the texts.
+    pub fn longest_wait(&self, now: Time, port: Port) -> Duration {
+        let waits = self.waiting.iter().filter(|held| held.is_text_of(port)).map(|held| now.since(held.due));
+        waits.max().unwrap_or_default()
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Held> {

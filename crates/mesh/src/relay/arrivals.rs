@@ -8,14 +8,13 @@ use harrow_base::{Duration, Time};
 use harrow_charter::Urgency;
 
 use super::Relay;
-use crate::Port;
 use crate::hop::{Held, patience};
 use crate::wire::{Hop, Opened, Piece, Pocket, Receipt, Who};
 
 /// A handset acks at once, or in its turn among those that the frame was for.
 const ACK_WAIT: Duration = Duration::from_secs(5);
-/// Any member can forge an arrival, for a serial that has yet to be used. So one is believed for longer than this only in a jam,
-/// when copies come hours late and there is no airtime for them.
+/// Any member can forge an arrival, for a serial that has yet to be used. So one is believed for longer than this only of a text
+/// that is old enough to be a copy. Other pieces have no age, and for those only while this relay has no airtime for copies.
 const MEMORY: Duration = Duration::from_secs(3600);
 /// About what a relay beside a market overhears while a piece waits there.
 const ARRIVED_MAX: usize = 4096;
@@ -24,7 +23,6 @@ const ARRIVED_MAX: usize = 4096;
 struct LastHop {
     at: Time,
     to: Pocket,
-    port: Port,
     gist: u64,
     serial: u8,
 }
@@ -33,7 +31,7 @@ impl LastHop {
     /// A payment does not wait long enough to matter, and a part that has arrived may be forgotten before the rest has.
     fn of(now: Time, piece: &Piece) -> Option<Self> {
         let to = piece.to.pocket().filter(|_| piece.urgency != Urgency::Payment && piece.part.is_none())?;
-        Some(Self { at: now, to, port: piece.port, gist: piece.gist(), serial: piece.serial })
+        Some(Self { at: now, to, gist: piece.gist(), serial: piece.serial })
     }
 }
 
@@ -41,15 +39,19 @@ impl LastHop {
 #[derive(Default)]
 pub struct Arrivals {
     unacked: VecDeque<(Receipt, LastHop)>,
-    /// Only the post's, and only the latest sending of each.
+    /// Only the latest sending of each.
     arrived: VecDeque<LastHop>,
 }
 
 impl Relay {
     /// Whether this very sending has arrived. One who sends the same bytes again wants them delivered again.
     pub(super) fn has_arrived(&self, now: Time, held: &Held) -> bool {
-        let is_jammed = [Port::Ledger, Port::Post].into_iter().any(|port| self.core.jams.is_on(now, port));
-        let memory = if is_jammed { patience::life_of(&held.piece) } else { MEMORY };
+        let memory = match held.piece.age.at_most() {
+            _ if held.piece.urgency == Urgency::Payment => return false,
+            Some(age) => age.max(MEMORY),
+            None if self.core.shares.is_long(self.core.shares.backlog) => patience::life_of(&held.piece),
+            None => MEMORY,
+        };
         let is_same = |hop: &&LastHop| (hop.gist, hop.serial) == (held.gist, held.piece.serial);
         self.arrivals.arrived.iter().find(is_same).is_some_and(|hop| now.since(hop.at) < memory)
     }
@@ -76,11 +78,9 @@ impl Relay {
     /// The bytes have arrived since any copy here was sent, so its serial does not matter.
     fn drop_copies(&mut self, hop: LastHop) {
         self.core.custody.let_go(|held| held.gist == hop.gist);
-        if hop.port == Port::Post {
-            let arrived = &mut self.arrivals.arrived;
-            arrived.retain(|earlier| earlier.gist != hop.gist);
-            arrived.drain(..(arrived.len() + 1).saturating_sub(ARRIVED_MAX));
-            arrived.push_back(hop);
-        }
+        let arrived = &mut self.arrivals.arrived;
+        arrived.retain(|earlier| earlier.gist != hop.gist);
+        arrived.drain(..(arrived.len() + 1).saturating_sub(ARRIVED_MAX));
+        arrived.push_back(hop);
     }
 }

@@ -137,6 +137,7 @@ impl Relay {
             } else {
                 flight.pieces.iter().for_each(|held| self.note_delivered(now, &held.piece));
             }
+            flight.pieces.iter().for_each(|held| self.repeats.note_passed(now, held));
             self.acks.hurry(now, flight.receipt);
             self.core.wake_at(now);
         }
@@ -215,7 +216,10 @@ impl Relay {
                 (it.gist, it.piece.serial) == (held.gist, held.piece.serial)
                     && matches!(it.last, Some(Sending { taker: Who::Relay(_), .. }))
             });
-            if self.core.custody.holds(held.gist) || self.has_arrived(now, &held) {
+            if self.core.custody.holds(held.gist)
+                || self.has_arrived(now, &held)
+                || self.repeats.is_too_soon(now, &held, &self.core.custody)
+            {
                 continue;
             }
             if standing == Standing::Over {

@@ -19,6 +19,7 @@ mod market;
 mod market_day;
 mod measurements;
 mod posers;
+mod repeats;
 mod rivals;
 mod speak;
 mod spent;
@@ -46,6 +47,7 @@ use self::fairness::Fairness;
 use self::jams::Tellings;
 use self::link_state::LinkState;
 use self::posers::Posers;
+use self::repeats::Repeats;
 use self::spent::Spent;
 use self::time::TimeAnswers;
 use self::tuning::Crowd;
@@ -106,6 +108,7 @@ pub struct Relay {
     crowd: Crowd,
     spent: Spent,
     arrivals: Arrivals,
+    repeats: Repeats,
     din: DinMeter,
     /// As of the last turn.
     scarcity: Scarcity,
@@ -141,6 +144,7 @@ impl Relay {
             crowd: Crowd::default(),
             spent: Spent::default(),
             arrivals: Arrivals::default(),
+            repeats: Repeats::default(),
             din: DinMeter::default(),
             scarcity: Scarcity::default(),
             is_square_loud: false,

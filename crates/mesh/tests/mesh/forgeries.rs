@@ -274,7 +274,6 @@ fn a_text_that_was_said_to_have_arrived_is_carried_an_hour_later() {
 
 /// The jam is a true one, at a relay that the text can go round.
 #[test]
-#[should_panic(expected = "taken for a copy")]
 fn and_so_in_a_jam() {
     let valley = &mut Valley::new(0);
     (0..2000u16).for_each(|number| valley.send(5, address(HAL), Text, &number.to_le_bytes().repeat(80)));
