@@ -20,6 +20,8 @@ pub mod checkpoints {
 
     /// The seats take turns to draft one, this far apart. It is time for those that differed to compare logs.
     pub const SEAT_GAP: Duration = Duration::from_secs(300);
+    /// In a jam a seat lets so many of its turns pass after a try, so that the ward makes about one an hour.
+    pub const JAM_TURNS_PASSED: u32 = 11;
     /// A draft leaves out certificates that are younger than this, which some seats may not have heard of yet.
     pub const SETTLING: Duration = Duration::from_secs(600);
     /// A checkpoint costs about twenty frames, so it must save a wiped witness more records than that.
@@ -162,6 +164,22 @@ pub mod backfill {
     pub const TRIES_MAX: u32 = 4;
     /// A batch that has had votes for this long is taken to have lost its aggregator.
     pub const ABANDONED_AFTER: Duration = Duration::from_secs(600);
+}
+
+/// `wallet/shortfall.rs`
+pub mod shortfall {
+    use harrow_base::Duration;
+
+    /// How long a payment waits for others to share its certificate. Its question has spent about as long in a jam's queues.
+    pub const GATHERING: Duration = Duration::from_secs(3600);
+    /// About how often the till looks at them. A ward's answer comes well within this.
+    pub const LOOK: Duration = Duration::from_secs(600);
+    /// Tagged payments in a frame. So many wait for no others.
+    pub const FETCHED_MAX: usize = 20;
+    /// The ward is asked so often for a payment before its payer is.
+    pub const TRIES_MAX: u16 = 3;
+    /// Anyone can ask after payments that there are not. Past so many, the payer is told at once.
+    pub const WANTED_MAX: usize = 256;
 }
 
 /// `wallet/evidence.rs`
@@ -313,6 +331,8 @@ pub mod deliveries {
     pub const JAM_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
     /// No money waits for a sale link, so it waits this long for a jam to clear.
     pub const LINK_JAM_WAIT: Duration = Duration::from_secs(20 * 3600);
+    /// A certificate of so many orders costs the relays little more than a question and a share of a reissue, and comes hours sooner.
+    pub const SHORT_BATCH_ORDERS: usize = 4;
     /// After this much silence a delivery gives up a payment's urgency.
     pub const URGENT_FOR: Duration = Duration::from_secs(1800);
     /// A payment that a lost handset made has most likely arrived, and the blank one's first airtime is for the next.

@@ -197,7 +197,9 @@ impl Shares {
             (0, _) => Scarcity::from_level(Scarcity::BUSY + backlogs),
             _ => Scarcity::from_level(Scarcity::BACKLOG_LONG + gone),
         };
-        scarcity.with_reserve(left / reserve)
+        let times_long =
+            if self.is_market_on(now) { 0.0 } else { backlog.div_duration_f32(burst) / BACKLOG_SHARES[2] };
+        scarcity.with_reserve(left / reserve).with_backlog(times_long)
     }
 
     pub fn is_long(&self, backlog: Duration) -> bool {

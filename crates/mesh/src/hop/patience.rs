@@ -118,6 +118,8 @@ pub fn life_of(piece: &Piece) -> Duration {
     match (piece.urgency, piece.to) {
         _ if is_batch(piece) => Duration::from_secs(5400),
         (Urgency::Payment, End::Pocket(..)) => Duration::from_secs(1800),
+        // Dropped, it would waste the parts that have gone before it.
+        (Urgency::Payment, End::Relay(_)) if piece.part.is_some() => Duration::from_secs(1800),
         (Urgency::Payment, End::Nearby) => Duration::from_secs(120),
         // In a room, what is late is wrong.
         (_, End::Room(_)) => Duration::from_secs(if piece.is_offer() { 40 } else { 3 }),

@@ -15,13 +15,14 @@ use super::bustle::Bustle;
 use super::narrow;
 use super::reading::Attendance;
 use super::receipts::urgency_of_answer;
+use super::shortfall::are_fetched;
 use crate::message::Message;
-use crate::papers::{Certificate, Order, Record};
+use crate::papers::{Certificate, Order, PaidFor, Record};
 use crate::parameters::calls::FULL_BATCH_CALLS;
 use crate::parameters::deliveries::{
     BUSY_TIMEOUT_MAX, DRY_TIMEOUT_MIN, EARSHOT_TRIES, FORGOTTEN_WAIT, IDLE_TIMEOUT_MAX, IN_EARSHOT,
     IN_ORDER_WAIT, JAM_TIMEOUT, LATE_TIMEOUT_MIN, LEFT_OVER_TIMEOUT_MIN, LINK_JAM_WAIT, PARTING_TRIES,
-    QUIET_EARSHOT_TRIES, TIMEOUT_MIN, URGENT_FOR,
+    QUIET_EARSHOT_TRIES, SHORT_BATCH_ORDERS, TIMEOUT_MIN, URGENT_FOR,
 };
 use crate::parameters::pacing::BUSY_PAYMENTS;
 use crate::parameters::receipts::{BULLETINS, NARROW_GAP};
@@ -73,6 +74,14 @@ fn is_far(turn: &Turn, owed: &Delivery) -> bool {
     !turn.charter.share_market(owed.order.payer, owed.payee)
 }
 
+/// While the market is on, a certificate that is shown there serves all its payees.
+fn is_cheaper_to_fetch(turn: &Turn, owed: &Delivery) -> bool {
+    are_fetched(turn, owed.order.payer)
+        && owed.certificate.batch.orders.len() > SHORT_BATCH_ORDERS
+        && !turn.carrier.is_market_day()
+        && !turn.carrier.is_in_crowd()
+}
+
 /// Whether its payee may lack an earlier payment that was keyed in elsewhere.
 fn follows_forgotten(payer: &Payer, owed: &Delivery) -> bool {
     let is_unreceipted = |seq| payer.found_paid().contains_key(seq) || payer.deliveries().contains_key(seq);
@@ -85,10 +94,12 @@ fn follows_forgotten(payer: &Payer, owed: &Delivery) -> bool {
 
 impl Tries {
     /// A payee cannot tell where a guest is, unless it is shown the certificate.
-    fn ask(&mut self, owed: &Delivery, wants_receipt: bool) -> Message {
+    /// A question that `is_brief` leaves out a link that says no more than the order. The receipt tells if the till needs it.
+    fn ask(&mut self, owed: &Delivery, wants_receipt: bool, is_brief: bool) -> Message {
         let order @ Order { payer, seq, .. } = owed.order;
         self.has_asked = !order.is_from_guest() || owed.owed_link().is_some();
-        match &owed.link {
+        let may_omit = is_brief && owed.owed_link().is_none() && order.paid_for != PaidFor::Anything;
+        match owed.link.as_ref().filter(|(memo, _)| !may_omit || !memo.note.is_empty()) {
             _ if !self.has_asked => show(owed),
             Some((_, link)) => Message::Link { order, link: link.clone(), wants_receipt },
             None => Message::WantReceipt { payer, seq, payee: owed.payee },
@@ -101,7 +112,8 @@ impl Tries {
         let stamped_at = turn.reading_at(owed.certificate.batch.stamp.time());
         if self.was_broadcast && is_unpaid && bustle.visit.was_closed_at(turn, stamped_at) {
             // Nobody was there to hear it. A question first would make four crossings of the valley out of two.
-            (self.was_broadcast, self.is_from_market, self.by_relays) = (false, true, None);
+            (self.was_broadcast, self.is_from_market) = (false, true);
+            self.by_relays.take_if(|_| !is_cheaper_to_fetch(turn, owed));
         }
         // Only another payer of the batch can bring the receipt home.
         let is_shared = owed.certificate.batch.chains().nth(1).is_some();
@@ -109,7 +121,7 @@ impl Tries {
         self.may_call = bustle.is_at_market(turn) && crowding < 1.0 && !narrow::is_throng(turn);
         if bustle.is_at_market(turn) {
             let has_called = is_unpaid && self.call_out(turn, owed);
-            let question = self.ask(owed, is_unpaid);
+            let question = self.ask(owed, is_unpaid, false);
             turn.send(
                 Address::InEarshot(turn.charter.member(owed.payee).handset),
                 Urgency::Payment,
@@ -176,14 +188,16 @@ impl Tries {
     fn try_by_relays(&mut self, turn: &mut Turn, owed: &Delivery, bustle: &Bustle) -> Relayed {
         // What was shown behind queues is most likely in one, or else its receipt is.
         let is_congested = self.is_from_market || turn.is_queueing() || turn.carrier.is_jammed();
+        let is_left_to_payee = self.is_from_market && is_cheaper_to_fetch(turn, owed);
         let is_awaited = !self.was_broadcast
+            && !is_left_to_payee
             && owed.owed_link().is_none()
             && self.by_relays.is_none_or(|it| turn.now.since(it.first_at) < URGENT_FOR);
         let message = if is_awaited && (self.by_relays.is_none() || !is_congested) {
             self.has_asked = false;
             show(owed)
         } else {
-            self.ask(owed, true)
+            self.ask(owed, true, are_fetched(turn, owed.order.payer))
         };
         let to = bustle.visit.address_of(turn, owed.order.payer, owed.payee);
         let urgency = match self.by_relays {

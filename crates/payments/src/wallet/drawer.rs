@@ -5,6 +5,7 @@ use harrow_ledger::balance::TakingsEvidence;
 use harrow_ledger::wallet::Takings;
 
 use super::backfill::Backfill;
+use super::shortfall::Shortfall;
 
 pub struct Drawer {
     pub held: Takings,
@@ -16,6 +17,7 @@ pub struct Drawer {
     pub backfill: Backfill,
     /// What the backfill has brought since the doubt.
     pub backfilled: i128,
+    pub shortfall: Shortfall,
 }
 
 impl Drawer {
@@ -28,6 +30,7 @@ impl Drawer {
             proven: 0,
             backfill: Backfill::new(now),
             backfilled: 0,
+            shortfall: Shortfall::default(),
         }
     }
 

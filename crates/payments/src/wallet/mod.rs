@@ -24,6 +24,7 @@ mod reading;
 mod receipts;
 mod room;
 mod sales;
+mod shortfall;
 mod showings;
 mod strangers;
 mod suspicion;

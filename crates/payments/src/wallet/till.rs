@@ -21,6 +21,7 @@ use super::links::{LinkedOrder, Links, is_borne_out};
 use super::pairing::{SALES, Sale};
 use super::receipts::{Receipts, has_ample_airtime, urgency_of_answer};
 use super::sales::Ticker;
+use super::shortfall::are_fetched;
 use super::showings::Showings;
 use super::suspicion::Suspicion;
 use super::today::Today;
@@ -186,6 +187,7 @@ impl Till {
                 }
             };
             let is_new = matches!(arrival, Some(Arrival::New(_)));
+            let is_asked_after = drawer.shortfall.has((order.payer, order.seq));
             let counted = match arrival {
                 Some(Arrival::New(taking)) => self.store(turn, taking, order, heard),
                 Some(Arrival::Held(counted)) => counted,
@@ -196,7 +198,13 @@ impl Till {
                 }
                 None => continue,
             };
-            self.owe_receipt(turn, counted, place, heard, is_new, bustle);
+            if is_asked_after && !counted.is_from_guest() {
+                // Its payer is far from any reading, and asks no more while the jam lasts.
+                let home = Address::Handset(turn.charter.member(order.payer).handset);
+                self.receipts.send_again(turn.now, counted, home, Duration::MAX);
+            } else {
+                self.owe_receipt(turn, counted, place, heard, is_new, bustle);
+            }
             is_paid = true;
         }
         if is_paid {
@@ -244,16 +252,22 @@ impl Till {
         self.drawers.iter().find_map(|drawer| drawer.held.counted(payer, seq, turn.charter))
     }
 
-    /// Sends a receipt again, or says that the certificate never came.
+    /// Sends a receipt again. If the certificate never came, it says so or fetches it.
     pub fn hear_want_receipt(&mut self, turn: &mut Turn, from: Address, payer: MemberId, seq: Seq) {
         let member = turn.charter.member(payer);
         let home =
             if from.handset() == Some(member.handset) { from } else { Address::Handset(member.handset) };
+        // In a market's crowd, one certificate that is shown and called out serves all its payees.
+        let is_fetched = matches!(from, Address::Handset(_) | Address::HandsetAt { .. })
+            && are_fetched(turn, payer)
+            && !turn.carrier.is_in_crowd();
         match self.counted(turn, payer, seq) {
             Some(order) if matches!(from, Address::Guest { .. }) => self.receipts.send(turn.now, order, from),
             Some(order) => {
                 let age = self.held(payer, seq).map(|held| turn.date().since(held.received_on));
                 self.receipts.send_again(turn.now, order, home, age.unwrap_or_default())
+            }
+            None if is_fetched && self.drawers[member.ward.index()].shortfall.add(turn.now, (payer, seq)) => {
             }
             None => {
                 // A guest's certificate may be on no other device.
@@ -332,7 +346,8 @@ impl Till {
         // Beside a tag, a link says only that the payment is being made now. What backfill brings from the relays may be an
         // old payment, or another handset's, of a sale with the same number.
         let is_since_start = Stamp::at(turn.carrier.date(self.started_at)) <= stamp;
-        if is_since_start && !matches!(heard.from, Address::Relay(_)) {
+        let is_asked_after = drawer.shortfall.note_arrival((order.payer, order.seq));
+        if is_since_start && (is_asked_after || !matches!(heard.from, Address::Relay(_))) {
             self.links.imply(turn.writes(), order, arrived);
         }
         if drawer.backfill.note_arrival(turn.now, (order.payer, order.seq)) {
@@ -378,12 +393,15 @@ impl Till {
         }
         self.tend_check(turn);
         let since_start = self.today.first_stamp(turn);
-        self.drawers.iter_mut().for_each(|drawer| drawer.tend_backfill(turn, since_start));
+        for drawer in &mut self.drawers {
+            drawer.tend_backfill(turn, since_start);
+            drawer.shortfall.handle_timeout(turn, self.member, drawer.held.ward(), since_start);
+        }
     }
 
     pub fn due(&self) -> Option<Time> {
-        let backfills = self.drawers.iter().filter_map(|drawer| drawer.backfill.due());
-        earliest([self.receipts.due(), self.check_due(), backfills.min()])
+        let fetches = self.drawers.iter().flat_map(|drawer| [drawer.backfill.due(), drawer.shortfall.due()]);
+        earliest([self.receipts.due(), self.check_due(), fetches.flatten().min()])
     }
 }
 

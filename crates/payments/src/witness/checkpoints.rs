@@ -15,6 +15,8 @@ pub struct Checkpointer {
     pub due: Time,
     /// The number of its next try. The first few are counted for the whole ward, and the rest for this seat.
     tries: u16,
+    /// How many more of its turns it lets pass, for as long as there is a jam.
+    turns_to_pass: u32,
     /// The hash of the last checkpoint that the witness copied and could not go on from, and its charter's edition then.
     pub turned_down: Option<([u8; 32], u32)>,
     /// Neither that nor the witness's own follows the other, which takes three faulty seats. The next will follow both.
@@ -41,11 +43,15 @@ impl Witness {
             return;
         }
         self.schedule_checkpoint(turn);
-        if self.is_awake()
+        if self.checkpointer.turns_to_pass > 0 && turn.is_any_jam_on() {
+            // Logs differ while records queue, so most tries fail.
+            self.checkpointer.turns_to_pass -= 1;
+        } else if self.is_awake()
             && !self.totals.is_market_on(turn.now)
             && let Some(checkpoint) = self.draft_checkpoint(turn)
         {
             let attempt = Try { number: self.checkpointer.tries, is_urgent: false };
+            self.checkpointer.turns_to_pass = if turn.is_any_jam_on() { JAM_TURNS_PASSED } else { 0 };
             self.checkpointer.tries = attempt.number.wrapping_add(1);
             let route = Route::new(Asker(self.address_of(self.seat)), attempt);
             self.begin_draft(turn, Draft::Checkpoint(checkpoint), route);

@@ -5,6 +5,7 @@ use harrow_charter::Address;
 use harrow_payments::message::{Message, Request};
 use harrow_payments::wallet::Outcome;
 
+use crate::closing_the_books::trade;
 use crate::exchange::*;
 use crate::kinds::*;
 use crate::market::announce;
@@ -456,4 +457,22 @@ fn a_backfill_that_has_given_up_waiting_for_a_jam_is_seldom_asked_for_again_unti
     exchange.is_jammed = false;
     exchange.wait_s(HOUR);
     assert_eq!(exchange.takings(VENDOR).len(), 1);
+}
+
+#[test]
+fn in_a_jam_a_ward_whose_checkpoints_fail_tries_about_once_an_hour_and_at_once_afterwards() {
+    let mut exchange = Exchange::new();
+    exchange.is_jammed = true;
+    exchange.lose(|_, _, it| drafts_checkpoint(it));
+    [ANN, BEN].into_iter().for_each(|payer| trade(&mut exchange, payer, VENDOR));
+    exchange.wait_s(HOUR);
+    let tries_in = |exchange: &mut Exchange, seconds| {
+        exchange.said.clear();
+        exchange.wait_s(seconds);
+        exchange.said.iter().filter(|(.., it)| drafts_checkpoint(it)).count()
+    };
+    let tries = tries_in(&mut exchange, 14 * HOUR);
+    assert!((7..=21).contains(&tries), "{tries} tries");
+    exchange.is_jammed = false;
+    assert!(tries_in(&mut exchange, 600) > 0);
 }

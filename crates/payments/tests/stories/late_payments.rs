@@ -12,7 +12,7 @@ use crate::market::{announce, are_completed, pay_in_turn};
 const HOUR: u64 = 3600;
 
 /// The relays at home are busy, and have not touched their reserves.
-fn large_market() -> Exchange {
+pub fn large_market() -> Exchange {
     let mut exchange = Exchange::with_market(150);
     (exchange.market, exchange.scarcity_at_home) = (Some(0.0), 0.9);
     trade_for(&mut exchange, 20);
@@ -27,7 +27,7 @@ fn trade_for(exchange: &mut Exchange, seconds: u64) {
 }
 
 /// From now on just these are at home. They hear each other, and the square only by way of the relays.
-fn be_at_home(exchange: &mut Exchange, members: &[MemberId]) {
+pub fn be_at_home(exchange: &mut Exchange, members: &[MemberId]) {
     exchange.at_home = members.iter().copied().map(handset).collect();
     exchange.is_home_out_of_earshot = true;
 }

@@ -23,6 +23,8 @@ mod impostors;
 mod jams;
 mod kinds;
 mod late_payments;
+mod late_takings;
+mod long_lists;
 mod long_unlocking;
 mod lost_handsets;
 mod market;

@@ -10,11 +10,13 @@ use harrow_ledger::witness::{Holding, Paper, Position, Question};
 
 use super::{BRISK_RECORDS, FETCH_MAX};
 use crate::message::{Message, Nonce};
-use crate::papers::{RecordKey, Reference, Seat};
+use crate::papers::{RecordKey, Reference, Seat, Wire};
 use crate::turn::Turn;
 use crate::witness::Witness;
 
 const ECHO: Duration = Duration::from_secs(10);
+/// A relay that has no airtime, and several peers to answer, sends one frame of an answer in about this long.
+const QUEUED_FRAME: Duration = Duration::from_secs(300);
 
 /// What two askings of one question share.
 pub type Gist = (bool, Nonce, Position, Option<Position>, usize, Option<Reference>);
@@ -46,7 +48,12 @@ impl Witness {
         self.core.heed_date(&mut turn.context());
         let (lacks, tag) = self.core.answer(peer, question, &turn.context());
         let urgency = if question.is_waking { Urgency::Payment } else { Urgency::Text };
-        turn.send(self.address_of(peer), urgency, &Message::Compared { ward: self.ward, lacks, tag });
+        let answer = Message::Compared { ward: self.ward, lacks, tag };
+        if turn.is_queueing() {
+            let further_frames = answer.to_bytes(turn.charter).len() / turn.charter.band.max_frame_bytes;
+            self.catch_up.answered[peer] = Some((gist, turn.now + QUEUED_FRAME * further_frames as u32));
+        }
+        turn.send(self.address_of(peer), urgency, &answer);
     }
 
     pub(in crate::witness) fn answer_fetch(

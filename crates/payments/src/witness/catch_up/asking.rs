@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Urgency};
-use harrow_ledger::witness::{Lacks, Need, Paper, Salt};
+use harrow_ledger::witness::{Lacks, Need, Paper, Salt, WitnessCore};
 use rand::Rng;
 
 use super::{BRISK_RECORDS, FETCH_MAX, Wait};
@@ -16,9 +16,15 @@ use crate::witness::Witness;
 
 const BRISK_WAIT: Backoff = Backoff::secs(30, 240);
 const QUEUED_WAIT: Backoff = Backoff::secs(240, 480);
+/// In a jam hundreds of locks are open, and each answer takes five frames.
+const JAMMED_WAIT: Backoff = Backoff::secs(480, 1200);
 const PATIENT_WAIT: Backoff = Backoff::secs(120, 900);
 /// A peer says when it has caught up, so this matters only if that is not heard.
 const WAKING_PEER_WAIT: Duration = Duration::from_secs(900);
+/// A long list is asked for again only after up to so many of those. Sooner, the lists of six peers would never be whole at once.
+const WAKING_WAITS_MAX: u32 = 24;
+/// About what fills a page of a peer's list.
+const PLEDGES_PER_PAGE: usize = 70;
 /// From the answer of the furthest peer to giving up on those that were to overhear the question.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(10);
 /// A peer that keeps answering and gives nothing is passed over for another.
@@ -44,7 +50,7 @@ impl Witness {
             // A lock that has ended since it was listed is never supplied.
             if asks_again
                 || state.fetching.take_if(|(from, _)| *from == peer).is_some()
-                    && wait.silences >= SILENCES_MAX
+                    && wait.silences >= SILENCES_MAX * pages_heard(&self.core, peer)
             {
                 self.core.compare_with(Seats::default().with(peer), Salt::draw(turn.dice));
                 (wait.fruitless, wait.is_asked_again) = (0, asks_again);
@@ -126,8 +132,13 @@ impl Witness {
     fn await_the_waking(&mut self, turn: &mut Turn) {
         let (comparisons, waits) = (self.core.comparisons(), &mut self.catch_up.waits);
         if waits.iter().all(|(peer, it)| comparisons[peer].is_done() || it.silences >= SILENCES_MAX) {
-            for (_, wait) in waits.iter_mut().filter(|(peer, _)| self.core.is_worth_asking_again(**peer)) {
-                wait.until.get_or_insert_with(|| turn.after_about(WAKING_PEER_WAIT));
+            for (&peer, wait) in waits.iter_mut().filter(|(peer, _)| self.core.is_worth_asking_again(**peer))
+            {
+                wait.until.get_or_insert_with(|| {
+                    turn.after_about(
+                        WAKING_PEER_WAIT * pages_heard(&self.core, peer).pow(2).min(WAKING_WAITS_MAX),
+                    )
+                });
             }
         }
     }
@@ -189,13 +200,19 @@ impl Witness {
         lacks: Option<Lacks>,
         tag: Nonce,
     ) {
+        let has_more = lacks.as_ref().is_some_and(|it| it.locks_rest.is_some());
         let Some((question, furthest)) = self.core.hear_answer(&mut turn.context(), peer, lacks, tag) else {
             return;
         };
         let state = &mut self.catch_up;
         let Some(wait) = state.waits.get_mut(&peer) else { return };
         (wait.until, wait.fruitless) = (None, wait.fruitless + 1);
-        wait.silences += u32::from(wait.fruitless > FRUITLESS_MAX);
+        if wait.fruitless > FRUITLESS_MAX {
+            wait.silences += 1;
+        } else if has_more {
+            // Some pages of a long list are late, and that must not add up to a peer that is down.
+            wait.silences = 0;
+        }
         if peer == furthest && !is_slow(turn) {
             question.of.iter().for_each(|other| state.hurry(other, turn.now + STRAGGLER_WAIT));
         }
@@ -246,12 +263,19 @@ impl Witness {
     }
 }
 
+/// What the comparison with this peer has cost, and would cost again if it were begun afresh.
+fn pages_heard(core: &WitnessCore, peer: Seat) -> u32 {
+    let pledges = core.comparisons().get(&peer).map_or(0, |it| it.pledges.len() + it.untraced.len());
+    1 + (pledges / PLEDGES_PER_PAGE) as u32
+}
+
 fn is_slow(turn: &Turn) -> bool {
     turn.is_queueing() || turn.is_dry()
 }
 
 fn wait_until(turn: &mut Turn, urgency: Urgency, silences: u32) -> Time {
     let wait = match urgency {
+        Urgency::Payment if turn.is_queueing() && turn.is_any_jam_on() => JAMMED_WAIT.after(silences),
         Urgency::Payment if is_slow(turn) => QUEUED_WAIT.after(silences),
         Urgency::Payment => BRISK_WAIT.after(silences),
         _ => turn.allow_for_queues(PATIENT_WAIT.after(silences)),
