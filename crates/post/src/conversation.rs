@@ -104,7 +104,7 @@ impl Conversation {
         let pace = self.outgoing.pace;
         let old = core::mem::replace(&mut self.outgoing, Outgoing::new(pair, life, pace));
         let new = &mut self.outgoing;
-        (new.outbox, new.acked, new.keys) = (old.outbox, old.acked, old.keys);
+        (new.outbox, new.aside, new.acked, new.keys) = (old.outbox, old.aside, old.acked, old.keys);
         new.fill_window(now);
         let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, now, pace));
         (self.incoming.reached, self.incoming.keys) = (old.reached, old.keys);

@@ -11,7 +11,9 @@ use harrow_charter::Urgency;
 
 use crate::lineage::{Life, Lineage, Origin};
 use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
-use crate::store::{ACKED, IdempotencyKey, KEYS_SENT, OUTBOX, Pair, Written, fingerprint};
+use crate::store::{
+    ACKED, Aside, IdempotencyKey, KEYS_SENT, OUTBOX, Pair, SET_ASIDE, Written, fingerprint, place_of,
+};
 use crate::wire::{Backlog, Chain, Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
@@ -20,6 +22,8 @@ pub struct Outgoing {
     pub life: Life,
     pub pace: Pace,
     pub outbox: Vec<Written>,
+    /// The texts of other branches, with their positions there.
+    pub aside: Vec<(u64, Aside)>,
     /// The texts before this position have been acknowledged, or were overtaken.
     pub acked: u64,
     /// A text keeps its key until it is deleted, since a repair may have it sent again.
@@ -67,6 +71,7 @@ impl Outgoing {
             life,
             pace,
             outbox: Vec::new(),
+            aside: Vec::new(),
             acked: 0,
             keys: BTreeMap::new(),
             flights: VecDeque::new(),
@@ -101,6 +106,19 @@ impl Outgoing {
         flight.is_some_and(|flight| flight.due.is_none())
     }
 
+    /// The outbox, and then the texts that are set aside.
+    pub fn texts(&self) -> impl Iterator<Item = &Written> {
+        self.outbox.iter().chain(self.aside.iter().map(|(_, it)| &it.written))
+    }
+
+    /// As they are listed, each with its index among [those](Self::texts).
+    pub fn in_order(&self) -> impl Iterator<Item = (u64, &Written)> {
+        let places = (0..self.written()).map(place_of).chain(self.aside.iter().map(|(_, it)| it.place));
+        let mut texts = Vec::from_iter(places.zip((0..).zip(self.texts())));
+        texts.sort_by_key(|&(place, _)| place);
+        texts.into_iter().map(|(_, text)| text)
+    }
+
     fn written(&self) -> u64 {
         self.outbox.len() as u64
     }
@@ -118,17 +136,23 @@ impl Outgoing {
 
     /// A text that is not acknowledged stays where it is: later ones cannot arrive without it.
     pub fn move_to(&mut self, folder: Folder, requests: &BTreeSet<RequestId>, writes: &mut Writes) {
-        for (position, written) in (0..self.acked).zip(&mut self.outbox) {
+        let ended = (0..self.acked).zip(&mut self.outbox).map(|(position, it)| (position, it, None));
+        let aside = self.aside.iter_mut().map(|(position, it)| (*position, &mut it.written, Some(it.place)));
+        for (position, written, aside_at) in ended.chain(aside) {
             if requests.contains(&written.request) && written.folder != Folder::Deleted {
+                let origin = Origin { author: written.life, position };
                 written.folder = folder;
                 if folder == Folder::Deleted {
                     written.body = fingerprint(&written.body);
-                    let origin = Origin { author: written.life, position };
                     if self.keys.remove(&origin).is_some() {
                         KEYS_SENT.remove(writes, &(self.pair, origin));
                     }
                 }
-                OUTBOX.put(writes, &(self.pair, position), written);
+                if let Some(place) = aside_at {
+                    SET_ASIDE.put(writes, &(self.pair, origin), &Aside { written: written.clone(), place });
+                } else {
+                    OUTBOX.put(writes, &(self.pair, position), written);
+                }
             }
         }
     }

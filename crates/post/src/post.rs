@@ -17,8 +17,8 @@ use crate::inbox::Inbox;
 use crate::lineage::Life;
 use crate::pace::Load;
 use crate::store::{
-    ACKED, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, WRITTEN_AFTER, Written,
-    claim_id, fingerprint,
+    ACKED, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, SET_ASIDE, WRITTEN_AFTER,
+    Written, claim_id, fingerprint,
 };
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
@@ -100,6 +100,17 @@ impl Post {
             let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
             outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);
         }
+        for row in SET_ASIDE.sorted(disk)? {
+            let ((pair, origin), mut aside) = row?;
+            let written = &mut aside.written;
+            written.request = claim_id(&mut taken, written.request);
+            self.requests.insert(written.request, self.inbox.arrived_by(pair.own, written.at));
+            if is_kept(&pair) {
+                let conversation = self.real_conversation(pair).ok_or(SET_ASIDE.damaged())?;
+                conversation.outgoing.aside.push((origin.position, aside));
+            }
+        }
+        self.place_set_aside();
         for (pair, acked) in ACKED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
             let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
             outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
@@ -122,6 +133,19 @@ impl Post {
             self.real_conversation(pair).ok_or(KEYS_STORED.damaged())?.incoming.keys.insert(key, origin);
         }
         Ok(())
+    }
+
+    /// The clock alone places such a text among those received, but it must not pass a sent one that has a count.
+    fn place_set_aside(&mut self) {
+        for outgoing in self.conversations.values().map(|it| &it.outgoing).filter(|it| !it.aside.is_empty()) {
+            let (mut counted, mut floor) = (outgoing.outbox.iter().peekable(), 0);
+            for (_, written) in outgoing.in_order() {
+                let ceiling = counted.peek().map_or(u64::MAX, |next| self.requests[&next.request]);
+                counted.next_if(|next| next.request == written.request);
+                floor = self.requests[&written.request].max(floor).min(ceiling);
+                self.requests.insert(written.request, floor);
+            }
+        }
     }
 
     /// Takes up an amended charter. Texts to a member who has a new key are sealed for that key from now on.
@@ -283,8 +307,8 @@ impl Post {
     /// How this text stands, if it is what was written under `request`. It may have been deleted since.
     pub fn written(&self, request: RequestId, text: &Text) -> Option<OutboxEntry> {
         let pair = Pair { own: text.sender, peer: text.recipient };
-        let outbox = &self.conversations.get(&pair)?.outgoing.outbox;
-        let entry = self.entry(pair, outbox.iter().rposition(|written| written.request == request)?);
+        let place = self.conversations.get(&pair)?.outgoing.texts().position(|it| it.request == request)?;
+        let entry = self.entry(pair, place);
         let is_same = match entry.folder {
             Folder::Deleted => entry.text.body == fingerprint(&text.body),
             _ => entry.text == *text,
@@ -292,19 +316,21 @@ impl Post {
         is_same.then(|| OutboxEntry { text: text.clone(), ..entry })
     }
 
-    fn entry(&self, pair: Pair, position: usize) -> OutboxEntry {
+    fn entry(&self, pair: Pair, place: usize) -> OutboxEntry {
         let outgoing = &self.conversations[&pair].outgoing;
-        let written = &outgoing.outbox[position];
+        let aside = place.checked_sub(outgoing.outbox.len()).map(|index| &outgoing.aside[index].1.written);
+        let written = aside.unwrap_or_else(|| &outgoing.outbox[place]);
+        let has_ended = aside.is_some() || (place as u64) < outgoing.acked;
         OutboxEntry {
             request: written.request,
             folder: written.folder,
             text: Text { sender: pair.own, recipient: pair.peer, body: written.body.clone() },
             written_at: written.at,
             written_after: self.requests[&written.request],
-            on_its_way: outgoing.is_on_its_way(position as u64),
-            delivered: (position as u64) < outgoing.acked && !written.is_overtaken,
+            on_its_way: outgoing.is_on_its_way(place as u64),
+            delivered: has_ended && !written.is_overtaken,
             overtaken: written.is_overtaken,
-            recipient_left: position as u64 >= outgoing.acked && self.charter.has_left(pair.peer),
+            recipient_left: !has_ended && self.charter.has_left(pair.peer),
         }
     }
 

@@ -1,6 +1,8 @@
 //! What a driver does with the post's rows while no [`Post`](crate::Post) is running: it parts them by member for
 //! a backup, adds a backup's to them, and trims those that are left of a damaged disk.
 
+mod branches;
+
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -15,7 +17,7 @@ use crate::Folder;
 use crate::lineage::{Origin, Reached};
 use crate::store::{
     ACKED, ARRIVED, DATES, HEARD_LATE, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED,
-    Stored, UNORDERED, WRITTEN_AFTER, Written, claim_id,
+    SET_ASIDE, Stored, UNORDERED, WRITTEN_AFTER, Written, claim_id,
 };
 
 /// A position can be made up, so an outbox ends at a gap that would take more rows than this.
@@ -42,6 +44,7 @@ impl Sieve {
         Ok(WRITTEN_AFTER.read(key, value)?.is_some_and(|(request, _)| self.requests.contains(&request))
             || ACKED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
             || UNORDERED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
+            || SET_ASIDE.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || KEYS_SENT.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || KEYS_STORED.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || HEARD_LATE.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
@@ -55,6 +58,7 @@ impl Sieve {
 /// The members whose texts these rows hold.
 pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
     let writers = OUTBOX.rows(disk).map(|row| row.map(|((pair, _), _)| pair.own));
+    let writers = writers.chain(SET_ASIDE.rows(disk).map(|row| row.map(|((pair, _), _)| pair.own)));
     writers.chain(INBOX.rows(disk).map(|row| row.map(|(_, stored)| stored.pair.own))).collect()
 }
 
@@ -65,6 +69,10 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
     let length = |pair| outboxes.get(&pair).map_or(0, Vec::len) as u64;
     for (key, _) in OUTBOX.load::<Vec<_>>(disk)?.iter().filter(|((pair, at), _)| *at >= length(*pair)) {
         OUTBOX.remove(&mut writes, key);
+    }
+    for (key @ (pair, _), mut aside) in SET_ASIDE.load::<Vec<_>>(disk)? {
+        aside.place.0 = aside.place.0.min(length(pair));
+        SET_ASIDE.put(&mut writes, &key, &aside);
     }
     let acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     acked.keys().for_each(|pair| ACKED.put(&mut writes, pair, &0));
@@ -101,7 +109,7 @@ pub fn trim(disk: &mut Disk) -> Result<(), Damaged> {
 
 /// An outbox is known to its peer by positions, so each lost text leaves a row.
 fn fill_gaps(disk: &mut Disk) -> Result<(), Damaged> {
-    let mut taken = OUTBOX.rows(disk).map(|row| Ok(row?.1.request)).collect::<Result<_, Damaged>>()?;
+    let mut taken = ids(disk)?;
     let (mut writes, mut ends, mut room) = (Writes::default(), BTreeMap::new(), LOST_TEXTS_MAX);
     for row in OUTBOX.sorted(disk)? {
         let ((pair, position), next) = row?;
@@ -118,9 +126,11 @@ fn fill_gaps(disk: &mut Disk) -> Result<(), Damaged> {
     Ok(())
 }
 
-/// Adds the texts of a backup, and loses none of the disk's. Returns whether there was a place for them all: an outbox
-/// is known to its peer by positions, so it can only be continued. A text whose id names another on the disk gets a new one.
+/// Adds the texts of a backup, and loses none of the disk's. Returns whether there was a place for them all: only one of two
+/// [`branches`] of an outbox can have texts waiting. A text whose id names another on the disk gets a new one.
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
+    let listing = branches::listing(disk)?;
+    let has_room = branches::set_aside(disk, backup)?;
     reopen(disk, backup)?;
     let (mut writes, own, backed_up) = (Writes::default(), outboxes(disk)?, outboxes(backup)?);
     let own_outbox = |pair: &Pair| own.get(pair).map_or(&[][..], Vec::as_slice);
@@ -129,8 +139,9 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let fits = |pair: &Pair| fitting.contains(pair);
     let own_acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
     let backup_acked = ACKED.load::<BTreeMap<_, _>>(backup)?;
-    let mut taken = BTreeSet::from_iter(own.values().flatten().map(|written| written.request));
+    let mut taken = ids(disk)?;
     let (counts, mut counted) = (WRITTEN_AFTER.load::<BTreeMap<_, _>>(backup)?, Vec::new());
+    let aside = SET_ASIDE.load::<BTreeMap<_, _>>(disk)?;
     // As `Writes` the texts would take twice the memory.
     let mut added = Disk::new();
     for row in OUTBOX.rows(backup) {
@@ -144,7 +155,14 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
         let has_ended = backup_acked.get(&pair) <= Some(&at) && own_acked.get(&pair) > Some(&at);
         written.is_overtaken |= has_ended && gap.is_some_and(|gap| gap.author() != written.life);
         let held = held.filter(|_| gap.is_none());
-        let request = held.map_or_else(|| claim_id(&mut taken, written.request), |held| held.request);
+        let returning =
+            aside.get(&(pair, Origin { author: written.life, position: at })).map(|it| &it.written);
+        if let Some(returning) = returning.filter(|_| backup_acked.get(&pair) > Some(&at)) {
+            written.clone_from(returning);
+        }
+        let request = held
+            .or(returning.filter(|_| !written.is_lost()))
+            .map_or_else(|| claim_id(&mut taken, written.request), |held| held.request);
         counted.extend(counts.get(&written.request).map(|&count| (request, count)));
         match held {
             None => OUTBOX.insert(&mut added, &key, &Written { request, ..written }),
@@ -160,14 +178,20 @@ pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     copy(&KEYS_STORED, backup, &mut writes, |_, _| true)?;
     copy(&HEARD_LATE, backup, &mut writes, |_, ()| true)?;
     copy(&UNORDERED, backup, &mut writes, |_, ()| true)?;
-    let fits_all = backed_up.keys().all(fits);
     drop(fitting);
     drop((own, backed_up, taken, counts));
     let reached = add_reached(disk, backup, &mut writes)?;
     add_inbox(disk, backup, &reached, counted, &mut writes, &mut added)?;
     writes.apply_to(disk);
     disk.extend(added);
-    Ok(fits_all)
+    branches::place(disk, listing, backup)?;
+    Ok(has_room)
+}
+
+/// Those of all the sent texts.
+fn ids(disk: &Disk) -> Result<BTreeSet<RequestId>, Damaged> {
+    let aside = SET_ASIDE.rows(disk).map(|row| Ok(row?.1.written.request));
+    OUTBOX.rows(disk).map(|row| Ok(row?.1.request)).chain(aside).collect()
 }
 
 /// The recipient is asked again about lost texts that were waiting in the backup, and so about any that were given up

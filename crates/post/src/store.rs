@@ -49,6 +49,25 @@ impl Written {
     }
 }
 
+/// A sent text that is [set aside](SET_ASIDE).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Aside {
+    pub written: Written,
+    /// The position in the outbox that it is listed before, and its rank there.
+    pub place: (u64, u64),
+}
+
+impl From<&Written> for Aside {
+    fn from(written: &Written) -> Self {
+        Self { written: written.clone(), place: (0, 0) }
+    }
+}
+
+/// Where the outbox's text at this position is listed among those that are set aside.
+pub fn place_of(position: u64) -> (u64, u64) {
+    (position, u64::MAX)
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stored {
     pub pair: Pair,
@@ -81,6 +100,8 @@ pub const KEYS_SENT: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x39);
 pub const KEYS_STORED: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x3a);
 /// The lives that had ended by the time in [`DATES`], and so may be older than that by any amount.
 pub const HEARD_LATE: Table<(Pair, Life), ()> = Table::new(0x3b);
+/// Sent texts of a branch of the outbox that does not go on. Each was delivered or overtaken.
+pub const SET_ASIDE: Table<(Pair, Origin), Aside> = Table::new(0x3c);
 
 /// What a recipient knows a request by, when its sender's disk may have forgotten it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -323,3 +323,54 @@ fn a_backups_text_is_overtaken_though_the_later_one_was_written_while_its_reader
         assert_eq!(valley.inbox(BOB), ["Hello", "Not at noon"], "the old text came last");
     }
 }
+
+/// Ann's own list after a restart, with an exclamation mark before each text that is not delivered.
+fn sent(valley: &mut Valley) -> Vec<String> {
+    valley.run(HOUR);
+    valley.restart(ANN);
+    let outbox = valley.post(ANN).outbox().into_iter().inspect(|it| assert!(it.delivered != it.overtaken));
+    outbox.map(|it| format!("{}{}", if it.delivered { "" } else { "!" }, it.text.body)).collect()
+}
+
+#[test]
+fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_its_true_end() {
+    // How far "One" had got when the backup was saved, and when the handset was lost.
+    for (saved_s, lost_s, one) in [(HOUR, 0, "One"), (0, HOUR, "One"), (0, 0, "!One")] {
+        for mut valley in valleys() {
+            let run = |valley: &mut Valley, seconds| (seconds > 0).then(|| valley.run(seconds));
+            send(&mut valley, "Hello");
+            valley.write(ANN, BOB, "One");
+            run(&mut valley, saved_s);
+            valley.back_up(ANN);
+            run(&mut valley, lost_s);
+            valley.wait(1);
+            valley.take_air();
+            valley.go_blank(ANN);
+            send(&mut valley, "Two");
+            for _ in 0..2 {
+                valley.add_backup(ANN);
+                assert_eq!(sent(&mut valley), ["Hello", one, "Two"]);
+            }
+            let ids = Vec::from_iter(valley.post(ANN).outbox().iter().map(|it| it.request));
+            valley.move_texts(ANN, harrow_post::Folder::Deleted, &[], &ids);
+            valley.add_backup(ANN);
+            send(&mut valley, "Three");
+            assert_eq!(sent(&mut valley), ["Three"]);
+            let arrived = ["Hello", one, "Two", "Three"].into_iter().filter(|it| !it.starts_with('!'));
+            assert_eq!(valley.inbox(BOB), Vec::from_iter(arrived));
+        }
+    }
+}
+
+#[test]
+fn and_sends_one_that_nothing_has_overtaken() {
+    for mut valley in valleys() {
+        valley.write(ANN, BOB, "One");
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "Two");
+        valley.add_backup(ANN);
+        assert_eq!(shown(&mut valley), ["Two", "?One"]);
+    }
+}

@@ -20,7 +20,7 @@ pub struct Heading {
     pub at: Time,
     /// What a client knows it by: its number in the inbox, or the id of the request that wrote it.
     pub id: u64,
-    /// Its number in the inbox, or its position in its conversation's outbox.
+    /// Its number in the inbox, or its index among its conversation's sent texts.
     pub(crate) place: u64,
 }
 
@@ -51,7 +51,7 @@ impl Post {
         let mut all = Vec::new();
         for (&Pair { own, peer }, conversation) in &self.conversations {
             let mut latest = Time::ZERO;
-            let written = (0..).zip(&conversation.outgoing.outbox);
+            let written = conversation.outgoing.in_order();
             for (place, written) in written.filter(|(_, written)| written.folder != Folder::Deleted) {
                 let heading = Heading {
                     own,

@@ -29,6 +29,9 @@ struct Device {
     ahead: Duration,
 }
 
+/// The first byte of that table's keys.
+const SET_ASIDE: u8 = 0x3c;
+
 struct Written {
     text: Text,
     elders: BTreeSet<usize>,
@@ -36,6 +39,8 @@ struct Written {
     was_overtaken: bool,
     /// A ruined page has taken it out of an outbox, and left a later text there.
     was_ruined: bool,
+    /// A ruined page has taken it from among the texts that are set aside. It leaves no gap, so nothing says where it was listed.
+    has_lost_place: bool,
 }
 
 type Write = fn(&mut Post, Time, RequestId, Text) -> Result<(), harrow_post::TextError>;
@@ -117,6 +122,7 @@ impl World {
         self.reboot_from_rows(device, saved);
         let kept = BTreeSet::from_iter(self.devices[device].saved.outbox.clone());
         for &lost in before.difference(&kept) {
+            self.written[lost].has_lost_place |= keys[first..end].iter().any(|key| key[0] == SET_ASIDE);
             self.written[lost].was_ruined |= kept.iter().any(|&id| self.written[id].elders.contains(&lost));
         }
         self.devices[device].saved.inbox = self.inbox(device);
@@ -129,7 +135,7 @@ impl World {
         let mut listed = BTreeSet::new();
         for id in self.devices[device].post.outbox().iter().rev().map(|entry| entry.request.0 as usize) {
             assert!(listed.is_disjoint(&self.written[id].elders), "{id} is listed before an earlier text");
-            listed.insert(id);
+            listed.extend((!self.written[id].has_lost_place).then_some(id));
         }
         let Device { post, saved, .. } = &mut self.devices[device];
         saved.outbox.retain(|&id| post.written(RequestId(id as u64), &self.written[id].text).is_some());
@@ -215,6 +221,7 @@ impl World {
             elders,
             was_stored: false,
             was_overtaken: false,
+            has_lost_place: false,
             was_ruined: false,
         });
         let write = self.write;

@@ -130,10 +130,29 @@ fn a_text_that_was_given_a_new_id_is_acked_under_it_and_a_later_backup_continues
 }
 
 #[test]
-fn a_text_that_a_backup_has_no_place_for_moves_no_other_with_its_id() {
+fn a_text_of_another_branch_moves_no_other_with_its_id() {
     let mut handsets = cats_answer();
-    assert!(!handsets.restore(&backup_of(CAT, BOB)));
+    assert!(handsets.restore(&backup_of(CAT, BOB)));
+    assert_eq!(handsets.sent("No").map(|entry| entry.request), Some(RequestId(1)));
+    handsets.delete("Hello");
     assert_eq!(handsets.cats_page(), ["Coming?", "No"]);
+}
+
+#[test]
+fn a_backups_waiting_text_is_left_out_only_while_the_disk_has_one_for_the_same_reader() {
+    let [mut handsets, other] = [(0, "Mine"), (1, "Other")].map(|(seed, body)| {
+        let mut handsets = Handsets::new(seed);
+        let mut post = handsets.boot(2);
+        post.write(handsets.now, RequestId(1), Text { sender: CAT, recipient: BOB, body: body.into() })
+            .unwrap();
+        post.take_effects().writes.apply_to(&mut handsets.disks[2]);
+        handsets
+    });
+    assert!(!handsets.restore(&other.disks[2]));
+    handsets.act(CAT, |_| {});
+    assert!(handsets.restore(&other.disks[2]));
+    handsets.act(CAT, |_| {});
+    assert!(["Mine", "Other"].iter().all(|body| handsets.sent(body).unwrap().delivered));
 }
 
 #[test]
