@@ -19,7 +19,7 @@ use crate::{Folder, Store, StoreError, run};
 const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts and a steward's audits. \
     Restore it again once everyone who shared the handset has entered their recovery words.";
 const HAS_OWN_PAYMENTS: &str = "This handset has payments or sales of its own, so the backup's list of payments that you made was left out. It has added the backup's takings, sales and days.";
-const HAS_OWN_TEXTS: &str = "Where this handset has written to someone since, the texts that the backup had sent to them were left out.";
+const HAS_OWN_TEXTS: &str = "This handset and the backup both have texts waiting for one member, so the backup's were left out: add it again once this handset's are delivered.";
 const UNVOUCHED_DESK: &str = "A steward's key in the backup was left out, since no member who has held this handset's desk sealed it. \
     If they have been appointed since, give the handset today's charter, and restore the backup again.";
 
@@ -123,7 +123,7 @@ impl Restored {
             .map(|words| folder.note_loss(words))
             .transpose()
             .map_err(StoreError::from)?;
-        // A blank handset serves no feed, so nobody is following it.
+        // A blank handset's feed has leapt already.
         if folder.is_blank()? { store.change_to(&self.rows) } else { store.change_lists_to(&self.rows) }?;
         Ok(if self.left_out.is_none() { folder.forget_loss() } else { Ok(()) }.map_err(StoreError::from)?)
     }

@@ -225,7 +225,8 @@ async fn finish(
     }
     let opened =
         (!file.is_empty()).then(|| backup::open(file, blank.charter.id, &blank.past_seeds)).transpose()?;
-    let store = blank.own_store()?;
+    let mut store = blank.own_store()?;
+    store.leap()?;
     let disk = store.disk()?;
     if let Some(opened) = opened {
         let is_present = |member| blank.past_seeds.contains_key(&member);

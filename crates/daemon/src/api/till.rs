@@ -191,14 +191,14 @@ fn list_trade(
         lines.rev().filter(|line| finds(line.entry.customer) || number.is_some() && number == sale_of(line));
     let (refunds, paid): (Vec<_>, Vec<_>) = found.partition(|line| line.entry.refund.is_some());
     let refund = |line| forms.refund(line, taking_of(line), times.get(&line.entry).copied());
-    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open() && period.has_open_day());
+    let waiting = till.unpaid.iter().rev().filter(|unpaid| unpaid.sale.is_open());
     let (Sums { count, total, refunded, earlier, not_trade }, limit) =
         (period.sums(), listing.limit.unwrap_or(usize::MAX));
     Ok(forms::Till {
         days: period.days.iter().map(|day| SaleForms::day(day, reading_s(turn, day.began_on))).collect(),
         by_server: by_server.into_iter().map(served).collect(),
         since_s: period.since_s,
-        next_tick: node.next_tick(own).map_or(0, |tick| tick.0),
+        next_tick: period.next_tick.0,
         first_tick: period.first_tick.0,
         count,
         total,

@@ -86,6 +86,9 @@ impl Store {
         let mut rows = self.disk()?;
         mark(&mut rows, provenance).map_err(StoreError::Unusable)?;
         self.change_to(&rows)?;
+        if provenance == Provenance::Copy {
+            self.leap()?;
+        }
 
         let (commits, named) = match intact {
             Some(counts) => counts,

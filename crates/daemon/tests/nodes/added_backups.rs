@@ -31,10 +31,11 @@ async fn add(handset: &Client, name: &str, rows: &Disk) -> Value {
 async fn a_backup_that_adds_to_the_lists_makes_the_feed_skip_a_number() {
     let valley = unpack("14");
     let (payee, rows) = emptied_payee(&valley).await;
+    let before = payee.feed(0, 0).await.unwrap().last;
     add(&payee, "Bruno", &rows).await;
     assert_eq!(get(&payee, "/v1/inbox").await[0]["body"], "Any cheddar left?");
     let feed = payee.feed(0, 0).await.unwrap();
-    assert_eq!((feed.last, feed.notices.len()), (1, 0));
+    assert_eq!((feed.last, feed.notices.len()), (before + 1, 0));
 }
 
 #[test]

@@ -40,12 +40,12 @@ let unseen = null;
 /** Says whether a payment has come. It is all the news that a till which was left can have. */
 export async function fetchTakings() {
   const before = unseen;
-  const since_tick = localStorage[seenKey()] ?? Number.MAX_SAFE_INTEGER;
+  const since_tick = (localStorage[seenKey()] ??= (await get("/v1/till", { limit: 0 })).next_tick);
   const { count: takings, not_trade, first_tick, next_tick } = await get("/v1/till", { since_tick, limit: 0 });
   const count = takings + not_trade;
   if (since_tick > next_tick) {
     // A mark that is ahead was given by another disk, so this browser has seen nothing since the handset started.
-    localStorage[seenKey()] = seenKey() in localStorage ? first_tick : next_tick;
+    localStorage[seenKey()] = first_tick;
     return fetchTakings();
   }
   unseen = { count, next_tick };

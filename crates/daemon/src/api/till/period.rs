@@ -20,6 +20,7 @@ pub struct Period {
     pub trade: BTreeMap<Entry, DayLine>,
     pub since_s: f64,
     pub first_tick: Tick,
+    pub next_tick: Tick,
     pub may_be_incomplete: bool,
 }
 
@@ -38,6 +39,14 @@ impl Period {
         let is_later = |day: &&Day| span_s.is_some_and(|it| last_date(day).as_secs_f64() >= it.start);
         let has_unplaced = (days.iter().chain([&open]).filter(is_later))
             .any(|day| day.sums().earlier != 0 || day.may_be_incomplete);
+        // Every cursor beyond `first_tick` that this disk has given follows one of its lines. Any other is a lost disk's, and
+        // nothing tells which lines its holder has seen.
+        let lines = days.iter().chain([&open]).flat_map(|day| &day.lines);
+        let cursors = Vec::from_iter(lines.map(|line| Tick(line.tick.0 + 1)));
+        let has_foreign_cursor =
+            listing.since_tick.map(Tick).is_some_and(|it| first_tick < it && !cursors.contains(&it));
+        let next_tick =
+            if has_foreign_cursor { first_tick } else { cursors.into_iter().fold(first_tick, Tick::max) };
         if hides_ended_days {
             days.clear();
         }
@@ -55,7 +64,7 @@ impl Period {
             let day = days.into_iter().chain([open]).find(|day| day.began_on.as_micros() == id);
             days = vec![day.ok_or(Problem(StatusCode::NOT_FOUND, sentence))?];
         } else if let Some(tick) = listing.since_tick {
-            days = keep(days, &|line| line.tick >= Tick(tick));
+            days = keep(days, &|line| line.tick >= Tick(tick) && !has_foreign_cursor);
         } else if let Some(span_s) = span_s.filter(|_| listing.date.is_some()) {
             let of_date = |day: Day| day.part(|date| span_s.contains(&date.as_secs_f64()));
             days = days.into_iter().filter_map(of_date).collect();
@@ -76,10 +85,12 @@ impl Period {
         Ok(Self {
             trade: lines.map(|line| (line.entry, *line)).collect(),
             since_s: span_s.map(|span_s| span_s.start).or(began_s).unwrap_or_default(),
-            may_be_incomplete: may_lack_days && (days.is_empty() || has_unplaced)
+            may_be_incomplete: has_foreign_cursor
+                || may_lack_days && (days.is_empty() || has_unplaced)
                 || may_lack_any_day && days.is_empty()
                 || days.iter().any(|it| it.may_be_incomplete),
             first_tick,
+            next_tick,
             days,
         })
     }

@@ -1,0 +1,15 @@
+# 672. `since_tick` gave a recovered till's old takings as new
+**State:** fixed. **Found by** a model, testing the API on real processes.
+
+## How it showed
+A program had booked 12.00. The till was recovered and took 0.30. The program's tick then listed 12.30, with a `next_tick` beyond its own, so the sign of a replaced disk never showed.
+
+## Cause
+Ticks keep up with the clock, so a new disk passes the old one's with the first taking that it fetches.
+
+## Fix
+A cursor is always the tick after one of the till's lines. One beyond `first_tick` that follows no line is another disk's, and gets an empty answer with the documented sign.
+There is no room to name the disk in a tick, which takes up to 51 of JSON's 53 bits.
+
+## Test
+`a_till_lists_nothing_since_a_tick_of_a_lost_disk_and_shows_that`.
