@@ -235,3 +235,9 @@ Where that was looked at, the backlogs were still shrinking. No check of safety 
 ## Ten stories at `61f8f1b6`
 Seed 7219, with upgrades from 0.4.0. Two more were stopped unfinished. It exits with 1, for two new breaches that are not traced:
 T3 in `texts_from_a_blank_handset_and_then_a_backup`, where the old text came marked and was not given up, and A12 in `every_node_is_upgraded`, where the feed differs, perhaps by its new field `unordered`.
+
+## At d8b96370
+A model held its own record of 17 storms, and the check's 89 stories at speed 100, against all 227 promises: 161 kept, 29 broken and 37 not checked. Other testers broke some more. The machine's load was 20 to 300 on 32 cores.
+
+Seven of the check's own storms were played with seed 31, and the run was stopped before its verdicts. `storm_in_a_ward_that_shares_fences` was not at rest after 12 hours: its relays were out of airtime, with 151 payments pending.
+Three likenesses in the simulator (`harrow draw --relays 7 --members 120 --minutes 180 --payments 270 --texts 120 --faults 150`, seeds 1 to 3) kept every promise, two of them only once the run was extended to 12 hours after the last fault. Their payments' p99 was 4.2 to 6.3 hours, against 4.2 to 5.5 with 0.4.0.

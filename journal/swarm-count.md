@@ -24,3 +24,6 @@ Another 16,630 seeds were played at `7f786195`, of which three failed.
 
 **Planted bugs.** At `38183f2d` 151 of 152 were caught. The other no longer built, and was caught once its entry was mended.
 An earlier pass had missed the one about a copied stamp, since the liars in its story chose their lie by chance.
+
+## At d8b96370, with real signatures
+Seeds 1 to 200 in each of ten modes, 1 to 50 with `--crowd`, and 1 to 20 with `--calamities` and with `--days 9`. One failed: `--splits` 121 leaves a payment pending, which is [bug 20](bugs/20-abandoned-payments.md). `--growth` 810085 [still fails](bugs/512-a-new-desk-waits-out-a-jam.md).
