@@ -282,6 +282,29 @@ test("a sale that is repeated after a move to a new key has its first number", a
   expect(await sell()).toMatchObject({ number });
 });
 
+for (const isPaid of [true, false]) {
+  test(`so has ${isPaid ? "a paid" : "an unpaid"} one whose seller had moved under an earlier release`, async ({ valley }) => {
+    const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
+    const hasTaking = () => expect.poll(() => as(valley, "Ada")("takings")).toContain("Hugo");
+    await loseAndMove(valley, "Ada");
+    await steward(valley, "charter", file("charter.bin"));
+    await recover(valley, "Ada", "--charter", file("charter.bin"));
+    await whileOff(valley, "Ada", (folder) => rmSync(`${folder}/${readdirSync(folder).find((name) => name.startsWith("sale-key-"))}`));
+    const { number } = await sell();
+    if (isPaid) {
+      await valley.api("Hugo", "/v1/payments", { id: 1, payee: "Ada", amount: 700, sale: number });
+      await hasTaking();
+      await valley.cli("Hugo", ["pay", "Bruno", "1", "--wait"]);
+    }
+    await lose(valley, "Ada");
+    await recover(valley, "Ada", "--charter", file("charter.bin"));
+    if (isPaid) await hasTaking();
+    const repeat = await sell();
+    test.fail(!isPaid);
+    expect(repeat).toMatchObject(isPaid ? { number, may_be_paid: true } : { number });
+  });
+}
+
 test("a cancelled sale that is repeated on a blank handset stays cancelled", async ({ valley }) => {
   const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
   await sell();

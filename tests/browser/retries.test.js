@@ -73,6 +73,29 @@ test("a request that was paid by its code before it came has no button", async (
   expect(await log.getByRole("link").count()).toBe(0);
 });
 
+test("a request that was paid with a tip, or in parts, has no button", async ({ valley }) => {
+  for (const sale of [40000, 40001]) await valley.cli("Bruno", ["text", "Ada", `Please pay 1.00 (sale ${sale})`]);
+  const log = (await valley.open("Ada", "chat?name=Bruno")).getByRole("log");
+  await expect(log.getByRole("link")).toHaveCount(2);
+  for (const [id, sale, amount, sum, buttons] of [[1, 40000, 120, "1.20", 1], [2, 40001, 60, "0.60", 1], [3, 40001, 40, "1.00", 0]]) {
+    await valley.api("Ada", "/v1/payments", { id, payee: "Bruno", amount, sale });
+    await expect(log).toContainText(`Your payments for this sale come to ${sum}`);
+    await expect(log.getByRole("link")).toHaveCount(buttons);
+  }
+});
+
+test("a search for a sale's number finds the same lines in the till and in its statement", async ({ valley }) => {
+  const get = async (path) => (await valley.api("Bruno", path)).body;
+  const { number } = (await valley.api("Bruno", "/v1/sales", { id: 1, amount: 700 })).body;
+  await valley.api("Hugo", "/v1/payments", { id: 1, payee: "Bruno", amount: 700, sale: number });
+  await expect.poll(() => get("/v1/sales/1")).toMatchObject({ state: "paid" });
+  await valley.cli("Hugo", ["pay", "Bruno", "1", "--wait"]);
+  await valley.cli("Bruno", ["refund", "Hugo", "0"]);
+  await expect.poll(() => get("/v1/till?since_s=0")).toMatchObject({ refunded: 700 });
+  const { lines } = await get(`/v1/statement?till=true&since_s=0&search=${number}`);
+  expect(lines.map(({ amount }) => amount).sort()).toEqual([-700, 700]);
+});
+
 test("a request goes by a cancellation in another folder, and not by a payment from the day before", async ({ valley }) => {
   const inbox = async () => (await valley.api("Ada", "/v1/inbox")).body;
   await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 100, sale: 40000 });

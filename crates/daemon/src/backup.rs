@@ -37,7 +37,7 @@ pub enum BackupError {
     #[error("that file is not a Harrow backup: pick one that “Save a backup” or `harrow backup` made")]
     NotABackup,
     #[error(
-        "that backup is another household's, or damaged: pick another, or go on without one. If it is yours, it needs the words of everyone who shared the handset then, or today's charter"
+        "that backup is another household's, or damaged: pick another, or go on without one. If it is yours, it needs the words of everyone who shared the handset then, or today's charter. If you have moved to a new key since, enter your words again first"
     )]
     NotOurs,
     #[error(

@@ -1,5 +1,6 @@
 //! The numbers of a member's requests by radio come from their first key, so that a repeat has its number after a move too.
 //! Only the recovery words give that key, so what is derived from it is saved as they are entered.
+//! A handset whose member moved under an earlier release has only the present key, so a repeat tries the later keys too.
 
 use std::path::PathBuf;
 
@@ -11,17 +12,19 @@ use crate::{Folder, write_durably};
 
 /// `seeds` are those of every key that the member has had, in order.
 pub fn keep(folder: &Folder, seeds: &[[u8; 32]]) -> Result<()> {
-    if let [first, .., present] = seeds {
-        let [first, present] =
-            [first, present].map(Secret::from_seed).map(|it| sale_number_key(&it, &it.enrol().key));
-        write_durably(&path(folder, present), &first)?;
+    let keys =
+        Vec::from_iter(seeds.iter().map(Secret::from_seed).map(|it| sale_number_key(&it, &it.enrol().key)));
+    if let [_, .., present] = keys[..] {
+        write_durably(&path(folder, present), keys.as_flattened())?;
     }
     Ok(())
 }
 
-/// An account that has never moved has no file.
-pub fn first(folder: &Folder, present: [u8; 32]) -> [u8; 32] {
-    std::fs::read(path(folder, present)).ok().and_then(|bytes| bytes.try_into().ok()).unwrap_or(present)
+/// The key that `was_used` for a request, or else the first. An account that has never moved has no file.
+pub fn choose(folder: &Folder, present: [u8; 32], was_used: impl Fn(&[u8; 32]) -> bool) -> [u8; 32] {
+    let file = std::fs::read(path(folder, present)).unwrap_or_default();
+    let (keys, _) = file.as_chunks();
+    *keys.iter().find(|key| was_used(key)).or(keys.first()).unwrap_or(&present)
 }
 
 fn path(folder: &Folder, present: [u8; 32]) -> PathBuf {

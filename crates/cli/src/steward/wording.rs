@@ -18,9 +18,13 @@ pub fn entry(
     let count = count.map_or(String::new(), |count| format!(", for {count} more"));
     let state = if *in_force { "in force" } else { "on its way" };
     let waiting = waiting.as_ref().map_or(String::new(), |it| format!(". {it}"));
-    format!(
-        "amendment {number}: {kind} {name}{limit}{opening}{count}: {state}, held by {witnesses} of 7 witnesses{waiting}"
-    )
+    // A relay with no seat is replaced without any witness.
+    let held = if *in_force && *witnesses == 0 {
+        String::new()
+    } else {
+        format!(", held by {witnesses} of 7 witnesses")
+    };
+    format!("amendment {number}: {kind} {name}{limit}{opening}{count}: {state}{held}{waiting}")
 }
 
 pub fn import(Import { added, updated, unchanged, unused, notes, faults }: &Import, is_done: bool) -> String {

@@ -184,7 +184,8 @@ fn draw_up(
     let (tills_span_s, span_s) = if is_tills && !listing.today { (span_s, None) } else { (None, span_s) };
     let period =
         is_tills.then(|| Period::new(turn, own, listing, tills_span_s.as_ref(), false)).transpose()?;
-    let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
+    let refunds =
+        BTreeMap::from_iter(turn.node.given_back(own).into_iter().filter_map(|it| Some((it.source?, it))));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
     let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));
     takings.retain(|held| held.taking.payee == own);
@@ -204,11 +205,22 @@ fn draw_up(
         - past.iter().map(|(.., line)| line.amount).sum::<i128>();
 
     let mut finds = listing.finder(charter);
-    let mut is_wanted =
-        |with, at_s: f64| span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s)) && finds(with);
-    takings.retain(|held| is_wanted(held.taking.payer, held.taking.received_at.as_secs_f64()));
-    payments.retain(|payment| is_wanted(payment.purchase.payee, payment.keyed_at.as_secs_f64()));
-    past.retain(|(with, _, line)| is_wanted(*with, line.at_s));
+    let mut of_sale = BTreeSet::new();
+    if let Some(number) = listing.sale_number().filter(|_| is_tills) {
+        let paid = load_till(turn, own, |_| true)?.paid.into_iter();
+        let paid = paid.filter(|it| it.for_sale.is_some_and(|sale| sale.0 == number));
+        of_sale.extend(paid.map(|it| (it.taking.payer, Some(it.taking.seq))));
+    }
+    let mut is_wanted = |with, seq, at_s: f64| {
+        span_s.as_ref().is_none_or(|span_s| span_s.contains(&at_s))
+            && (finds(with) || of_sale.contains(&(with, seq)))
+    };
+    let refunded_by = |source| refunds.get(&source).map(|it| it.entry.seq);
+    takings.retain(|it| is_wanted(it.taking.payer, Some(it.taking.seq), it.taking.received_at.as_secs_f64()));
+    payments.retain(|it| {
+        is_wanted(it.purchase.payee, refunded_by(Source::Request(it.request)), it.keyed_at.as_secs_f64())
+    });
+    past.retain(|(with, source, line)| is_wanted(*with, refunded_by(*source), line.at_s));
     let (count, limit) = (takings.len() + payments.len() + past.len(), listing.limit.unwrap_or(usize::MAX));
 
     let newest =

@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
 use harrow_ledger::wallet::Novelty;
-use harrow_node::pairing::{Sale, draws_for_request, free_number};
+use harrow_node::pairing::{Sale, draws_for_request, free_number, tag_of};
 use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
 use serde::Deserialize;
 
@@ -58,8 +58,16 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
         }
         let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
         let key = turn.node.sale_number_key(seller).ok_or_else(|| key_is_gone("seller"))?;
-        let mut draws =
-            customer.map(|it| draws_for_request(&sale_keys::first(turn.folder, key), id, it, amount, &note));
+        let mut draws = customer.map(|customer| {
+            let draws_under = |key: &[u8; 32]| draws_for_request(key, id, customer, amount, &note);
+            let is_paid = |key: &[u8; 32]| {
+                let tag = Some(opening.number(draws_under(key)()));
+                turn.node.held_takings().iter().map(|held| &held.taking).any(|it| {
+                    (it.payee, it.payer) == (seller, customer) && tag_of(it, turn.node.charter()) == tag
+                })
+            };
+            draws_under(&sale_keys::choose(turn.folder, key, is_paid))
+        });
         let mut draw = || draws.as_mut().map_or_else(|| Client::fresh_id() as u16, |next| next());
         let number = free_number(sales.iter(), || opening.number(draw()));
         let opened_on = turn.node.known_date(turn.now);

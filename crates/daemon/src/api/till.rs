@@ -74,6 +74,11 @@ impl Listing {
         span.map(Some).map_err(|_| Problem::invalid("date: write it like 2027-03-21"))
     }
 
+    /// A search of the till's lines also finds those of this sale.
+    pub fn sale_number(&self) -> Option<u16> {
+        self.search.trim().parse().ok()
+    }
+
     /// Whether the search finds a member. Folding a name is slow, and a long list has the same few again and again.
     pub fn finder(&self, charter: &Charter) -> impl FnMut(MemberId) -> bool {
         let (wanted, mut known) = (folded(&self.search), BTreeMap::new());
@@ -186,7 +191,7 @@ fn list_trade(
         let Sums { count, total, refunded, .. } = sums.into_iter().sum();
         ServerTotal { server: server.cloned(), count, total, refunded }
     };
-    let (mut finds, number) = (listing.finder(charter), listing.search.trim().parse().ok());
+    let (mut finds, number) = (listing.finder(charter), listing.sale_number());
     let found =
         lines.rev().filter(|line| finds(line.entry.customer) || number.is_some() && number == sale_of(line));
     let (refunds, paid): (Vec<_>, Vec<_>) = found.partition(|line| line.entry.refund.is_some());

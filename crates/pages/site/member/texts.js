@@ -115,15 +115,18 @@ function markRequests(conversation, payments, otherFolder) {
     const place = unclaimed.findIndex((made) => answers(made) && !isEarlier(made));
     const earlier_s = unclaimed.findLast(answers)?.keyed_s;
     const isCancelled = heard.has(`Cancelled: do not pay ${price} (sale ${sale})`);
-    const isDue = !isCancelled && (earlier_s == null || earlier_s < text.at_s - SALE_LIFE_S);
-    text.request = { amount, note, sale, isDue, earlier_s, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
+    const parts = unclaimed.filter((made) => made.sale === Number(sale) && !isEarlier(made));
+    const given = parts.reduce((sum, made) => sum + made.amount, 0);
+    const isDue = !isCancelled && given < amount && (earlier_s == null || earlier_s < text.at_s - SALE_LIFE_S);
+    text.request = { amount, note, sale, isDue, given, earlier_s, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
   }
 }
 
 function bubble({ name, body, at_s, progress, request, unordered }) {
-  const answer = ({ amount, note, sale, isDue, earlier_s, state }) =>
+  const answer = ({ amount, note, sale, isDue, given, earlier_s, state }) =>
     state ? stateBadge(state) : [
       earlier_s != null && h("small", {}, `You paid a sale with this number and sum before this request came (${time(earlier_s)}).`),
+      given > 0 && h("small", {}, `Your payments for this sale come to ${money(given)}.`),
       isDue && h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`)];
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),

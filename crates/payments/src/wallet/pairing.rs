@@ -219,6 +219,11 @@ pub(super) fn order_of(taking: &Taking, charter: &Charter) -> Option<Order> {
     certificate.order_of(taking.payer, taking.seq).map(|(_, order)| *order)
 }
 
+/// The number of the sale whose tag the taking's order bears.
+pub fn tag_of(taking: &Taking, charter: &Charter) -> Option<SaleNumber> {
+    SaleNumber::tag_of(&order_of(taking, charter)?)
+}
+
 /// Finds the place of a sale by its number. Two disks that have been merged may each have given out the same.
 struct Numbers(BTreeSet<(SaleNumber, Tick, usize)>);
 
@@ -287,9 +292,13 @@ impl Till {
         // A link may be late, or lost with its payer's handset. These are the takings with none, oldest first.
         let (mut unlinked, first) = (BTreeMap::<_, Vec<_>>::new(), till.unpaid.first());
         let may_matter = |held: &&&Held| first.is_some_and(|first| first.sale.opening.tick <= held.arrived);
+        let (replaced_at, mut come_back) = (own.and_then(|purse| purse.replaced_at()), 0);
         for held in takings.iter().filter(may_matter).filter(|held| !is_linked(&held.taking)) {
+            if held.is_recovered && replaced_at.is_some_and(|tick| tick <= held.arrived) {
+                come_back += i128::from(held.taking.amount);
+            }
             unlinked.entry(Clue::Sum(held.taking.amount)).or_default().push(held);
-            if let Some(tag) = order_of(&held.taking, charter).as_ref().and_then(SaleNumber::tag_of) {
+            if let Some(tag) = tag_of(&held.taking, charter) {
                 unlinked.entry(Clue::Tag(tag)).or_default().push(held);
             }
         }
@@ -308,13 +317,15 @@ impl Till {
             let may_have_paid_first_try = |held: &&Held| {
                 Some(held.taking.payer) == sale.customer
                     && held.arrived <= sale.opening.tick
-                    && order_of(&held.taking, charter).as_ref().and_then(SaleNumber::tag_of)
-                        == Some(sale.number)
+                    && tag_of(&held.taking, charter) == Some(sale.number)
             };
+            // Nothing but their lost links told the parts of a sale that asked for no tag.
+            *may_be_paid |=
+                !sale.number.is_challenge() && Some(sale.opening.tick) < replaced_at && come_back >= owed;
             *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
                 || sale.customer.is_some() && takings.iter().any(may_have_paid_first_try)
                 || own.is_some_and(|purse| {
-                    purse.till.may_have_forgotten(sale, owed, purse.whole_from(), charter)
+                    purse.till.may_have_forgotten(sale, owed, purse.whole_from(), replaced_at, charter)
                 });
         }
         till

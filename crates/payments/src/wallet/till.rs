@@ -125,22 +125,26 @@ impl Till {
     }
 
     /// Whether a life that the disk has forgotten may have been paid what is `owed` for this sale. Its payers will not say
-    /// so again. The till has forgotten nothing since the date `whole_from`.
+    /// so again. The till has forgotten nothing since the date `whole_from`, or the tick `replaced_at`.
     pub fn may_have_forgotten(
         &self,
         sale: &Sale,
         owed: i128,
         whole_from: Option<Time>,
+        replaced_at: Option<Tick>,
         charter: &Charter,
     ) -> bool {
-        let lacking = |drawer: &Drawer| {
-            drawer.unseen().unwrap_or(if self.is_known_stale { owed } else { drawer.forgotten() })
-        };
-        if sale.opening.tick >= self.ticker.first {
-            // A request by radio may repeat one of that life's.
-            let asked = sale.customer.filter(|_| self.is_known_stale);
-            return asked.is_some_and(|it| lacking(&self.drawers[charter.member(it).ward.index()]) >= owed);
+        // A request by radio may repeat one of that life's, however often the handset has restarted since.
+        let asked = sale.customer.filter(|_| self.is_known_stale || replaced_at.is_some());
+        let drawer = asked.map(|it| &self.drawers[charter.member(it).ward.index()]);
+        if drawer.is_some_and(|it| it.unseen().is_none_or(|unseen| unseen >= owed)) {
+            return true;
+        } else if sale.opening.tick >= self.ticker.first {
+            return false;
         }
+        let is_stale = self.is_known_stale || Some(sale.opening.tick) < replaced_at;
+        let lacking =
+            |drawer: &Drawer| drawer.unseen().unwrap_or(if is_stale { owed } else { drawer.forgotten() });
         // After some days a taking comes back only in a sum.
         let is_older = sale.opened_on.zip(whole_from).is_some_and(|(opened_on, from)| opened_on < from);
         let summed = |drawer: &Drawer| if is_older { drawer.held.unlisted() - drawer.forgotten() } else { 0 };

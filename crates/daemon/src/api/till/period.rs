@@ -119,6 +119,6 @@ pub fn refund_times(turn: &Turn<Handset>, own: MemberId) -> BTreeMap<Entry, f64>
         .into_iter()
         .map(|(it, date)| (Source::Past(it.seq), reading_s(turn, date)));
     let times = BTreeMap::from_iter(keyed.chain(past));
-    let timed = |GivenBack { source, entry, .. }| Some((entry, *times.get(&source)?));
+    let timed = |GivenBack { source, entry, .. }| Some((entry, *times.get(&source?)?));
     turn.node.given_back(own).into_iter().filter_map(timed).collect()
 }

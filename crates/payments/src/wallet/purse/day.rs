@@ -140,6 +140,11 @@ impl Purse {
         self.days.whole_from
     }
 
+    /// The first tick since the disk was blank or restored, if it ever was.
+    pub(in crate::wallet) fn replaced_at(&self) -> Option<Tick> {
+        self.days.first_tick
+    }
+
     pub(in crate::wallet) fn note_sale(&mut self, number: SaleNumber) {
         self.days.sales.insert(number);
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 
-use harrow_base::disk::Disk;
+use harrow_base::disk::{Disk, Writes};
 use harrow_base::{Dice, Duration, RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Booking, DayLine, Entry, SALES, Sale, Till};
-use harrow_payments::wallet::{PaidFor, midnight_before};
+use harrow_payments::wallet::{Memory, PaidFor, midnight_before, open_account};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -265,6 +265,178 @@ fn neither_a_guest_nor_an_unchecked_replacement_says_that_it_has_every_day() {
     for book in [guests, day_book(&mut exchange)] {
         assert!(book.may_lack_any_day);
     }
+}
+
+fn refund_first(exchange: &mut Exchange, sum: u64) {
+    exchange.key_in(handset(BEN), purchase(BEN, ANN, sum, PaidFor::Refund(0))).unwrap();
+    exchange.wait_s(600);
+}
+
+#[test]
+fn sales_that_find_no_room_among_the_ticks_still_come_before_their_payments() {
+    let mut exchange = stall();
+    exchange.wait_s(3 * DAY_S);
+    let backups =
+        Vec::from_iter((1..=6).map(|id| (ring_up(&mut exchange, id.into(), id), exchange.copy_disk(BEN))));
+    pay_for(&mut exchange, ANN, &backups[5].0, PRICE);
+    replace_handset(&mut exchange, 3 * DAY_S);
+    for (_, backup) in backups {
+        add_backup(&mut exchange, backup);
+        exchange.wait_s(1800);
+    }
+    assert_ne!(states(&mut exchange)[&6], State::Waiting);
+}
+
+#[test]
+fn a_taking_that_came_late_stays_counted_when_a_backups_wallet_takes_over() {
+    let (mut exchange, mut writes) = (Exchange::new(), Writes::default());
+    open_account(BEN, &mut writes);
+    writes.apply_to(exchange.disks.get_mut(&handset(BEN)).unwrap());
+    take(&mut exchange, ANN, 100);
+    let backup = exchange.copy_disk(BEN);
+    exchange.switch_off(handset(BEN));
+    take(&mut exchange, ANN, 700);
+    exchange.wait_s(DAY_S);
+    exchange.switch_on(handset(BEN));
+    exchange.wait_s(4 * 3600);
+    assert_eq!(nets(&mut exchange), [100, 700]);
+    add_backup(&mut exchange, backup);
+    exchange.wait_s(3600);
+    assert_eq!(nets(&mut exchange), [100, 700], "with the backup");
+}
+
+#[test]
+fn an_added_backups_refund_counts_at_once_and_only_once() {
+    let mut exchange = stall();
+    let sale = ring_up(&mut exchange, 1, 1);
+    pay_for(&mut exchange, ANN, &sale, 6);
+    refund_first(&mut exchange, 6);
+    pay_for(&mut exchange, ANN, &sale, 4);
+    let backup = exchange.copy_disk(BEN);
+    exchange.mute(handset(BEN));
+    replace_handset(&mut exchange, 0);
+    ring_up(&mut exchange, 2, 2);
+    add_backup(&mut exchange, backup);
+    for _ in 0..2 {
+        assert_ne!(states(&mut exchange)[&1], State::Paid);
+        assert_eq!(nets(&mut exchange).iter().sum::<i128>(), 4);
+        exchange.settle();
+    }
+}
+
+#[test]
+fn a_refund_in_an_earlier_releases_backup_keeps_its_date() {
+    const REFUND_TICKS: u8 = 0x62;
+    for has_own_past in [false, true] {
+        let mut exchange = stall();
+        take(&mut exchange, ANN, 1000);
+        refund_first(&mut exchange, 300);
+        let (mut backup, due) = (exchange.copy_disk(BEN), counted(&mut exchange));
+        backup.retain(|key, _| key[0] != REFUND_TICKS);
+        exchange.wait_s(DAY_S);
+        replace_handset(&mut exchange, 0);
+        exchange.wait_s(3600);
+        if has_own_past {
+            ring_up(&mut exchange, 1, 1);
+        }
+        add_backup(&mut exchange, backup);
+        exchange.wait_s(3600);
+        assert_eq!(counted(&mut exchange), due, "{has_own_past}");
+    }
+}
+
+#[test]
+fn a_replacement_that_restarts_before_it_is_checked_still_doubts_a_request() {
+    let mut exchange = stall();
+    exchange.pay(ANN, VENDOR, 100);
+    exchange.settle();
+    let sale = ring_up(&mut exchange, 1, 7);
+    pay_for(&mut exchange, VENDOR, &sale, PRICE);
+    exchange.lose(|_, _, it| matches!(it, Message::Listed { .. }));
+    replace_handset(&mut exchange, 0);
+    exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(1800);
+    exchange.mute(handset(BEN));
+    for _ in 0..2 {
+        let disk = exchange.copy_disk(BEN);
+        exchange.restart_from(handset(BEN), disk);
+        if sales(&exchange).is_empty() {
+            let repeat = ring_up(&mut exchange, 1, 7);
+            save(&mut exchange, Sale { customer: Some(VENDOR), ..repeat });
+        }
+        assert_eq!(states(&mut exchange)[&1], State::CannotTell);
+    }
+}
+
+#[test]
+fn a_sale_that_was_paid_in_parts_was_paid_in_time_though_some_was_given_back() {
+    let mut exchange = stall();
+    let sale = ring_up(&mut exchange, 1, 1);
+    let mut older = exchange.copy_disk(BEN);
+    [6, 4].into_iter().for_each(|part| pay_for(&mut exchange, ANN, &sale, part));
+    refund_first(&mut exchange, 1);
+    SALES.insert(&mut older, &sale.id, &Sale { cancelled_at: Some(exchange.now), ..sale.clone() });
+    let backups = [older, exchange.copy_disk(BEN)];
+    replace_handset(&mut exchange, 0);
+    backups.into_iter().for_each(|backup| add_backup(&mut exchange, backup));
+    assert!(sales(&exchange)[0].is_open(), "its payment is said to have come late");
+}
+
+#[test]
+fn a_sale_that_asked_for_no_tag_may_be_paid_by_any_parts_that_come_back_without_links() {
+    for (parts, due) in [(&[4][..], State::CannotTell), (&[1, 3], State::CannotTell), (&[3], State::Waiting)]
+    {
+        let mut exchange = stall();
+        let mut sale = ring_up(&mut exchange, 1, 1);
+        sale.opening.memory = Memory::Whole;
+        sale.number = sale.opening.number(1);
+        save(&mut exchange, sale.clone());
+        pay_for(&mut exchange, ANN, &sale, 6);
+        let backup = exchange.copy_disk(BEN);
+        // An earlier release's order does not name its sale.
+        parts.iter().for_each(|&part| take(&mut exchange, ANN, part));
+        exchange.wait_s(900);
+        exchange.restart_from(handset(BEN), noticed(backup));
+        exchange.wait_s(3600);
+        assert_eq!(exchange.wallet(BEN).takings().len(), 1 + parts.len());
+        assert_eq!(states(&mut exchange)[&1], due, "{parts:?}");
+    }
+}
+
+#[test]
+#[should_panic = "it is called unpaid"]
+fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
+    let mut exchange = stall();
+    let sale = ring_up(&mut exchange, 1, 7);
+    pay_for(&mut exchange, ANN, &sale, PRICE);
+    for _ in 0..9 {
+        exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(DAY_S);
+    }
+    replace_handset(&mut exchange, 0);
+    exchange.wait_s(4 * 3600);
+    let repeat = ring_up(&mut exchange, 1, 7);
+    save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
+    assert_ne!(states(&mut exchange)[&1], State::Waiting, "it is called unpaid");
+}
+
+#[test]
+#[should_panic = "some count twice"]
+fn takings_that_two_handsets_counted_count_once_though_one_has_archived_them() {
+    let total = |exchange: &mut Exchange| nets(exchange).iter().sum::<i128>();
+    let mut exchange = stall();
+    exchange.wait_s(DAY_S - exchange.now.as_secs() % DAY_S + 600);
+    (0..230).for_each(|_| take(&mut exchange, ANN, 1));
+    let first = exchange.copy_disk(BEN);
+    exchange.wait_s(3600);
+    replace_handset(&mut exchange, 0);
+    for days in [41, 1, 1] {
+        exchange.wait_s(days * DAY_S);
+        take(&mut exchange, CAT, 1);
+    }
+    assert_eq!(total(&mut exchange), 233);
+    add_backup(&mut exchange, first);
+    assert_eq!(total(&mut exchange), 233, "some count twice");
 }
 
 /// With what the till showed when it was saved.

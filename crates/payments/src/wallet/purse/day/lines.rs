@@ -1,6 +1,6 @@
 //! What a till's takings and refunds are to its days.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -17,6 +17,7 @@ use crate::rules::Seq;
 use crate::turn::Turn;
 use crate::wallet::links::{LINKS, LinkedOrder};
 use crate::wallet::pairing::order_of;
+use crate::wallet::sales::Ticker;
 use crate::wallet::today::STAMP_LEAD_MAX;
 
 const REFUND_TICKS: Table<(MemberId, Source), RefundTicks> = Table::new(0x62);
@@ -45,7 +46,8 @@ pub struct RefundTicks {
 /// A refund that has moved money, or still may.
 #[derive(Clone, Copy, Debug)]
 pub struct GivenBack {
-    pub source: Source,
+    /// `None` while only an added backup knows of it.
+    pub source: Option<Source>,
     pub entry: Entry,
     pub ticks: RefundTicks,
 }
@@ -72,8 +74,21 @@ pub(in crate::wallet) fn keep_bookings(
     disk: &Disk,
     writes: &mut Writes,
 ) -> Result<(), Damaged> {
+    let Some(bookings) = late_bookings(member, disk)? else { return Ok(()) };
+    for entry in rows_of(member, &KEPT_BOOKINGS, disk)?.into_keys() {
+        KEPT_BOOKINGS.remove(writes, &(member, entry));
+    }
+    bookings.iter().for_each(|(&entry, booking)| KEPT_BOOKINGS.put(writes, &(member, entry), booking));
+    Ok(())
+}
+
+/// How a disk books what came late to its open day. One that has not caught up with its account cannot say.
+pub(super) fn late_bookings(
+    member: MemberId,
+    disk: &Disk,
+) -> Result<Option<BTreeMap<Entry, Booking>>, Damaged> {
     if !restoring::has_caught_up(member, disk)? {
-        return Ok(());
+        return Ok(None);
     }
     let (days, takings) = (Days::load(member, disk, false)?, restoring::takings(disk)?);
     let (links, doubts) = (LINKS.load::<BTreeMap<_, _>>(disk)?, Doubts::default());
@@ -85,11 +100,7 @@ pub(in crate::wallet) fn keep_bookings(
         let is_trade = booking_at((member, entry.customer, entry.seq)) == Some(Booking::Counted);
         (entry, days.booking_of_refund(entry, ticks, is_trade, doubts))
     });
-    days.kept_bookings.keys().for_each(|&entry| KEPT_BOOKINGS.remove(writes, &(member, entry)));
-    for (entry, booking) in late.chain(refunds).filter(|&(entry, _)| days.book.booking(entry).is_none()) {
-        KEPT_BOOKINGS.put(writes, &(member, entry), &booking);
-    }
-    Ok(())
+    Ok(Some(late.chain(refunds).filter(|&(entry, _)| days.book.booking(entry).is_none()).collect()))
 }
 
 /// What a running till suspects, beyond what its disk says.
@@ -167,15 +178,25 @@ impl Refunds {
             let refund = Some(*alike.entry(key).and_modify(|count| *count += 1).or_insert(0));
             let entry = Entry { customer, seq, amount, refund };
             let ticks = *ticks.moved.and(self.carried.get(&entry)).unwrap_or(ticks);
-            Some(GivenBack { source, entry, ticks })
+            Some(GivenBack { source: Some(source), entry, ticks })
         };
-        noted.into_iter().filter_map(describe).collect()
+        let mut all = Vec::from_iter(noted.into_iter().filter_map(describe));
+        let known = BTreeSet::from_iter(all.iter().map(|it| it.entry));
+        let carried = self.carried.iter().filter(|(entry, _)| !known.contains(entry));
+        all.extend(carried.map(|(&entry, &ticks)| GivenBack { source: None, entry, ticks }));
+        all.sort_by_key(|it| (it.ticks.moved.is_none(), it.ticks.moved));
+        all
     }
 }
 
-/// All that a disk knows to have moved.
+/// All that a disk knows to have moved. An earlier release saved no ticks, so its refunds go by their dates.
 pub(super) fn moved_refunds(member: MemberId, disk: &Disk) -> Result<BTreeMap<Entry, RefundTicks>, Damaged> {
-    let (refunds, requests) = (Refunds::load(member, disk)?, restoring::requests(disk)?);
+    let (mut refunds, requests) = (Refunds::load(member, disk)?, restoring::requests(disk)?);
+    let asked = Tick(Ticker::load(member, disk)?.next.0.saturating_sub(1));
+    for (&request, keyed) in requests.iter().filter(|(_, it)| it.purchase.payer == member && it.is_paid()) {
+        let moved = Some((Tick::default(), keyed.keyed_on.unwrap_or(keyed.keyed_at)));
+        refunds.noted.entry(Source::Request(request)).or_insert(RefundTicks { asked, moved, made_on: None });
+    }
     let known = refunds.describe(|it| requests.get(&it), Payer::past_orders_on(member, disk)?.iter());
     let moved = known.into_iter().filter(|it| it.ticks.moved.is_some()).map(|it| (it.entry, it.ticks));
     Ok(moved.chain(refunds.carried).collect())
@@ -285,8 +306,8 @@ impl Purse {
             let is_own = |request| {
                 self.payer.payments().get(request).is_some_and(|it| it.binding != Binding::FirstTry)
             };
-            let is_trade = matches!(source, Source::Request(it) if is_own(it))
-                || matches!((source, ticks.made_on), (Source::Past(_), None))
+            let is_trade = matches!(source, Some(Source::Request(it)) if is_own(it))
+                || matches!((source, ticks.made_on), (Some(Source::Past(_)) | None, None))
                 || (self.till.held(entry.customer, entry.seq))
                     .is_some_and(|it| self.booking_of(it, charter) == Booking::Counted);
             let booking = self.days.booking_of_refund(entry, ticks, is_trade, self.doubts());

@@ -9,10 +9,10 @@ use alloc::vec::Vec;
 use harrow_base::disk::{Damaged, Disk, Writes};
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
-use harrow_ledger::wallet::{Held, Labels, Tick, restoring};
+use harrow_ledger::wallet::{Held, Labels, Tender, Tick, restoring};
 
 use super::book::{Book, Booking, DayLine, Entry};
-use super::lines::{CARRIED_REFUNDS, KEPT_BOOKINGS, RefundTicks, moved_refunds, rows_of};
+use super::lines::{CARRIED_REFUNDS, KEPT_BOOKINGS, RefundTicks, late_bookings, moved_refunds, rows_of};
 use super::timeline::{Event, interleave};
 use super::{DAYS, DayStart, FIRST_TICKS, load_recent, midnight_before};
 use crate::rules::Seq;
@@ -35,6 +35,9 @@ pub fn add_tills(disk: &mut Disk, other: &Disk) -> Result<(), Damaged> {
 
 fn merge(member: MemberId, disk: &Disk, other_disk: &Disk) -> Result<Writes, Damaged> {
     let (mut own, mut other) = (Rows::load(member, disk)?, Rows::load(member, other_disk)?);
+    if let Ok(Some(bookings)) = late_bookings(member, other_disk) {
+        other.kept_bookings = bookings;
+    }
     let (has_archived, mut writes) = (restoring::archived(disk)?, Writes::default());
     let first_tick = FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
     TICKS.put(&mut writes, &member, &other.renumber(&own, first_tick));
@@ -184,18 +187,28 @@ impl Rows {
         Ok(rows)
     }
 
-    /// The sales that are not cancelled, and whose price the stall has had in one payment or holds in parts.
+    /// The sales that are not cancelled, and whose price the stall has held at some time.
     fn paid_in_time(&self) -> BTreeSet<RequestId> {
-        let (mut parts, mut refunded) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, i128>::new());
+        let (mut parts, mut refunded) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         self.links.values().for_each(|linked| parts.entry(linked.sale()).or_default().push(linked));
-        for refund in self.refunds.keys() {
-            *refunded.entry((refund.customer, refund.seq)).or_default() += i128::from(refund.amount);
+        for (refund, ticks) in &self.refunds {
+            // One that the till learned of late may have come before any later part.
+            let asked = ticks.made_on.map_or(ticks.asked, |_| Tick::default());
+            refunded.entry((refund.customer, refund.seq)).or_default().push((asked, refund.amount));
         }
         let is_paid = |sale: &&Sale| {
             let named = parts.get(&Some(sale.number)).into_iter().flatten();
-            let orders = named.filter(|it| it.certified >= Some(sale.opening.tick)).map(|it| it.order);
-            let held = orders.clone().map(|it| it.amount() - refunded.get(&(it.payer, it.seq)).unwrap_or(&0));
-            orders.map(|it| it.amount()).fold(held.sum(), i128::max) >= sale.amount.into()
+            let mut tenders = Vec::from_iter(named.filter_map(|LinkedOrder { order, certified, .. }| {
+                let certified = certified.filter(|&it| it >= sale.opening.tick)?;
+                let stamp = self.takings.get(&(self.member, order.payer, order.seq))?.stamp;
+                let refunds = refunded.get(&(order.payer, order.seq)).cloned().unwrap_or_default();
+                Some(Tender { order, certified, stamp, recovered_from: None, refunds })
+            }));
+            tenders.sort_by_key(|it| it.certified);
+            let mut in_turn = tenders.iter().enumerate();
+            in_turn.any(|(at, it)| {
+                Tender::makes_up(sale.amount, &tenders[..at], it.order.amount(), it.certified)
+            })
         };
         self.sales.values().filter(|sale| sale.is_open()).filter(is_paid).map(|sale| sale.id).collect()
     }

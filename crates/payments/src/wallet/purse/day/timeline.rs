@@ -34,7 +34,8 @@ pub fn interleave(own: &[(Tick, Time)], next: Tick, other: &BTreeMap<Tick, Event
             Event::Dated(date) => {
                 let place = place_among(own, old, date);
                 let after = own[..place].last().map_or(0, |(tick, _)| tick.0.saturating_add(1));
-                floor = floor.max(if place == own.len() { next.0 } else { after });
+                // An earlier merge may have left its two neighbours at one tick.
+                floor = floor.max(own.get(place).map_or(next.0, |(tick, _)| after.min(tick.0)));
                 ceiling = own.get(place).map_or(u64::MAX, |(tick, _)| tick.0.saturating_sub(1));
             }
             Event::Undated => {}
