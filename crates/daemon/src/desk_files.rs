@@ -70,6 +70,11 @@ impl DeskFiles {
         charter: &Charter,
     ) -> Result<BTreeMap<MemberId, Self>> {
         let mut all = BTreeMap::new();
+        // A handover erases the key, and the successor may not have the list yet.
+        let keeper = charter.records_keeper(charter.member(holder).handset);
+        if charter.has_held_desk(keeper) && expected::read(folder).is_ok_and(|list| !list.is_empty()) {
+            all.insert(keeper, Self::without_keys(folder)?);
+        }
         for key in folder.steward_seeds()? {
             let is_in_office = charter.steward().is_some_and(|it| it.key == key.secret().enrol().key);
             let owner = key.maker.filter(|_| !is_in_office).unwrap_or(holder);

@@ -89,7 +89,8 @@ fn a_heading_is_refused_unless_its_remark_is_known_to_leave_the_sums_as_they_are
     let signs = ["(owing)", "(debt)", "(due)", "(debits)", "(-)", "(£) owing", "(Soll)"];
     let scales =
         ["(1000s)", "(x1,000)", "(1000)", "(hundreds)", "(¢)", "(c)", "¢", "%", "(£m)", "(1 Jan, £000)"];
-    for remark in signs.into_iter().chain(scales) {
+    let like_dates = ["(th. EUR)", "(EUR th)", "(2027, th EUR)", "(*10)", "(£10)", "(1/10)", "(Jan, £10)"];
+    for remark in signs.into_iter().chain(scales).chain(like_dates) {
         assert_refused(with(remark), 2, "another scale or sign");
     }
     for remark in ["€", "*", "(GBP)", "(in harrows)", "(Harrow)", "(as at 31st March 2027)", "(2027-03-31)"]

@@ -370,3 +370,16 @@ fn nor_is_one_that_gives_no_error_and_reports_the_tuning_that_it_had() {
         assert_eq!((host.modem.owes_answer(), host.modem.refusals().count), (false, 1));
     }
 }
+
+#[test]
+fn a_board_whose_replies_are_only_late_is_not_said_to_refuse_its_tuning() {
+    let (_folder, _, mut board, mut host) = plugged_in();
+    host.modem.handle_command(Time::ZERO, Command::Sense(ROOM));
+    host.modem.handle_timeout(Time::ZERO + PATIENCE);
+    host.next_event();
+    host.modem.handle_command(Time::ZERO + PATIENCE, Command::Sense(COMMON));
+    // The room's tuning, and that its channel is clear.
+    board.say(b"\xc0\x06\x8b\x60\xe5\xae\x33\x48\xe8\x01\x00\x09\x05\xc0\xc0\x06\x8e\x00\xc0");
+    (0..2).for_each(|_| host.take_signal());
+    assert_eq!(host.modem.mismatch(), None, "a sound board is blamed");
+}

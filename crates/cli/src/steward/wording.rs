@@ -147,3 +147,9 @@ fn dissent(Witness { relay, ward, verdict, claims, proven, .. }: &Witness) -> St
         None => format!("no answer from {relay}, of ward {ward}"),
     }
 }
+
+#[test]
+fn a_change_that_no_witness_need_hold_gives_no_count() {
+    let made = r#"{"number": 2, "kind": "replace", "name": "tower", "witnesses": 0, "in_force": true}"#;
+    assert_eq!(entry(&serde_json::from_str(made).unwrap()), "amendment 2: replace tower: in force");
+}

@@ -33,7 +33,7 @@ pub struct Household {
     /// Each key that a member has had, if they have entered their words since the start. A backup may be sealed with any.
     pub past_seeds: Mutex<BTreeMap<MemberId, Vec<[u8; 32]>>>,
     /// That of the steward's key which was last made at random since the start.
-    pub offered_seed: Mutex<Option<[u8; 32]>>,
+    pub offered_seed: Mutex<BTreeMap<MemberId, [u8; 32]>>,
     pub unkeyed: super::steward::Unkeyed,
     /// Held from the check of a new name until it has been signed for.
     pub naming: tokio::sync::Mutex<()>,

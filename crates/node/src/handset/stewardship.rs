@@ -149,6 +149,11 @@ impl Handset {
         self.desk.as_ref()
     }
 
+    /// See [`Desk::discount_questions`].
+    pub fn discount_questions(&mut self, before: Time) {
+        self.desk.iter_mut().for_each(|desk| desk.discount_questions(before));
+    }
+
     /// See [`Desk::has_news_of`].
     pub fn has_news_of(&self, now: Time, relay: RelayId) -> bool {
         self.desk

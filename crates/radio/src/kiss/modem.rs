@@ -44,6 +44,8 @@ pub struct Modem {
     /// What the modem last said of itself, which labels the packets that follow.
     tuned: Option<Tuning>,
     retuning: Retuning,
+    /// How many questions about its tuning it has yet to answer, and when they count as lost.
+    reports_owed: (usize, Time),
     /// The tunings that it has refused, and not taken since.
     refused: Vec<Tuning>,
     busy_run: Option<BusyRun>,
@@ -119,6 +121,7 @@ impl Modem {
             told: None,
             tuned: None,
             retuning: Retuning::Unanswered,
+            reports_owed: (0, Time::ZERO),
             refused: Vec::new(),
             busy_run: None,
             packet: None,
@@ -161,6 +164,12 @@ impl Modem {
         if self.probe.has_failed && message == Some(ToModem::IsChannelBusy) {
             messages.push(ToModem::GetCurrentRssi);
         }
+        let asked = messages.iter().chain(&message).filter(|it| **it == ToModem::GetRadio).count();
+        if asked > 0 {
+            let (open, lost_at) = self.reports_owed;
+            let open = if now < lost_at { open } else { 0 };
+            self.reports_owed = (open + asked, now + self.patience * HUNG_AFTER_PATIENCES);
+        }
         let mut bytes = Vec::new();
         messages.iter().chain(&message).for_each(|message| message.emit(&mut bytes));
         self.hung_at.get_or_insert(now + self.patience * HUNG_AFTER_PATIENCES);
@@ -184,9 +193,10 @@ impl Modem {
             FromModem::Radio(modulation) => {
                 (self.tuned, self.probe.is_tuned) =
                     (modulation.tuning(&self.plan), modulation.sf == PROBE_SF);
+                self.reports_owed.0 = self.reports_owed.0.saturating_sub(1);
                 if self.tuned == self.told {
                     self.retuning = Retuning::Confirmed;
-                } else if self.retuning == Retuning::Unanswered {
+                } else if self.retuning == Retuning::Unanswered && self.reports_owed.0 == 0 {
                     self.retuning = Retuning::Contradicted;
                 }
                 self.refused.retain(|&it| Some(it) != self.tuned);
@@ -213,6 +223,7 @@ impl Modem {
             }
             FromModem::Error(REPLIES_DROPPED) => {
                 (self.tuned, self.probe.is_tuned, self.retuning) = (None, false, Retuning::Unanswered);
+                self.reports_owed.0 = 0;
                 if let Some(tuning) = self.told {
                     self.say(now, tuning, Some(ToModem::GetRadio));
                 }
@@ -270,7 +281,7 @@ impl Radio for Modem {
             Signal::Plugged(line) => {
                 (self.line, self.told, self.tuned) = (Some(line), None, None);
                 (self.power_dbm, self.probe) = (None, Probe::default());
-                (self.refused, self.busy_run) = (Vec::new(), None);
+                (self.refused, self.busy_run, self.reports_owed.0) = (Vec::new(), None, 0);
                 // This modem never heard the question.
                 if let Some(owed) = &mut self.owed {
                     owed.give_up_at = now;

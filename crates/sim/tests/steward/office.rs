@@ -163,6 +163,46 @@ fn nor_over_one_that_they_have_had_no_time_to_tell_of() {
     }
 }
 
+#[test]
+fn nor_over_one_that_they_were_asked_for_only_while_its_radio_was_unplugged() {
+    let scenario = scenario([]);
+    let (charter, disk, dice) = (&scenario.charter, Disk::new(), &mut Dice::seed_from_u64(1));
+    let ((mut desk, mut reader), _) = two_desks::turn(dice, 0, charter, |turn| {
+        let reader = Reader::new(turn, STEWARD, &disk, Start::Restart).unwrap().unwrap();
+        let key = Secret::from_seed(&scenario.steward_seed());
+        (Desk::new(turn, &reader, HandsetId(0), key, &disk, Start::Restart).unwrap(), reader)
+    });
+    for minute in 0..=480 {
+        two_desks::turn(dice, minute * 60, charter, |turn| {
+            desk.handle_timeout(turn, &mut reader);
+            if [60, 480].contains(&minute) {
+                desk.discount_questions(Time::from_secs(HOUR));
+                let refusal = desk.handle_task(turn, &mut reader, Task::Proceed).err();
+                assert_eq!(refusal, (minute == 60).then_some(TaskError::StillAsking));
+            }
+        });
+    }
+}
+
+/// Its curb goes ahead of it, on airtime that a desk which has just started lacks for the amendment.
+#[test]
+#[should_panic(expected = "no relay has the freeze")]
+fn a_freeze_that_is_shown_in_force_would_outlive_the_desk() {
+    let scenario = scenario(restart_desk(1, 0.0).into_iter().chain([(DAY, Verb::Audit)]));
+    for at_s in (80..1200).step_by(20) {
+        let mut simulation = play(&scenario, &[(at_s, freeze(BEN))], at_s + 1);
+        let is_in_force = |it: &Handset| {
+            let last = it.charter().amendments().last();
+            last.is_none_or(|last| it.desk().unwrap().progress(last, it.charter()).is_in_force)
+        };
+        while !is_in_force(handset(&scenario, &simulation, STEWARD)) {
+            assert!(simulation.advance());
+        }
+        let is_signed = handset(&scenario, &simulation, STEWARD).charter().edition() > 0;
+        assert!(!is_signed || !logs(&scenario, &simulation).concat().is_empty(), "no relay has the freeze");
+    }
+}
+
 /// A ward that is cut off is as silent as one that is dead.
 #[test]
 #[should_panic(expected = "the charter has forked")]

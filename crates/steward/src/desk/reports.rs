@@ -130,8 +130,8 @@ pub struct Reports {
     /// The desk may be an old backup, and must not use an amendment's number twice.
     may_lag: bool,
     term: u32,
-    /// How often each seat has been asked since the desk was last level, in any term, since a rival can force new ones for ever.
-    askings: BTreeMap<RelayId, u32>,
+    /// The last few times at which each seat has been asked since the desk was last level, in any term, since a rival can force new ones for ever.
+    askings: BTreeMap<RelayId, Vec<Time>>,
     /// While it is short of airtime.
     rests_until: Time,
     /// The last lower limit that may use the airtime kept for curbs, and when their bucket will be full again.
@@ -379,7 +379,11 @@ impl Reports {
                 continue;
             }
             asked += 1;
-            *self.askings.entry(relay).or_default() += u32::from(need == Need::Promise);
+            if need == Need::Promise {
+                let times = self.askings.entry(relay).or_default();
+                times.insert(0, now);
+                times.truncate(OVERDUE_TRIES as usize);
+            }
             budget.has_reported |= need == Need::Report;
             pages += usize::from(curbs.is_some());
             if need != Need::Promise {
@@ -483,8 +487,13 @@ impl Reports {
     /// Whether a seat that the desk waits for has neither answered yet, nor been asked often enough to count as silent.
     pub fn is_still_asking(&self, charter: &Charter) -> bool {
         self.holding_up(charter).iter().any(|seat| {
-            self.rounds[seat.index()].promise.is_none() && self.askings.get(seat) < Some(&OVERDUE_TRIES)
+            self.rounds[seat.index()].promise.is_none()
+                && self.askings.get(seat).map_or(0, Vec::len) < OVERDUE_TRIES as usize
         })
+    }
+
+    pub fn discount_questions(&mut self, before: Time) {
+        self.askings.values_mut().for_each(|times| times.retain(|&at| at >= before));
     }
 
     /// On the steward's word, in place of the relays'.

@@ -295,6 +295,7 @@ async fn overview(steward: Steward) -> Reply<forms::Overview> {
 }
 
 async fn proceed(steward: Steward) -> Reply<forms::Overview> {
+    steward.0.handle.ask(|turn| turn.node.discount_questions(turn.radio_since)).await?;
     steward.overview(Some(Task::Proceed)).await
 }
 

@@ -160,8 +160,8 @@ async fn offer(caller: Caller, body: Bytes) -> Reply<Offered> {
         // Not one from the folder, which may have come back with the backup of a stolen handset.
         None => {
             let mut last = hold(&caller.offered_seed);
-            last.take_if(|seed| charter.has_had_steward(&Secret::from_seed(seed).enrol().key));
-            *last.get_or_insert_with(entropy)
+            last.retain(|_, seed| !charter.has_had_steward(&Secret::from_seed(seed).enrol().key));
+            *last.entry(member).or_insert_with(entropy)
         }
     };
     // On the node's thread, so that two requests cannot each write the file.

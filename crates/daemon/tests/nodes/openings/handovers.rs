@@ -1,12 +1,12 @@
 //! The records that a former steward hands to the next.
 
 use harrow_base::disk::Table;
-use harrow_charter::SiteId;
 use harrow_charter::signature::Signature;
+use harrow_charter::{RelayId, SiteId};
 use harrow_steward::desk::{AUDITS, reckon};
 
 use super::*;
-use crate::support::handover;
+use crate::support::{handover, rows_of};
 
 const ISSUED: Table<u32, (u32, Option<SiteId>, String, Signature)> = Table::new(0x72);
 const RECORDS: &str = "/v1/steward/records";
@@ -24,11 +24,15 @@ async fn records(desk: &Client) -> [Value; 4] {
 
 /// Ada has an audit, a notice to a village and the list of an earlier release, and hands over to Bruno.
 async fn handed_over() -> (Desk, Client, [Value; 4]) {
-    let ada = Desk::open_with(|charter, rows| {
+    handed_over_with(|charter, rows| {
         AUDITS.put(rows, &1, &reckon(charter, true, &[], &[].into(), [].into_iter()));
         ISSUED.put(rows, &5, &(5, Some(SiteId(0)), "market".into(), Signature::NONE));
     })
-    .await;
+    .await
+}
+
+async fn handed_over_with(add_rows: fn(&Charter, &mut Writes)) -> (Desk, Client, [Value; 4]) {
+    let ada = Desk::open_with(add_rows).await;
     let charter = ada.client.0.charter().unwrap();
     let before = records(&ada.client).await;
     assert!(ada.client.visit().download(RECORDS).await.is_err());
@@ -70,4 +74,33 @@ async fn only_whole_records_from_the_member_who_is_named_are_added() {
     }
     assert!(add(&ada.client, "Bruno", &file).await.is_err());
     assert_eq!(records(&bruno).await, before);
+}
+
+#[tokio::test]
+async fn a_former_stewards_backup_has_those_yet_to_join() {
+    let (ada, ..) = handed_over().await;
+    // As the handset leaves it, once the handover has spread.
+    std::fs::write(ada.client.0.path().join("steward.key"), "").unwrap();
+    let list = || harrow_daemon::expected::read(&ada.client.0).unwrap_or_default();
+    let (before, backup) = (list(), ada.client.visit().download("/v1/backup").await.unwrap());
+    std::fs::remove_file(ada.client.0.path().join("expected.json")).unwrap();
+    ada.client.visit().upload::<Value>("/v1/backup", backup.to_vec()).await.unwrap();
+    assert_eq!((before.len(), list()), (LISTED.len(), before));
+}
+
+/// Relays take a notice only under the present key.
+#[tokio::test]
+#[should_panic(expected = "it is not signed again")]
+async fn a_waiting_notice_in_the_records_is_signed_by_the_successor() {
+    const UNNOTED: Table<(u32, RelayId), ()> = Table::new(0x7c);
+    let (ada, bruno, _) = handed_over_with(|_, rows| {
+        ISSUED.put(rows, &5, &(5, Some(SiteId(0)), "market".into(), Signature::NONE));
+        UNNOTED.put(rows, &(5, RelayId(0)), &());
+    })
+    .await;
+    add(&bruno, "Ada", &ada.client.visit().download(RECORDS).await.unwrap()).await.unwrap();
+    // It answers once it has restarted.
+    records(&bruno).await;
+    let (_, (.., signature)) = ISSUED.load::<Vec<_>>(&rows_of(&bruno.0)).unwrap().remove(0);
+    assert!(signature != Signature::NONE, "it is not signed again");
 }

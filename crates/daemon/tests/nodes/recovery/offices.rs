@@ -153,3 +153,19 @@ async fn assert_only_ada_reads_her_audits(has_left: bool) {
     assert!(!ada.download("/v1/steward/journal").await.unwrap().is_empty());
     assert!(ann.download("/v1/steward/journal").await.is_err());
 }
+
+#[tokio::test]
+async fn housemates_never_offer_the_same_key() {
+    let valley = unpack("1");
+    let (client, ann, charter) = desk_recovered_by_ann(&valley, "Ada").await;
+    let last_key = || {
+        let file = std::fs::read_to_string(client.0.path().join("steward.key")).unwrap();
+        file.rsplit_once(':').unwrap().1.to_owned()
+    };
+    client.post::<Value>("/v1/household/words", &claim(8)).await.unwrap();
+    unlock(&client, "Cy").await.post::<Value>("/v1/succession", &()).await.unwrap();
+    let (cys, [leaving, _]) = (last_key(), departure(&charter, "Cy"));
+    give(&client, &after(charter, &steward(), [leaving])).await;
+    ann.post::<Value>("/v1/succession", &()).await.unwrap();
+    assert_ne!(last_key(), cys);
+}

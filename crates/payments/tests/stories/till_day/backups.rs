@@ -409,7 +409,7 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
     let mut exchange = stall();
     let sale = ring_up(&mut exchange, 1, 7);
     pay_for(&mut exchange, ANN, &sale, PRICE);
-    for _ in 0..9 {
+    for _ in 0..45 {
         exchange.pay(ANN, CAT, 1);
         exchange.wait_s(DAY_S);
     }
@@ -417,6 +417,7 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
     exchange.wait_s(4 * 3600);
     let repeat = ring_up(&mut exchange, 1, 7);
     save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
+    println!("{} {:?}", exchange.wallet(BEN).takings().len(), states(&mut exchange));
     assert_ne!(states(&mut exchange)[&1], State::Waiting, "it is called unpaid");
 }
 
@@ -427,13 +428,15 @@ fn takings_that_two_handsets_counted_count_once_though_one_has_archived_them() {
     let mut exchange = stall();
     exchange.wait_s(DAY_S - exchange.now.as_secs() % DAY_S + 600);
     (0..230).for_each(|_| take(&mut exchange, ANN, 1));
+    end_day(&mut exchange);
     let first = exchange.copy_disk(BEN);
     exchange.wait_s(3600);
     replace_handset(&mut exchange, 0);
     for days in [41, 1, 1] {
         exchange.wait_s(days * DAY_S);
-        take(&mut exchange, CAT, 1);
+        take(&mut exchange, ANN, 1);
     }
+    assert!(exchange.wallet(BEN).takings().len() < 230, "nothing is archived");
     assert_eq!(total(&mut exchange), 233);
     add_backup(&mut exchange, first);
     assert_eq!(total(&mut exchange), 233, "some count twice");

@@ -1,0 +1,20 @@
+# 618. A seller who had moved under 0.4.0 asked a customer twice
+**State:** partly fixed. **Found by** a model, attacking the till's fixes on real processes.
+
+## How it showed
+After the upgrade a request was paid, and the handset was lost. The repeat had another number, and was paid again.
+
+## Cause
+[615](615-a-sale-asked-again-after-a-move.md) draws under the first key, which only the words give. An upgraded handset has only the present one.
+
+## Fix
+A recovered handset keeps what it derives from every key. It draws under the one whose number the customer has already paid, or else under the first.
+
+## Tests
+"so has a paid one whose seller had moved…" in `restoring.test.js` failed before. The finder's script passes. "so has an unpaid one…" is expected to fail.
+
+## Cost
+The file has 32 bytes for each key.
+
+## What is left
+The customer is asked again if they have not paid, or their payment is not back yet. The replacement cannot know whether the lost handset had the first key. Undoing 615 would bring that back for every move, which is the advice after any loss.
