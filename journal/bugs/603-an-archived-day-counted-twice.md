@@ -17,4 +17,5 @@ A day that both disks ended is taken once. A taking that one disk holds and the 
 None.
 
 ## What is left
-By reading: two handsets that each counted one taking, at different times of one date, still count it twice once one of them has archived it. A sum does not name its takings.
+Two handsets that each counted one taking, at different times of one date, still count it twice once one of them has archived it. A sum does not name its takings.
+`takings_that_two_handsets_counted…` is expected to fail.

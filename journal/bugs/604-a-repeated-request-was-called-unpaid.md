@@ -17,4 +17,5 @@ After a blank or restored start, a request by radio may be paid for as long as t
 In those minutes a new request by radio says *Cannot tell if it is paid* too.
 
 ## What is left
-By reading: a repeat is called unpaid if its payment is so old that it came back only in a sum. To doubt it, a replacement would have to doubt every request for good.
+A repeat is called unpaid if its payment is so old that it came back only in a sum. To doubt it, a replacement would have to doubt every request for good.
+`a_repeated_request_may_be_paid_though…` is expected to fail.

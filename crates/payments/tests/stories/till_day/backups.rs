@@ -407,17 +407,18 @@ fn a_sale_that_asked_for_no_tag_may_be_paid_by_any_parts_that_come_back_without_
 #[should_panic = "it is called unpaid"]
 fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
     let mut exchange = stall();
+    take(&mut exchange, ANN, 1);
     let sale = ring_up(&mut exchange, 1, 7);
     pay_for(&mut exchange, ANN, &sale, PRICE);
     for _ in 0..45 {
-        exchange.pay(ANN, CAT, 1);
+        take(&mut exchange, ANN, 1);
+        exchange.pay(BEN, CAT, 1);
         exchange.wait_s(DAY_S);
     }
     replace_handset(&mut exchange, 0);
     exchange.wait_s(4 * 3600);
     let repeat = ring_up(&mut exchange, 1, 7);
     save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
-    println!("{} {:?}", exchange.wallet(BEN).takings().len(), states(&mut exchange));
     assert_ne!(states(&mut exchange)[&1], State::Waiting, "it is called unpaid");
 }
 
