@@ -80,6 +80,46 @@ fn such_a_payment_lets_others_pass_and_is_decided_once_that_ward_is_back() {
     }
 }
 
+/// Ann has keyed in more than she has, and the other ward is down.
+fn with_a_waiting_refusal() -> (Exchange, RequestId) {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 1);
+    exchange.settle();
+    exchange.witnesses(VENDOR)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
+    let request = exchange.pay(ANN, BEN, 2 * LIMIT);
+    exchange.wait_s(360);
+    assert_eq!(exchange.outcome(request), None);
+    (exchange, request)
+}
+
+#[test]
+fn it_still_lets_others_pass_after_a_restart() {
+    let (mut exchange, waiting) = with_a_waiting_refusal();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(120);
+    let later = exchange.pay(ANN, CAT, 5);
+    exchange.wait_s(120);
+    assert_eq!([waiting, later].map(|it| exchange.outcome(it)), [None, Some(Outcome::Completed)]);
+}
+
+#[test]
+fn nor_does_it_keep_the_handset_from_learning_what_a_guest_spent() {
+    let (mut exchange, waiting) = with_a_waiting_refusal();
+    exchange.lose(|from, to, _| from == GUEST && to == handset(ANN));
+    exchange.switch_on(GUEST);
+    let request = exchange.pay_from(GUEST, ANN, CAT, 300);
+    exchange.wait_s(60);
+    assert_eq!(exchange.outcome(request), Some(Outcome::Completed));
+    exchange.switch_off(GUEST);
+    exchange.wait_s(3 * 3600);
+    assert_eq!((exchange.balance(ANN), exchange.outcome(waiting)), (-301, None));
+
+    exchange.said.clear();
+    exchange.wait_s(3 * 3600);
+    let mut said = exchange.said.iter().filter(|(from, ..)| *from == handset(ANN));
+    assert!(said.all(|(.., it)| matches!(it, Message::Ask { request: Request::Check(_), .. })));
+}
+
 #[test]
 fn on_a_busy_market_day_it_asks_only_hourly() {
     let mut exchange = with_a_missed_taking(VENDOR, 0);

@@ -78,6 +78,8 @@ pub struct Purse {
     has_another_paid: bool,
     /// When to claim, if there is cause to think that the disk lacks an order.
     fence_at: Option<Time>,
+    /// No request in line could be decided in the last turn, so a claim may go first.
+    is_line_stalled: bool,
     /// The next chance to share one with the neighbours, until the first since the start is made.
     pub(super) appointment: Option<Appointment>,
     account_check: AccountCheck,
@@ -126,6 +128,7 @@ impl Purse {
             evidence: Evidence::default(),
             payer,
             has_another_paid: false,
+            is_line_stalled: false,
             fence_at: is_known_stale.then(|| turn.after_about(FENCE_DELAY)),
             appointment: Appointment::first(turn, member)
                 .filter(|_| is_restart && !is_guest && !is_known_stale),
@@ -220,6 +223,7 @@ impl Purse {
         self.tend_day(turn);
         self.review_hold(turn, bustle);
         self.tend_refusals(turn, bustle);
+        self.is_line_stalled = false;
         if self.payer.is_blank() {
             self.catch_up(turn.now.max(self.listens_until));
         } else if self.payer.is_open_number_free() && self.hold.is_none() {
@@ -242,7 +246,7 @@ impl Purse {
         let is_free = || self.payer.is_open_number_free() && self.payer.payments().first_in_line().is_none();
         let attempt = self.hold.map(|hold| hold.until).or(self.attempt.as_ref().map(Attempt::due));
         earliest([
-            self.fence_at.filter(|_| is_free()),
+            self.fence_at.filter(|_| self.is_line_stalled || is_free()),
             self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
             self.evidence.vouchers.due(),
             self.history.due(),

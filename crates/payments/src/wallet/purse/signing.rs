@@ -12,6 +12,8 @@ use crate::wallet::bustle::Bustle;
 /// Behind a payment that is stuck, the next is often the same one again. For this long it is left unsigned, and so can
 /// surely be released.
 const SECOND_THOUGHTS: Duration = Duration::from_secs(60);
+/// Payments that are keyed in within so long keep their order during a check. A later one does not wait for it.
+const ONE_SITTING: Duration = Duration::from_secs(120);
 
 impl Purse {
     pub(super) fn sign_next(&mut self, turn: &mut Turn, bustle: &Bustle) {
@@ -31,6 +33,7 @@ impl Purse {
             self.payer.sign_lapse(&mut turn.context());
         } else if has_request {
             self.sign_request(turn);
+            self.claim_if_stalled(turn);
         } else if self.payer.owes_fence() {
             self.payer.sign_fence(&mut turn.context());
         } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn, bustle) {
@@ -45,12 +48,26 @@ impl Purse {
         }
     }
 
+    /// A request can lack its verdict for as long as another ward is down, and the device must catch up meanwhile.
+    fn claim_if_stalled(&mut self, turn: &mut Turn) {
+        let lacks_verdict = self.payer.next_to_sign().is_some_and(|(_, keyed)| {
+            let verdict = self.payer.verdict(keyed, self.till.bounds(), turn.charter);
+            matches!(verdict, Verdict::AwaitTerms | Verdict::AwaitTakings)
+        });
+        self.is_line_stalled =
+            lacks_verdict && self.payer.is_open_number_free() && !self.payer.is_unlocking();
+        if self.is_line_stalled && self.fence_at.is_some_and(|at| at <= turn.now) {
+            self.is_line_stalled = false;
+            self.payer.claim(&mut turn.context());
+        }
+    }
+
     /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for
     /// good, or that the relays are too busy to be asked about. Or its refusal may wait for a relay's word on the terms.
     /// The next request that can be decided goes before it.
     fn give_way(&mut self, turn: &mut Turn) {
         let may_pass = self.spares_check(turn) || self.till.checker.has_dragged();
-        let spendable = if may_pass { Some(self.till.at_least()) } else { self.till.at_most() };
+        let latest = self.payer.payments().line().last().map(|(_, it)| it.keyed_at);
         let is_stuck = |keyed: &Keyed| {
             let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
             if keyed.wants_release {
@@ -58,6 +75,9 @@ impl Purse {
             } else if self.is_surely_refused(turn, payee, amount) {
                 !self.payer.may_refuse(keyed, turn.charter)
             } else {
+                let has_waited = latest.is_some_and(|at| keyed.keyed_at + ONE_SITTING <= at);
+                let spendable =
+                    if may_pass || has_waited { Some(self.till.at_least()) } else { self.till.at_most() };
                 spendable.is_some_and(|spendable| amount > self.credit_left(turn) + spendable)
             }
         };
