@@ -36,6 +36,7 @@ test("the repeat of a refund that a lost disk paid is answered, though a held on
   for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
   await replace(valley, "Ada", "--backup", backup);
   await refund(2);
+  await expect(refund(1)).rejects.toThrow("cannot tell yet whether this one was made");
   for (const { name } of relays) await valley.mischief({ do: "start", node: name });
   await expect.poll(() => refund(2)).toMatchObject({ waiting: "confirmation" });
   expect(await refund(1)).toMatchObject({ amount: 600, repeated: true });

@@ -14,6 +14,7 @@ use harrow_node::pairing::Paid;
 use harrow_node::{Handset, PaidFor, Payment, Purchase, Refunds, Taking};
 use serde::Deserialize;
 
+use super::account::is_spent;
 use super::forms::{self, NewRefund};
 use super::handset::{amount, retired_key, taken};
 use super::till::load_till;
@@ -58,6 +59,14 @@ fn plan(
         return Ok(Plan::Repeat(refund.clone()));
     }
     let (sum, paid) = (wanted.unwrap_or(left), money::show(taking.amount));
+    // If it repeats a refund that a lost disk paid, those that are pending will give way to it.
+    let unpaid: i128 = made.iter().filter(|it| !is_spent(it)).map(|it| i128::from(it.purchase.amount)).sum();
+    let is_crowded_out =
+        unpaid > 0 && (sum > left || left == Amount::ZERO) && i128::from(sum) <= i128::from(left) + unpaid;
+    if id.is_some() && is_crowded_out && handset.is_behind(payer) {
+        let sentence = "another refund of that is pending, and this handset cannot tell yet whether this one was made: ask again later";
+        return Err(Problem(StatusCode::CONFLICT, sentence.into()));
+    }
     let refusal = if left == Amount::ZERO && !made.is_empty() {
         format!("all of the {paid} has been refunded already: pay any more by name")
     } else if sum > left && made.is_empty() {
@@ -122,7 +131,7 @@ async fn refund(caller: Caller, form: Result<Json<NewRefund>, JsonRejection>) ->
                         return Err(taken(id));
                     };
                     // Only a first try on a lost disk can have moved the money already.
-                    let was_made = super::account::is_spent(&payment);
+                    let was_made = is_spent(&payment);
                     Ok((payment, was_made))
                 }
             };

@@ -394,6 +394,11 @@ impl Wallet {
         self.purses.iter().flat_map(Purse::list_payments).collect()
     }
 
+    /// Whether the handset has replaced another, or met another's order, and has yet to take the account over.
+    pub fn is_behind(&self, member: MemberId) -> bool {
+        self.purse_of(member).is_some_and(|purse| purse.payer.is_behind())
+    }
+
     /// The member's payments that were made on another device or in a forgotten life, oldest first. Each has its date by
     /// radio, which may be right only to the day.
     pub fn past_payments(&self, member: MemberId) -> Vec<(Order, Time)> {
