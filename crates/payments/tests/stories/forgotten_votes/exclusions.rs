@@ -1,6 +1,6 @@
 //! Old images that seem to show that their relays cannot have cast a vote, which they did.
 
-use harrow_charter::stewardship::Change;
+use harrow_charter::stewardship::{Change, Membership};
 use harrow_ledger::papers::{Mark, Record};
 
 use super::chains::{chain, gather, only_catch_up};
@@ -112,5 +112,95 @@ fn and_though_one_image_holds_a_freeze_that_its_relay_lost_before_it_voted() {
     exchange.wait_s(1800);
     put_back(&mut exchange, &witnesses[3..5], &images);
     amend(&mut exchange, freeze(false), &[]);
+    assert_no_rival_is_certified(&mut exchange, 0);
+}
+
+/// Three seats are imaged under the curb. They are put back after the votes, and the log reaches them late.
+fn keep_to_votes_from_after(curb: Change, easing: Change) {
+    let mut exchange = with_handsets_off(stewards_word::exchange());
+    amend(&mut exchange, curb, &[]);
+    let (witnesses, images, curbed) =
+        (exchange.witnesses(ANN), exchange.disks.clone(), exchange.charter.clone());
+    amend(&mut exchange, easing, &[]);
+    let eased = exchange.charter.clone();
+    gather(&mut exchange, &witnesses[2..], &[order(ANN, 0, BEN, LIMIT)]);
+    kill(&mut exchange, &[2, 3, 4]);
+    exchange.adopt(curbed, &[&witnesses[..2], &witnesses[5..]].concat());
+    kill(&mut exchange, &[6]);
+    only_catch_up(&mut exchange);
+    witnesses[2..5].iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
+    exchange.wait_s(1800);
+    assert!(!witnesses[2..5].iter().any(|&it| exchange.is_awake(it)));
+    exchange.adopt(eased, &[]);
+    exchange.wait_s(3600);
+    assert!(witnesses[2..5].iter().all(|&it| exchange.is_awake(it)));
+    assert_no_rival_is_certified(&mut exchange, 0);
+}
+
+#[test]
+fn three_images_from_before_a_thaw_keep_to_the_votes_that_followed_it() {
+    keep_to_votes_from_after(freeze(true), freeze(false));
+}
+
+#[test]
+fn so_do_three_images_from_before_a_limit_was_raised_again() {
+    let limit = |hundredths| Change::Limit { member: ANN, limit: amount(hundredths) };
+    keep_to_votes_from_after(limit(100), limit(LIMIT));
+}
+
+#[test]
+fn so_do_three_images_from_before_a_leaver_stayed_after_all() {
+    for member in [ANN, BEN] {
+        let change = |membership| Change::Membership { member, membership };
+        keep_to_votes_from_after(change(Membership::Leaving), change(Membership::Staying));
+    }
+}
+
+/// Only seat 2 ever had the thaw, so its waking is like a restart beside a payment that a freeze has overtaken.
+#[test]
+#[should_panic(expected = "a rival of an order with five votes")]
+fn and_three_images_do_though_no_seat_in_reach_has_the_thaw() {
+    let mut exchange = with_handsets_off(stewards_word::exchange());
+    let (witnesses, mut images) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let others = [&witnesses[..2], &witnesses[3..]].concat();
+    let first = exchange.charter.clone();
+    amend(&mut exchange, freeze(true), &others);
+    images.insert(witnesses[2], exchange.disks[&witnesses[2]].clone());
+    let mut twin = stewards_word::exchange();
+    [true, false].into_iter().for_each(|it| amend(&mut twin, freeze(it), &[]));
+    let frozen = std::mem::replace(&mut exchange.charter, first);
+    exchange.adopt(twin.charter.clone(), &others);
+    gather(&mut exchange, &witnesses[2..], &[order(ANN, 0, BEN, LIMIT)]);
+    kill(&mut exchange, &[2, 3, 4]);
+    exchange.adopt(frozen, &[]);
+    only_catch_up(&mut exchange);
+    exchange.restart_from(witnesses[2], images[&witnesses[2]].clone());
+    exchange.wait_s(1800);
+    put_back(&mut exchange, &witnesses[3..5], &images);
+    exchange.adopt(twin.charter.clone(), &[]);
+    assert_no_rival_is_certified(&mut exchange, 0);
+}
+
+#[test]
+#[should_panic(expected = "a rival of an order with five votes")]
+fn or_one_holds_a_move_that_its_relay_lost_before_it_voted() {
+    let mut exchange = with_handsets_off(stewards_word::exchange());
+    let (witnesses, mut images) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let (first, others) = (exchange.charter.clone(), [&witnesses[..2], &witnesses[3..]].concat());
+    let mut twin = stewards_word::exchange();
+    move_key(&mut twin, 1..=1);
+    exchange.adopt(twin.charter.clone(), &others);
+    images.insert(witnesses[2], exchange.disks[&witnesses[2]].clone());
+    exchange.charter = first;
+    wipe(&mut exchange, &[2]);
+    exchange.wait_s(1800);
+    gather(&mut exchange, &witnesses[2..], &[order(ANN, 0, BEN, LIMIT)]);
+    kill(&mut exchange, &[3, 4]);
+    exchange.adopt(twin.charter.clone(), &[]);
+    exchange.moved_keys = std::mem::take(&mut twin.moved_keys);
+    only_catch_up(&mut exchange);
+    exchange.restart_from(witnesses[2], images[&witnesses[2]].clone());
+    exchange.wait_s(1800);
+    put_back(&mut exchange, &witnesses[3..5], &images);
     assert_no_rival_is_certified(&mut exchange, 0);
 }

@@ -594,3 +594,25 @@ fn two_idle_handsets_with_one_key_come_to_rest() {
     }
     assert_eq!(orders[7], orders[11], "they are still taking over from each other: {orders:?}");
 }
+
+/// Each meets two fences at a time, and only the first follows its own.
+#[test]
+#[should_panic(expected = "they are still taking over")]
+fn and_three_idle_handsets_come_to_rest_too() {
+    let mut exchange = Exchange::in_use();
+    let mut resting = std::collections::VecDeque::new();
+    for _ in 0..2 {
+        resting.push_back(exchange.set_aside(ANN));
+        exchange.settle_from(ANN, Disk::new());
+    }
+    let orders = Vec::from_iter((0..18).map(|spell| {
+        resting.push_back(exchange.set_aside(ANN));
+        exchange.bring_back(resting.pop_front().unwrap());
+        if spell == 0 {
+            exchange.switch_on(handset(ANN));
+        }
+        exchange.wait_s(2 * 3600);
+        certificates(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap().len()
+    }));
+    assert_eq!(orders[11], orders[17], "they are still taking over from each other: {orders:?}");
+}
