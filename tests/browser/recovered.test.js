@@ -42,3 +42,27 @@ test("the repeat of a refund that a lost disk paid is answered, though a held on
   expect(await refund(1)).toMatchObject({ amount: 600, repeated: true });
   expect((await read(valley, "Bruno", "takings")).map((it) => it.amount)).toEqual([600]);
 });
+
+test("the repeat of a refund that a lost disk released is answered, though the taking has been refunded since", async ({ valley }) => {
+  await valley.cli("Bruno", ["pay", "Ada", "10", "--wait"]);
+  const [[{ seq }], backup] = [await read(valley, "Ada", "takings"), test.info().outputPath("ada.harrow")];
+  await valley.cli("Ada", ["backup", backup]);
+  const refund = (id) => read(valley, "Ada", "refund", "Bruno", seq, "--amount", "6", "--id", id);
+  const relays = (await call(valley.link, "/v1/valley")).body.nodes.filter(({ relay }) => relay);
+  for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
+  // A restored handset signs nothing out of its witnesses' reach, so the release is in time.
+  await replace(valley, "Ada", "--backup", backup);
+  await refund(1);
+  await valley.cli("Ada", ["release", "1"]);
+  for (const { name } of relays) await valley.mischief({ do: "start", node: name });
+  const state = async (id) => (await read(valley, "Ada", "payments")).find((it) => it.id === id).state;
+  await expect.poll(() => state(1)).toBe("released");
+
+  await replace(valley, "Ada", "--backup", backup);
+  await expect.poll(() => read(valley, "Ada", "balance")).toMatchObject({ checked: true });
+  await expect.poll(() => refund(2)).toMatchObject({ state: "completed" });
+  const said = () => refund(1).then(JSON.stringify, (failure) => failure.stdout + failure.stderr);
+  await expect.poll(said).not.toContain("ask again later");
+  expect(await said()).toContain("released");
+  expect((await read(valley, "Bruno", "takings")).map((it) => it.amount)).toEqual([600]);
+});

@@ -47,8 +47,7 @@ fn plan(
         return if is_same { Ok(Plan::Repeat(made.clone())) } else { Err(taken(made.request)) };
     }
     // A first try that a lost disk made moves no more money, so no bound concerns it.
-    let mut past = handset.past_payments(payer).into_iter().map(|(order, _)| order);
-    let first_try = id.and_then(|id| past.find(|order| purchase(taking.amount).was_tried_by(id, order)));
+    let first_try = id.and_then(|id| handset.first_try(id, &purchase(taking.amount)));
     if let Some((_, sum)) = first_try.and_then(|order| order.payment()) {
         return Ok(Plan::New(purchase(wanted.unwrap_or(sum))));
     }
@@ -59,12 +58,12 @@ fn plan(
         return Ok(Plan::Repeat(refund.clone()));
     }
     let (sum, paid) = (wanted.unwrap_or(left), money::show(taking.amount));
-    // If it repeats a refund that a lost disk paid, those that are pending will give way to it.
-    let unpaid: i128 = made.iter().filter(|it| !is_spent(it)).map(|it| i128::from(it.purchase.amount)).sum();
-    let is_crowded_out =
-        unpaid > 0 && (sum > left || left == Amount::ZERO) && i128::from(sum) <= i128::from(left) + unpaid;
-    if id.is_some() && is_crowded_out && handset.is_behind(payer) {
-        let sentence = "another refund of that is pending, and this handset cannot tell yet whether this one was made: ask again later";
+    // The other refunds may have been keyed in since a lost disk ended this one.
+    let is_crowded_out = !made.is_empty() && (sum > left || left == Amount::ZERO) && sum <= taking.amount;
+    if is_crowded_out && first_try.is_some() {
+        return Ok(Plan::New(purchase(wanted.unwrap_or(taking.amount))));
+    } else if is_crowded_out && id.is_some() && handset.may_lack_orders(payer) {
+        let sentence = "other refunds leave too little, and this handset cannot tell yet whether this one was made: ask again later";
         return Err(Problem(StatusCode::CONFLICT, sentence.into()));
     }
     let refusal = if left == Amount::ZERO && !made.is_empty() {

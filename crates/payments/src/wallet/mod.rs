@@ -394,9 +394,14 @@ impl Wallet {
         self.purses.iter().flat_map(Purse::list_payments).collect()
     }
 
-    /// Whether the handset has replaced another, or met another's order, and has yet to take the account over.
-    pub fn is_behind(&self, member: MemberId) -> bool {
-        self.purse_of(member).is_some_and(|purse| purse.payer.is_behind())
+    /// The order by which another disk ended this request, if the handset has seen one.
+    pub fn first_try(&self, request: RequestId, purchase: &Purchase) -> Option<Order> {
+        Some(self.purse_of(purchase.payer)?.payer.first_try(request, purchase)?.0)
+    }
+
+    /// Whether the handset has yet to take the account over from another disk, or to read all that disk's orders.
+    pub fn may_lack_orders(&self, member: MemberId) -> bool {
+        self.purse_of(member).is_some_and(|purse| purse.payer.is_behind() || purse.payer.has_unlisted_past())
     }
 
     /// The member's payments that were made on another device or in a forgotten life, oldest first. Each has its date by

@@ -109,6 +109,10 @@ impl Payer {
         self.past_payments().any(|(order, _)| returns_it(order))
     }
 
+    pub fn has_unlisted_past(&self) -> bool {
+        !self.past.unlisted.is_empty()
+    }
+
     /// The query for the next of the skipped payments, if there are any.
     pub fn list_past(&mut self) -> Option<&mut HistoryReader> {
         let (&until, &from) = self.past.unlisted.last_key_value()?;

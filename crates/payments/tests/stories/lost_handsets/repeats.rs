@@ -388,3 +388,24 @@ fn a_blank_handset_lists_each_earlier_payment_at_its_own_time() {
     exchange.settle_from(ANN, Disk::new());
     assert!(exchange.wallet(ANN).past_payments(ANN)[0].1.abs_diff(made_at) <= Stamp::UNIT);
 }
+
+#[test]
+fn a_released_refunds_repeat_is_answered_though_the_taking_has_been_refunded_since() {
+    let mut exchange = Exchange::in_use();
+    exchange.pay(BEN, ANN, 1000);
+    exchange.wait_s(300);
+    let backup = noticed(exchange.copy_disk(ANN));
+    exchange.switch_on(handset(ANN));
+    send(&mut exchange, ID, refund(600));
+    exchange.release(ANN, ID);
+    exchange.settle();
+    assert_eq!(listed(&mut exchange, ID), Some(Released));
+    pay_cat(&mut exchange, RequestId(1 << 42), 1);
+    exchange.settle();
+    exchange.settle_from(ANN, backup);
+    send(&mut exchange, OTHER_ID, refund(1000));
+    exchange.settle();
+    send(&mut exchange, ID, refund(600));
+    exchange.settle();
+    assert_eq!((listed(&mut exchange, ID), exchange.balance(BEN)), (Some(Released), 0));
+}
