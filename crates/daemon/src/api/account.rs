@@ -149,7 +149,7 @@ fn past_lines(turn: &Turn<Handset>, member: MemberId) -> Vec<(MemberId, Source, 
             with: charter.member(payee).name.to_owned(),
             amount: -i128::from(amount),
             // The other device may have had the receipt, and shown it as completed.
-            state: match turn.node.awaits_receipt(member, order.seq) || charter.has_left(payee) {
+            state: match turn.node.awaits_receipt(member, order.seq) {
                 true => State::Unreceipted,
                 false => State::Completed,
             },

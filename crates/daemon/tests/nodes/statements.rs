@@ -34,7 +34,6 @@ async fn a_recovered_payment_that_was_receipted_is_completed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is no longer completed")]
 async fn and_stays_so_once_its_payee_has_left() {
     let state = state_after(&[Membership::Leaving, Membership::Left]).await;
     assert_eq!(state, "completed", "it is no longer completed");

@@ -410,10 +410,13 @@ impl Wallet {
         self.purse_of(member).into_iter().flat_map(|purse| purse.payer.past_payments()).copied().collect()
     }
 
-    /// Whether the payee of the member's payment at this number has yet to say that they hold its certificate.
+    /// Whether the payee of the member's payment at this number has yet to say that they hold its certificate, or left
+    /// before this device knew that they had.
     pub fn awaits_receipt(&self, member: MemberId, seq: u32) -> bool {
         let payer = self.purse_of(member).map(|purse| &purse.payer);
-        payer.is_some_and(|it| it.deliveries().contains_key(&seq) || it.found_paid().contains_key(&seq))
+        payer.is_some_and(|it| {
+            it.deliveries().contains_key(&seq) || it.found_paid().contains_key(&seq) || it.is_forsaken(seq)
+        })
     }
 
     /// Oldest first.

@@ -287,9 +287,12 @@ impl Payer {
     /// Should they come back, the witnesses have kept the certificate.
     pub fn give_up_on_leaver(&mut self, cx: &mut Context, seq: Seq) {
         if self.deliveries.get(&seq).is_some_and(|it| cx.charter.has_left(it.payee))
-            && let Some(request) = self.deliveries.remove(cx, seq).and_then(|it| it.request)
+            && let Some(owed) = self.deliveries.remove(cx, seq)
         {
-            self.payments.move_to(cx, request, Stage::PayeeLeft);
+            match owed.request {
+                Some(request) => self.payments.move_to(cx, request, Stage::PayeeLeft),
+                None => self.past.forsake(cx, seq),
+            }
         }
     }
 

@@ -21,6 +21,9 @@ use crate::wallet::{Context, HistoryReader};
 const PAST: Table<(MemberId, Seq), (Order, Time)> = Table::new(0x47);
 /// The stretches that were skipped and have not been read since, each by its end.
 const UNLISTED: Table<(MemberId, Seq), Seq> = Table::new(0x48);
+/// The payments whose payees left before this device knew of their receipts. A payer that gives up on a leaver calls the
+/// payment receipted in its next order, so that shows nothing.
+const FORSAKEN: Table<(MemberId, Seq), ()> = Table::new(0x4c);
 
 pub(super) fn own_rows<V>(member: MemberId, rows: Vec<((MemberId, Seq), V)>) -> BTreeMap<Seq, V> {
     rows.into_iter().filter(|((of, _), _)| *of == member).map(|((_, seq), value)| (seq, value)).collect()
@@ -30,6 +33,7 @@ pub(super) struct Past {
     member: MemberId,
     payments: BTreeMap<Seq, (Order, Time)>,
     unlisted: BTreeMap<Seq, Seq>,
+    forsaken: BTreeMap<Seq, ()>,
     reader: Option<HistoryReader>,
 }
 
@@ -37,15 +41,24 @@ impl Past {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
         let (payments, unlisted) =
             (own_rows(member, PAST.load(disk)?), own_rows(member, UNLISTED.load(disk)?));
-        Ok(Self { member, payments, unlisted, reader: None })
+        let forsaken = own_rows(member, FORSAKEN.load(disk)?);
+        Ok(Self { member, payments, unlisted, forsaken, reader: None })
     }
 
     pub fn note(&mut self, cx: &mut Context, order: Order, date: Time) {
         if order.is_for_request() {
             let date = date.min(cx.date);
             PAST.put(cx.writes, &(self.member, order.seq), &(order, date));
-            self.payments.insert(order.seq, (order, date));
+            let is_news = self.payments.insert(order.seq, (order, date)).is_none();
+            if is_news && order.payment().is_some_and(|(payee, _)| cx.charter.has_left(payee)) {
+                self.forsake(cx, order.seq);
+            }
         }
+    }
+
+    pub fn forsake(&mut self, cx: &mut Context, seq: Seq) {
+        FORSAKEN.put(cx.writes, &(self.member, seq), &());
+        self.forsaken.insert(seq, ());
     }
 
     pub fn orders(&self) -> impl Iterator<Item = &(Order, Time)> {
@@ -94,6 +107,11 @@ impl Payer {
     /// Oldest first, each with its date. A payee may be one whom the charter does not list yet.
     pub fn past_payments(&self) -> impl Iterator<Item = &(Order, Time)> {
         self.past.payments.values().filter(|(order, _)| order.payment().is_some())
+    }
+
+    /// Whether the payee of one of those left before this device knew of its receipt.
+    pub fn is_forsaken(&self, seq: Seq) -> bool {
+        self.past.forsaken.contains_key(&seq)
     }
 
     /// The orders of those that a disk holds.

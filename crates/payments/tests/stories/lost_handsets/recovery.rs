@@ -220,3 +220,38 @@ fn a_completed_payment_stays_completed_after_a_recovery() {
 fn and_stays_completed_though_an_earlier_payee_is_away() {
     recover_after_completed_payments(true);
 }
+
+#[test]
+fn a_recovered_payment_to_a_leaver_is_confirmed_only_if_that_was_known_before_they_left() {
+    use harrow_charter::stewardship::{Change, Membership};
+
+    for (is_receipted, recovers_first) in [(true, true), (false, true), (false, false)] {
+        let mut exchange = crate::stewards_word::exchange();
+        if !is_receipted {
+            exchange.switch_off(handset(BEN));
+        }
+        exchange.pay(ANN, BEN, 0);
+        exchange.wait_s(600);
+        let recover = |exchange: &mut Exchange| {
+            exchange.restart_from(handset(ANN), Disk::new());
+            exchange.wait_s(6 * 3600);
+        };
+        if recovers_first {
+            recover(&mut exchange);
+        }
+        for membership in [Membership::Leaving, Membership::Left] {
+            crate::stewards_word::amend(&mut exchange, Change::Membership { member: BEN, membership }, &[]);
+        }
+        exchange.wait_s(3 * 86_400);
+        exchange.pay(ANN, CAT, 1);
+        exchange.wait_s(600);
+        if !recovers_first {
+            recover(&mut exchange);
+        }
+        exchange.switch_on(handset(ANN));
+        let wallet = exchange.wallet(ANN);
+        let (order, _) = wallet.past_payments(ANN)[0];
+        assert_eq!(order.payment(), Some((BEN, amount(0))));
+        assert_eq!(wallet.awaits_receipt(ANN, order.seq), !is_receipted, "recovered first: {recovers_first}");
+    }
+}
