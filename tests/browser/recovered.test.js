@@ -53,7 +53,7 @@ test("the repeat of a refund that a lost disk released is answered, though the t
   // A restored handset signs nothing out of its witnesses' reach, so the release is in time.
   await replace(valley, "Ada", "--backup", backup);
   await refund(1);
-  await valley.cli("Ada", ["release", "1"]);
+  await valley.cli("Ada", ["release", "1"], PIN);
   for (const { name } of relays) await valley.mischief({ do: "start", node: name });
   const state = async (id) => (await read(valley, "Ada", "payments")).find((it) => it.id === id).state;
   await expect.poll(() => state(1)).toBe("released");

@@ -125,10 +125,10 @@ fn assert_empty_pages_hide_nothing(has_more: bool) {
     }
 }
 
-/// These pay Cat 500 each in one batch, and are gone. All seven witnesses vote for it, on two sides of a cut.
-fn vote_across_a_cut(exchange: &mut Exchange, payers: &[MemberId]) {
+/// These pay Cat so much each in one batch, and are gone. All seven witnesses vote for it, on two sides of a cut.
+fn vote_across_a_cut(exchange: &mut Exchange, payers: &[MemberId], sum: u64) {
     let sign = |&payer: &MemberId| {
-        Order::plain(payer, 0, Deed::Pay { payee: CAT, amount: amount(500) })
+        Order::plain(payer, 0, Deed::Pay { payee: CAT, amount: amount(sum) })
             .sign(&secret(payer), &exchange.charter)
     };
     let orders = Vec::from_iter(payers.iter().map(sign));
@@ -148,7 +148,7 @@ fn vote_across_a_cut(exchange: &mut Exchange, payers: &[MemberId]) {
 #[test]
 fn votes_that_nobody_put_together_reach_a_payee_who_asks_nothing() {
     let mut exchange = Exchange::new();
-    vote_across_a_cut(&mut exchange, &[BEN]);
+    vote_across_a_cut(&mut exchange, &[BEN], 500);
     exchange.wait_s(8 * 3600);
     assert_eq!((exchange.balance(CAT), exchange.takings(CAT).len()), (500, 1));
 }
@@ -156,12 +156,21 @@ fn votes_that_nobody_put_together_reach_a_payee_who_asks_nothing() {
 #[test]
 fn and_though_another_payer_in_their_batch_has_moved_to_a_new_key() {
     let mut exchange = stewards_word::exchange();
-    vote_across_a_cut(&mut exchange, &[ANN, BEN]);
+    vote_across_a_cut(&mut exchange, &[ANN, BEN], 500);
     let new_key = Move::sign(ANN, 1, &WORDS, &exchange.charter);
     amend(&mut exchange, Change::Move(new_key), &[]);
     exchange.wait_s(DAY_S);
     assert!(exchange.takings(CAT).iter().any(|it| it.payer == BEN), "Ben's payment has not arrived");
     assert_eq!(exchange.audit().balances[&ANN], 0, "her retired key has paid");
+}
+
+#[test]
+#[should_panic(expected = "the payment of nothing has not arrived")]
+fn scattered_votes_for_a_payment_of_nothing_reach_its_payee_too() {
+    let mut exchange = Exchange::new();
+    vote_across_a_cut(&mut exchange, &[BEN], 0);
+    exchange.wait_s(DAY_S);
+    assert_eq!(exchange.takings(CAT).len(), 1, "the payment of nothing has not arrived");
 }
 
 /// A thief has a friend sign beside the retired key, and a lying witness brings the batch in.

@@ -255,3 +255,29 @@ fn a_recovered_payment_to_a_leaver_is_confirmed_only_if_that_was_known_before_th
         assert_eq!(wallet.awaits_receipt(ANN, order.seq), !is_receipted, "recovered first: {recovers_first}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it passes for receipted")]
+fn nor_is_it_confirmed_on_a_handset_that_hears_of_the_leaving_late() {
+    use harrow_charter::stewardship::{Change, Membership};
+
+    let mut exchange = crate::stewards_word::exchange();
+    let first = exchange.charter.clone();
+    exchange.switch_off(handset(BEN));
+    exchange.pay(ANN, BEN, 0);
+    exchange.wait_s(600);
+    for membership in [Membership::Leaving, Membership::Left] {
+        crate::stewards_word::amend(&mut exchange, Change::Membership { member: BEN, membership }, &[]);
+    }
+    exchange.wait_s(3 * 86_400);
+    exchange.pay(ANN, CAT, 1);
+    exchange.wait_s(600);
+    let latest = std::mem::replace(&mut exchange.charter, first);
+    exchange.adopt(latest.clone(), &[handset(ANN)]);
+    exchange.restart_from(handset(ANN), Disk::new());
+    exchange.wait_s(6 * 3600);
+    exchange.adopt(latest, &[]);
+    exchange.wait_s(6 * 3600);
+    let wallet = exchange.wallet(ANN);
+    assert!(wallet.awaits_receipt(ANN, wallet.past_payments(ANN)[0].0.seq), "it passes for receipted");
+}
