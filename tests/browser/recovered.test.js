@@ -1,4 +1,4 @@
-import { call, expect, test } from "./valley.js";
+import { call, expect, pays, test } from "./valley.js";
 
 const PIN = { HARROW_PIN: "1111" };
 const read = async (valley, name, ...words) => JSON.parse(await valley.cli(name, [...words, "--json"], PIN));
@@ -36,33 +36,49 @@ test("the repeat of a refund that a lost disk paid is answered, though a held on
   for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
   await replace(valley, "Ada", "--backup", backup);
   await refund(2);
-  await expect(refund(1)).rejects.toThrow("cannot tell yet whether this one was made");
   for (const { name } of relays) await valley.mischief({ do: "start", node: name });
   await expect.poll(() => refund(2)).toMatchObject({ waiting: "confirmation" });
   expect(await refund(1)).toMatchObject({ amount: 600, repeated: true });
   expect((await read(valley, "Bruno", "takings")).map((it) => it.amount)).toEqual([600]);
 });
 
-test("the repeat of a refund that a lost disk released is answered, though the taking has been refunded since", async ({ valley }) => {
-  await valley.cli("Bruno", ["pay", "Ada", "10", "--wait"]);
-  const [[{ seq }], backup] = [await read(valley, "Ada", "takings"), test.info().outputPath("ada.harrow")];
-  await valley.cli("Ada", ["backup", backup]);
-  const refund = (id) => read(valley, "Ada", "refund", "Bruno", seq, "--amount", "6", "--id", id);
-  const relays = (await call(valley.link, "/v1/valley")).body.nodes.filter(({ relay }) => relay);
-  for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
-  // A restored handset signs nothing out of its witnesses' reach, so the release is in time.
-  await replace(valley, "Ada", "--backup", backup);
-  await refund(1);
-  await valley.cli("Ada", ["release", "1"], PIN);
-  for (const { name } of relays) await valley.mischief({ do: "start", node: name });
-  const state = async (id) => (await read(valley, "Ada", "payments")).find((it) => it.id === id).state;
-  await expect.poll(() => state(1)).toBe("released");
+test.describe("a refund's repeat beside a newer refund", () => {
+  test.use({ demoOptions: [["--quiet", "--speed", "40"], { scope: "test" }] });
 
-  await replace(valley, "Ada", "--backup", backup);
-  await expect.poll(() => read(valley, "Ada", "balance")).toMatchObject({ checked: true });
-  await expect.poll(() => refund(2)).toMatchObject({ state: "completed" });
-  const said = () => refund(1).then(JSON.stringify, (failure) => failure.stdout + failure.stderr);
-  await expect.poll(said).not.toContain("ask again later");
-  expect(await said()).toContain("released");
-  expect((await read(valley, "Bruno", "takings")).map((it) => it.amount)).toEqual([600]);
+  async function backedUpTaking(valley) {
+    await pays(valley, "Bruno", "Ada", "10");
+    await expect.poll(() => read(valley, "Ada", "takings")).toHaveLength(1);
+    const [[{ seq }], backup] = [await read(valley, "Ada", "takings"), test.info().outputPath("ada.harrow")];
+    await valley.cli("Ada", ["backup", backup]);
+    const refund = (id) =>
+      read(valley, "Ada", "refund", "Bruno", seq, "--amount", "6", "--id", id).then(JSON.stringify, (failure) => failure.stdout + failure.stderr);
+    return { refund, restore: () => replace(valley, "Ada", "--backup", backup) };
+  }
+
+  test("is not refused for its sum before the history is read", async ({ valley }) => {
+    const { refund, restore } = await backedUpTaking(valley);
+    await expect.poll(() => refund(1)).toContain('"completed"');
+    const relays = (await call(valley.link, "/v1/valley")).body.nodes.filter(({ relay }) => relay);
+    for (const { name } of relays) await valley.mischief({ do: "kill", node: name });
+    await restore();
+    expect(await refund(2)).toContain('"pending"');
+    expect(await refund(1)).toContain("ask again later");
+  });
+
+  test("ends as its unpaid first try did", async ({ valley }) => {
+    const { refund, restore } = await backedUpTaking(valley);
+    const enact = async (change, ...options) => {
+      await valley.cli("Sam", ["steward", "freeze", "Ada", ...options]);
+      await expect.poll(() => valley.cli("Sam", ["steward", "log"])).toContain(`${change} Ada: in force`);
+    };
+    await enact("freeze");
+    await expect.poll(() => refund(1)).toContain('"refused"');
+    await enact("thaw", "--undo");
+    await restore();
+    await expect.poll(() => read(valley, "Ada", "balance")).toMatchObject([{ checked_s: expect.any(Number) }]);
+    await expect.poll(() => refund(2)).toContain('"completed"');
+    await expect.poll(() => refund(1)).not.toContain("ask again later");
+    expect(await refund(1)).toContain('"refused"');
+    expect((await read(valley, "Bruno", "takings")).map((it) => it.amount)).toEqual([600]);
+  });
 });

@@ -281,3 +281,15 @@ fn nor_is_it_confirmed_on_a_handset_that_hears_of_the_leaving_late() {
     let wallet = exchange.wallet(ANN);
     assert!(wallet.awaits_receipt(ANN, wallet.past_payments(ANN)[0].0.seq), "it passes for receipted");
 }
+
+#[test]
+fn a_blank_handset_lists_each_earlier_taking_at_its_own_time() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 100);
+    exchange.wait_s(5 * 3600);
+    let before = exchange.wallet(BEN).takings()[0].received_at;
+    exchange.settle_from(BEN, Disk::new());
+    let sale = exchange.open_sale(BEN);
+    let error = exchange.till_with(BEN, sale, 1).paid[0].made_on.unwrap().abs_diff(before);
+    assert!(error <= harrow_ledger::papers::Stamp::UNIT, "its date is {error:?} out");
+}
