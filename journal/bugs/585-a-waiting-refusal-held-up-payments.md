@@ -1,0 +1,17 @@
+# 585. A payment that waited for its refusal held up affordable ones for an hour
+**State:** fixed. Found by a model, attacking the fix of [bug 457](457-refused-with-a-new-taking.md) on real processes. That fix caused it.
+
+## How it showed
+Eve keyed in more than she had, at a market or with a far ward down. After *Check now* or a restart, her next payment of 0.05 took from 28 to over 72 minutes.
+
+## Cause
+Both make the handset forget its upper bound on takings. The large payment then seemed only to wait for the check, and kept its place for eight tries.
+
+## Fix
+A payment that needs unproven takings gives way once another is keyed in two minutes or more after it. That goes by saved times, so it holds across a start.
+
+## Tests
+`it_still_lets_others_pass_after_a_restart` failed before.
+
+## Cost
+The later payment may use up what the earlier one needed. Payments that are keyed in within two minutes of each other still keep their order for eight tries.
