@@ -21,3 +21,9 @@ The seat need not distrust its lock. It is enough that it is no *sure* denier: i
 
 **What is left.** The image may instead hold a freeze that only its relay had, and lost in the wipe: `and_though_one_image_holds_a_freeze…` is expected to fail. That seat holds and hears what it would after a restart beside a frozen payment with two votes.
 A reservation there would have any seat that was off at the freeze cast the third vote, so two liars and ordinary restarts could finish a thief's payment. That is within the fault envelope, and this takes four lost disks.
+
+**Two more histories,** from a model that read the proof again. The image may hold a lost move to a new key: `or_one_holds_a_move…`. Or it may hold a freeze whose thaw no seat in reach has, which takes only three disks: `and_three_images_do_though…`.
+Both are expected to fail, and in both the seat holds and hears what it would after a plain restart.
+
+The reader feared that a seat could also wake before a thaw that its peers do hold has reached it. A warrant for a lifted curb was built for that, and dropped: an answer's tag covers the edition, so such a seat hears none of those peers.
+`three_images_from_before_a_thaw…` and the two after it show that, with no change to the code.

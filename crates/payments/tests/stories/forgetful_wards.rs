@@ -538,6 +538,13 @@ fn and_with_one_dead_and_up_to_two_wiped() {
     [(6, 1), (6, 2)].into_iter().for_each(assert_it_returns_by_itself);
 }
 
+/// The two may have signed with three that were put back.
+#[test]
+#[should_panic(expected = "it waits with 0 wiped")]
+fn and_with_two_dead_and_none_wiped() {
+    assert_it_returns_by_itself((5, 0));
+}
+
 #[test]
 fn it_then_returns_by_itself_as_soon_as_the_seventh_does() {
     for wiped in 1..=2 {

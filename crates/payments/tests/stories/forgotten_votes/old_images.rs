@@ -128,6 +128,14 @@ fn after_a_power_cut_it_is_settled_on_the_word_of_the_keepers_who_are_asked() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it waits for keepers")]
+fn after_a_power_cut_it_is_settled_with_no_keeper() {
+    let mut exchange = split_between(&[0, 1, 2], &[3, 4]);
+    let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5, 6]]);
+    assert_eq!(exchange.outcome(request), Some(Completed), "it waits for keepers");
+}
+
 /// The other three may have signed either.
 #[test]
 fn one_of_two_to_two_is_settled_on_their_keepers_word() {
