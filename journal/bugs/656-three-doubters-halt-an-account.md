@@ -1,0 +1,12 @@
+# 656. The swarm's seed 17: three seats gave no report, and an account never paid again
+**State:** traced, and not mended here. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of six earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
+
+## How it showed
+Four payments of one member stayed pending to the end, with all seven seats awake for the last ten hours.
+
+## Cause
+It is not attestation, which changed only the luck. A lying seat was wiped and replaced, and then the whole valley lost power. Afterwards three seats held a vote for the member's chain of three orders.
+Each of the last rounds got reports from only those three and the new seat, and 40 rounds were opened. Two of the last eight answers to a comparison listed that vote as untraced, so [a doubt](430-a-restored-witness-kept-no-doubts.md) most likely kept the other seats silent.
+
+## What is left
+The seed passes on the three later forms that were played, which have `27806802`, and on today's code with real signatures. That commit mended a doubt of a chained vote that halted its payer. It is not shown that this was that very case.
