@@ -30,7 +30,7 @@ If the sender has restarted, or sends the same bytes more than eight times in 12
 A copy that waits out of earshot of the reader still crosses the valley. Such copies took 7 to 11% of the busiest relays in the nights that were measured.
 
 While there is a true jam, a forged arrival is believed for up to 12 hours, and can cost that text its retries for so long. A relay cannot tell it from a true one, since acks carry no proof. The text is only delayed, and the cure is to find the radio.
-`and_so_in_a_jam` in `crates/mesh/tests/mesh/forgeries.rs` is expected to fail.
+`and_so_in_a_jam` in `crates/mesh/tests/mesh/forgeries.rs` showed that until [414](414-a-forged-arrival-in-a-jam.md).
 A shorter memory would pass that test and not end the attack, by reading: one forged ack of a true hop loses the sending as well, and in a jam its sender waits up to 12 hours before the next. A cure needs a proof in every ack, which was not built.
 
 ## Review

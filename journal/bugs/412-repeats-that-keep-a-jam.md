@@ -1,5 +1,5 @@
 # 412. Once a round trip took over 12 hours, repeats kept the jam going (J3, K18)
-**State:** partly fixed. The deferred queries are mended. The relays' part (`b9aa5444`) was undone: with it and real signatures, `a_freeze_does_not_wait_behind_three_hundred…` left a witness without an amendment after ten hours. That is not traced. **Found by** a model tracing jammed days in the simulator.
+**State:** fixed. The relays' part was undone for a while, since a test of the steward's failed with it. That was [654](654-second-copies-from-the-desk.md). **Found by** a model tracing jammed days in the simulator.
 
 ## How it showed
 At c831c287, `market-day-storm` with seed 70 had about 18,000 pieces in its queues at each of hours 48, 60, 66 and 71, with no load after hour 24. At hour 96, 1,246 payments had not been made.

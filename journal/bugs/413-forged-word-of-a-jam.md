@@ -1,5 +1,5 @@
 # 413. One forged frame every 45 minutes made the whole valley wait (K26, K34, bug 58)
-**State:** open. The fix below (`e0fb1392`) was undone: with it and real signatures, `a_text_that_a_newcomer_tries…` passed on six days where it needs seven. On one base, with stand-in signatures, `harrow swarm --steward --seeds 17` also left four payments pending. Neither is traced. **Found by** a model reading the journal.
+**State:** fixed beyond the forger's earshot. The fix was undone for a while, since two tests failed with it. Those were [655](655-texts-by-hand-left-to-chance.md) and [656](656-three-doubters-halt-an-account.md). **Found by** a model reading the journal.
 
 ## How it showed
 `forged_word_holds_up_the_rest_of_the_valley…` has a member in the west claim both jams and a market. The east believed it for all 1,440 minutes of a day.

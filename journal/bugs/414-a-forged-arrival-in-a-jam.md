@@ -1,5 +1,5 @@
 # 414. During any jam, a forged arrival stopped a text's retries for 12 hours (bug 113)
-**State:** open. The fix below was part of `b9aa5444`, and was undone with [412](412-repeats-that-keep-a-jam.md). **Found by** `and_so_in_a_jam`, which was expected to fail.
+**State:** fixed. **Found by** `and_so_in_a_jam`, which was expected to fail.
 
 ## Cause
 A relay believed an overheard arrival for 12 hours while any relay had a jam, also of a sending that had yet to be made.

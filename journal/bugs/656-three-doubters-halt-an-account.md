@@ -1,5 +1,5 @@
 # 656. The swarm's seed 17: three seats gave no report, and an account never paid again
-**State:** traced, and not mended here. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of six earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
+**State:** traced, and not mended here. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of seven earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
 
 ## How it showed
 Four payments of one member stayed pending to the end, with all seven seats awake for the last ten hours.
