@@ -15,3 +15,7 @@ A payment that needs unproven takings gives way once another is keyed in two min
 
 ## Cost
 The later payment may use up what the earlier one needed. Payments that are keyed in within two minutes of each other still keep their order for eight tries.
+
+## The finder's scripts, afterwards
+With a far ward down the 0.05 took 93 s. At the market it passed the waiting payment, but then waited for its witnesses: 60, 223, 343, 463, 604, 785, 1,570 and 2,844 s in eight runs.
+So four missed the script's ten minutes. Four controls took 60 to 101 s. The machine was overloaded, and plain payments before the trigger took over 500 s in some of the same runs. The rest was not traced, so a second cause is not ruled out.
