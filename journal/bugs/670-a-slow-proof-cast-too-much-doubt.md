@@ -20,4 +20,4 @@ In `crates/post/tests/histories.rs`, both seen to fail first: `a_text_behind_a_r
 The first form let a doubted text overtake those behind it on its own disk. `texts_arrive_once_and_in_order_whatever_happens` caught that.
 
 ## What remains
-A reader who was off when a replaced handset wrote its first texts still marks those. It has no clock that runs while it is off.
+A reader who was off when a replaced handset wrote its first texts still marks those. It has no clock that runs while it is off. `a_replaced_handsets_text_is_not_marked…` is expected to fail.

@@ -8,7 +8,7 @@ A program was at notice 4. The handset was replaced, and a text and four payment
 A new disk numbered its feed from 1, and an old one from where it had been. Once that passed the program's number, nothing showed the change.
 
 ## Fix
-The feed leaps ahead by a random length of up to 2^36 at a recovery, on an empty disk, and on one that is seen to be a copy. The program then gets every new notice, and sees that numbers are missing.
+The feed leaps by a random length of up to 2^36 at a recovery, on an empty disk, and on one that is seen to be a copy. The program then sees that numbers are missing or, if the lost disk had leapt further, that `last` is below its own.
 A disk that is put back unseen cannot know, as in [247](247-a-late-taking-in-no-day.md).
 
 ## Test

@@ -1,5 +1,5 @@
 # 672. `since_tick` gave a recovered till's old takings as new
-**State:** fixed. **Found by** a model, testing the API on real processes.
+**State:** partly fixed. **Found by** a model, testing the API on real processes.
 
 ## How it showed
 A program had booked 12.00. The till was recovered and took 0.30. The program's tick then listed 12.30, with a `next_tick` beyond its own, so the sign of a replaced disk never showed.
@@ -13,3 +13,8 @@ There is no room to name the disk in a tick, which takes up to 51 of JSON's 53 b
 
 ## Test
 `a_till_lists_nothing_since_a_tick_of_a_lost_disk_and_shows_that`.
+
+## Review
+A second model found that an added backup voided this disk's own cursor, since a merge gives a taking its first tick. The merge now keeps the ticks that it vacates: `a_recovered_tills_own_tick_outlasts…`. It does not for refunds, so there the sign can still show falsely.
+
+**Open:** a second restore raises `first_tick` past a lost disk's cursor, which is then trusted. `a_lost_disks_tick_lists_nothing_after_a_second_restore` is expected to fail. No fix has been tried. The first tick of the blank start would have to outlast restores.

@@ -18,3 +18,6 @@ The plays of `forks.rs` now hold the texts that are set aside to their order too
 
 ## Tried
 Listing the two branches by their clocks. The plays of `forks.rs` set clocks back, and listed a new text before an old one.
+
+## Review
+A second model found a text listed twice if it was on both branches under one id. It is now listed once: `and_lists_once_a_text…` failed first. If the backup's try is still waiting, that is the one kept, even if the other had been deleted.

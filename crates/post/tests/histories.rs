@@ -374,3 +374,33 @@ fn and_sends_one_that_nothing_has_overtaken() {
         assert_eq!(shown(&mut valley), ["Two", "?One"]);
     }
 }
+
+#[test]
+fn and_lists_once_a_text_that_was_repeated_meanwhile() {
+    for (mut valley, has_arrived) in valleys().into_iter().zip([true, false]) {
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        has_arrived.then(|| valley.run(HOUR));
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        valley.add_backup(ANN);
+        assert_eq!(sent(&mut valley), ["Eggs"]);
+    }
+}
+
+/// A handset that is off has no clock, so it cannot tell that no second handset has written since.
+#[test]
+#[should_panic(expected = "it is marked")]
+fn a_replaced_handsets_text_is_not_marked_though_its_reader_was_off() {
+    let [mut valley, _] = valleys();
+    send(&mut valley, "One");
+    valley.go_blank(ANN);
+    valley.write(ANN, BOB, "Two");
+    valley.wait(HOUR);
+    valley.take_air();
+    valley.restart(BOB);
+    valley.run(24 * HOUR);
+    assert_eq!(shown(&mut valley), ["One", "Two"], "it is marked");
+}

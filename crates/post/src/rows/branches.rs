@@ -2,13 +2,16 @@
 //! positions, so only one branch can go on. The other's texts are kept in [`SET_ASIDE`], once the end of each is known.
 
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::string::String;
 use alloc::vec::Vec;
 
+use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Writes};
 
 use super::{are_one_history, ids, is_same, outboxes};
+use crate::Folder;
 use crate::lineage::Origin;
-use crate::store::{ACKED, OUTBOX, Pair, SET_ASIDE, Written, claim_id, place_of};
+use crate::store::{ACKED, OUTBOX, Pair, SET_ASIDE, Written, claim_id, fingerprint, place_of};
 
 /// Sets aside the backup's branch, or else the disk's, which the backup then continues. Returns false if both branches
 /// of some conversation have texts waiting.
@@ -32,9 +35,14 @@ pub fn set_aside(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
             && own_acked == own.len() as u64
             && are_one_history(&own[..fork], &outbox)
         {
+            let tries = BTreeSet::from_iter(
+                outbox.iter().skip(fork).filter(|_| is_branch).map(|it| request_of(pair, it)),
+            );
             for (at, written) in (0..).zip(own).skip(fork) {
                 OUTBOX.remove(&mut writes, &(pair, at));
-                SET_ASIDE.put(&mut writes, &key(at, written), &written.into());
+                if !tries.contains(&request_of(pair, written)) {
+                    SET_ASIDE.put(&mut writes, &key(at, written), &written.into());
+                }
             }
             // Texts that were set aside from an earlier backup of that branch go back as they stand.
             let known = (0..).zip(&outbox).skip(fork).map_while(|(at, it)| aside.get_key_value(&key(at, it)));
@@ -49,6 +57,13 @@ pub fn set_aside(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
             has_room &= !is_branch;
         }
     }
+    let own_texts = own.iter().flat_map(|(&pair, outbox)| outbox.iter().map(move |it| (pair, it)));
+    let own_texts = own_texts.chain(aside.iter().map(|(&(pair, _), it)| (pair, &it.written)));
+    let ids = BTreeSet::from_iter(brought.values().map(|it| it.written.request));
+    let tries = BTreeSet::from_iter(
+        own_texts.filter(|(_, it)| ids.contains(&it.request)).map(|(pair, it)| request_of(pair, it)),
+    );
+    brought.retain(|&(pair, _), it| !tries.contains(&request_of(pair, &it.written)));
     for (key @ (pair, origin), mut text) in brought {
         let held = own.get(&pair).and_then(|own| own.get(usize::try_from(origin.position).ok()?));
         let is_held = aside.contains_key(&key) || held.is_some_and(|it| is_same((it, &text.written)));
@@ -59,6 +74,12 @@ pub fn set_aside(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     }
     writes.apply_to(disk);
     Ok(has_room)
+}
+
+/// What is the same in two tries of one request, though either may have been deleted.
+fn request_of(pair: Pair, written: &Written) -> (Pair, RequestId, String) {
+    let is_deleted = written.folder == Folder::Deleted;
+    (pair, written.request, if is_deleted { written.body.clone() } else { fingerprint(&written.body) })
 }
 
 /// The sent texts as they are listed, conversation by conversation.

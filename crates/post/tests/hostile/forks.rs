@@ -29,8 +29,8 @@ struct Device {
     ahead: Duration,
 }
 
-/// The first byte of that table's keys.
-const SET_ASIDE: u8 = 0x3c;
+/// Of each row, only the id that it begins with.
+const SET_ASIDE: harrow_base::disk::Table<(), usize> = harrow_base::disk::Table::new(0x3c);
 
 struct Written {
     text: Text,
@@ -115,6 +115,9 @@ impl World {
         let keys = Vec::from_iter(saved.disk.keys().map(<[u8]>::to_vec));
         let first = self.dice.random_range(0..=keys.len());
         let end = keys.len().min(first + self.dice.random_range(1..40));
+        let rows =
+            keys[first..end].iter().map(|key| SET_ASIDE.read(key, saved.disk.get(key).unwrap()).unwrap());
+        let lost_aside = BTreeSet::from_iter(rows.flatten().map(|((), id)| id));
         saved.disk.retain(|key, _| !keys[first..end].iter().any(|lost| lost == key));
         rows::trim(&mut saved.disk).unwrap();
         saved.has_lost_rows = true;
@@ -122,7 +125,7 @@ impl World {
         self.reboot_from_rows(device, saved);
         let kept = BTreeSet::from_iter(self.devices[device].saved.outbox.clone());
         for &lost in before.difference(&kept) {
-            self.written[lost].has_lost_place |= keys[first..end].iter().any(|key| key[0] == SET_ASIDE);
+            self.written[lost].has_lost_place |= lost_aside.contains(&lost);
             self.written[lost].was_ruined |= kept.iter().any(|&id| self.written[id].elders.contains(&lost));
         }
         self.devices[device].saved.inbox = self.inbox(device);

@@ -1,16 +1,22 @@
 //! A program follows a handset's feed or its till, and the handset's disk is replaced.
 
+use std::fs;
+use std::process::Command;
+
 use harrow_daemon::{Client, Folder, Snapshot};
 use serde_json::Value;
 
 use super::Valley;
-use crate::{Running, eventually, succeeds};
+use crate::{Running, eventually, harrow, succeeds};
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
 
 impl Valley {
     /// Null while the handset does not answer.
     fn get(&self, handset: &str, path: &str) -> Value {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime.block_on(Client(Folder::at(self.folder(handset))).get(path)).unwrap_or_default()
+        block_on(Client(Folder::at(self.folder(handset))).get(path)).unwrap_or_default()
     }
 
     fn pay_m2(&self, amount: &str) {
@@ -53,4 +59,35 @@ fn a_till_lists_nothing_since_a_tick_of_a_lost_disk_and_shows_that() {
     assert_eq!(all["paid"].as_array().unwrap().len(), 3);
     valley.pay_m2("2");
     assert_eq!(since(&all["next_tick"])["total"], 200);
+}
+
+#[test]
+fn a_recovered_tills_own_tick_outlasts_an_added_backup() {
+    let valley = Valley::start();
+    valley.pay_m2("10");
+    let backup = valley.folder("backup");
+    succeeds(valley.on("h2", &["backup"]).arg(&backup));
+    let _handset = valley.replace("h2", None);
+    eventually("the taking is back", || valley.get("old", "/v1/till")["paid"].get(0).is_some());
+    let tick = valley.get("old", "/v1/till")["next_tick"].clone();
+    let client = Client(Folder::at(valley.folder("old")));
+    let _: Value = block_on(client.visit().upload("/v1/backup", fs::read(backup).unwrap())).unwrap();
+    let since = || valley.get("old", &format!("/v1/till?since_tick={tick}"));
+    eventually("it answers", || !since().is_null());
+    assert_eq!((&since()["next_tick"], &since()["total"]), (&tick, &0.into()));
+}
+
+#[test]
+#[should_panic(expected = "it lists old takings")]
+fn a_lost_disks_tick_lists_nothing_after_a_second_restore() {
+    let valley = Valley::start();
+    valley.pay_m2("10");
+    let path = format!("/v1/till?since_tick={}", valley.get("h2", "/v1/till")["next_tick"]);
+    let stand_in = valley.replace("h2", None);
+    eventually("the taking is back", || valley.get("old", "/v1/till")["paid"].get(0).is_some());
+    drop(stand_in);
+    succeeds(Command::new("cp").arg("-a").args([valley.folder("old"), valley.folder("new")]));
+    let _handset = Running::start(harrow(&["handset"]).arg(valley.folder("new")));
+    eventually("it answers", || !valley.get("new", &path).is_null());
+    assert!(valley.get("new", &path)["paid"].get(0).is_none(), "it lists old takings");
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use axum::http::StatusCode;
 use harrow_base::Time;
 use harrow_charter::MemberId;
-use harrow_node::pairing::{Booking, DayBook, DayLine, Entry, GivenBack, Source, Sums};
+use harrow_node::pairing::{Booking, DayBook, DayLine, Entry, GivenBack, Source, Sums, VACATED_TICKS};
 use harrow_node::{Day, Handset, Tick};
 
 use super::{Listing, key_is_gone};
@@ -42,7 +42,8 @@ impl Period {
         // Every cursor beyond `first_tick` that this disk has given follows one of its lines. Any other is a lost disk's, and
         // nothing tells which lines its holder has seen.
         let lines = days.iter().chain([&open]).flat_map(|day| &day.lines);
-        let cursors = Vec::from_iter(lines.map(|line| Tick(line.tick.0 + 1)));
+        let ticks = lines.map(|line| line.tick).chain(vacated_ticks(turn, own)?);
+        let cursors = Vec::from_iter(ticks.map(|tick| Tick(tick.0 + 1)));
         let has_foreign_cursor =
             listing.since_tick.map(Tick).is_some_and(|it| first_tick < it && !cursors.contains(&it));
         let next_tick =
@@ -102,6 +103,12 @@ impl Period {
     pub fn has_open_day(&self) -> bool {
         self.days.last().is_some_and(|day| day.ended_on.is_none())
     }
+}
+
+fn vacated_ticks(turn: &Turn<Handset>, own: MemberId) -> Result<Vec<Tick>, Problem> {
+    let rows: Vec<_> =
+        VACATED_TICKS.load(&turn.store.table(VACATED_TICKS.prefix)?).map_err(anyhow::Error::from)?;
+    Ok(rows.into_iter().filter_map(|((member, tick), ())| (member == own).then_some(tick)).collect())
 }
 
 /// What the handset's clock read at a date by radio.

@@ -17,7 +17,7 @@ use super::timeline::{Event, interleave};
 use super::{DAYS, DayStart, FIRST_TICKS, load_recent, midnight_before};
 use crate::rules::Seq;
 use crate::wallet::links::{LINKS, LinkedOrder};
-use crate::wallet::pairing::{SALES, Sale};
+use crate::wallet::pairing::{SALES, Sale, VACATED_TICKS};
 use crate::wallet::sales::{SALES_KEPT, TICKS};
 use crate::wallet::suspicion::Suspicion;
 
@@ -40,7 +40,16 @@ fn merge(member: MemberId, disk: &Disk, other_disk: &Disk) -> Result<Writes, Dam
     }
     let (has_archived, mut writes) = (restoring::archived(disk)?, Writes::default());
     let first_tick = FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
-    TICKS.put(&mut writes, &member, &other.renumber(&own, first_tick));
+    let mut vacated = Vec::from_iter(VACATED_TICKS.load::<BTreeMap<_, _>>(other_disk)?.into_keys());
+    vacated.extend(other.takings.iter().filter_map(|(key, held)| {
+        let known = own.takings.get(key).filter(|known| known.arrived != held.arrived)?;
+        Some((member, if other.had_first(&own, Entry::of(&held.taking)) { known } else { held }.arrived))
+    }));
+    let next_tick = other.renumber(&own, first_tick);
+    TICKS.put(&mut writes, &member, &next_tick);
+    for key in vacated.iter().filter(|&&(owner, tick)| owner == member && tick < next_tick) {
+        VACATED_TICKS.put(&mut writes, key, &());
+    }
 
     let suspicion = Suspicion::load(member, disk)?;
     restoring::carry_takings(disk, other_disk, &mut writes, |key @ (_, payer, _)| {
