@@ -8,7 +8,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [1](01-forgetful-wards.md) | Three wiped or restored relays woke on each other's word, and a completed payment was spent again | partly fixed; the rest is argued to be impossible |
 | [2](02-two-faulty-witnesses.md) | With two faulty witnesses, one number could be certified twice | fixed |
 | [3](03-request-paid-twice.md) | A request that came back with an old backup was paid twice | fixed |
-| [4](04-backup-of-another-exchange.md) | A backup of another exchange was accepted, and paid and wrote to the wrong members | partly fixed; the rest is argued to be impossible |
+| [4](04-backup-of-another-exchange.md) | A backup of another exchange was accepted, and paid and wrote to the wrong members | partly fixed |
 | [5](05-old-disk-pays-again.md) | A lost handset came back, and made a payment that its replacement had released | partly fixed; the rest is argued to be impossible |
 | [6](06-refunded-twice.md) | A taking was refunded twice | fixed |
 | [7](07-stolen-keys.md) | A stolen key spent the whole limit after the account had been moved | fixed |
@@ -17,7 +17,7 @@ its fix, its tests, what the fix cost and what is left. [known-issues.md](../../
 | [10](10-an-id-after-a-restore.md) | A client that repeated a payment's id after a restore paid twice | partly fixed; the rest is argued to be impossible |
 | [11](11-a-sound-disk-is-thrown-away.md) | A sound database was called damaged, and the handset started empty or crashed at every start | fixed |
 | [12](12-a-flipped-bit-empties-a-handset.md) | One flipped bit emptied a handset in silence, or undid its last commit | fixed |
-| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | fixed, but for one wait |
+| [13](13-forked-charter.md) | A recovered desk signed a second amendment under a used number, and the charter forked | fixed |
 | [14](14-guest-finishes-and-does-not-deliver.md) | A guest finished a lost handset's payment, and the payee never got it | fixed |
 | [15](15-backups-that-no-longer-open.md) | No backup opened once a housemate had left, or after a move to a new key | fixed |
 | [16](16-an-old-backup-replaces-a-newer-disk.md) | An old backup replaced a newer, sound database with no warning | fixed |
@@ -215,7 +215,7 @@ Not every number is used.
 | [213](213-one-wipe-sheds-an-early-freeze.md) | A wiped relay votes without an early freeze that two peers hold, or blames sound peers where more do | fixed |
 | [220](220-a-release-before-the-terms.md) | A release got 404 while its payment waited for its terms, and the payment was made | fixed |
 | [221](221-held-requests.md) | A handset guessed whether a pending payment was still wanted | fixed |
-| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | fixed |
+| [222](222-a-repeated-id.md) | A repeated id was paid again after a restore | partly fixed |
 | [223](223-history-out-of-reach.md) | An old backup's payment lapsed while its history was only out of reach | fixed |
 | [224](224-a-late-backup-pays.md) | A backup that was added after a blank recovery made a payment that the page had called released | fixed |
 | [225](225-a-text-sent-twice.md) | A text was sent twice after a reload or a restore | fixed, the rest by [356](356-a-repeated-text-with-no-start.md) |
@@ -233,7 +233,7 @@ Not every number is used.
 | [250](250-the-till-showed-too-much.md) | A sell-only phone read notes and other days, and a till that was left opened everything (TI8, TI9) | fixed |
 | [265](265-opening-balance-to-another.md) | One member's opening balance went to another | fixed |
 | [266](266-opening-balance-stranded.md) | An opening balance was stranded for good | fixed |
-| [267](267-handover-loses-the-list.md) | A handover lost the list of those yet to join | partly fixed |
+| [267](267-handover-loses-the-list.md) | A handover lost the list of those yet to join | fixed |
 | [268](268-renamed-then-moved.md) | A corrected name locked a member out after a move to a new key | fixed |
 | [269](269-changes-miss-a-name.md) | A client's copy of the texts kept a corrected name | fixed |
 | [270](270-names-compared-as-text.md) | Commands compared names as text | fixed |
@@ -288,12 +288,12 @@ Not every number is used.
 | [333](333-words-do-not-pair-after-a-move.md) | Recovery words did not pair a phone after a move to a new key | fixed |
 | [334](334-a-mistaken-proceed.md) | A mistaken `proceed` forks the charter | partly fixed |
 | [335](335-root-checks-no-signature.md) | Root installed whatever package the node left | fixed |
-| [336](336-a-retired-keys-package.md) | A handset that missed a handover takes the retired key's package | open |
-| [340](340-refused-with-a-final-taking.md) | An affordable payment was refused hours after the taking that covered it | partly fixed |
+| [336](336-a-retired-keys-package.md) | A handset that missed a handover takes the retired key's package | partly fixed |
+| [340](340-refused-with-a-final-taking.md) | An affordable payment was refused hours after the taking that covered it | fixed |
 | [341](341-refused-across-a-cut.md) | A payment was refused across a cut, though a higher limit or a thaw was in force | fixed |
 | [342](342-bound-too-low.md) | An open taking that the till held could hide a certified one that it lacked | fixed |
-| [343](343-unassembled-votes.md) | A payment whose votes nobody put together did not reach a running payee | partly fixed |
-| [344](344-payment-of-nothing.md) | A payment of nothing does not reach its payee once its payer has gone | open |
+| [343](343-unassembled-votes.md) | A payment whose votes nobody put together did not reach a running payee | fixed |
+| [344](344-payment-of-nothing.md) | A payment of nothing does not reach its payee once its payer has gone | fixed |
 | [345](345-invented-reason.md) | A restored handset gave a false reason for a refusal | fixed |
 | [346](346-blank-handset-blamed-funds.md) | A blank handset that heard no witness said that it waited for funds | fixed |
 | [347](347-on-its-way-with-no-modem.md) | A text was on its way with no modem | fixed |
@@ -328,9 +328,9 @@ Not every number is used.
 | [396](396-a-flat-till-spent-all-on-acks.md) | A till that came back from a flat battery spent its airtime on acks (HA4) | fixed |
 | [410](410-acks-of-other-frames.md) | Backlogged relays dropped pieces in silence (J5, and probably HA2 and most of J3) | fixed |
 | [411](411-totals-that-never-come.md) | Questions for other wards' totals kept a jam going for days (HA1, K17) | fixed |
-| [412](412-repeats-that-keep-a-jam.md) | Once a round trip took over 12 hours, repeats kept the jam going (J3, K18) | partly fixed |
-| [413](413-forged-word-of-a-jam.md) | One forged frame every 45 minutes made the whole valley wait (K26, K34, bug 58) | open |
-| [414](414-a-forged-arrival-in-a-jam.md) | During any jam, a forged arrival stopped a text's retries for 12 hours (bug 113) | open |
+| [412](412-repeats-that-keep-a-jam.md) | Once a round trip took over 12 hours, repeats kept the jam going (J3, K18) | fixed |
+| [413](413-forged-word-of-a-jam.md) | One forged frame every 45 minutes made the whole valley wait (K26, K34, bug 58) | partly fixed |
+| [414](414-a-forged-arrival-in-a-jam.md) | During any jam, a forged arrival stopped a text's retries for 12 hours (bug 113) | fixed |
 | [416](416-what-still-jams.md) | Storms, doubled days and forked valleys drain, but not within 12 hours (K17, K18, bugs 58 and 172) | open |
 | [430](430-a-restored-witness-kept-no-doubts.md) | Three relays on old images backed a rival to a vote that they could not take up | partly fixed |
 | [431](431-a-postdated-batch-passed-the-fence.md) | A postdated batch passed the fence behind three wipes | partly fixed |
@@ -339,18 +339,18 @@ Not every number is used.
 | [434](434-the-desk-advised-a-replacement.md) | The desk still advised replacing the two relays that a ward waited for | fixed |
 | [440](440-a-chained-vote-was-doubted-for-good.md) | A chained vote was doubted for good, and two dead relays then halted an honest account | fixed |
 | [441](441-a-vote-under-another-head.md) | A chained vote under another head passed for the vote that a witness had lost | fixed |
-| [442](442-an-image-from-before-a-wipe.md) | An image from before an earlier wipe excludes a vote that its relay did cast | open |
+| [442](442-an-image-from-before-a-wipe.md) | An image from before an earlier wipe excludes a vote that its relay did cast | partly fixed |
 | [450](450-a-young-request-was-not-held.md) | A payment of the last 15 minutes was made though it had been made again elsewhere | partly fixed |
 | [451](451-a-correction-passed-the-limit.md) | Correcting an opening balance took a member below their limit | fixed |
 | [452](452-a-sale-paid-again-after-a-restore.md) | A sale was paid again while the history was unlisted | fixed |
 | [453](453-a-refund-of-the-rest.md) | A refund of "the rest" ended a second way after a restore | partly fixed |
 | [454](454-a-repeated-refund-in-a-second-day.md) | A repeat moved to today, and a repeated refund came off today's takings | fixed |
-| [455](455-recovered-lines-had-the-time-of-recovery.md) | After a recovery, the statement gave earlier payments the time of the recovery | partly fixed |
+| [455](455-recovered-lines-had-the-time-of-recovery.md) | After a recovery, the statement gave earlier payments the time of the recovery | fixed |
 | [456](456-wrong-balances-of-a-jammed-day.md) | Two jammed days of release 0.2.0 ended with "wrong balances" | explained |
-| [457](457-refused-with-a-new-taking.md) | A payment was refused though another ward had just certified a taking that covered it | partly fixed |
+| [457](457-refused-with-a-new-taking.md) | A payment was refused though another ward had just certified a taking that covered it | fixed |
 | [458](458-a-known-curb-waited-for-the-log.md) | A handset that knew of a curb refused nothing until it had the whole log | fixed |
-| [459](459-completed-payments-turn-pending.md) | After a recovery, completed payments are shown as pending | open |
-| [460](460-two-handsets-take-over-for-ever.md) | Two idle handsets with one key keep taking over from each other | open |
+| [459](459-completed-payments-turn-pending.md) | After a recovery, completed payments are shown as pending | partly fixed |
+| [460](460-two-handsets-take-over-for-ever.md) | Two idle handsets with one key keep taking over from each other | fixed |
 | [470](470-a-left-session-kept-its-rights.md) | A phone that was left at the till was locked only by its page (TI9) | fixed |
 | [471](471-plain-http.md) | The PIN, the cookie and the recovery words crossed the Wi-Fi in plain HTTP (54, K25) | partly fixed |
 | [472](472-a-till-for-the-wrong-member.md) | A helper's phone sold for the wrong member | fixed |
@@ -378,3 +378,78 @@ Not every number is used.
 | [553](553-a-receipt-for-a-sum.md) | A stall receipted a payment whose certificate it never stored or showed | fixed |
 | [554](554-gaps-in-the-marks.md) | Five cases that the fixes for two handsets and damaged outboxes got wrong | fixed |
 | [557](557-three-slips-of-fixes.md) | Three bugs that came with other fixes | partly fixed |
+| [560](560-what-a-vote-rests-on.md) | Three relays on old images wrongly ruled out a vote of their own, and a rival was certified | partly fixed |
+| [561](561-no-fence-for-old-images.md) | Votes that three restored relays had forgotten were made up to a certificate by peers that had heard them start | fixed |
+| [562](562-a-false-list.md) | One false list left an absent payee a bare sum | fixed |
+| [563](563-a-revived-ward-jams-itself.md) | A revived ward never got its payments back once four payers were waiting | fixed |
+| [580](580-a-markets-repeat-had-no-true-end.md) | A market's payment, repeated after a recovery, was released or paid twice | fixed |
+| [581](581-refunds-passed-the-taking.md) | A restored till refunded 13.00 of a taking of 10.00 | fixed |
+| [582](582-a-repeat-as-a-takeover.md) | A lost handset paid what it had pending, after a replacement had repeated one of its requests | fixed |
+| [583](583-a-repeat-hid-a-paid-sale.md) | A blank handset paid a sale again, if its first payment was repeated | fixed |
+| [584](584-a-paid-refunds-repeat-was-refused.md) | The repeat of a paid refund got 422 | fixed |
+| [585](585-a-waiting-refusal-held-up-payments.md) | A payment that waited for its refusal held up affordable ones for an hour | fixed |
+| [586](586-a-waiting-refusal-stopped-catching-up.md) | A payment that waited for its refusal kept its handset from catching up | partly fixed |
+| [587](587-a-refunds-repeat-still-got-422.md) | A refund's repeat still got 422 | fixed |
+| [588](588-three-idle-handsets.md) | Three idle handsets with one key keep taking over from each other | open |
+| [589](589-a-slow-recovery-with-two-dead.md) | With two relays dead, a recovered till stays unchecked for hours | open |
+| [590](590-scattered-votes-for-nothing.md) | A payment of nothing whose votes nobody put together does not reach its payee | open |
+| [600](600-a-second-backup-unpaid-a-sale.md) | A second backup left a paid sale unpaid | fixed |
+| [601](601-added-takings-got-an-older-date.md) | An added backup's takings got an older backup's date | fixed |
+| [602](602-added-days-were-news-for-ever.md) | `since_tick` gave an added backup's payments at every call | fixed |
+| [603](603-an-archived-day-counted-twice.md) | Two backups counted an old day twice | fixed |
+| [604](604-a-repeated-request-was-called-unpaid.md) | A blank till called a repeated request unpaid until its backfill had come | fixed |
+| [605](605-other-dates-said-nothing-came.md) | A till that could not know said that a date had no takings | fixed |
+| [606](606-a-till-reloaded-as-anothers.md) | An open till reloaded as another stall's | fixed |
+| [607](607-a-lost-answer-unpaired-a-phone.md) | A lost answer to *Pair* shut a phone out | fixed |
+| [608](608-a-paid-request-kept-its-button.md) | A request that was paid by its code kept its button | fixed |
+| [609](609-a-corrected-request-stayed-open.md) | A corrected request did not cancel the wrong one after a reload | fixed |
+| [610](610-a-restore-changed-late-bookings.md) | A restore changed what a backup's open day had counted | fixed |
+| [611](611-a-refund-learned-after-a-later-part.md) | A part that a lost handset had given back still paid towards a sale | fixed |
+| [612](612-a-forgotten-last-part.md) | A restored till asked again for the last part of a paid sale | fixed |
+| [613](613-a-request-that-was-never-sent.md) | A kill parted a sale from its text | fixed |
+| [614](614-a-repeat-cancelled-a-request.md) | Repeating a lapsed request told its customer not to pay | fixed |
+| [615](615-a-sale-asked-again-after-a-move.md) | After a move to a new key, a repeated sale asked its customer again | fixed |
+| [616](616-a-payment-to-oneself-in-the-total.md) | A payment to oneself counted in the day if it named a sale | fixed |
+| [617](617-a-cancelled-sale-waits-again.md) | A cancelled sale that is repeated on a blank handset waits again | open |
+| [618](618-an-earlier-move-asks-twice.md) | A seller who had moved under 0.4.0 asked a customer twice | partly fixed |
+| [619](619-three-backups-unpaid-a-sale.md) | Three backups left a paid sale unpaid, if the clock was behind | fixed |
+| [620](620-an-added-backup-lowered-the-day.md) | Adding an older backup took a payment out of the day | fixed |
+| [621](621-an-added-backups-refund-was-ignored.md) | An added backup's refund was ignored until the history came | fixed |
+| [622](622-an-old-sales-last-part.md) | 0.4.0's backup asked again for the last part of a paid sale | fixed |
+| [623](623-an-old-backups-refund-left-its-day.md) | A refund in 0.4.0's backup left its day | fixed |
+| [624](624-a-restart-ended-the-doubt.md) | After a restart, a replacement called a paid request unpaid | fixed |
+| [625](625-a-heading-hid-a-sign.md) | A sheet's heading hid another sign or scale (550) | fixed |
+| [626](626-an-audit-believed-one-disk.md) | `harrow audit` accused an honest member if a few of their ward's folders were copied late (511) | fixed |
+| [627](627-a-successors-key-for-the-old-steward.md) | A successor's key was sealed for the old steward (510) | fixed |
+| [628](628-a-housemate-read-the-audits.md) | A former steward's housemate read the audits (267) | fixed |
+| [629](629-a-fingerprint-that-was-not-kept.md) | A card had a fingerprint that was never saved (471) | fixed |
+| [630](630-a-mistuned-modem-with-no-error.md) | A modem that kept its old tuning, with no error, got every frame (531) | fixed |
+| [631](631-the-button-was-not-restarted.md) | An upgrade left the old `watch-button` running (471) | fixed |
+| [632](632-paid-in-time-was-called-late.md) | A sale that was paid in time was said to be paid late | fixed |
+| [633](633-a-tipped-request-kept-its-button.md) | A request that was paid with a tip, or in parts, kept its button | fixed |
+| [634](634-a-housemate-offered-a-deputys-key.md) | A housemate's slip had a dismissed deputy's key | fixed |
+| [635](635-a-freeze-in-force-is-lost.md) | A freeze that is shown in force can be lost with the desk | open |
+| [636](636-a-slow-modem-is-blamed.md) | A modem whose replies stall is said to refuse its tuning | fixed |
+| [637](637-proceed-counted-questions-that-never-left.md) | `proceed` counted questions that never left the desk | fixed |
+| [638](638-a-former-stewards-backup-lacked-the-list.md) | A former steward's backup lacked the list of those yet to join | fixed |
+| [639](639-an-inherited-notice-never-leaves.md) | A waiting notice that comes in the records never leaves | open |
+| [640](640-headings-that-passed-for-dates.md) | A scale in a heading passed for a date | fixed |
+| [641](641-a-statement-missed-a-sales-number.md) | The till's statement found no sale by its number | fixed |
+| [642](642-two-misleading-sentences.md) | Two sentences misled | fixed |
+| [650](650-a-batch-for-each-late-payment.md) | Each late payment crossed the valley as a whole batch (K17, K18, HA1) | partly fixed |
+| [651](651-the-scale-of-backlogs.md) | A relay with half a day waiting drew pieces like one with two hours | fixed |
+| [652](652-checkpoints-in-a-jam.md) | A jammed ward tried a checkpoint every five minutes | fixed |
+| [653](653-long-lists-kept-a-ward-asleep.md) | A ward whose relays restarted in a market went without a quorum until night (K18) | partly fixed |
+| [654](654-second-copies-from-the-desk.md) | The desk sent each amendment to several relays while lower limits waited | fixed |
+| [655](655-texts-by-hand-left-to-chance.md) | Two steps of a text's way by hand rested on one draw | fixed |
+| [656](656-three-doubters-halt-an-account.md) | The swarm's seed 17: three seats gave no report, and an account never paid again | partly fixed |
+| [670](670-a-slow-proof-cast-too-much-doubt.md) | A slow proof marked a text that was in order, and let an old one in behind it | partly fixed |
+| [671](671-the-feed-hid-a-recovery.md) | After a recovery, a program that followed the feed missed payments and texts | fixed |
+| [672](672-a-lost-disks-tick.md) | `since_tick` gave a recovered till's old takings as new | partly fixed |
+| [673](673-a-date-had-no-open-sales.md) | `/v1/till?date=` had lost its open sales | fixed |
+| [674](674-an-added-backup-dropped-a-waiting-text.md) | An added backup's waiting text neither arrived nor was given up | fixed |
+| [675](675-a-stopped-valleys-ports.md) | A test's lone node could meet another test's valley | partly fixed |
+| [690](690-a-guest-who-came-back.md) | A guest that was back at a place that it had left got no answers for five hours (K19) | fixed |
+| [691](691-a-visitor-who-kept-hailing.md) | A visitor whose keeper was dead took itself for home for as long as it kept sending (K20) | fixed |
+| [692](692-unchecked-after-a-rehearsal.md) | Balances were unchecked at the end of both rehearsals of 1,000 processes (K23) | open |
+| [693](693-failures-that-were-never-traced.md) | Old failures that were never traced (K24) | partly fixed |
