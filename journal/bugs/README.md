@@ -453,3 +453,4 @@ Not every number is used.
 | [691](691-a-visitor-who-kept-hailing.md) | A visitor whose keeper was dead took itself for home for as long as it kept sending (K20) | fixed |
 | [692](692-unchecked-after-a-rehearsal.md) | Balances were unchecked at the end of both rehearsals of 1,000 processes (K23) | open |
 | [693](693-failures-that-were-never-traced.md) | Old failures that were never traced (K24) | partly fixed |
+| [676](676-an-owed-takeover-is-forgotten.md) | A restored handset that restarts just after a release stays unchecked | open |
