@@ -454,3 +454,4 @@ Not every number is used.
 | [692](692-unchecked-after-a-rehearsal.md) | Balances were unchecked at the end of both rehearsals of 1,000 processes (K23) | open |
 | [693](693-failures-that-were-never-traced.md) | Old failures that were never traced (K24) | partly fixed |
 | [676](676-an-owed-takeover-is-forgotten.md) | A restored handset that restarts just after a release stays unchecked | open |
+| [677](677-a-name-typed-into-the-map.md) | A browser test typed a member's name into the map | fixed |
