@@ -8,7 +8,11 @@ import re
 # Patterns for the whole of the play's name, the promise, and the breach's text.
 KNOWN = [
     # Bug 38.
-    ("texts_from_a_blank_handset_and_then_an_old_(disk|image)", "T3", r"bob stored 'first: meet me at noon', marked as unordered, after .*"),
+    (
+        "texts_from_a_blank_handset_and_then_an_old_(disk|image)",
+        "T3",
+        r"bob stored 'first: meet me at noon', marked as unordered, after \['second: not at noon after all'\], which was written later \([^()]*\)",
+    ),
 ]
 
 
