@@ -15,6 +15,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
 
+pub use super::purse::day::cursors::{CURSORS, Cursors};
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
@@ -23,8 +24,6 @@ use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
-/// The ticks that takings had until a backup brought their first ones. A program may still hold a cursor that follows one.
-pub const VACATED_TICKS: Table<(MemberId, Tick), ()> = Table::new(0x6a);
 
 /// After this an unpaid sale leaves the list of those that are waiting.
 const LAPSE: Duration = Duration::from_secs(12 * 3600);

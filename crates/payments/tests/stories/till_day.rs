@@ -2,6 +2,7 @@
 
 mod backups;
 mod books;
+mod cursors;
 
 use harrow_base::Duration;
 use harrow_base::disk::Disk;

@@ -78,7 +78,6 @@ fn a_recovered_tills_own_tick_outlasts_an_added_backup() {
 }
 
 #[test]
-#[should_panic(expected = "it lists old takings")]
 fn a_lost_disks_tick_lists_nothing_after_a_second_restore() {
     let valley = Valley::start();
     valley.pay_m2("10");

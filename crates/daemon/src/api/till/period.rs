@@ -6,7 +6,7 @@ use std::ops::Range;
 use axum::http::StatusCode;
 use harrow_base::Time;
 use harrow_charter::MemberId;
-use harrow_node::pairing::{Booking, DayBook, DayLine, Entry, GivenBack, Source, Sums, VACATED_TICKS};
+use harrow_node::pairing::{Booking, CURSORS, Cursors, DayBook, DayLine, Entry, GivenBack, Source, Sums};
 use harrow_node::{Day, Handset, Tick};
 
 use super::{Listing, key_is_gone};
@@ -32,22 +32,22 @@ impl Period {
         span_s: Option<&Range<f64>>,
         hides_ended_days: bool,
     ) -> Result<Self, Problem> {
-        let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick } =
-            turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
+        let book = turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
+        let cursors =
+            Cursors::load(own, &book, &turn.store.table(CURSORS.prefix)?).map_err(anyhow::Error::from)?;
+        let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick } = book;
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
         let last_date = |day: &Day| day.lines.iter().map(|line| line.date).fold(day.dated_on, Time::max);
         let is_later = |day: &&Day| span_s.is_some_and(|it| last_date(day).as_secs_f64() >= it.start);
         let has_unplaced = (days.iter().chain([&open]).filter(is_later))
             .any(|day| day.sums().earlier != 0 || day.may_be_incomplete);
-        // Every cursor beyond `first_tick` that this disk has given follows one of its lines. Any other is a lost disk's, and
-        // nothing tells which lines its holder has seen.
-        let lines = days.iter().chain([&open]).flat_map(|day| &day.lines);
-        let ticks = lines.map(|line| line.tick).chain(vacated_ticks(turn, own)?);
-        let cursors = Vec::from_iter(ticks.map(|tick| Tick(tick.0 + 1)));
-        let has_foreign_cursor =
-            listing.since_tick.map(Tick).is_some_and(|it| first_tick < it && !cursors.contains(&it));
-        let next_tick =
-            if has_foreign_cursor { first_tick } else { cursors.into_iter().fold(first_tick, Tick::max) };
+        let foreign = listing.since_tick.map(Tick).filter(|&it| cursors.is_foreign(it));
+        let has_foreign_cursor = foreign.is_some();
+        // A `next_tick` below the cursor tells its holder so.
+        let (first_tick, next_tick) = match foreign.map(|it| cursors.first_before(it)) {
+            Some(first) => (first.unwrap_or(first_tick), first.unwrap_or_default()),
+            None => (first_tick, cursors.latest()),
+        };
         if hides_ended_days {
             days.clear();
         }
@@ -103,12 +103,6 @@ impl Period {
     pub fn has_open_day(&self) -> bool {
         self.days.last().is_some_and(|day| day.ended_on.is_none())
     }
-}
-
-fn vacated_ticks(turn: &Turn<Handset>, own: MemberId) -> Result<Vec<Tick>, Problem> {
-    let rows: Vec<_> =
-        VACATED_TICKS.load(&turn.store.table(VACATED_TICKS.prefix)?).map_err(anyhow::Error::from)?;
-    Ok(rows.into_iter().filter_map(|((member, tick), ())| (member == own).then_some(tick)).collect())
 }
 
 /// What the handset's clock read at a date by radio.

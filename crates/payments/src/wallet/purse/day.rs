@@ -4,6 +4,7 @@
 //! there unless a lost day may have had it. A date only labels a day, so no wrong clock can have anything counted twice.
 
 mod book;
+pub(in crate::wallet) mod cursors;
 mod lines;
 pub(super) mod merging;
 mod timeline;
@@ -34,7 +35,7 @@ const DAYS: Table<MemberId, Vec<DayStart>> = Table::new(0x44);
 /// The date on which a till last found that it may have forgotten some days. It has had every one since.
 const WHOLE_FROM: Table<MemberId, Time> = Table::new(0x63);
 /// See [`DayBook::first_tick`].
-pub(super) const FIRST_TICKS: Table<MemberId, Tick> = Table::new(0x64);
+const FIRST_TICKS: Table<MemberId, Tick> = Table::new(0x64);
 
 /// All of a till's days.
 pub struct DayBook {

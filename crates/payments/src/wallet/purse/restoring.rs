@@ -8,7 +8,7 @@ use harrow_charter::MemberId;
 use harrow_ledger::wallet::restoring::{self, TABLES_BY_REQUEST};
 
 pub use super::day::merging::add_tills;
-use super::day::{FIRST_TICKS, keep_bookings};
+use super::day::{cursors, keep_bookings};
 use crate::wallet::pairing::SALES;
 use crate::wallet::sales::TICKS;
 use crate::wallet::suspicion::Suspicion;
@@ -20,7 +20,7 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
         Suspicion::of_anyone().save(member, &mut writes);
     }
     for (member, next) in TICKS.load::<Vec<_>>(disk)? {
-        FIRST_TICKS.put(&mut writes, &member, &next);
+        cursors::begin_again(member, next, disk, &mut writes);
         // A damaged disk is worth keeping without them.
         keep_bookings(member, disk, &mut writes).ok();
     }

@@ -61,7 +61,7 @@ fn states(exchange: &mut Exchange) -> BTreeMap<u64, State> {
     till.paid.iter().filter_map(|it| Some((it.sale.as_ref()?.id.0, State::Paid))).chain(unpaid).collect()
 }
 
-fn lines(exchange: &mut Exchange) -> Vec<DayLine> {
+pub fn lines(exchange: &mut Exchange) -> Vec<DayLine> {
     let book = day_book(exchange);
     book.ended.into_iter().chain([book.open]).flat_map(|day| day.lines).collect()
 }
@@ -72,7 +72,7 @@ fn counted(exchange: &mut Exchange) -> BTreeMap<Entry, Time> {
     counted.map(|line| (line.entry, midnight_before(line.date))).collect()
 }
 
-fn replace_handset(exchange: &mut Exchange, clock_lag_s: u64) {
+pub fn replace_handset(exchange: &mut Exchange, clock_lag_s: u64) {
     exchange.clock_lags.insert(handset(BEN), Duration::from_secs(clock_lag_s));
     exchange.restart_from(handset(BEN), Disk::new());
 }
@@ -267,7 +267,7 @@ fn neither_a_guest_nor_an_unchecked_replacement_says_that_it_has_every_day() {
     }
 }
 
-fn refund_first(exchange: &mut Exchange, sum: u64) {
+pub fn refund_first(exchange: &mut Exchange, sum: u64) {
     exchange.key_in(handset(BEN), purchase(BEN, ANN, sum, PaidFor::Refund(0))).unwrap();
     exchange.wait_s(600);
 }
@@ -423,12 +423,12 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
 }
 
 #[test]
-#[should_panic = "some count twice"]
 fn takings_that_two_handsets_counted_count_once_though_one_has_archived_them() {
     let total = |exchange: &mut Exchange| nets(exchange).iter().sum::<i128>();
     let mut exchange = stall();
     exchange.wait_s(DAY_S - exchange.now.as_secs() % DAY_S + 600);
     (0..230).for_each(|_| take(&mut exchange, ANN, 1));
+    let with_day_open = exchange.copy_disk(BEN);
     end_day(&mut exchange);
     let first = exchange.copy_disk(BEN);
     exchange.wait_s(3600);
@@ -439,8 +439,16 @@ fn takings_that_two_handsets_counted_count_once_though_one_has_archived_them() {
     }
     assert!(exchange.wallet(BEN).takings().len() < 230, "nothing is archived");
     assert_eq!(total(&mut exchange), 233);
+    let backups = [with_day_open, first.clone(), exchange.copy_disk(BEN)];
     add_backup(&mut exchange, first);
     assert_eq!(total(&mut exchange), 233, "some count twice");
+
+    // The merged disk has archived them in the first handset's day, and the last backup in the second's.
+    for order in [[2, 1, 0], [0, 1, 2], [1, 2, 0], [2, 0, 1]] {
+        order.repeat(2).into_iter().for_each(|at| add_backup(&mut exchange, backups[at].clone()));
+        assert_eq!(total(&mut exchange), 233, "{order:?}");
+        replace_handset(&mut exchange, 0);
+    }
 }
 
 /// With what the till showed when it was saved.

@@ -2,7 +2,7 @@
 //!
 //! A day is saved with its lines as it ends, and the open day has all that no ended one lists. So each is in exactly one day.
 
-use alloc::collections::{BTreeMap, BTreeSet, btree_map};
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -19,6 +19,11 @@ const ZONE_STEP_S: u64 = 900;
 
 /// By member, and [`Day::began_on`].
 const ENDED_DAYS: Table<(MemberId, Time), Day> = Table::new(0x61);
+/// The takings in [`Day::dropped`], by member, day, and the first of those that were dropped together. Only a merge reads
+/// them, since another handset may have counted the same ones at other times.
+const DROPPED_LINES: Table<(MemberId, Time, Entry), Quarters> = Table::new(0x68);
+
+type Quarters = BTreeMap<Time, Vec<(Entry, Booking)>>;
 
 /// Names a taking or a refund alike on every disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -181,13 +186,18 @@ impl Book {
         day.lines.iter().for_each(|line| _ = self.bookings.remove(&line.entry));
     }
 
-    /// Keeps only the sums of these lines.
+    /// Leaves only the sums of these lines in their days.
     pub fn drop_lines(&mut self, writes: &mut Writes, is_dropped: impl Fn(&DayLine) -> bool) {
         for day in self.days.values_mut().filter(|day| day.lines.iter().any(&is_dropped)) {
+            let mut quarters = Quarters::new();
             for line in day.lines.extract_if(.., |line| is_dropped(line)) {
+                quarters.entry(line.quarter()).or_default().push((line.entry, line.booking));
                 self.bookings.remove(&line.entry);
                 let sums = day.dropped.entry(line.quarter()).or_default();
                 *sums = [*sums, line.sums()].into_iter().sum();
+            }
+            if let Some(&(first, _)) = quarters.values().flatten().next() {
+                DROPPED_LINES.put(writes, &(self.member, day.began_on, first), &quarters);
             }
             ENDED_DAYS.put(writes, &(self.member, day.began_on), day);
         }
@@ -202,21 +212,34 @@ impl Book {
         self.days.values_mut().flat_map(|day| &mut day.lines).map(|line| &mut line.tick)
     }
 
-    /// Takes a dropped line back out of the sums that have it. No day's figures change.
-    pub fn list_again(&mut self, line: DayLine) {
-        for booking in [line.booking, Booking::Counted, Booking::NotTrade, Booking::Earlier] {
-            let line = DayLine { booking, ..line };
-            for day in self.days.values_mut() {
-                if let Some(sums) = day.dropped.get_mut(&line.quarter())
-                    && let Some(rest) = sums.without(line.sums())
-                    && let btree_map::Entry::Vacant(unlisted) = self.bookings.entry(line.entry)
-                {
+    /// Takes the dropped lines back out of their sums, and returns them. No day's figures change. `held_elsewhere` gives the
+    /// tick and date of one that the other disk holds.
+    pub fn list_again(
+        &mut self,
+        disk: &Disk,
+        held_elsewhere: impl Fn(Entry) -> Option<(Tick, Time)>,
+    ) -> BTreeSet<Entry> {
+        let mut listed = BTreeSet::new();
+        for ((member, began_on, _), quarters) in DROPPED_LINES.rows(disk).flatten() {
+            let Some(day) = self.days.get_mut(&began_on).filter(|_| member == self.member) else { continue };
+            for (quarter, takings) in quarters {
+                let Some(sums) = day.dropped.get_mut(&quarter) else { continue };
+                for (entry, booking) in takings {
+                    let (tick, date) = held_elsewhere(entry).unwrap_or_default();
+                    let line = DayLine { entry, tick, date, booking };
+                    let Some(rest) = sums.without(line.sums()) else { continue };
                     *sums = rest;
-                    unlisted.insert(booking);
-                    day.lines.push(line);
+                    day.lines.push(if line.quarter() == quarter {
+                        line
+                    } else {
+                        DayLine { date: quarter, ..line }
+                    });
+                    self.bookings.insert(entry, booking);
+                    listed.insert(entry);
                 }
             }
         }
+        listed
     }
 
     pub fn give_up(&mut self, entries: &BTreeSet<Entry>) {
@@ -225,7 +248,9 @@ impl Book {
     }
 
     /// Adds the days that another disk has ended. A line that several list stays in the first that counts it.
-    pub fn merge(&mut self, writes: &mut Writes, other: Self) {
+    pub fn merge(&mut self, disk: &Disk, writes: &mut Writes, other: Self) {
+        let listed_again = DROPPED_LINES.rows(disk).flatten().filter(|((of, ..), _)| *of == self.member);
+        listed_again.for_each(|(key, _)| DROPPED_LINES.remove(writes, &key));
         let bookings = core::mem::take(&mut self.bookings).into_iter().chain(other.bookings);
         let counted = BTreeSet::from_iter(bookings.filter(|it| it.1 != Booking::Earlier).map(|it| it.0));
         let mut days = Vec::from_iter(core::mem::take(&mut self.days).into_values());

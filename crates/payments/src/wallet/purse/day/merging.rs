@@ -11,13 +11,14 @@ use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::{Held, Labels, Tender, Tick, restoring};
 
-use super::book::{Book, Booking, DayLine, Entry};
+use super::book::{Book, Booking, Entry};
+use super::cursors::{self, Move};
 use super::lines::{CARRIED_REFUNDS, KEPT_BOOKINGS, RefundTicks, late_bookings, moved_refunds, rows_of};
 use super::timeline::{Event, interleave};
 use super::{DAYS, DayStart, FIRST_TICKS, load_recent, midnight_before};
 use crate::rules::Seq;
 use crate::wallet::links::{LINKS, LinkedOrder};
-use crate::wallet::pairing::{SALES, Sale, VACATED_TICKS};
+use crate::wallet::pairing::{SALES, Sale};
 use crate::wallet::sales::{SALES_KEPT, TICKS};
 use crate::wallet::suspicion::Suspicion;
 
@@ -40,16 +41,17 @@ fn merge(member: MemberId, disk: &Disk, other_disk: &Disk) -> Result<Writes, Dam
     }
     let (has_archived, mut writes) = (restoring::archived(disk)?, Writes::default());
     let first_tick = FIRST_TICKS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
-    let mut vacated = Vec::from_iter(VACATED_TICKS.load::<BTreeMap<_, _>>(other_disk)?.into_keys());
-    vacated.extend(other.takings.iter().filter_map(|(key, held)| {
-        let known = own.takings.get(key).filter(|known| known.arrived != held.arrived)?;
-        Some((member, if other.had_first(&own, Entry::of(&held.taking)) { known } else { held }.arrived))
-    }));
+    let [own_ticks, other_ticks] = [&own, &other].map(Rows::ticks);
     let next_tick = other.renumber(&own, first_tick);
     TICKS.put(&mut writes, &member, &next_tick);
-    for key in vacated.iter().filter(|&&(owner, tick)| owner == member && tick < next_tick) {
-        VACATED_TICKS.put(&mut writes, key, &());
-    }
+    let moves = |rows: &Rows, ticks: BTreeSet<(Tick, Entry)>| {
+        Vec::from_iter(ticks.into_iter().filter_map(|(from, entry)| {
+            let first = if other.had_first(&own, entry) { &other } else { &own };
+            Some(Move { from, place: rows.line(entry)?.0, to: first.line(entry)?.0 })
+        }))
+    };
+    let (own_moves, other_moves) = (moves(&own, own_ticks), moves(&other, other_ticks));
+    cursors::merge(member, [(disk, &own_moves), (other_disk, &other_moves)], next_tick, &mut writes);
 
     let suspicion = Suspicion::load(member, disk)?;
     restoring::carry_takings(disk, other_disk, &mut writes, |key @ (_, payer, _)| {
@@ -88,9 +90,14 @@ fn merge(member: MemberId, disk: &Disk, other_disk: &Disk) -> Result<Writes, Dam
     }
 
     let open = later_day(&own, &other);
-    own.defer_to(&other, has_archived);
-    other.defer_to(&own, restoring::archived(other_disk)?);
-    own.book.merge(&mut writes, other.book);
+    // A taking that the disk has archived is not carried over, so it has no line of the other's open day to defer to.
+    own.defer_to(&other);
+    let mut dropped = own.book.list_again(disk, |entry| other.line(entry));
+    dropped.extend(other.book.list_again(other_disk, |entry| own.line(entry)));
+    other.defer_to(&own);
+    own.book.merge(disk, &mut writes, other.book);
+    dropped.retain(|&entry| own.line(entry).is_none());
+    own.book.drop_lines(&mut writes, |line| dropped.contains(&line.entry));
     if let Some(open) = open {
         let began_on = own.book.free_name(open.began_on, &[]);
         DAYS.put(&mut writes, &member, &[DayStart { began_on, ..open }].into());
@@ -237,6 +244,10 @@ impl Rows {
         takings.chain(refunds.map(|(entry, (tick, date))| (entry, tick, date)))
     }
 
+    fn ticks(&self) -> BTreeSet<(Tick, Entry)> {
+        self.lines().map(|(entry, tick, _)| (tick, entry)).collect()
+    }
+
     fn line(&self, entry: Entry) -> Option<(Tick, Time)> {
         if entry.refund.is_some() {
             return self.refunds.get(&entry)?.moved;
@@ -302,17 +313,8 @@ impl Rows {
         self.book.ticks_mut().for_each(visit);
     }
 
-    /// Readies its days for the merge. They list again what this disk has archived and the other holds, and give up what
-    /// they left uncounted and the other had first or counts.
-    fn defer_to(&mut self, other: &Self, has_archived: impl Fn(Key) -> bool) {
-        let only_others = other.takings.iter().filter(|(key, _)| !self.takings.contains_key(key));
-        let archived = only_others.filter(|(key, _)| has_archived(**key));
-        let listed = BTreeMap::from_iter(other.book.lines().map(|line| (line.entry, *line)));
-        for (_, held) in archived {
-            let (entry, tick, date) = (Entry::of(&held.taking), held.arrived, held.received_on);
-            let line = DayLine { entry, tick, date, booking: Booking::Counted };
-            self.book.list_again(listed.get(&entry).copied().unwrap_or(line));
-        }
+    /// Readies its days for the merge. They give up what they left uncounted and the other had first or counts.
+    fn defer_to(&mut self, other: &Self) {
         let uncounted = self.book.lines().filter(|line| line.booking == Booking::Earlier);
         let is_others = |entry: &Entry| {
             other.had_first(self, *entry) || other.kept_bookings.get(entry) == Some(&Booking::Counted)
