@@ -282,6 +282,8 @@ test("a sale that is repeated after a move to a new key has its first number", a
   expect(await sell()).toMatchObject({ number });
 });
 
+const forgetFirstKey = (folder) => rmSync(`${folder}/${readdirSync(folder).find((name) => name.startsWith("sale-key-"))}`);
+
 for (const isPaid of [true, false]) {
   test(`so has ${isPaid ? "a paid" : "an unpaid"} one whose seller had moved under an earlier release`, async ({ valley }) => {
     const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
@@ -289,7 +291,7 @@ for (const isPaid of [true, false]) {
     await loseAndMove(valley, "Ada");
     await steward(valley, "charter", file("charter.bin"));
     await recover(valley, "Ada", "--charter", file("charter.bin"));
-    await whileOff(valley, "Ada", (folder) => rmSync(`${folder}/${readdirSync(folder).find((name) => name.startsWith("sale-key-"))}`));
+    await whileOff(valley, "Ada", forgetFirstKey);
     const { number } = await sell();
     if (isPaid) {
       await valley.api("Hugo", "/v1/payments", { id: 1, payee: "Ada", amount: 700, sale: number });
@@ -305,19 +307,73 @@ for (const isPaid of [true, false]) {
   });
 }
 
-test("a cancelled sale that is repeated on a blank handset stays cancelled", async ({ valley }) => {
-  const sell = async () => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", "4242", "--customer", "Hugo", "--json"));
-  await sell();
-  await valley.api("Ada", "/v1/sales/4242/cancel", {});
-  await expect.poll(() => valley.cli("Hugo", ["inbox"])).toContain("Cancelled");
+const sellTo = async (valley, customer, id) => JSON.parse(await as(valley, "Ada")("sell", "7", "--id", id, "--customer", customer, "--json"));
+
+test("a repeat that draws another number asks its customer once, and is not called unpaid when they pay", async ({ valley }) => {
+  await loseAndMove(valley, "Ada");
+  await steward(valley, "charter", file("charter.bin"));
+  await recover(valley, "Ada", "--charter", file("charter.bin"));
+  await whileOff(valley, "Ada", forgetFirstKey);
+  const { number } = await sellTo(valley, "Hugo", 4242);
+  const requests = async () => (await valley.cli("Hugo", ["inbox"])).match(/Please pay|Thank you/g);
+  await expect.poll(requests).toEqual(["Please pay"]);
   await lose(valley, "Ada");
-  await recover(valley, "Ada");
-  await sell();
+  await recover(valley, "Ada", "--charter", file("charter.bin"));
+  await sellTo(valley, "Hugo", 4242);
   await as(valley, "Ada")("text", "Hugo", "Thank you");
-  await expect.poll(() => valley.cli("Hugo", ["inbox"])).toContain("Thank you");
-  const { state } = await sell();
-  test.fail();
-  expect(state).toBe("cancelled");
+  await expect.poll(requests).toContain("Thank you");
+  expect(await requests()).toEqual(["Please pay", "Thank you"]);
+  await expect.poll(() => sellTo(valley, "Hugo", 4242)).toMatchObject({ may_be_paid: false });
+  await valley.cli("Hugo", ["pay", "Ada", "7", "--sale", number, "--wait"]);
+  expect(await sellTo(valley, "Hugo", 4242)).not.toMatchObject({ state: "waiting", may_be_paid: false });
+});
+
+for (const isAnswered of [true, false]) {
+  test(`a cancelled sale that is repeated on a blank handset is cancelled ${isAnswered ? "once" : "before"} its customer answers`, async ({ valley }) => {
+    const sell = async (id = 4242) => (await sellTo(valley, "Hugo", id)).state;
+    const texts = async () => (await valley.cli("Hugo", ["inbox"])).match(/Please pay|Cancelled|Thank you/g) ?? [];
+    await sell(1);
+    await sell();
+    await valley.api("Ada", "/v1/sales/4242/cancel", {});
+    await expect.poll(texts).toContain("Cancelled");
+    await lose(valley, "Ada");
+    await recover(valley, "Ada");
+    if (isAnswered) {
+      await sell(1);
+      await expect.poll(() => sell()).toBe("cancelled");
+      await as(valley, "Ada")("cancel-sale", "4242");
+      await as(valley, "Ada")("text", "Hugo", "Thank you");
+      await expect.poll(texts).toEqual(["Please pay", "Please pay", "Cancelled", "Thank you"]);
+      expect(await sell(1)).toBe("waiting");
+    } else {
+      await valley.mischief({ do: "kill", node: (await valley.handset("Hugo")).name });
+      const state = await sell();
+      test.fail();
+      expect(state).toBe("cancelled");
+    }
+  });
+}
+
+test("a released refund of the rest keeps its sum on a recovered till that has read its history", async ({ valley }) => {
+  const bruno = as(valley, "Bruno");
+  const refund = async (...options) => JSON.parse(await bruno("refund", "Hugo", "0", "--json", ...options));
+  const own = (await valley.handset("Bruno")).name;
+  const toOthers = async (deed) => {
+    for (const { name } of (await call(valley.link, "/v1/valley")).body.nodes) if (name !== own) await valley.mischief({ do: deed, node: name });
+  };
+  await valley.cli("Hugo", ["pay", "Bruno", "10", "--wait"]);
+  await expect.poll(() => refund("--id", "76", "--amount", "3")).toMatchObject({ state: "completed" });
+  await toOthers("kill");
+  await refund("--id", "77");
+  await bruno("release", "77");
+  await toOthers("start");
+  await expect.poll(() => refund("--id", "77")).toMatchObject({ state: "released", amount: 700 });
+  await lose(valley, "Bruno");
+  await recover(valley, "Bruno");
+  await bruno("pay", "Ines", "1", "--wait");
+  await expect.poll(() => bruno("takings")).toContain("Hugo");
+  await expect.poll(async () => (await refund("--id", "77")).state).toBe("released");
+  expect(await refund("--id", "77")).toMatchObject({ amount: 700 });
 });
 
 test("a refund that is repeated before a recovered till has its taking again is not told that there was none", async ({ valley }) => {

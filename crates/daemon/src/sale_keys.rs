@@ -20,11 +20,17 @@ pub fn keep(folder: &Folder, seeds: &[[u8; 32]]) -> Result<()> {
     Ok(())
 }
 
-/// The key that `was_used` for a request, or else the first. An account that has never moved has no file.
-pub fn choose(folder: &Folder, present: [u8; 32], was_used: impl Fn(&[u8; 32]) -> bool) -> [u8; 32] {
+/// Oldest first. An account that has never moved has no file.
+pub fn all(folder: &Folder, present: [u8; 32]) -> Vec<[u8; 32]> {
     let file = std::fs::read(path(folder, present)).unwrap_or_default();
     let (keys, _) = file.as_chunks();
-    *keys.iter().find(|key| was_used(key)).or(keys.first()).unwrap_or(&present)
+    if keys.is_empty() { vec![present] } else { keys.to_vec() }
+}
+
+/// The key that `was_used` for a request, or else the first.
+pub fn choose(folder: &Folder, present: [u8; 32], was_used: impl Fn(&[u8; 32]) -> bool) -> [u8; 32] {
+    let keys = all(folder, present);
+    *keys.iter().find(|key| was_used(key)).unwrap_or(&keys[0])
 }
 
 fn path(folder: &Folder, present: [u8; 32]) -> PathBuf {

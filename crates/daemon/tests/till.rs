@@ -245,3 +245,16 @@ fn a_repeated_request_has_its_number_though_a_forgotten_sale_had_its_first_draw(
     assert_eq!(number_beside(&[sale(1)]), number_beside(&[]));
     assert_eq!(number_beside(&[forgotten]), number_beside(&[]), "the repeat has another number");
 }
+
+#[test]
+fn a_repeat_knows_every_number_that_its_first_try_may_have_had_beside_other_sales() {
+    let opening = SaleOpening { tick: Tick(1), memory: Memory::InDoubt };
+    let (repeat, mut others) = (Sale { customer: Some(ADA), opening, ..sale(1) }, Vec::new());
+    for _ in 0..8 {
+        let mut draw = draws_for_request(&[1; 32], repeat.id, ADA, repeat.amount, &repeat.note);
+        let number = free_number(others.iter(), || opening.number(draw()));
+        assert!(repeat.possible_numbers(&[1; 32]).contains(&number));
+        assert!(!repeat.possible_numbers(&[2; 32]).contains(&number));
+        others.push(Sale { number, ..sale(2) });
+    }
+}

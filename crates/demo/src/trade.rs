@@ -37,7 +37,7 @@ pub async fn keep_up(live: &Live) {
 async fn buy(live: &Live) -> Result<(), ClientError> {
     let ([buyer], [(ware, amount)]) = (pick(&REGULARS), pick(&WARES));
     let (id, customer) = (Client::fresh_id(), Some(buyer.into()));
-    let sale = NewSale { id, seller: None, amount, customer, note: ware.into() };
+    let sale = NewSale { id, seller: None, amount, customer, note: ware.into(), start: None };
     let Sale { number: sale, .. } = handset(live, STALLHOLDER).post("/v1/sales", &sale).await?;
     tokio::time::sleep(FUMBLING.div_f64(live.speed())).await;
     let payment = NewPayment {

@@ -39,6 +39,8 @@ pub struct Incoming {
     pair: Pair,
     /// The post moves these to the inbox in the same write as `reached`.
     pub arrived: Vec<Arrival>,
+    /// The keys of repeats whose sender has forgotten that it withdrew them. The post answers these in that write too.
+    pub withdrawn: Vec<IdempotencyKey>,
     pub reached: Reached,
     pub keys: Keys,
     listening: Option<Listening>,
@@ -132,6 +134,7 @@ impl Incoming {
         Self {
             pair,
             arrived: Vec::new(),
+            withdrawn: Vec::new(),
             reached: Reached::default(),
             keys: Keys::default(),
             listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
@@ -304,6 +307,7 @@ impl Incoming {
                 (self.stored_by, has_stored) = (now, true);
             }
             if let Some(key) = key {
+                self.withdrawn.extend(self.keys.contains(key.withdrawal()).then_some(key));
                 self.keys.insert(key, origin);
                 KEYS_STORED.put(&mut effects.writes, &(self.pair, origin), &key);
             }

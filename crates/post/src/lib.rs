@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub use pace::Load;
 pub use post::{Heading, Post};
+pub use store::IdempotencyKey;
 
 /// The longest body of a text.
 pub const BODY_BYTES_MAX: usize = 1000;

@@ -10,6 +10,7 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
+use rand::Rng;
 
 pub use self::listing::Heading;
 use crate::conversation::{Conversation, Heard};
@@ -23,6 +24,8 @@ use crate::store::{
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
 use crate::{BODY_BYTES_MAX, Effects, Folder, OutboxEntry, Text, TextError};
+
+const REMINDER: &str = "Automatic reply: you have repeated a request that you had cancelled.";
 
 /// The texts of one household.
 pub struct Post {
@@ -172,7 +175,14 @@ impl Post {
         self.write_with(now, request, text, Some(key))
     }
 
-    fn write_with(
+    /// Whether the recipient has answered that the request with this key was withdrawn.
+    pub fn was_withdrawn(&self, sender: MemberId, recipient: MemberId, key: IdempotencyKey) -> bool {
+        let conversation = self.conversations.get(&Pair { own: sender, peer: recipient });
+        conversation.is_some_and(|it| it.incoming.keys.contains(key.reminder()))
+    }
+
+    /// The recipient stores one text for each key.
+    pub fn write_with(
         &mut self,
         now: Time,
         request: RequestId,
@@ -259,6 +269,13 @@ impl Post {
         }
         for arrival in conversation.incoming.arrived.drain(..) {
             self.inbox.store(now, pair, arrival, &conversation.incoming.keys, &mut self.effects);
+        }
+        for key in core::mem::take(&mut conversation.incoming.withdrawn) {
+            let text = Text { sender: pair.own, recipient: pair.peer, body: REMINDER.into() };
+            // A page can hold 53 bits of an id.
+            let request = RequestId(self.dice.random::<u64>() >> 11);
+            // A sender who has left the exchange needs no answer.
+            self.write_with(now, request, text, Some(key.reminder())).ok();
         }
         self.handle_timeout(now);
     }

@@ -110,8 +110,27 @@ pub struct IdempotencyKey(pub [u32; 2]);
 impl IdempotencyKey {
     /// It covers the words, so that another text under a forgotten id still arrives.
     pub fn of(request: RequestId, body: &str) -> Self {
-        let mut hash =
-            blake3::Hasher::new().update(&request.0.to_le_bytes()).update(body.as_bytes()).finalize_xof();
+        Self::hashed(blake3::Hasher::new().update(&request.0.to_le_bytes()).update(body.as_bytes()))
+    }
+
+    /// That of a text which withdraws this request.
+    pub fn withdrawal(self) -> Self {
+        self.derive("harrow 2027 withdrawal")
+    }
+
+    /// That of the recipient's reply to a repeat of this request, once it has been withdrawn.
+    pub(crate) fn reminder(self) -> Self {
+        self.derive("harrow 2027 reminder")
+    }
+
+    fn derive(self, context: &str) -> Self {
+        Self::hashed(
+            blake3::Hasher::new_derive_key(context).update(self.0.map(u32::to_le_bytes).as_flattened()),
+        )
+    }
+
+    fn hashed(hasher: &blake3::Hasher) -> Self {
+        let mut hash = hasher.finalize_xof();
         Self([[0; 4]; 2].map(|mut bytes| {
             hash.fill(&mut bytes);
             u32::from_le_bytes(bytes)

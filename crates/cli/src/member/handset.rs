@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
+use harrow_daemon::api::forms::Status;
 use harrow_daemon::api::locks::{Door, Knock, Session};
 use harrow_daemon::{Client, ClientError, Folder, Visit};
 use serde::Serialize;
@@ -31,13 +32,27 @@ pub struct Handset {
 #[derive(clap::Args)]
 pub struct Request {
     /// The request's number. Asking twice under one number does it once
-    #[arg(long, default_value_t = Client::fresh_id(), hide_default_value = true)]
-    pub id: u64,
+    #[arg(long)]
+    id: Option<u64>,
+    #[arg(skip = Client::fresh_id())]
+    fresh_id: u64,
     #[command(flatten)]
     pub handset: Handset,
 }
 
 impl Request {
+    pub fn id(&self) -> u64 {
+        self.id.unwrap_or(self.fresh_id)
+    }
+
+    /// The handset's `start`, which vouches that the id is new. One that was typed in may not be.
+    pub async fn start(&self) -> Result<Option<u64>> {
+        if self.id.is_some() {
+            return Ok(None);
+        }
+        Ok(Some(self.handset.door().get::<Status>("/v1/status").await?.start))
+    }
+
     /// Unless the handset has turned the request down, an error says how to repeat it safely.
     pub async fn post<T: Serialize + DeserializeOwned>(
         &self,
@@ -54,7 +69,7 @@ impl Request {
         match self.handset.visit(work).await {
             Err(error) if may_be_taken => Err(anyhow!(
                 "{error}. It may be done all the same: try again with --id {}, which cannot do it twice",
-                self.id
+                self.id()
             )),
             made => self.handset.report(&made?, words),
         }

@@ -88,9 +88,9 @@ pub struct Taking {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Sell { amount, customer, note, request } => {
-            request
-                .post("/v1/sales", &NewSale { id: request.id, seller: None, amount, customer, note }, sale)
-                .await
+            let start = if customer.is_some() { request.start().await? } else { None };
+            let form = NewSale { id: request.id(), seller: None, amount, customer, note, start };
+            request.post("/v1/sales", &form, sale).await
         }
         Command::CancelSale { id, handset } => {
             handset.post(&format!("/v1/sales/{id}/cancel"), &(), sale).await

@@ -100,7 +100,7 @@ pub async fn run(command: Command) -> Result<()> {
             request
                 .post(
                     "/v1/texts",
-                    &NewText { id: request.id, sender: None, recipient, body, start: None },
+                    &NewText { id: request.id(), sender: None, recipient, body, start: None },
                     outgoing,
                 )
                 .await

@@ -9,7 +9,6 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
-use harrow_ledger::wallet::Novelty;
 use harrow_node::pairing::{Sale, draws_for_request, free_number, tag_of};
 use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
 use serde::Deserialize;
@@ -17,7 +16,7 @@ use serde::Deserialize;
 use super::forms::{self, NewSale, SaleForms};
 use super::handset::{amount, taken};
 use super::texts::key_in_text;
-use super::till::{key_is_gone, load_sales, sells_only, till_of};
+use super::till::{key_is_gone, load_sales, repeats, sells_only, till_of};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::{Client, money, sale_keys};
@@ -57,6 +56,7 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             return if is_same { Ok(()) } else { Err(taken(id)) };
         }
         let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
+        let opening = if form.start == Some(turn.start) { opening.for_first_try() } else { opening };
         let key = turn.node.sale_number_key(seller).ok_or_else(|| key_is_gone("seller"))?;
         let mut draws = customer.map(|customer| {
             let draws_under = |key: &[u8; 32]| draws_for_request(key, id, customer, amount, &note);
@@ -89,13 +89,14 @@ fn request(Sale { amount, note, number, .. }: &Sale) -> String {
 /// Asks the customer, if the sale has one, to pay it. Once it is cancelled, asks them not to.
 fn ask_customer(turn: Turn<Handset>, sale: &Sale) -> Result<(), Problem> {
     let Some(recipient) = sale.customer else { return Ok(()) };
-    let (id, body) = if sale.is_open() {
-        (sale.id, request(sale))
+    let (id, body, key) = if sale.is_open() {
+        (sale.id, request(sale), repeats::key_of(sale))
     } else {
         let words = format!("Cancelled: do not pay {} (sale {})", money::show(sale.amount), sale.number.0);
-        (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), words)
+        (RequestId(sale.id.0 ^ WITHDRAWAL_BITS), words, repeats::key_of(sale).withdrawal())
     };
-    let sent = key_in_text(turn, id, Text { sender: sale.seller, recipient, body }, Novelty::MayBeRepeat);
+    let (text, now) = (Text { sender: sale.seller, recipient, body }, turn.now);
+    let sent = key_in_text(turn, id, text, |node, text| node.write_under(now, id, text, key));
     // A cancellation stands even if the customer cannot be told, as when they have left the exchange.
     if sale.is_open() { sent.map(drop) } else { Ok(()) }
 }

@@ -65,7 +65,9 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
         }
         let is_radio_answering = turn.is_radio_answering;
         let novelty = if form.start.is_some() { Novelty::New } else { Novelty::MayBeRepeat };
-        key_in_text(turn, id, text, novelty).map(|entry| as_shown(entry, is_radio_answering))
+        let now = turn.now;
+        key_in_text(turn, id, text, |node, text| node.write(now, id, text, novelty))
+            .map(|entry| as_shown(entry, is_radio_answering))
     };
     let entry = caller.handle.ask(ask).await??;
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
@@ -80,7 +82,7 @@ pub(super) fn key_in_text(
     turn: Turn<Handset>,
     id: RequestId,
     text: Text,
-    novelty: Novelty,
+    write: impl FnOnce(&mut Handset, Text) -> Result<(), RequestError>,
 ) -> Result<OutboxEntry, Problem> {
     // A repeat is answered as it stands, whatever would now stop a new text.
     if let Some(entry) = turn.node.written(id, &text) {
@@ -94,7 +96,7 @@ pub(super) fn key_in_text(
             "recipient: {name} has left the exchange, as far as this handset has heard: if they are back, try again in a few minutes"
         )));
     }
-    let made = turn.node.write(turn.now, id, text.clone(), novelty);
+    let made = write(turn.node, text.clone());
     let field = if made == Err(RequestError::AdmissionWithheld) { "recipient" } else { "body" };
     made.map_err(|error| Problem::invalid(format!("{field}: {error}")))?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))

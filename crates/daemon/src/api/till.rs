@@ -1,6 +1,7 @@
 //! A stallholder's till: the day's trade, and ending that day.
 
 mod period;
+pub(super) mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -118,13 +119,18 @@ pub(super) fn till_of(
     sales: Vec<Sale>,
     is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
 ) -> Result<Till, Problem> {
+    let own = sales.iter().filter(|sale| sale.seller == seller);
+    let opened = own.map(|sale| (sale.number, sale.opening.tick)).collect();
     let mut till = turn.node.till(seller, sales, is_wanted);
     let (run, date, mut writes) = (turn.node.run(seller), turn.node.known_date(turn.now), Writes::default());
     for sale in till.unpaid.iter_mut().map(|unpaid| &mut unpaid.sale) {
-        if run.is_some_and(|run| sale.review(run, turn.now, date)) {
+        let was_cancelled = sale.is_open() && repeats::was_cancelled(turn.node, sale);
+        sale.cancelled_at = sale.cancelled_at.or(was_cancelled.then_some(turn.now));
+        if run.is_some_and(|run| sale.review(run, turn.now, date)) || was_cancelled {
             SALES.put(&mut writes, &sale.id, sale);
         }
     }
+    repeats::doubt_other_numbers(turn, &mut till.unpaid, opened);
     if !writes.is_empty() {
         turn.store.keep(&writes)?;
     }

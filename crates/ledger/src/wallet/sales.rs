@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::Tick;
 use crate::papers::{Order, SaleNumber, Stamp};
 
-/// What a till knew of its own disk as it opened a sale. New sales are `Alone` or `InDoubt`. The others asked for no tag:
-/// earlier releases saved them, and they keep the rule under which they were opened.
+/// What a till knew of its own disk as it opened a sale. New sales are `Alone`, `InDoubt` or `FirstTry`. The others asked for
+/// no tag: earlier releases saved them, and they keep the rule under which they were opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Memory {
     /// It held every taking that it ever had.
@@ -35,6 +35,8 @@ pub enum Memory {
     },
     /// It held every taking, and knew of no other handset with its key.
     Alone,
+    /// As [`Self::InDoubt`], but no other disk has had this request.
+    FirstTry,
 }
 
 /// How the till stood when a sale was opened. It is kept with the sale.
@@ -73,15 +75,20 @@ impl SaleOpening {
         SaleNumber::new(random, self.asks_for_tag())
     }
 
+    /// For a request that was first tried since the till's start.
+    pub fn for_first_try(self) -> Self {
+        if self.memory == Memory::InDoubt { Self { memory: Memory::FirstTry, ..self } } else { self }
+    }
+
     fn asks_for_tag(self) -> bool {
-        matches!(self.memory, Memory::Alone | Memory::InDoubt)
+        matches!(self.memory, Memory::Alone | Memory::InDoubt | Memory::FirstTry)
     }
 
     /// Whether the taking was made for the sale with this number, and is no earlier payment.
     pub fn accepts(self, number: SaleNumber, tender: &Tender) -> bool {
         let is_since = |started_on| tender.recovered_from.is_none_or(|date| started_on <= date);
         let is_unseen = match self.memory {
-            Memory::Alone | Memory::InDoubt => number.is_borne_by(tender.order),
+            Memory::Alone | Memory::InDoubt | Memory::FirstTry => number.is_borne_by(tender.order),
             Memory::Whole => true,
             Memory::Unchecked(started_on) => is_since(started_on),
             Memory::Lacking { started_on, until } => is_since(started_on) && until < tender.stamp,

@@ -9,12 +9,11 @@ import { directory } from "./directory.js";
 import { avatar, me } from "./me.js";
 import { paymentsTo } from "./paid.js";
 import { sumOf } from "./sale.js";
+import { startOfFirstTry } from "./tries.js";
 
 const NOTE_BYTES_MAX = 200;
 /** A payment like one made this lately is more likely a slip than a second purchase. */
 const REPEAT_S = 10 * 60;
-/** How many payments' first tries the browser remembers. */
-const TRIES_MAX = 100;
 /** An answer that takes longer than this is explained. */
 const PATIENCE_MS = 1000;
 
@@ -46,14 +45,6 @@ export function pay({ payee, amount = "", note = "", sale, changing }) {
       withCounter(NOTE_BYTES_MAX, field("Note", { name: "note", value: note, maxlength: NOTE_BYTES_MAX }, "Optional. You and they see it, and nobody else.")),
       h("button", {}, "Continue"))],
   };
-}
-
-/** A handset that has restarted may have an old disk, and must not take a second try for a new payment. */
-async function startOfFirstTry(id) {
-  const { start } = await get("/v1/status");
-  const tries = new Map(JSON.parse(localStorage.tries ?? "[]"));
-  if (!tries.has(id)) localStorage.tries = JSON.stringify([...tries.set(id, start)].slice(-TRIES_MAX));
-  return tries.get(id);
 }
 
 /** How many payments this order may be a repeat of, and the words that say so. */
@@ -94,7 +85,7 @@ export async function confirm(values) {
     if (await refresh()) throw new Error("Nothing was paid by that tap, since another payment has just been made. Read the note above.");
     const timer = setTimeout(() => (wait.hidden = false), PATIENCE_MS);
     try {
-      await post("/v1/payments", { ...order, start: await startOfFirstTry(id) });
+      await post("/v1/payments", { ...order, start: await startOfFirstTry("tries", id) });
     } finally {
       clearTimeout(timer);
       wait.hidden = true;

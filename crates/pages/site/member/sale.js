@@ -7,6 +7,7 @@ import { money } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { directory } from "./directory.js";
 import { me, nameToday, personRow, verdict } from "./me.js";
+import { startOfFirstTry } from "./tries.js";
 
 const SETTLED = ["paid", "received"];
 const ONLY_RECEIVED = "The money is yours, but the air was too busy for the till to prove that this payment is new. It is, unless another handset takes payments for you, or this one’s memory card was put back from a copy.";
@@ -52,7 +53,8 @@ export async function ask({ id, amount, customer }) {
   if (isAnswered && waitingBut(same).length === 0) go("sale", { id: same.id }, { replace: true });
   const send = async ({ note }) => {
     const isRepeat = isAnswered || (same?.state === "waiting" && same.note === note);
-    if (!isRepeat) await post("/v1/sales", { id: Number(id) + made.length, amount: Number(amount), customer, note });
+    const sale = { id: Number(id) + made.length, amount: Number(amount), customer, note };
+    if (!isRepeat) await post("/v1/sales", { ...sale, start: await startOfFirstTry("sale tries", String(sale.id)) });
     for (const wrong of waitingBut(isRepeat && same)) await post(`/v1/sales/${wrong.id}/cancel`);
     go("till");
   };

@@ -46,6 +46,11 @@ impl Drawer {
         self.held.forgotten()
     }
 
+    /// What has come back only in a sum, as a taking does after some days.
+    pub fn summed(&self) -> i128 {
+        self.held.unlisted() - self.forgotten()
+    }
+
     pub fn unseen(&self) -> Option<i128> {
         self.evidence.unseen(&self.held)
     }

@@ -18,13 +18,15 @@ use serde::{Deserialize, Serialize};
 pub use super::purse::day::cursors::{CURSORS, Cursors};
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
 use super::today::STAMP_LEAD_MAX;
-use super::{LinkedOrder, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
+use super::{LinkedOrder, Memory, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
 use crate::papers::{Certificate, Order, SaleNumber};
 use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
 
+/// A full till passes over more of a request's draws than this about once in 180 million.
+const DRAWS_MAX: usize = 16;
 /// After this an unpaid sale leaves the list of those that are waiting.
 const LAPSE: Duration = Duration::from_secs(12 * 3600);
 
@@ -82,6 +84,18 @@ impl Sale {
 
     pub fn is_open(&self) -> bool {
         self.cancelled_at.is_none()
+    }
+
+    /// Its customer, if a lost disk may have sent them the same request.
+    pub fn asked_before(&self) -> Option<MemberId> {
+        self.customer.filter(|_| self.opening.memory != Memory::FirstTry)
+    }
+
+    /// Those that a disk with this key may have given the request, whichever other sales it had.
+    pub fn possible_numbers(&self, key: &[u8; 32]) -> Vec<SaleNumber> {
+        let draws = self.customer.map(|it| draws_for_request(key, self.id, it, self.amount, &self.note));
+        let draws = draws.into_iter().flat_map(core::iter::repeat_with);
+        draws.take(DRAWS_MAX).map(|random| self.opening.number(random)).collect()
     }
 
     /// For an unpaid sale: lapses it if it is known to be old enough, and dates it if it has no date yet. Says whether it

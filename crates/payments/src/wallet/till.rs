@@ -135,9 +135,13 @@ impl Till {
         charter: &Charter,
     ) -> bool {
         // A request by radio may repeat one of that life's, however often the handset has restarted since.
-        let asked = sale.customer.filter(|_| self.is_known_stale || replaced_at.is_some());
-        let drawer = asked.map(|it| &self.drawers[charter.member(it).ward.index()]);
-        if drawer.is_some_and(|it| it.unseen().is_none_or(|unseen| unseen >= owed)) {
+        let asked = sale.asked_before().filter(|_| self.is_known_stale || replaced_at.is_some());
+        let may_have_paid = |customer| {
+            let drawer = &self.drawers[charter.member(customer).ward.index()];
+            let summed = if drawer.held.is_in_base(customer, 0) { drawer.summed().max(0) } else { 0 };
+            drawer.unseen().is_none_or(|unseen| unseen + summed >= owed)
+        };
+        if asked.is_some_and(may_have_paid) {
             return true;
         } else if sale.opening.tick >= self.ticker.first {
             return false;
@@ -145,9 +149,8 @@ impl Till {
         let is_stale = self.is_known_stale || Some(sale.opening.tick) < replaced_at;
         let lacking =
             |drawer: &Drawer| drawer.unseen().unwrap_or(if is_stale { owed } else { drawer.forgotten() });
-        // After some days a taking comes back only in a sum.
         let is_older = sale.opened_on.zip(whole_from).is_some_and(|(opened_on, from)| opened_on < from);
-        let summed = |drawer: &Drawer| if is_older { drawer.held.unlisted() - drawer.forgotten() } else { 0 };
+        let summed = |drawer: &Drawer| if is_older { drawer.summed() } else { 0 };
         self.drawers.iter().map(|drawer| lacking(drawer) + summed(drawer)).sum::<i128>() >= owed
     }
 

@@ -20,6 +20,9 @@ pub struct NewSale {
     pub customer: Option<String>,
     #[serde(default)]
     pub note: String,
+    /// The status's `start` from before the first try. Without it, a lost disk may have made this request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

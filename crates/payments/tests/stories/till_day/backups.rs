@@ -404,7 +404,6 @@ fn a_sale_that_asked_for_no_tag_may_be_paid_by_any_parts_that_come_back_without_
 }
 
 #[test]
-#[should_panic = "it is called unpaid"]
 fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
     let mut exchange = stall();
     take(&mut exchange, ANN, 1);
@@ -420,6 +419,14 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
     let repeat = ring_up(&mut exchange, 1, 7);
     save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
     assert_ne!(states(&mut exchange)[&1], State::Waiting, "it is called unpaid");
+
+    let new = ring_up(&mut exchange, 2, 8);
+    let new = save(&mut exchange, Sale { customer: Some(ANN), opening: new.opening.for_first_try(), ..new });
+    let beyond_the_sum = ring_up(&mut exchange, 3, 9);
+    save(&mut exchange, Sale { customer: Some(ANN), amount: amount(100), ..beyond_the_sum });
+    assert_eq!(states(&mut exchange).split_off(&2), [(2, State::Waiting), (3, State::Waiting)].into());
+    pay_for(&mut exchange, ANN, &new, PRICE);
+    assert_eq!(states(&mut exchange)[&2], State::Paid);
 }
 
 #[test]
