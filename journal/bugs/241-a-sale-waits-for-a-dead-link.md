@@ -19,3 +19,8 @@ An order from before claims can pay two sales that were both opened before the u
 
 ## Not done
 The tag alone at every till. A blank till that backfills 2,000 takings would find an old tag on 6% of its new sales. There, with the link lost too, *cannot tell* is the true answer.
+
+## Why no rule mends the rest
+Take two histories. In one, Ann pays the new sale while the till is off. In the other, the till's disk is an old one, and she pays a forgotten sale with the same number and price at the same moment. Her handset is lost in both.
+The disk, the certificate and its stamp are the same. A later check shows only that the till holds every taking, and witnesses know nothing of sales. So *paid* would be a guess, and the till says that it cannot tell.
+`and_though_the_till_has_restarted…` is expected to fail.

@@ -66,3 +66,8 @@ A third reader checked the argument for what is left, and asked whether the till
 
 A fourth reader played a market day whose busiest stall had been replaced, and its challenges jammed it: that is [bug 117](117-replaced-stall-jams-the-market.md).
 No request that is keyed in now can bear a challenge by chance, since `key_in` clears that bit for every one. The expected failure with two copies of one disk demands what it did, and the pair that it used to play has a test that passes.
+
+## Two tills that draw one number
+Each of two copies of a disk hears just what it would if it were alone: its own sale, and a link and a certificate that bear its number. Alone it must say *paid*, so both do.
+Only a record of each sale at the witnesses would part them, which is a second round of the ward for every sale, and no sale out of its reach. A longer number would make the clash rarer and every order longer, and would not end it.
+`nor_if_both_tills_draw_the_same_number` is expected to fail.

@@ -17,6 +17,12 @@ A sale by code keeps a random number: two tills whose programs counted their ids
 ## Cost
 A key in each request's text.
 
-## What is left
-A number that another sale has is passed over, and two disks can differ in that. `a_repeated_request_has_its_number_though…` is expected to fail. Refusing such an id would end it, and would refuse up to three requests in ten at a full till.
-The number also changes if 0.4.0 made the first try. A move to a new key is [615](615-a-sale-asked-again-after-a-move.md).
+## A clash of numbers
+A number that another sale has is passed over, and two disks can differ in that. The text's key now covers the request's id, price and note, and no longer its number, so the customer is asked once.
+The till says that the sale may be paid if that customer has paid any of the request's first 16 draws, and no known sale had that number.
+"a repeat that draws another number…" in `restoring.test.js` failed before. `a_repeat_knows_every_number…` covers the later draws.
+
+## What is left, and why no fix is possible
+The repeat's `number` still differs, so a payment of the first text leaves it at *Cannot tell*. `a_repeated_request_has_its_number_though…` is expected to fail.
+A disk cannot know which sales the lost one had. For the number to rest on the request alone, a till must refuse a clash, which is up to three requests in ten when it is full, or let one payment fit two sales.
+The customer is still asked again if 0.4.0 made the first try, since that bore no key. A move to a new key is [615](615-a-sale-asked-again-after-a-move.md).

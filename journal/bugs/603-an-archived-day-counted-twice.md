@@ -8,14 +8,13 @@ A day of 230 takings came back with a second day of 32, which the newer backup h
 Days were merged by their lines, and an archived line is only part of a sum.
 
 ## Fix
-A day that both disks ended is taken once. A taking that one disk holds and the other has archived is first taken back out of the sum for its quarter of an hour, and is then merged as a line.
+A day that both disks ended is taken once. As a taking is reduced to a sum, a table notes its payer, number and amount. A merge takes every such taking back out of its sum, merges the lines, and reduces them again.
+
+The first fix took a line out of the sum for its quarter of an hour. That missed a taking which two handsets had counted at different times, or which both had archived.
+Searching the whole date's sums was weighed, and would guess: an archive also covers payments that the disk never held.
 
 ## Tests
-`a_taking_that_one_backup_holds_and_another…` failed before.
+`a_taking_that_one_backup_holds_and_another…` failed before. `takings_that_two_handsets_counted…` was expected to fail, and now also merges three backups in four orders.
 
 ## Cost
-None.
-
-## What is left
-Two handsets that each counted one taking, at different times of one date, still count it twice once one of them has archived it. A sum does not name its takings.
-`takings_that_two_handsets_counted…` is expected to fail.
+About 7 bytes stay on the disk for each archived taking, and 8 for each quarter of an hour. Only a merge reads them.

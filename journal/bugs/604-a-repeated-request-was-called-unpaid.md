@@ -13,9 +13,10 @@ After a blank or restored start, a request by radio may be paid for as long as t
 ## Tests
 `a_blank_till_cannot_tell_that_a_request…` failed before.
 
-## Cost
-In those minutes a new request by radio says *Cannot tell if it is paid* too.
+## A payment that came back only in a sum
+Such a repeat was still called unpaid. A sum names no tag, so the till cannot know. It now says that the request may be paid, if such sums from the customer's ward cover the price and the customer had made any payment by then. So it does if it has archived a payment of that customer's.
+That would doubt new requests too. So a sale takes `start`, as a payment does, and one with the handset's present `start` is known to be new. The pages and `harrow sell` send it.
+`a_repeated_request_may_be_paid_though…` was expected to fail, and passes.
 
-## What is left
-A repeat is called unpaid if its payment is so old that it came back only in a sum. To doubt it, a replacement would have to doubt every request for good.
-`a_repeated_request_may_be_paid_though…` is expected to fail.
+## Cost
+On such a till, a program's new request with no `start` says `may_be_paid` until it is paid, or a backup brings the old takings.

@@ -1,5 +1,5 @@
 # 617. A cancelled sale that is repeated on a blank handset waits again
-**State:** open. **Found by** a model, attacking the till's fixes on real processes.
+**State:** partly fixed. **Found by** a model, attacking the till's fixes on real processes.
 
 ## How it showed
 The till says `waiting`, and the customer's last text says not to pay. No money moves, and the sale lapses in 12 hours.
@@ -8,14 +8,17 @@ The till says `waiting`, and the customer's last text says not to pay. No money 
 Only the lost disk and the customer's inbox know of the cancellation.
 
 ## Fix
-A backup that has the cancellation now brings it, whenever it is added ([600](600-a-second-backup-unpaid-a-sale.md)). Without one there is none.
-
-Take two histories, in which the lost handset did and did not cancel. The blank disk and all that the witnesses hold are the same in both, and so is the customer's ack of the repeated text. The first wants `cancelled`, and the second `waiting`.
-Sending the request as a new text would make both ends agree, and would ask twice in the second ([494](494-a-repeated-sale-asked-twice.md)). Only a new question to the customer's handset, whether it has stored a text with a given key, parts the two.
-That was not built: the till would have to say something until the customer was in reach.
+A backup that has the cancellation brings it, whenever it is added ([600](600-a-second-backup-unpaid-a-sale.md)).
+A withdrawal's idempotency key is now derived from its request's. A handset that gets a repeat of a withdrawn request answers with a text under a third key, and the till then cancels the sale.
+A flag in the ack was weighed. An ack is cumulative and may be lost, so the flag would need its own retransmission, which a text has already.
 
 ## Tests
-"a cancelled sale that is repeated on a blank handset…" in `restoring.test.js` is expected to fail.
+"a cancelled sale that is repeated on a blank handset is cancelled once…" in `restoring.test.js`.
 
 ## Cost
-None.
+One automatic text in the customer's name for each such repeat. No frame has changed.
+
+## What is left, and why no fix is possible
+The till says `waiting` until that answer has come: "…is cancelled before its customer answers" is expected to fail.
+Take two histories, in which the lost handset did and did not cancel. The blank disk and all that the witnesses hold are the same in both. The first wants `cancelled`, and the second `waiting`.
+To withhold the answer, a replacement would have to refuse every request to a customer who is out of reach.

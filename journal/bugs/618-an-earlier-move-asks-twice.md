@@ -16,5 +16,10 @@ A recovered handset keeps what it derives from every key. It draws under the one
 ## Cost
 The file has 32 bytes for each key.
 
-## What is left
-The customer is asked again if they have not paid, or their payment is not back yet. The replacement cannot know whether the lost handset had the first key. Undoing 615 would bring that back for every move, which is the advice after any loss.
+## An unpaid request
+The customer was still asked again if their payment was not back. A request's text is now [stored once whatever its number](494-a-repeated-sale-asked-twice.md), and a payment of the number under any key puts the sale in doubt.
+"a repeat that draws another number…" failed before.
+
+## What is left, and why no fix is possible
+The repeat's `number` differs, so the customer's payment leaves it at *Cannot tell*. The words, the charter and the witnesses' records are the same whether or not the lost handset had the first key.
+Undoing 615 would bring that back for every move, which is the advice after any loss.

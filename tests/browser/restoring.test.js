@@ -354,25 +354,19 @@ for (const isAnswered of [true, false]) {
   });
 }
 
-test("a released refund of the rest keeps its sum on a recovered till that has read its history", async ({ valley }) => {
+test("a refused refund of the rest keeps its sum on a recovered till that has read its history", async ({ valley }) => {
   const bruno = as(valley, "Bruno");
   const refund = async (...options) => JSON.parse(await bruno("refund", "Hugo", "0", "--json", ...options));
-  const own = (await valley.handset("Bruno")).name;
-  const toOthers = async (deed) => {
-    for (const { name } of (await call(valley.link, "/v1/valley")).body.nodes) if (name !== own) await valley.mischief({ do: deed, node: name });
-  };
   await valley.cli("Hugo", ["pay", "Bruno", "10", "--wait"]);
   await expect.poll(() => refund("--id", "76", "--amount", "3")).toMatchObject({ state: "completed" });
-  await toOthers("kill");
-  await refund("--id", "77");
-  await bruno("release", "77");
-  await toOthers("start");
-  await expect.poll(() => refund("--id", "77")).toMatchObject({ state: "released", amount: 700 });
+  const { room } = JSON.parse(await bruno("account", "--json"));
+  await bruno("pay", "Ines", ((room - 200) / 100).toFixed(2), "--wait");
+  await expect.poll(() => refund("--id", "77")).toMatchObject({ state: "refused", amount: 700 });
   await lose(valley, "Bruno");
   await recover(valley, "Bruno");
   await bruno("pay", "Ines", "1", "--wait");
   await expect.poll(() => bruno("takings")).toContain("Hugo");
-  await expect.poll(async () => (await refund("--id", "77")).state).toBe("released");
+  await expect.poll(async () => (await refund("--id", "77")).state).toBe("refused");
   expect(await refund("--id", "77")).toMatchObject({ amount: 700 });
 });
 

@@ -41,6 +41,10 @@ pub struct Request {
 }
 
 impl Request {
+    pub fn with_id(id: u64, handset: Handset) -> Self {
+        Self { id: Some(id), fresh_id: Client::fresh_id(), handset }
+    }
+
     pub fn id(&self) -> u64 {
         self.id.unwrap_or(self.fresh_id)
     }

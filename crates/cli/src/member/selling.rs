@@ -124,7 +124,7 @@ pub async fn run(command: Command) -> Result<()> {
             // A refund of all that is left is safe to repeat without an id.
             let form = NewRefund { payer, seq, amount, id: id.or(amount.map(|_| Client::fresh_id())) };
             match form.id {
-                Some(id) => Request { id, handset }.post("/v1/refunds", &form, refund).await,
+                Some(id) => Request::with_id(id, handset).post("/v1/refunds", &form, refund).await,
                 None => handset.post("/v1/refunds", &form, refund).await,
             }
         }

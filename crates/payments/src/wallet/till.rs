@@ -139,7 +139,8 @@ impl Till {
         let may_have_paid = |customer| {
             let drawer = &self.drawers[charter.member(customer).ward.index()];
             let summed = if drawer.held.is_in_base(customer, 0) { drawer.summed().max(0) } else { 0 };
-            drawer.unseen().is_none_or(|unseen| unseen + summed >= owed)
+            drawer.held.has_archived(customer, 0)
+                || drawer.unseen().is_none_or(|unseen| unseen + summed >= owed)
         };
         if asked.is_some_and(may_have_paid) {
             return true;

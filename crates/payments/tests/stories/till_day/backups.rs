@@ -430,6 +430,23 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
 }
 
 #[test]
+fn so_it_may_if_the_replacement_has_archived_its_payment() {
+    let mut exchange = stall();
+    let sale = ring_up(&mut exchange, 1, 7);
+    pay_for(&mut exchange, ANN, &sale, PRICE);
+    (0..230).for_each(|_| take(&mut exchange, ANN, 1));
+    replace_handset(&mut exchange, 0);
+    for days in [41, 1, 1] {
+        exchange.wait_s(days * DAY_S);
+        take(&mut exchange, ANN, 1);
+    }
+    assert!(exchange.wallet(BEN).takings().iter().all(|it| it.seq > 0), "it is not archived");
+    let repeat = ring_up(&mut exchange, 1, 7);
+    save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
+    assert_eq!(states(&mut exchange)[&1], State::CannotTell);
+}
+
+#[test]
 fn takings_that_two_handsets_counted_count_once_though_one_has_archived_them() {
     let total = |exchange: &mut Exchange| nets(exchange).iter().sum::<i128>();
     let mut exchange = stall();
