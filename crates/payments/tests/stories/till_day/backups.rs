@@ -434,13 +434,15 @@ fn so_it_may_if_the_replacement_has_archived_its_payment() {
     let mut exchange = stall();
     let sale = ring_up(&mut exchange, 1, 7);
     pay_for(&mut exchange, ANN, &sale, PRICE);
-    (0..230).for_each(|_| take(&mut exchange, ANN, 1));
     replace_handset(&mut exchange, 0);
+    exchange.settle();
+    (0..230).for_each(|_| take(&mut exchange, ANN, 1));
     for days in [41, 1, 1] {
         exchange.wait_s(days * DAY_S);
         take(&mut exchange, ANN, 1);
     }
-    assert!(exchange.wallet(BEN).takings().iter().all(|it| it.seq > 0), "it is not archived");
+    let held = Vec::from_iter(exchange.wallet(BEN).takings().iter().map(|it| it.seq));
+    assert!(!held.contains(&0), "it is not archived: {held:?}");
     let repeat = ring_up(&mut exchange, 1, 7);
     save(&mut exchange, Sale { customer: Some(ANN), ..repeat });
     assert_eq!(states(&mut exchange)[&1], State::CannotTell);
