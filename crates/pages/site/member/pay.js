@@ -1,6 +1,6 @@
 // Paying, in three steps: who, how much, and are you sure. A stall's code leads straight to the last.
 
-import { freshId, get, post, unanswered } from "../shared/api.js";
+import { freshId, post, unanswered } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
 import { field, form, h, theirs } from "../shared/dom.js";
 import { duration, money, readMoney } from "../shared/format.js";
