@@ -54,6 +54,11 @@ impl Query {
         }
     }
 
+    /// The ward has given something that was wanted, so its earlier silences no longer lengthen the waits.
+    pub fn end_backoff(&mut self) {
+        self.waits = self.waits.min(1);
+    }
+
     /// A payment is waiting for the answer.
     pub fn hurry(&mut self, by: Time) {
         if !self.next.is_urgent {

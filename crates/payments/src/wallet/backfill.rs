@@ -15,10 +15,10 @@ use rand::seq::IteratorRandom;
 
 use super::drawer::Drawer;
 use super::till::Till;
-use crate::message::{AskListing, Listing, Message, Nonce, Request, holds_tag, notifying_seats};
+use crate::message::{AskListing, Listing, Message, Nonce, Request, Try, holds_tag, notifying_seats};
 use crate::papers::{BroughtForward, Download, Endorsed, Reference, Seat, Seats, Stamp, Total, Verified};
 use crate::parameters::backfill::*;
-use crate::query::{Query, ask};
+use crate::query::Query;
 use crate::rules::{Seq, VOUCHERS};
 use crate::turn::Turn;
 
@@ -38,6 +38,10 @@ pub struct Backfill {
     /// It outlasts a run that brought nothing, so the next waits longer and goes to another seat.
     query: Query,
     silences: u32,
+    /// The seat that was asked last, unless that was left to the relays.
+    last_asked: Option<Seat>,
+    /// Those that have left a question unanswered. They are asked again once no other is left.
+    silent: Seats,
     /// A cut has come that names an account which the charter lacks.
     wants_amendment: bool,
     /// A base has lowered the total, so what checks have shown of the old one no longer holds.
@@ -73,6 +77,8 @@ impl Backfill {
             spare_pages: 0,
             query,
             silences: 0,
+            last_asked: None,
+            silent: Seats::default(),
             wants_amendment: false,
             has_recounted: false,
         }
@@ -113,6 +119,7 @@ impl Backfill {
     pub fn note_arrival(&mut self, now: Time, payment: (MemberId, Seq)) -> bool {
         let was_wanted = self.wanted.remove(&payment);
         if was_wanted {
+            self.query.end_backoff();
             self.go_on(now);
         }
         was_wanted
@@ -123,6 +130,31 @@ impl Backfill {
         if self.is_running() {
             self.query.follow_up(now);
         }
+    }
+
+    /// Whom to ask now. `None` stands for the nearest seat.
+    fn choose_seat(&mut self, turn: &mut Turn, attempt: Try) -> Option<Seat> {
+        if let Some(seat) = self.last_asked {
+            self.silent = if self.silences > 0 { self.silent.with(seat) } else { self.silent.without(seat) };
+        }
+        let fit = match self.step {
+            // One that is silent twice running is passed over.
+            Step::List { lister: Some(seat), .. } if self.wanted.is_empty() && self.silences < 2 => {
+                Seats::default().with(seat)
+            }
+            Step::List { .. }
+                if self.wanted.is_empty() && (self.listers.count() > 0 || self.spare_pages > 0) =>
+            {
+                self.listers.others()
+            }
+            _ if attempt.number > 0 => attempt.left_out().others(),
+            _ => Seats::default(),
+        };
+        if fit.iter().all(|it| self.silent.contains(it)) {
+            self.silent = fit.iter().fold(self.silent, Seats::without);
+        }
+        self.last_asked = fit.iter().filter(|&it| !self.silent.contains(it)).choose(turn.dice);
+        self.last_asked
     }
 }
 
@@ -168,17 +200,15 @@ impl Drawer {
             (self.backfill.step, self.backfill.goal) = (Step::Done, None);
             return self.backfill.wanted.clear();
         }
-        let Backfill { wanted, step, query, silences, asked, listers, spare_pages, .. } = &mut self.backfill;
-        let Some(attempt) = query.poll(turn) else { return };
-        let (member, ward, mut seat) = (self.held.payee(), self.held.ward(), None);
+        let Some(attempt) = self.backfill.query.poll(turn) else { return };
+        let seat = self.backfill.choose_seat(turn, attempt);
+        let Backfill { wanted, step, silences, asked, .. } = &mut self.backfill;
+        let (member, ward) = (self.held.payee(), self.held.ward());
         let request = match step {
             _ if !wanted.is_empty() => {
                 Request::Reissue((wanted.iter().copied().take(REISSUED_MAX).collect(), Some(since_start)))
             }
-            &mut Step::List { page, lister, .. } => {
-                // One that is silent twice running is passed over.
-                let others = listers.others().iter().filter(|_| listers.count() > 0 || *spare_pages > 0);
-                seat = lister.filter(|_| *silences < 2).or_else(|| others.choose(turn.dice));
+            &mut Step::List { page, .. } => {
                 let salt = asked.map_or_else(|| Nonce(turn.dice.random()), |it| it.salt);
                 Request::Listing(*asked.insert(AskListing { member, held: self.held.total(), page, salt }))
             }
@@ -186,10 +216,8 @@ impl Drawer {
             Step::Cut(_, cut) => Request::Page((cut.manifest.name(), cut.next_page())),
         };
         *silences += 1;
-        match seat.map(|seat| Address::Relay(turn.charter.ward(ward).seats[seat])) {
-            Some(to) => turn.send(to, attempt.urgency(), &Message::Ask { ward, request, attempt }),
-            None => ask(turn, ward, request, attempt),
-        }
+        let to = seat.map_or(Address::Ward(ward), |seat| Address::Relay(turn.charter.ward(ward).seats[seat]));
+        turn.send(to, attempt.urgency(), &Message::Ask { ward, request, attempt });
     }
 
     pub fn hear_listing(&mut self, turn: &Turn, key: &AgreementKey, from: Address, listing: &Listing) {

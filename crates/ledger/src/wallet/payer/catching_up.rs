@@ -69,6 +69,8 @@ impl Payer {
             may_hide_refunds: gap != Gap::None,
             has_more: has_more && page.until > self.account.next,
         };
+        // A page that lists only fences may have skipped a payment.
+        self.rests_on_fence &= page.spent == self.account.spent;
         self.mind_gap(cx, gap, first);
         self.skip_to(cx, first, &mut news);
         for (&order, dates) in page.orders.iter().zip(dates) {

@@ -136,6 +136,8 @@ pub struct Payer {
     bound_until: Seq,
     /// The mark of the latest order since the start that stands for no request.
     fence_mark: Option<u32>,
+    /// A fence of this run is settled, and it knows of nothing but fences since.
+    rests_on_fence: bool,
     /// The account has been moved to a key that this device does not have.
     is_retired: bool,
     #[cfg(feature = "lying")]
@@ -193,6 +195,7 @@ impl Payer {
             held: (!is_restart).then_some(Epoch::First),
             bound_until: 0,
             fence_mark: None,
+            rests_on_fence: false,
             is_retired: false,
             #[cfg(feature = "lying")]
             skips_claims: false,

@@ -10,7 +10,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Payer;
-use crate::papers::{Deed, Mark, Order, Reason};
+use crate::papers::{Mark, Order};
 use crate::wallet::{Context, Payments};
 
 const RIVALS: Table<MemberId, Rivals> = Table::new(0x2e);
@@ -75,19 +75,12 @@ impl Payer {
 
     /// The open number has been settled by such an order.
     pub(super) fn meet_rival(&mut self, cx: &mut Context, order: &Order) {
-        if !self.is_answer_to_own_fence(order) {
+        // Those who fence have met this run's takeover. To take over again would only have them answer again.
+        if !self.rests_on_fence {
             self.rivals.behind_from = Some(0);
         }
         self.rivals.may_exist |= order.mark.is_some_and(Mark::takes_over);
         RIVALS.put(cx.writes, &self.member, &self.rivals);
-    }
-
-    /// The other handset has then met this run's takeover, and has nothing in line. To take over again would only have it
-    /// answer again.
-    fn is_answer_to_own_fence(&self, order: &Order) -> bool {
-        let is_fence = |it: &Order| it.deed == Deed::Void(Reason::Fence);
-        let is_own = |it: &Order| it.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
-        is_fence(order) && self.account.last_order(self.member).is_some_and(|it| is_fence(it) && is_own(it))
     }
 
     /// There is some other sign that another of the member's handsets is in use.

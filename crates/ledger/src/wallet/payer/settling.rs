@@ -58,6 +58,8 @@ impl Payer {
         let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
         let is_foreign = known.is_none() && !is_own_fence;
 
+        self.rests_on_fence =
+            order.deed == Deed::Void(Reason::Fence) && (bears_fence_mark || self.rests_on_fence);
         self.note_heeded(cx, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);

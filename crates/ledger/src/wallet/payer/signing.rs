@@ -92,7 +92,7 @@ impl Payer {
         ))
     }
 
-    /// Chooses a fence, if the open number is free and no request waits for it.
+    /// Chooses a fence, if the open number is free. A request that was bound to that number then bears its id.
     pub fn sign_fence(&mut self, cx: &mut Context) -> Option<Order> {
         self.sign_upkeep(cx, Deed::Void(Reason::Fence))
     }
@@ -104,7 +104,7 @@ impl Payer {
     }
 
     fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
-        (self.may_begin_chain() && self.payments.first_in_line().is_none()).then(|| {
+        self.may_begin_chain().then(|| {
             let mark = self.draw_fence_mark(cx);
             self.append(cx, deed, Some(self.mark(mark)), PaidFor::Anything)
         })

@@ -78,7 +78,7 @@ pub struct Purse {
     has_another_paid: bool,
     /// When to claim, if there is cause to think that the disk lacks an order.
     fence_at: Option<Time>,
-    /// No request in line could be decided in the last turn, so a claim may go first.
+    /// No request in line could be decided in the last turn, so a claim or a fence may go first.
     is_line_stalled: bool,
     /// The next chance to share one with the neighbours, until the first since the start is made.
     pub(super) appointment: Option<Appointment>,

@@ -33,7 +33,7 @@ impl Purse {
             self.payer.sign_lapse(&mut turn.context());
         } else if has_request {
             self.sign_request(turn);
-            self.claim_if_stalled(turn);
+            self.keep_up_if_stalled(turn);
         } else if self.payer.owes_fence() {
             self.payer.sign_fence(&mut turn.context());
         } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn, bustle) {
@@ -45,21 +45,31 @@ impl Purse {
             self.account_check.signed_at = turn.now;
         } else if self.payer.is_unlocking() && !was_unlocking {
             self.sign_next(turn, bustle);
+        } else if self.payer.is_behind() && !self.payer.is_retired() {
+            // Whatever it has had settled, and in whichever run, none of that was a takeover.
+            self.fence_soon(turn);
         }
     }
 
-    /// A request can lack its verdict for as long as another ward is down, and the device must catch up meanwhile.
-    fn claim_if_stalled(&mut self, turn: &mut Turn) {
+    /// A request can lack its verdict for as long as another ward is down, and the device must catch up, take over and
+    /// heed its limit meanwhile.
+    fn keep_up_if_stalled(&mut self, turn: &mut Turn) {
         let lacks_verdict = self.payer.next_to_sign().is_some_and(|(_, keyed)| {
             let verdict = self.payer.verdict(keyed, self.till.bounds(), turn.charter);
             matches!(verdict, Verdict::AwaitTerms | Verdict::AwaitTakings)
         });
-        self.is_line_stalled =
-            lacks_verdict && self.payer.is_open_number_free() && !self.payer.is_unlocking();
-        if self.is_line_stalled && self.fence_at.is_some_and(|at| at <= turn.now) {
-            self.is_line_stalled = false;
-            self.payer.claim(&mut turn.context());
+        if !lacks_verdict || !self.payer.is_open_number_free() {
+            return;
         }
+        let is_due = self.fence_at.is_some_and(|at| at <= turn.now);
+        if is_due && self.payer.owes_fence() {
+            self.payer.sign_fence(&mut turn.context());
+        } else if is_due {
+            self.payer.claim(&mut turn.context());
+        } else if self.can_heed(turn) {
+            self.payer.sign_heed(&mut turn.context());
+        }
+        self.is_line_stalled = self.payer.is_open_number_free();
     }
 
     /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for

@@ -37,36 +37,3 @@ fn a_check_whose_first_tries_are_lost_is_soon_made_again_among_busy_relays() {
     assert_eq!(in_the_end, Some(-1));
     assert_eq!(soon, Some(-1), "it was unchecked for over half an hour");
 }
-
-#[test]
-#[should_panic(expected = "it is still fetching")]
-fn a_recovered_till_has_its_takings_within_two_hours_though_two_relays_are_dead() {
-    for dead in 0..6 {
-        let mut exchange = Exchange::new();
-        for _ in 0..140 {
-            exchange.pay(BEN, CAT, 1);
-            exchange.wait_s(10);
-        }
-        exchange.settle();
-        exchange.witnesses(BEN)[dead..dead + 2].iter().for_each(|&seat| exchange.switch_off(seat));
-        exchange.restart_from(handset(CAT), Disk::new());
-        exchange.wait_s(2 * 3600);
-        let held = (exchange.wallet(CAT).takings().len(), checked_balance(&mut exchange, CAT));
-        assert_eq!(held, (140, Some(140)), "it is still fetching");
-    }
-}
-
-#[test]
-#[should_panic(expected = "it has not taken over")]
-fn a_replacement_takes_over_though_its_first_payment_waits_for_a_ward_that_is_down() {
-    let mut exchange = Exchange::in_use();
-    exchange.witnesses(VENDOR)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
-    exchange.restart_from(handset(ANN), Disk::new());
-    let request = exchange.pay(ANN, BEN, 2 * LIMIT);
-    exchange.wait_s(6 * 3600);
-    let was_behind = exchange.wallet(ANN).may_lack_orders(ANN);
-    exchange.release(ANN, request);
-    exchange.wait_s(3600);
-    assert!(!exchange.wallet(ANN).may_lack_orders(ANN));
-    assert!(!was_behind, "it has not taken over");
-}

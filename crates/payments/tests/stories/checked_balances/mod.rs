@@ -1,6 +1,7 @@
 //! A balance that is called checked is true, and a check ends once the witnesses are in reach.
 
 mod bases;
+mod ending;
 mod known_issues;
 mod open_payments;
 mod short_digests;

@@ -150,3 +150,31 @@ fn nor_does_it_leave_a_doubt_while_its_payer_is_away() {
         assert!(exchange.disks[&witness].keys().all(|key| key[0] != DOUBTS));
     }
 }
+
+#[test]
+fn a_chain_with_three_votes_does_not_halt_its_payer_after_a_wipe_and_a_power_cut() {
+    for (voters, wiped, curbed) in itertools::iproduct!([3, 4], [3, 6], [None, Some(BEN), Some(VENDOR)]) {
+        let mut exchange = stewards_word::exchange();
+        [ANN, BEN, VENDOR].into_iter().for_each(|it| exchange.switch_off(handset(it)));
+        let witnesses = exchange.witnesses(ANN);
+        let orders = [(0, BEN), (1, VENDOR), (2, VENDOR)].map(|(seq, payee)| order(ANN, seq, payee, 7));
+        gather(&mut exchange, &witnesses[..voters], &orders);
+        exchange.wait_s(3600);
+        if let Some(member) = curbed {
+            amend(&mut exchange, Change::Membership { member, membership: Membership::Leaving }, &[]);
+        }
+        only_catch_up(&mut exchange);
+        exchange.restart_from(witnesses[wiped], Disk::new());
+        exchange.wait_s(3600);
+        witnesses.iter().for_each(|&it| exchange.switch_on(it));
+        exchange.wait_s(3600);
+        exchange.heal();
+        exchange.restart_from(handset(ANN), Disk::new());
+        for sum in 1..=4 {
+            let request = exchange.pay(ANN, CAT, sum);
+            exchange.wait_s(3 * 3600);
+            let case = format!("payment {sum}, {voters} voters, seat {wiped} wiped, {curbed:?} leaving");
+            assert_eq!(exchange.outcome(request), Some(Completed), "{case}");
+        }
+    }
+}

@@ -597,15 +597,24 @@ fn two_idle_handsets_with_one_key_come_to_rest() {
 
 /// Each meets two fences at a time, and only the first follows its own.
 #[test]
-#[should_panic(expected = "they are still taking over")]
 fn and_three_idle_handsets_come_to_rest_too() {
+    assert_come_to_rest(3);
+}
+
+/// These are far enough behind to read the history, which skips some of the fences.
+#[test]
+fn and_so_do_six() {
+    assert_come_to_rest(6);
+}
+
+fn assert_come_to_rest(handsets: usize) {
     let mut exchange = Exchange::in_use();
     let mut resting = std::collections::VecDeque::new();
-    for _ in 0..2 {
+    for _ in 1..handsets {
         resting.push_back(exchange.set_aside(ANN));
         exchange.settle_from(ANN, Disk::new());
     }
-    let orders = Vec::from_iter((0..18).map(|spell| {
+    let orders = Vec::from_iter((0..6 * handsets).map(|spell| {
         resting.push_back(exchange.set_aside(ANN));
         exchange.bring_back(resting.pop_front().unwrap());
         if spell == 0 {
@@ -614,5 +623,9 @@ fn and_three_idle_handsets_come_to_rest_too() {
         exchange.wait_s(2 * 3600);
         certificates(&exchange.disks[&exchange.witnesses(ANN)[0]]).unwrap().len()
     }));
-    assert_eq!(orders[11], orders[17], "they are still taking over from each other: {orders:?}");
+    assert_eq!(
+        orders[4 * handsets - 1],
+        orders[6 * handsets - 1],
+        "they are still taking over from each other: {orders:?}"
+    );
 }
