@@ -70,8 +70,10 @@ pub struct HistoryPage {
     pub unreceipted_from: Seq,
     /// By number. All that the query seeks are among them.
     pub orders: Vec<Order>,
+    /// The numbers of those whose payees have left, which the device may not have heard.
+    pub paid_to_leavers: Vec<Seq>,
 }
-wire_fields!(HistoryPage { until, spent, unreceipted_from, orders });
+wire_fields!(HistoryPage { until, spent, unreceipted_from, orders, paid_to_leavers });
 
 /// What one witness says. Only the page has to be the same as the others'.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,8 +90,10 @@ pub struct HistoryAnswer {
     pub claimed: Round,
     /// That of each order's certificate.
     pub stamps: Vec<Stamp>,
+    /// When the witness saw each order settled, if that may be recent. An aggregator can backdate only the stamp.
+    pub seen_settled: Vec<Option<Stamp>>,
 }
-wire_fields!(HistoryAnswer { page, held_from, has_lost, has_more, claimed, stamps });
+wire_fields!(HistoryAnswer { page, held_from, has_lost, has_more, claimed, stamps, seen_settled });
 
 impl HistoryAnswer {
     /// Under the key that the member and the witness share.

@@ -39,7 +39,7 @@ pub(super) struct Agreed {
 pub(super) struct Dates {
     /// The median, which the member is shown.
     pub likely: Time,
-    /// No earlier than an honest witness's.
+    /// No earlier than an honest witness's, nor than that witness saw a recent order settled.
     pub latest: Time,
 }
 
@@ -48,7 +48,8 @@ impl Dates {
         let stamps = answers.iter().map(|it| it.stamps.get(place).copied().unwrap_or_default());
         let mut dates = Vec::from_iter(stamps.map(Stamp::time));
         dates.sort_unstable();
-        Self { likely: dates[dates.len() / 2], latest: dates[dates.len() - 1] }
+        let seen = answers.iter().filter_map(|it| *it.seen_settled.get(place)?).map(Stamp::time);
+        Self { likely: dates[dates.len() / 2], latest: seen.fold(dates[dates.len() - 1], Time::max) }
     }
 }
 

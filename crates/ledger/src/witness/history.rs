@@ -32,6 +32,10 @@ impl WitnessCore {
             let (mut page, stamps) = page_of(stretch, query, self.books.account(member).unreceipted_from);
             // A liar hides the orders, so that the device would pay its requests again.
             page.orders.retain(|_| !self.is_lying());
+            let pays_leaver = |it: &&Order| it.payment().is_some_and(|(payee, _)| charter.has_left(payee));
+            page.paid_to_leavers = page.orders.iter().filter(pays_leaver).map(|it| it.seq).collect();
+            answer.seen_settled =
+                page.orders.iter().map(|it| self.recent.seen_settled(context, it)).collect();
             answer.has_more = page.until < self.books.account(member).next;
             answer.claimed = self.books.direct_round(member, page.until);
             (answer.page, answer.stamps) = (Some(page), stamps);

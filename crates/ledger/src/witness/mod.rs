@@ -27,6 +27,7 @@ mod lying;
 mod paper;
 mod position;
 mod promising;
+mod recent;
 pub(crate) mod refill;
 mod reissue;
 mod terms;
@@ -52,6 +53,7 @@ pub use self::locks::Locks;
 use self::lost_numbers::LostNumbers;
 pub use self::paper::Paper;
 pub use self::position::NetPosition;
+use self::recent::RecentOrders;
 use self::refill::Refill;
 pub use self::refill::{Answered, ArchiveQuery, Excerpt};
 pub use self::upgrade::make_room_for_prevotes;
@@ -77,6 +79,7 @@ pub struct WitnessCore {
     /// The last checkpoint that it has signed.
     signed: Option<ClosedBooks>,
     freshness: Freshness,
+    recent: RecentOrders,
     catch_up: CatchUp,
     refill: Refill,
     #[cfg(feature = "lying")]
@@ -115,6 +118,7 @@ impl WitnessCore {
             deadlocked: BTreeMap::new(),
             signed: checkpoints::load_signed(ward, disk)?,
             freshness: Freshness::new(context, start),
+            recent: RecentOrders::new(context.now, start),
             catch_up,
             refill: if refill::is_refilling(disk, ward)? { Refill::Records } else { Refill::Nothing },
             #[cfg(feature = "lying")]
@@ -150,6 +154,9 @@ impl WitnessCore {
         let may_end_locks = match *record {
             Record::Certificate(certificate) if certificate.batch.ward == self.ward => {
                 self.check_memory(certificate, context.writes);
+                let news =
+                    certificate.certified().filter(|(_, it)| it.seq >= self.books.account(it.payer).next);
+                news.for_each(|(_, order)| self.recent.note(context.now, order));
                 true
             }
             Record::Bypass(_) => true,

@@ -75,7 +75,7 @@ impl Payer {
         self.skip_to(cx, first, &mut news);
         for (&order, dates) in page.orders.iter().zip(dates) {
             self.skip_to(cx, order.seq, &mut news);
-            let settled = self.pass(cx, order, None, dates);
+            let settled = self.pass(cx, order, None, dates, page.paid_to_leavers.contains(&order.seq));
             if order.payment().is_some() && (settled.request.is_some() || order.seq >= page.unreceipted_from)
             {
                 self.note_found(cx, order.seq, settled.request);

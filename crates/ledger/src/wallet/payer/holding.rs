@@ -6,15 +6,12 @@
 
 use alloc::vec::Vec;
 
-use harrow_base::{Duration, RequestId, Time};
+use harrow_base::{RequestId, Time};
 
 use super::Payer;
 use crate::papers::{Order, Stamp};
+use crate::rules::DATES_BELIEVED;
 use crate::wallet::{Context, Keyed, Stage};
-
-/// A stamp is only an aggregator's word. It spares the member a question about a request that they have just made, and one
-/// that has waited this long is held whatever the stamp says.
-const STAMPS_BELIEVED: Duration = Duration::from_secs(900);
 
 /// When something was done on this device, since its start.
 #[derive(Clone, Copy)]
@@ -55,13 +52,28 @@ impl Payer {
         }
     }
 
+    /// Whether only the stamp of this order, at the open number, would keep a request from being held. That is an
+    /// aggregator's word, so the device passes the number by the history, which has the witnesses' own dates.
+    pub fn must_have_dated(&self, cx: &Context, order: &Order, stamp: Stamp) -> bool {
+        let hangs_on_stamp = |(request, keyed): (_, &Keyed)| {
+            let is_doubtful = |date| self.is_doubtful(cx, request, keyed, Elsewhere::Order(order, date));
+            keyed.stage != Stage::Held
+                && !keyed.wants_release
+                && is_doubtful(cx.date)
+                && !is_doubtful(stamp.time())
+        };
+        self.account.signed != Some(*order)
+            && self.request_for(order).is_none()
+            && self.payments.open().any(hangs_on_stamp)
+    }
+
     /// Whether the member may have settled this request some other way: since they made it, its payee may have been paid,
     /// or another handset may have shown them a balance without it.
     fn is_doubtful(&self, cx: &Context, request: RequestId, keyed: &Keyed, sign: Elsewhere) -> bool {
         let keyed_at =
             self.payments.is_fresh(keyed).then_some(Moment { at: keyed.keyed_at, on: keyed.keyed_on });
         let asked_at = self.confirmed.get(&request).copied().or(keyed_at);
-        let asked_at = asked_at.filter(|it| cx.now.since(it.at) < STAMPS_BELIEVED);
+        let asked_at = asked_at.filter(|it| cx.now.since(it.at) < DATES_BELIEVED);
         let (order, date) = match sign {
             Elsewhere::Order(order, date) => (order, date),
             Elsewhere::FirstTry(order) => return self.may_be_duplicate(request, keyed, order),

@@ -45,12 +45,15 @@ impl Past {
         Ok(Self { member, payments, unlisted, forsaken, reader: None })
     }
 
-    pub fn note(&mut self, cx: &mut Context, order: Order, date: Time) {
+    /// `has_payee_left` by the witnesses' word, since the device's own charter may be old.
+    pub fn note(&mut self, cx: &mut Context, order: Order, date: Time, has_payee_left: bool) {
         if order.is_for_request() {
             let date = date.min(cx.date);
             PAST.put(cx.writes, &(self.member, order.seq), &(order, date));
             let is_news = self.payments.insert(order.seq, (order, date)).is_none();
-            if is_news && order.payment().is_some_and(|(payee, _)| cx.charter.has_left(payee)) {
+            if is_news
+                && order.payment().is_some_and(|(payee, _)| has_payee_left || cx.charter.has_left(payee))
+            {
                 self.forsake(cx, order.seq);
             }
         }
@@ -145,7 +148,7 @@ impl Payer {
         let heard = self.past.reader.as_mut().and_then(|it| it.hear(answer, tag, &self.secret, cx.charter));
         let Some(agreed) = heard else { return false };
         for (&order, dates) in agreed.page.orders.iter().zip(&agreed.dates) {
-            self.past.note(cx, order, dates.likely);
+            self.past.note(cx, order, dates.likely, agreed.page.paid_to_leavers.contains(&order.seq));
         }
         if agreed.gap == Gap::OutOfReach {
             self.past.reader = None;

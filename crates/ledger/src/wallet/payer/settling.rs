@@ -27,12 +27,12 @@ pub struct Settled {
 }
 
 impl Payer {
-    /// Moves on by one number, if the certificate settles the open one.
+    /// Moves on by one number, if the certificate settles the open one, and [its stamp will do](Self::must_have_dated).
     pub fn settle(&mut self, cx: &mut Context, certificate: Verified<&Certificate>) -> Option<Settled> {
         let (place, &order) = certificate.order_of(self.member, self.account.next)?;
-        let date = certificate.batch.stamp.time();
-        (!self.is_blank && certificate.certifies(place))
-            .then(|| self.pass(cx, order, Some(&certificate), Dates { likely: date, latest: date }))
+        let (stamp, date) = (certificate.batch.stamp, certificate.batch.stamp.time());
+        (!self.is_blank && certificate.certifies(place) && !self.must_have_dated(cx, &order, stamp))
+            .then(|| self.pass(cx, order, Some(&certificate), Dates { likely: date, latest: date }, false))
     }
 
     /// The open number is settled by this order, as its certificate or else the history has shown.
@@ -42,6 +42,7 @@ impl Payer {
         order: Order,
         certificate: Option<&Certificate>,
         dates: Dates,
+        has_payee_left: bool,
     ) -> Settled {
         let keeps_epoch = [self.account.signed, self.wish()].contains(&Some(order));
         // A repeated request has the mark that it had in a forgotten life.
@@ -63,7 +64,7 @@ impl Payer {
         self.note_heeded(cx, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);
-            self.past.note(cx, order, dates.likely);
+            self.past.note(cx, order, dates.likely, has_payee_left);
         }
         let is_rivals = is_foreign && self.may_be_rivals(&order);
         if is_rivals {

@@ -21,7 +21,7 @@ impl Purse {
         // A receipt under a key that has been moved could only stop its payer from finding the member's new handset.
         let is_paid = !self.payer.is_retired() && self.till.hear_certificate(turn, heard, bustle);
         let (certificate, mut is_payer) = (heard.certificate, self.hear_claim(turn, heard));
-        while let Some((place, _)) =
+        while let Some((place, order)) =
             certificate.order_of(self.member, self.payer.account().next).filter(|_| !self.payer.is_blank())
         {
             is_payer = true;
@@ -31,6 +31,11 @@ impl Purse {
                 }
                 break;
             } else if !heard.verify(turn).is_some_and(|certificate| self.settle(turn, certificate, bustle)) {
+                if self.payer.must_have_dated(&turn.context(), order, certificate.batch.stamp)
+                    && heard.is_genuine(turn)
+                {
+                    self.catch_up(turn.now);
+                }
                 break;
             }
         }

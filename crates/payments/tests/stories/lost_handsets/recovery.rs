@@ -257,7 +257,6 @@ fn a_recovered_payment_to_a_leaver_is_confirmed_only_if_that_was_known_before_th
 }
 
 #[test]
-#[should_panic(expected = "it passes for receipted")]
 fn nor_is_it_confirmed_on_a_handset_that_hears_of_the_leaving_late() {
     use harrow_charter::stewardship::{Change, Membership};
 

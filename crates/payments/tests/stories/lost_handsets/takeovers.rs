@@ -560,20 +560,45 @@ fn and_so_it_is_on_a_handset_that_has_yet_to_reach_its_ward() {
 
 /// The same, with the two devices the other way round.
 #[test]
-#[should_panic(expected = "Ben was paid twice")]
 fn a_guests_young_request_is_held_though_its_second_try_was_backdated() {
+    // A guest that has paid before is shown the certificate, and a new one reads the history.
+    for (has_paid, is_power_cut) in itertools::iproduct!([false, true], [false, true]) {
+        let mut exchange = Exchange::in_use();
+        exchange.wait_s(7200);
+        exchange.switch_on(GUEST);
+        if has_paid {
+            exchange.pay_from(GUEST, ANN, CAT, 1);
+            exchange.settle();
+        }
+        exchange.mute(GUEST);
+        let request = exchange.pay_from(GUEST, ANN, BEN, 800);
+        exchange.wait_s(1);
+        let mislaid = exchange.pause(GUEST);
+        backdate_next_order(&mut exchange, handset(ANN), |it| _ = it.pay(ANN, BEN, 800));
+        assert_eq!(exchange.balance(BEN), 800);
+        if is_power_cut {
+            exchange.witnesses(ANN).into_iter().for_each(|it| exchange.switch_on(it));
+        }
+        exchange.resume(mislaid);
+        exchange.settle();
+        assert_eq!(exchange.balance(BEN), 800, "has paid: {has_paid}, power cut: {is_power_cut}");
+        assert_eq!(exchange.held_on(GUEST), [request]);
+    }
+}
+
+#[test]
+fn a_guest_pays_unasked_whom_the_members_handset_paid_just_before() {
     let mut exchange = Exchange::in_use();
-    exchange.wait_s(7200);
     exchange.switch_on(GUEST);
-    exchange.mute(GUEST);
-    exchange.pay_from(GUEST, ANN, BEN, 800);
-    exchange.wait_s(1);
-    let mislaid = exchange.pause(GUEST);
-    backdate_next_order(&mut exchange, handset(ANN), |it| _ = it.pay(ANN, BEN, 800));
-    assert_eq!(exchange.balance(BEN), 800);
-    exchange.resume(mislaid);
+    exchange.pay_from(GUEST, ANN, CAT, 1);
     exchange.settle();
-    assert_eq!(exchange.balance(BEN), 800, "Ben was paid twice");
+    let away = exchange.pause(GUEST);
+    exchange.pay(ANN, BEN, 800);
+    exchange.wait_s(60);
+    exchange.resume(away);
+    let request = exchange.pay_from(GUEST, ANN, BEN, 800);
+    exchange.wait_s(120);
+    assert_eq!((exchange.outcome(request), exchange.balance(BEN)), (Some(Completed), 1600));
 }
 
 /// The two share an address here, so they run by turns.
