@@ -83,6 +83,11 @@ impl Payer {
         RIVALS.put(cx.writes, &self.member, &self.rivals);
     }
 
+    /// Whether it has taken over by a fence, and knows of nothing but other fences since.
+    pub fn has_met_only_answers(&self) -> bool {
+        self.rests_on_fence && !self.is_guest && !self.is_behind()
+    }
+
     /// There is some other sign that another of the member's handsets is in use.
     pub fn suspect_rival(&mut self, cx: &mut Context) {
         if !self.is_guest {

@@ -168,7 +168,7 @@ impl Purse {
             settled.into_iter().for_each(|it| self.follow_settling(turn, it, was_current));
             if has_skipped {
                 self.note_spending_elsewhere(turn);
-                self.fence_soon(turn);
+                self.seek_head(turn);
             }
             if may_hide_refunds {
                 self.note_unnamed_refund(turn, None);

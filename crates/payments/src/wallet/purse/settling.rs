@@ -102,7 +102,7 @@ impl Purse {
             self.meet_rival(turn, &order, was_current);
         }
         if is_foreign {
-            self.fence_soon(turn);
+            self.seek_head(turn);
         } else if is_fresh {
             self.account_check.note_own_order();
             if order.mark.is_some() {
@@ -130,6 +130,17 @@ impl Purse {
         refunded.into_iter().for_each(|payee| self.note_unnamed_refund(turn, Some(payee)));
         self.fence_soon(turn);
         self.show_last(turn, Address::Ward(self.ward), Urgency::Payment);
+    }
+
+    /// Other devices have used the account, and may have gone further. One that has only met answers to its fence finds out
+    /// by a check, since two claims at one number end in another fence.
+    pub(super) fn seek_head(&mut self, turn: &mut Turn) {
+        if self.payer.has_met_only_answers() {
+            self.fence_at = None;
+            self.ask_recheck(turn.now);
+        } else {
+            self.fence_soon(turn);
+        }
     }
 
     pub(super) fn fence_soon(&mut self, turn: &mut Turn) {
