@@ -99,3 +99,19 @@ fn a_forged_line_holds_no_payment_for_over_an_hour_though_the_relays_at_home_are
     exchange.wait_s(3600);
     assert_ne!(exchange.payments(ANN)[0].waiting, Some(Waiting::Market), "it is still held");
 }
+
+/// The line is too long for a payment that spends takings, and not for a plain one.
+#[test]
+fn a_payment_that_waits_for_its_refusal_holds_no_other_on_the_handset() {
+    let mut exchange = Exchange::new();
+    exchange.witnesses(VENDOR)[..3].iter().for_each(|&seat| exchange.switch_off(seat));
+    exchange.market = Some(SCARCE);
+    announce(&mut exchange, VENDOR, 8);
+    keep_line(&mut exchange, 30.0, 1);
+    let waiting = exchange.pay(ANN, CAT, 2 * LIMIT);
+    keep_line(&mut exchange, 30.0, 3);
+    let [anns, bens] = [ANN, BEN].map(|payer| exchange.pay(payer, CAT, 5));
+    keep_line(&mut exchange, 30.0, 30);
+    let outcomes = [waiting, anns, bens].map(|it| exchange.outcome(it));
+    assert_eq!(outcomes, [None, Some(Completed), Some(Completed)]);
+}

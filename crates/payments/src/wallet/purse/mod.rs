@@ -221,6 +221,10 @@ impl Purse {
     /// Does whatever is due.
     pub fn advance(&mut self, turn: &mut Turn, bustle: &Bustle) {
         self.tend_day(turn);
+        // The hold goes by the first in line, so one that cannot be decided gives way before that.
+        if self.payer.is_open_number_free() && self.payer.payments().line().len() > 1 {
+            self.give_way(turn);
+        }
         self.review_hold(turn, bustle);
         self.tend_refusals(turn, bustle);
         self.is_line_stalled = false;

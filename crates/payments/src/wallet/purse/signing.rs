@@ -75,7 +75,7 @@ impl Purse {
     /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for
     /// good, or that the relays are too busy to be asked about. Or its refusal may wait for a relay's word on the terms.
     /// The next request that can be decided goes before it.
-    fn give_way(&mut self, turn: &mut Turn) {
+    pub(super) fn give_way(&mut self, turn: &mut Turn) {
         let may_pass = self.spares_check(turn) || self.till.checker.has_dragged();
         let latest = self.payer.payments().line().last().map(|(_, it)| it.keyed_at);
         let is_stuck = |keyed: &Keyed| {

@@ -81,7 +81,7 @@ fn a_replacement_takes_over_though_its_first_payment_waits_for_a_ward_that_is_do
 
 /// The deed takes the number that the payment was bound to.
 #[test]
-fn a_lower_limit_is_heeded_before_such_a_payment_and_a_backup_does_not_make_that_again() {
+fn a_lower_limit_is_heeded_before_a_waiting_payment_and_a_backup_does_not_make_that_again() {
     let mut exchange = crate::stewards_word::exchange();
     exchange.switch_off(handset(ANN));
     exchange.pay(BEN, VENDOR, 500);
