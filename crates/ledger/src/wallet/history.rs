@@ -39,7 +39,7 @@ pub(super) struct Agreed {
 pub(super) struct Dates {
     /// The median, which the member is shown.
     pub likely: Time,
-    /// No earlier than an honest witness's, nor than that witness saw a recent order settled.
+    /// No earlier than an honest witness's, nor than that witness saw a recent payment settled.
     pub latest: Time,
 }
 

@@ -26,8 +26,9 @@ impl RecentOrders {
         self.seen.push_back((now, (order.payer, order.seq)));
     }
 
-    /// `None` if that was too long ago to matter.
+    /// `None` if that was too long ago to matter, or if it is no payment: a backdated takeover is made again.
     pub fn seen_settled(&self, context: &Context, order: &Order) -> Option<Stamp> {
+        order.payment()?;
         let seen = self.seen.iter().rfind(|(_, number)| *number == (order.payer, order.seq));
         let age = context.now.since(seen.map(|&(at, _)| at).or(self.restarted_at)?);
         (age < DATES_BELIEVED).then(|| Stamp::at(context.date - age))

@@ -52,7 +52,7 @@ impl Payer {
         }
     }
 
-    /// Whether only the stamp of this order, at the open number, would keep a request from being held. That is an
+    /// Whether only the stamp of a payment at the open number would keep a request from being held. That is an
     /// aggregator's word, so the device passes the number by the history, which has the witnesses' own dates.
     pub fn must_have_dated(&self, cx: &Context, order: &Order, stamp: Stamp) -> bool {
         let hangs_on_stamp = |(request, keyed): (_, &Keyed)| {
@@ -62,7 +62,8 @@ impl Payer {
                 && is_doubtful(cx.date)
                 && !is_doubtful(stamp.time())
         };
-        self.account.signed != Some(*order)
+        order.payment().is_some()
+            && self.account.signed != Some(*order)
             && self.request_for(order).is_none()
             && self.payments.open().any(hangs_on_stamp)
     }
