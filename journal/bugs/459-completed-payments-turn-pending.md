@@ -15,9 +15,14 @@ Such a line is now `unreceipted`, "Paid, not confirmed", until its payee answers
 A model also found that a `completed` line turned `unreceipted` when its payee left. A payer that gives up on a leaver sets the bit too, so the statement distrusted it for every leaver.
 The handset now saves which payments it learnt of only after their payee had left, or gave up on itself. Only those stay `unreceipted`. That costs one new table.
 
-**Left open by that:** a handset that reads the history before it hears of the leaving shows `completed` for a payment that the leaver never receipted, and now keeps to it. By reading, so does one that had such a line under 0.4.0, which saved no such mark.
-The money has moved in both, and the leaver's last balance counted it.
+A handset that read the history before it heard of the leaving then showed `completed` for a payment that the leaver never receipted. A page of history now says which of its payees have left, and three witnesses must agree on that too.
+
+**Left open by that,** by reading: a line that 0.4.0 saved has no such mark. The money has moved, and the leaver's last balance counted it.
+
+**Why the first part cannot be closed.** Take two runs: Ben's receipt reached the lost handset, or Ben switched off just before he had the certificate. If Ann signed nothing afterwards, the witnesses hold the same in both, and Ben is silent.
+A blank handset hears the same, so `completed` would be false in one. Only having the ward store every receipt before it is shown would tell them apart, which is a second exchange with the ward for each payment.
+A list of unreceipted numbers in each order would mend the earlier payments, and so the test, but not the last. It changes the signed bytes, the checkpoints and the verifier, and was not built.
 
 ## Tests
-"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail, and so is `nor_is_it_confirmed_on_a_handset…`.
+"a recovered statement has each taking's own time…" in `recovered.test.js` failed before. `and_stays_completed_though_an_earlier_payee_is_away` is still expected to fail. `nor_is_it_confirmed_on_a_handset…` was, and passes.
 `and_stays_so_once_its_payee_has_left` was expected to fail, and passes. `a_recovered_payment_to_a_leaver…` was written with the fix.

@@ -19,3 +19,10 @@ The later payment may use up what the earlier one needed. Payments that are keye
 ## The finder's scripts, afterwards
 With a far ward down the 0.05 took 93 s. At the market it passed the waiting payment, but then waited for its witnesses: 60, 223, 343, 463, 604, 785, 1,570 and 2,844 s in eight runs.
 So four missed the script's ten minutes. Four controls took 60 to 101 s. The machine was overloaded, and plain payments before the trigger took over 500 s in some of the same runs. The rest was not traced, so a second cause is not ruled out.
+
+## A second cause
+A market holds a payment on its handset while the queue is long, and goes by the first in line. One that needs takings accepts a shorter queue, and waits up to 30 minutes more for dry relays.
+A waiting refusal is such a one, and nothing passed it while it was held. It now gives way first. `a_payment_that_waits_for_its_refusal_holds_no_other_on_the_handset` failed before.
+
+That does not explain a wait for the witnesses. On real processes before this fix, 12 small payments that each followed one beyond the funds were paired with a neighbour's in the same second.
+Eleven ended within 61 s of the neighbour's. One took 1,417 s, and the neighbour's 1,014 s. So long waits at a market befall handsets with no refusal too. In ten of the 12 the refusal was already over, so the finder's case was not reached.

@@ -1,5 +1,5 @@
 # 656. The swarm's seed 17: three seats gave no report, and an account never paid again
-**State:** traced, and not mended here. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of seven earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
+**State:** does not show on today's code. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of seven earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
 
 ## How it showed
 Four payments of one member stayed pending to the end, with all seven seats awake for the last ten hours.
@@ -10,3 +10,7 @@ Each of the last rounds got reports from only those three and the new seat, and 
 
 ## What is left
 The seed passes on the three later forms that were played, which have `27806802`, and on today's code with real signatures. That commit mended a doubt of a chained vote that halted its payer. It is not shown that this was that very case.
+
+## Tests
+`a_chain_with_three_votes_does_not_halt_its_payer_after_a_wipe_and_a_power_cut` stages what the trace showed, in 12 forms: three or four voters, either of two seats wiped, and a payee leaving or none. All pass.
+It was not run on the code before `27806802`, so it too does not show that this was the same case.

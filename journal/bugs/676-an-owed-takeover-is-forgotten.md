@@ -1,12 +1,18 @@
 # 676. A restored handset that restarts just after a release stays unchecked
-**State:** open. **Found by** a model, running the outside check's `tills_that_lose_their_disks` at speed 200. 0.4.0 does not have it.
+**State:** fixed. **Found by** a model, running the outside check's `tills_that_lose_their_disks` at speed 200. 0.4.0 does not have it.
 
 ## How it showed
 An old image is put back, a refund is keyed in again and held, and its member releases it. The handset restarts soon after. Its balance is right, but stays unchecked until the member next pays.
 
-## Cause, by reading
-The release's void clears `must_read_first` in `Payer::pass`, though an order that may be a repeat is no takeover. The takeover that is still owed is then only in memory.
-The likely cure is to keep that flag while the payer is behind, as a claim does.
+## Cause
+An order that may be a repeat is no takeover, so a fence follows it. A restart lost the epoch that the fence needs, and a fence that was signed before the start does not count.
+The disk still said that the handset was behind, but only `must_read_first` made a claim due, and the release had cleared that.
 
-## Tried
-Two stories did not reach that state, so the cure has not been tried and there is no test yet.
+## Fix
+A handset that is behind, and has nothing in hand, always has a claim due. Keeping `must_read_first` would have mended only disks that are saved from now on, and only at a start.
+
+## Tests
+`a_restored_handset_takes_over_though_it_restarts_just_after_a_release` failed before. Stories that restart it any later pass, since their network certifies the fence at once. This one loses the fence.
+
+## Cost
+The claim and the fence that were owed.

@@ -118,7 +118,7 @@ impl WitnessCore {
             deadlocked: BTreeMap::new(),
             signed: checkpoints::load_signed(ward, disk)?,
             freshness: Freshness::new(context, start),
-            recent: RecentOrders::new(context.now, start),
+            recent: RecentOrders::default(),
             catch_up,
             refill: if refill::is_refilling(disk, ward)? { Refill::Records } else { Refill::Nothing },
             #[cfg(feature = "lying")]
