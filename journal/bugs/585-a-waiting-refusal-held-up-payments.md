@@ -26,3 +26,6 @@ A waiting refusal is such a one, and nothing passed it while it was held. It now
 
 That does not explain a wait for the witnesses. On real processes before this fix, 12 small payments that each followed one beyond the funds were paired with a neighbour's in the same second.
 Eleven ended within 61 s of the neighbour's. One took 1,417 s, and the neighbour's 1,014 s. So long waits at a market befall handsets with no refusal too. In ten of the 12 the refusal was already over, so the finder's case was not reached.
+
+A heavier market was played once after the fix, and there the large payment was still waiting all three times. The small one passed it within 142 s, and took 259, 119 and 913 s against the neighbour's 315, 111 and 404.
+Before any refusal, both had taken 35 minutes. So a wait of that length needs no refusal, and is the backlog of [bug 416](416-what-still-jams.md).

@@ -15,3 +15,7 @@ A till that is fetching passes over the seats that have been silent, until no ot
 
 ## Cost
 A fetch that is getting payments repeats a lost question sooner.
+
+## Payments to oneself
+A model once saw a blank handset unchecked after two hours, whose member had made 50 payments to themselves. That was not reproduced. On real processes it was checked within 40 minutes before this fix and within 20 after, in one run each.
+`a_blank_handset_is_checked_though_its_member_has_often_paid_themselves` keeps the case.

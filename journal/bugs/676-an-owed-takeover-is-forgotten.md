@@ -13,6 +13,7 @@ A handset that is behind, and has nothing in hand, always has a claim due. Keepi
 
 ## Tests
 `a_restored_handset_takes_over_though_it_restarts_just_after_a_release` failed before. Stories that restart it any later pass, since their network certifies the fence at once. This one loses the fence.
+`tills_that_lose_their_disks` at speed 200 did not come to rest before, and does now, in one run each.
 
 ## Cost
 The claim and the fence that were owed.
