@@ -37,3 +37,21 @@ No rule brings back what all seven disks have lost. Only voting later would narr
 
 `every_node_is_upgraded` had demanded equal notices, and then ignored fields that the old ones lack. It still caught a lost, moved or changed notice and a lost field. **It was weaker in one way:** a new field could say anything, such as that an old text is out of order.
 A new field must now be empty or false. That passes from 0.4.0.
+
+## A second reading, at `f137975a`
+
+Another model held these against `c606baf2`, or against their first form where they are newer.
+
+| test | verdict |
+|---|---|
+| A cheat's split of three to two | **As strict.** The first story stands whole, as an expected failure |
+| `a_doubt_ends…` | **Weaker:** its two seats paused, where they had restarted. The old form is back, and expected to fail: [751](bugs/751-a-frozen-payment-with-two-votes.md) |
+| `swarm --deaths` | **Weaker:** it has keepers. Without them 32 of the first 200 seeds fail, and so do 728, and 3 with `--rivals`. The old form is back as an expected failure |
+| The audits at a handover | **Weaker, and restored.** It counted audits and lines. It now compares the list, the last audit and the journal, with a payment in it |
+| The first test of `upgrade.test.js` | **Weaker, and restored.** It pressed until it got no 409. One press passed 150 plays of 150 |
+| `forks.rs`, a ruined page | **Wider than it need be.** A text that one copy had lost could be passed on any. Now only the texts that were left behind that gap may pass it |
+| `forks.rs`, order | **Weaker:** a marked text may come behind a later one, as it does in 8 of the 300 merged plays. The old demand is back as an expected failure |
+| The wait of `f137975a` | **As strict.** It adds an assertion |
+| K39 | As above, and still expected to fail |
+| K42 | M9's excuse is gone. A6's stands as it was, and also covers confirming such a refund |
+| K43, `swarm --splits` | The votes must now show the deadlock. The clone that reports it is excused too |

@@ -16,13 +16,7 @@ test("a member hands in the steward's upgrade file, and no other, and reads what
   await press(ada, "Install it");
   await expect(problem(ada)).toContainText("not an upgrade file");
   await ada.getByLabel("Upgrade file").setInputFiles(signed);
-  // Slow witnesses may need a second request.
-  await expect.poll(async () => {
-    const answer = ada.waitForResponse((it) => it.url().includes("/v1/upgrade") && it.request().method() === "POST");
-    await expect(ada.locator("form[aria-busy]")).toHaveCount(0);
-    await press(ada, "Install it");
-    return (await answer).status();
-  }).not.toBe(409);
+  await press(ada, "Install it");
   await expect(ada.getByText("waiting to be installed")).toBeVisible();
 
   // The installer's part.

@@ -17,6 +17,8 @@ struct Platter {
     synced: Vec<u8>,
     /// How many more writes there is room for. `None` is no limit.
     room: Option<usize>,
+    /// If they are wanted, the file as each sync would leave it that wrote only the first sector.
+    torn: Option<Vec<Vec<u8>>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,8 +46,12 @@ impl StorageBackend for Drive {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        let mut platter = self.0.lock().unwrap();
-        platter.synced = platter.cached.clone();
+        let Platter { cached, synced, torn, .. } = &mut *self.0.lock().unwrap();
+        if let Some(torn) = torn {
+            synced.resize(cached.len(), 0);
+            torn.push([&cached[..512], &synced[512..]].concat());
+        }
+        synced.clone_from(cached);
         Ok(())
     }
 
@@ -76,6 +82,24 @@ fn whatever_was_saved_survives_a_power_cut() {
     for number in 1..=30 {
         promise(&mut store, number).unwrap();
         assert_eq!(contents(&drive.after_a_power_cut()), (number.into(), number.into()));
+    }
+}
+
+/// A disk may write in any order between two syncs.
+#[test]
+fn a_power_cut_that_lets_only_the_header_of_a_commit_through_is_no_damage() {
+    let drive = Drive::default();
+    let mut store = Store::open_on(drive.clone()).unwrap();
+    for kept in 0..30 {
+        drive.0.lock().unwrap().torn = Some(Vec::new());
+        promise(&mut store, kept as u8).unwrap();
+        let torn = drive.0.lock().unwrap().torn.take().unwrap();
+        assert!(!torn.is_empty());
+        for file in torn {
+            assert!(
+                [(kept, kept), (kept + 1, kept + 1)].contains(&contents(&Snapshot(file).open().unwrap()))
+            );
+        }
     }
 }
 
@@ -124,7 +148,7 @@ fn an_upgrade_that_is_cut_short_at_any_write_is_still_made_exactly_once() {
 
         let Platter { cached, synced, .. } = &*drive.0.lock().unwrap();
         for bytes in [cached, synced] {
-            let left = Platter { cached: bytes.clone(), synced: bytes.clone(), room: None };
+            let left = Platter { cached: bytes.clone(), synced: bytes.clone(), ..Platter::default() };
             let store = Store::open_as(Drive(Arc::new(left.into())), &[1, 2, 3].map(step)).unwrap();
             assert!(store.disk().unwrap() == upgraded, "with room for {room}");
         }

@@ -73,6 +73,22 @@ fn the_promises_hold_though_witnesses_die_for_good_in_the_middle_of_a_payment() 
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
+fn without_keepers(mut trial: Trial) -> Trial {
+    trial.mischief.pranks.retain(|(.., prank)| !matches!(prank, Prank::Vouch));
+    trial
+}
+
+/// Five seats cannot tell that three of them have only restarted. See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "a ward waits for its keepers")]
+fn and_though_no_keeper_comes_to_the_rest() {
+    let needs_keepers = |seed| {
+        let holds = |trial: Trial| trial.play(()).failures.is_empty();
+        !holds(without_keepers(Trial::draw_with_deaths(seed))) && holds(Trial::draw_with_deaths(seed))
+    };
+    assert!(!(1..=200u64).into_par_iter().any(needs_keepers), "a ward waits for its keepers");
+}
+
 #[test]
 fn they_hold_too_with_old_copies_and_cheats_beside_dead_witnesses_and_for_a_steward_after_a_real_start() {
     let failed = |seed| {

@@ -9,12 +9,13 @@ use harrow_ledger::audit::{open_prevotes, open_votes};
 use harrow_ledger::papers::Submission;
 #[cfg(not(feature = "stand-in"))]
 use harrow_ledger::witness::make_room_for_prevotes;
-use harrow_payments::message::Message;
+use harrow_payments::message::{Message, Trip};
 use harrow_payments::wallet::Outcome::{Completed, Released};
 use harrow_payments::wallet::mark_as_restored;
 use itertools::Itertools;
 use rayon::prelude::*;
 
+use crate::bypasses::inquire;
 use crate::cheats::{order, submission};
 use crate::exchange::*;
 use crate::forged_papers::{prevotes_of, take_step};
@@ -447,6 +448,23 @@ fn witnesses_finish_an_abandoned_marked_payment_when_its_payee_asks() {
     exchange.restart_from(handset(BEN), Disk::new());
     exchange.wait_s(12 * HOUR_S);
     assert_eq!(exchange.audit().balances[&BEN], 300);
+}
+
+/// The opening has been repeated so often meanwhile that it has drawn every lap.
+#[test]
+fn the_same_opening_gets_a_seventh_report_once_that_seat_is_back() {
+    let mut exchange = exchange();
+    exchange.are_payees_asked = false;
+    half_pay(&mut exchange, &[0, 1]);
+    exchange.switch_off(handset(ANN));
+    exchange.heal();
+    let most_reports = |exchange: &mut Exchange| {
+        (0..12 * u32::from(Trip::LAPS)).filter_map(|_| Some(inquire(exchange, 0, 1)?.by_seat.len())).max()
+    };
+    let away = exchange.pause(exchange.witnesses(ANN)[6]);
+    assert_eq!(most_reports(&mut exchange), Some(SEATS - 1));
+    exchange.resume(away);
+    assert_eq!(most_reports(&mut exchange), Some(SEATS));
 }
 
 /// Two votes for a frozen account's payment could be two liars', so the freeze holds until there is a third.

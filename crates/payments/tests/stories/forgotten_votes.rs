@@ -176,6 +176,16 @@ fn with_no_keeper_the_payment_ends_too_if_those_peers_have_restarted() {
     assert_eq!(exchange.outcome(request), Some(Completed));
 }
 
+#[test]
+#[should_panic(expected = "a frozen payment with two votes is finished")]
+fn a_frozen_payment_with_two_votes_is_released_though_those_peers_have_restarted() {
+    let (mut exchange, request, _) = release_after_a_freeze(&[3, 4], &[2]);
+    assert_eq!(exchange.outcome(request), None);
+    exchange.witnesses(ANN)[5..].iter().for_each(|&witness| exchange.switch_on(witness));
+    exchange.wait_s(6 * 3600);
+    assert_eq!(exchange.outcome(request), Some(Released), "a frozen payment with two votes is finished");
+}
+
 /// A keeper says that one of them was not put back.
 #[test]
 fn a_doubt_ends_once_a_third_peer_is_known_to_lack_the_vote() {
@@ -493,6 +503,7 @@ fn put_back_after_prevotes(overtake: fn(&mut Exchange), relent: fn(&mut Exchange
         exchange.restart_from(witness, old[&witness].clone());
         exchange.wait_s(3600);
         assert!(exchange.is_awake(witness));
+        assert_eq!(open_prevotes(&exchange.disks[&witness]).unwrap(), [(first.batch.round, cleared)]);
     }
     relent(&mut exchange);
     let rival = order(ANN, 0, DAN, LIMIT);
@@ -537,8 +548,8 @@ fn witnesses_that_are_put_back_in_turn_keep_to_a_vote_though_another_payer_of_it
     submit_only_to(&mut exchange, &batch, &[0, 1, 2, 3, 4]);
     exchange.heal();
     move_key(&mut exchange, 1..=1);
-    for witness in [2, 3, 4].map(|seat| witnesses[seat]) {
-        exchange.restart_from(witness, old[&witness].clone());
+    for (is_wiped, witness) in itertools::iproduct!([false, true], [2, 3, 4].map(|seat| witnesses[seat])) {
+        exchange.restart_from(witness, if is_wiped { Disk::new() } else { old[&witness].clone() });
         exchange.wait_s(300);
         assert!(exchange.is_awake(witness));
         assert_eq!(open_votes(&exchange.disks[&witness]).unwrap(), orders.map(|it| (0, it)));

@@ -5,6 +5,7 @@ use harrow_base::{RequestId, Start};
 use harrow_charter::signature::Pairings;
 use harrow_charter::stewardship::{Change, Move};
 use harrow_ledger::Context;
+use harrow_ledger::balance::TakingsEvidence;
 use harrow_ledger::papers::{
     Batch, Certificate, Check, Clearance, Credited, Grounds, HistoryQuery, Objections, Order, Reports, Stamp,
     Tally, Total, View,
@@ -206,6 +207,33 @@ fn an_open_taking_that_the_till_holds_hides_no_certified_one_that_it_lacks() {
     assert!(views.hear(&check, &secret(ANN), charter));
     let takings = &Takings::load(ANN, &exchange.copy_disk(ANN), charter).unwrap()[ward];
     assert_eq!(views.judge(takings, Doubt { at: NOW, held: 500 }, charter).unseen, Some(500));
+}
+
+/// A blank till is told of 300, is paid 100, and is then told of 550 by witnesses that have yet to count the 100.
+#[test]
+fn a_floor_that_a_later_check_raises_is_not_taken_to_include_a_new_taking() {
+    let mut exchange = Exchange::new();
+    exchange.pay(BEN, ANN, 100);
+    exchange.wait_s(60);
+    let (charter, scratch) = (&exchange.charter, &mut Scratch::new());
+    let (cx, ward) = (&mut context(charter, scratch), charter.member(ANN).ward.index());
+    let [blank, paid] = [Disk::new(), exchange.copy_disk(ANN)]
+        .map(|it| Takings::load(ANN, &it, charter).unwrap().remove(ward));
+    let (mut views, mut evidence) = (Views::default(), TakingsEvidence::new(NOW, &blank, false));
+    let mut hear = |mut takings: Takings, certified| {
+        let (mut check, mut credited) = (Check::new(ANN, views.ask(cx)), vec![Credited::default(); 2]);
+        credited[ward] = Credited { certified, open: Some(Total::ZERO) };
+        let view = View { next: 0, is_open: false, edition: 0, credited };
+        for (seat, &relay) in charter.witnesses(ANN).iter().enumerate() {
+            check.add(seat, (view.clone(), Some(0)), &relay_secret(relay), charter);
+        }
+        assert!(views.hear(&check, &secret(ANN), charter));
+        evidence.judge(cx, &mut takings, &views);
+        (takings.at_least(), evidence.exact_at(&takings).is_some())
+    };
+    let forgotten = Total::of(CAT, 0, amount(300));
+    assert_eq!(hear(blank, forgotten), (300, true));
+    assert_eq!(hear(paid, forgotten + Total::of(CAT, 1, amount(250))), (550, false));
 }
 
 /// Only an account that has moved to a new key can have had a bypass, after which the history may give an order the wrong epoch.

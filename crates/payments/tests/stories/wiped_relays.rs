@@ -124,17 +124,27 @@ fn a_witness_that_votes_has_not_caught_up_while_it_lacks_records_or_history_even
     }
 }
 
-#[test]
-fn four_wiped_witnesses_do_not_catch_up_on_each_others_word() {
+/// So many of the first four seats are wiped. The other three answer none that is awake.
+fn assert_three_peers_are_too_few(wiped: usize) {
     let mut exchange = with_a_payee_away();
     exchange.wait_s(3600);
     let witnesses = exchange.witnesses(ANN);
     exchange.lose(move |_, to, it| {
         witnesses[4..].contains(&to) && matches!(it, Message::Compare { question, .. } if !question.is_waking)
     });
-    witnesses[..4].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
+    witnesses[..wiped].iter().for_each(|&witness| exchange.restart_from(witness, Disk::new()));
     exchange.wait_s(DAY_S);
-    assert!(witnesses[..4].iter().all(|&it| exchange.is_awake(it) && !has_caught_up(&exchange, it)));
+    assert!(witnesses[..wiped].iter().all(|&it| exchange.is_awake(it) && !has_caught_up(&exchange, it)));
+}
+
+#[test]
+fn four_wiped_witnesses_do_not_catch_up_on_each_others_word() {
+    assert_three_peers_are_too_few(4);
+}
+
+#[test]
+fn nor_does_one_on_that_of_three_peers() {
+    assert_three_peers_are_too_few(1);
 }
 
 /// So many are wiped, each as soon as the last votes. Those that hold the old records answer none that is awake.

@@ -59,12 +59,15 @@ fn the_documented_directory_is_the_one_that_is_exported() {
 #[test]
 fn no_flipped_bit_makes_a_certificate_prove_anything_else() {
     let (charter, genuine) = (charter(), example());
-    let bytes = genuine.to_bytes(&charter);
-    for bit in 0..bytes.len() * 8 {
-        let mut flipped = bytes.clone();
-        flipped[bit / 8] ^= 0x80 >> (bit % 8);
-        if let Ok(other) = Certificate::from_stored(&flipped, &charter) {
-            assert!(other == genuine || !other.is_genuine(&charter, &Pairings), "bit {bit}");
+    let forms = [genuine.to_bytes(&charter), genuine.to_stored(&charter)];
+    for (bytes, read) in forms.into_iter().zip([Certificate::from_bytes, Certificate::from_stored]) {
+        assert_eq!(read(&bytes, &charter).as_ref(), Ok(&genuine));
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 0x80 >> (bit % 8);
+            if let Ok(other) = read(&flipped, &charter) {
+                assert!(other == genuine || !other.is_genuine(&charter, &Pairings), "bit {bit}");
+            }
         }
     }
 }

@@ -37,8 +37,8 @@ struct Written {
     elders: BTreeSet<usize>,
     was_stored: bool,
     was_overtaken: bool,
-    /// A ruined page has taken it out of an outbox, and left a later text there.
-    was_ruined: bool,
+    /// The elders that a ruined page has taken out of an outbox in which it left this text.
+    ruined_elders: BTreeSet<usize>,
     /// A ruined page has taken it from among the texts that are set aside. It leaves no gap, so nothing says where it was listed.
     has_lost_place: bool,
 }
@@ -54,6 +54,8 @@ struct World {
     by_body: BTreeMap<String, usize>,
     air: Vec<(usize, Parcel, Time)>,
     cuts_next_write: bool,
+    /// The texts that were stored behind a later one.
+    misplaced: Vec<usize>,
     ages: Ages,
     write: Write,
     /// What a relay in earshot gives as the date, at each true time.
@@ -71,6 +73,7 @@ impl World {
             by_body: BTreeMap::new(),
             air: Vec::new(),
             cuts_next_write: false,
+            misplaced: Vec::new(),
             date: Some,
             ages: Ages::Unknown,
             write: Post::write,
@@ -126,7 +129,10 @@ impl World {
         let kept = BTreeSet::from_iter(self.devices[device].saved.outbox.clone());
         for &lost in before.difference(&kept) {
             self.written[lost].has_lost_place |= lost_aside.contains(&lost);
-            self.written[lost].was_ruined |= kept.iter().any(|&id| self.written[id].elders.contains(&lost));
+            for &id in &kept {
+                let Written { elders, ruined_elders, .. } = &mut self.written[id];
+                ruined_elders.extend(elders.get(&lost));
+            }
         }
         self.devices[device].saved.inbox = self.inbox(device);
     }
@@ -169,8 +175,8 @@ impl World {
                     (it.text.sender, it.text.recipient) == (entry.text.sender, entry.text.recipient);
                 is_same_pair && it.was_stored && other != id
             };
-            let is_missing = |it: &usize| self.written[*it].was_ruined && !device.saved.outbox.contains(it);
-            let is_behind_a_gap = self.written[id].elders.iter().any(is_missing);
+            let is_behind_a_gap =
+                self.written[id].ruined_elders.iter().any(|it| !device.saved.outbox.contains(it));
             assert!(
                 self.written[id].was_overtaken
                     || is_behind_a_gap
@@ -198,8 +204,10 @@ impl World {
                         younger.is_none() || device.saved.has_lost_rows && is_told(),
                         "{id} is stored after {younger:?}"
                     );
-                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken && !it.was_ruined;
-                    let passed = self.written[id].elders.iter().find(|&&it| is_owed(&self.written[it]));
+                    self.misplaced.extend(younger.map(|_| id));
+                    let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken;
+                    let Written { elders, ruined_elders, .. } = &self.written[id];
+                    let passed = elders.difference(ruined_elders).find(|&&it| is_owed(&self.written[it]));
                     assert_eq!(passed, None, "{id} has passed an earlier text");
                     device.saved.inbox.push(id);
                     self.written[id].was_stored = true;
@@ -225,7 +233,7 @@ impl World {
             was_stored: false,
             was_overtaken: false,
             has_lost_place: false,
-            was_ruined: false,
+            ruined_elders: BTreeSet::new(),
         });
         let write = self.write;
         if self.act(device, |post, now| write(post, now, RequestId(id as u64), text).unwrap()) {
@@ -510,7 +518,7 @@ fn play(seed: u64, edits_rows: bool, ages: Ages) {
     play_with(Post::write, seed, edits_rows, ages);
 }
 
-fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) {
+fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) -> World {
     let mut dice = Dice::seed_from_u64(!seed);
     let households = *[2, 2, 3].choose(&mut dice).unwrap();
     let mut world = World { ages, write, ..World::new(seed, households) };
@@ -598,6 +606,7 @@ fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) {
     past.iter().for_each(|sent| world.deliver(sent, 1.0));
     world.run(86_400, true);
     assert!(world.run(864_000, true).is_empty(), "a settled valley falls silent");
+    world
 }
 
 #[test]
@@ -622,5 +631,17 @@ fn false_ages_neither_disorder_an_inbox_nor_double_or_lose_a_text() {
 
 #[test]
 fn forked_and_merged_disks_keep_their_order_though_every_text_bears_a_key() {
-    crate::play_seeds("0..300", |seed| play_with(Post::write_or_repeat, seed, seed % 2 == 0, Ages::True));
+    crate::play_seeds("0..300", |seed| {
+        drop(play_with(Post::write_or_repeat, seed, seed % 2 == 0, Ages::True))
+    });
+}
+
+/// The plays above allow that, on a disk that has lost rows, if the reader is told. See `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "stored behind later ones")]
+fn a_merged_or_salvaged_disk_stores_no_text_behind_a_later_one() {
+    for seed in 0..300 {
+        let World { misplaced, .. } = play_with(Post::write, seed, true, Ages::Unknown);
+        assert!(misplaced.is_empty(), "seed {seed}: {misplaced:?} are stored behind later ones");
+    }
 }

@@ -1,9 +1,10 @@
 //! The records that a former steward hands to the next.
 
+use harrow_base::Time;
 use harrow_base::disk::Table;
 use harrow_charter::signature::Signature;
 use harrow_charter::{RelayId, SiteId};
-use harrow_steward::desk::{AUDITS, reckon};
+use harrow_steward::desk::{AUDITS, Audit, Entry, reckon};
 
 use super::*;
 use crate::support::{handover, rows_of};
@@ -11,27 +12,34 @@ use crate::support::{handover, rows_of};
 const ISSUED: Table<u32, (u32, Option<SiteId>, String, Signature)> = Table::new(0x72);
 const RECORDS: &str = "/v1/steward/records";
 
-async fn records(desk: &Client) -> [Value; 4] {
-    let journal = desk.visit().download("/v1/steward/journal").await.ok();
+/// Dates go by each handset's clock, so they are left out. The audit's own time is in `as_of_s`.
+async fn records(desk: &Client) -> [Value; 5] {
+    let journal = desk.visit().download("/v1/steward/journal").await.unwrap_or_default();
+    let journal = String::from_utf8(journal.to_vec()).unwrap();
+    let mut audits = get(desk, "/v1/steward/audits").await;
+    audits.as_array_mut().unwrap().iter_mut().for_each(|it| it["as_of"] = Value::Null);
     [
         get(desk, "/v1/steward/expected").await,
         get(desk, "/v1/steward").await["notices"].take(),
-        get(desk, "/v1/steward/audits").await.as_array().unwrap().len().into(),
-        // Its dates go by each handset's clock.
-        json!(journal.map(|it| String::from_utf8_lossy(&it).matches("members:").count())),
+        audits,
+        get(desk, "/v1/steward/audit").await,
+        journal.lines().map(|line| line.split_once(" * ").map_or(line, |it| it.1)).collect(),
     ]
 }
 
 /// Ada has an audit, a notice to a village and the list of an earlier release, and hands over to Bruno.
-async fn handed_over() -> (Desk, Client, [Value; 4]) {
+async fn handed_over() -> (Desk, Client, [Value; 5]) {
     handed_over_with(|charter, rows| {
-        AUDITS.put(rows, &1, &reckon(charter, true, &[], &[].into(), [].into_iter()));
+        let (at, amount) = (Time::from_secs(3600), 250u64.try_into().unwrap());
+        let payments = vec![Entry { at, payer: MemberId(0), seq: 0, payee: MemberId(1), amount }];
+        let blank = reckon(charter, true, &[], &[].into(), [].into_iter());
+        AUDITS.put(rows, &1, &Audit { as_of: at, is_finished: true, payments, ..blank });
         ISSUED.put(rows, &5, &(5, Some(SiteId(0)), "market".into(), Signature::NONE));
     })
     .await
 }
 
-async fn handed_over_with(add_rows: fn(&Charter, &mut Writes)) -> (Desk, Client, [Value; 4]) {
+async fn handed_over_with(add_rows: fn(&Charter, &mut Writes)) -> (Desk, Client, [Value; 5]) {
     let ada = Desk::open_with(add_rows).await;
     let charter = ada.client.0.charter().unwrap();
     let before = records(&ada.client).await;

@@ -115,7 +115,7 @@ fn reports_of_a_split_are_no_cause_to_witnesses_that_have_voted_since() {
 /// Ann's handset has set out to bypass the number when another device ends the split, and leaves its round half done.
 #[test]
 fn a_handset_whose_cause_has_gone_out_of_date_still_pays() {
-    for voters in 1..=5 {
+    for (voters, are_payees_asked) in iproduct!(1..=5, [false, true]) {
         let mut exchange = exchange();
         exchange.switch_off(handset(ANN));
         move_key(&mut exchange, 1..=1);
@@ -127,6 +127,7 @@ fn a_handset_whose_cause_has_gone_out_of_date_still_pays() {
         assert!(exchange.said.iter().any(|(.., it)| is_last(it)));
         let away = exchange.pause(handset(ANN));
         end_split(&mut exchange, 4100, &Vec::from_iter(0..voters));
+        exchange.are_payees_asked = are_payees_asked;
         exchange.heal();
         exchange.resume(away);
         let request = exchange.pay(ANN, CAT, 1);

@@ -209,6 +209,7 @@ fn nor_one_whose_lapse_is_far_behind_or_in_closed_books() {
         story.exchange.restart_from(handset(ANN), story.backup);
         story.exchange.wait_s(3 * HOUR_S);
         assert_eq!(balances(&story.exchange)[1], 0, "it was paid after it had lapsed, {days} days on");
+        assert_eq!(waiting(&mut story.exchange, story.request), Some(Waiting::Lapsed), "{days} days on");
     }
 }
 

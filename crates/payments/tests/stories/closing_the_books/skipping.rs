@@ -69,7 +69,8 @@ fn nor_does_one_on_which_a_payment_is_keyed_in_at_once() {
 /// A copy of its disk has paid the request, far along the account, while it was out of reach.
 #[test]
 fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
-    for is_still_on in [false, true] {
+    // The last payment to the payee is listed in any case, so a later one follows in half the plays.
+    for (is_still_on, is_followed) in itertools::iproduct!([false, true], [false, true]) {
         let (mut exchange, backup) = with_a_backup_thirty_behind();
         exchange.is_held_wanted = Some(true);
         exchange.restart_from(handset(ANN), backup);
@@ -77,6 +78,10 @@ fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
         let request = exchange.pay(ANN, CAT, 500);
         let (first, copy) = (exchange.pause(handset(ANN)), exchange.copy_disk(ANN));
         restore_and_settle(&mut exchange, copy.clone());
+        if is_followed {
+            exchange.pay(ANN, CAT, 1);
+            exchange.wait_s(600);
+        }
         trade(&mut exchange, ANN, BEN);
 
         exchange.restart_from(handset(ANN), copy);
@@ -84,7 +89,10 @@ fn a_device_does_not_skip_the_number_at_which_its_request_was_paid() {
             exchange.resume(first);
         }
         exchange.wait_s(3600);
-        assert_eq!((exchange.outcome(request), exchange.balance(CAT)), (Some(Completed), 500));
+        assert_eq!(
+            (exchange.outcome(request), exchange.balance(CAT)),
+            (Some(Completed), 500 + i128::from(is_followed))
+        );
         exchange.assert_asked_about(&[request]);
     }
 }
