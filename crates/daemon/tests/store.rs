@@ -318,10 +318,11 @@ fn a_database_that_is_in_use_is_not_written_to_by_a_second_opening() {
 }
 
 #[test]
-fn deleting_one_of_several_texts_that_are_alike_blanks_only_its_notice() {
+fn deleting_one_of_several_texts_that_are_alike_blanks_only_its_notice_and_in_the_same_commit() {
     let (sender, recipient) = (harrow_charter::MemberId(0), harrow_charter::MemberId(1));
     let text = harrow_node::Text { sender, recipient, body: "ring me".into() };
-    let mut store = Store::open_on(Drive::default()).unwrap();
+    let drive = Drive::default();
+    let mut store = Store::open_on(drive.clone()).unwrap();
     store.save(&Writes::default(), Time::ZERO, &vec![Notice::Stored(text.clone()); 3]).unwrap();
     let entry = |number| harrow_node::InboxEntry {
         number,
@@ -330,12 +331,15 @@ fn deleting_one_of_several_texts_that_are_alike_blanks_only_its_notice() {
         unordered: false,
         folder: harrow_node::TextFolder::Current,
     };
-    let have_bodies = || {
+    let have_bodies = |store: &Store| {
         let notices = store.notices_after(0, 3).unwrap().into_iter();
         Vec::from_iter(notices.map(|it| it.notice == Notice::Stored(text.clone())))
     };
     store.blank_texts(&[entry(1)], &[entry(0), entry(2)]).unwrap();
-    assert_eq!(have_bodies(), [true, false, true]);
+    assert_eq!(have_bodies(&drive.after_a_power_cut()), [true; 3], "blanked ahead of the inbox");
+    promise(&mut store, 1).unwrap();
+    assert_eq!(have_bodies(&drive.after_a_power_cut()), [true, false, true]);
     store.blank_texts(&[entry(2)], &[entry(0)]).unwrap();
-    assert_eq!(have_bodies(), [true, false, false]);
+    promise(&mut store, 2).unwrap();
+    assert_eq!(have_bodies(&store), [true, false, false]);
 }
