@@ -12,7 +12,7 @@ use harrow_ledger::witness::{LOG_END, Position, WitnessCore, position};
 use harrow_payments::{Turn, Witness};
 use serde::{Deserialize, Serialize};
 
-use crate::curbs::Coverage;
+use crate::curbs::{Coverage, held_after};
 use crate::message::{
     Answer, LogHead, Message, Page, Promise, Question, Recovery, Report, SERIAL_COUNT_BITS, Settled, Summary,
     short,
@@ -136,7 +136,7 @@ impl Answerer {
         };
         let urgency = match question {
             // A freeze may be waiting for it.
-            Question::Promise { .. } | Question::Reserve { .. } => Urgency::Payment,
+            Question::Promise { .. } | Question::Reserve { .. } | Question::Curbs { .. } => Urgency::Payment,
             Question::Report => Urgency::Text,
             _ => if_idle(turn),
         };
@@ -183,6 +183,7 @@ impl Answerer {
                     symptoms(),
                 )
             }
+            Question::Curbs { after } => Answer::Curbs { after, curbs: held_after(charter, after) },
             Question::Books { ward, from, until, ref held } => {
                 Answer::Books(page(charter, witness_of(ward)?, from, until, held.as_deref())?)
             }

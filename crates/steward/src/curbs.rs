@@ -18,7 +18,7 @@ use crate::message::LogHead;
 const HELD: Table<(), (Coverage, Vec<Curb>)> = Table::new(0x80);
 
 /// So many fit in one frame with the rest of the question.
-const PAGE_MAX: usize = 12;
+pub(crate) const PAGE_MAX: usize = 12;
 
 /// Each class is sent in its own order, so that no freeze waits behind a whole sheet of lower limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,10 @@ impl Coverage {
     /// `None` also if they are of another log than this charter's.
     pub(crate) fn of(&self, class: Class, charter: &Charter) -> Option<LogHead> {
         self.0[class as usize].filter(|head| head.agrees_with(charter))
+    }
+
+    pub(crate) fn agrees_with(&self, charter: &Charter) -> bool {
+        self.0.iter().flatten().all(|head| head.agrees_with(charter))
     }
 
     pub(crate) fn beyond(self, edition: u32) -> Self {
@@ -121,6 +125,14 @@ impl CurbPage {
         self.class == Class::Stop
             || self.curbs.first().is_some_and(|it| it.number <= limits_until && self.is_last())
     }
+}
+
+/// On a relay: a page of the curbs that it holds ahead of its log, oldest first.
+pub(crate) fn held_after(charter: &Charter, after: u32) -> Vec<Curb> {
+    let mut curbs = Vec::from_iter(charter.curbs_ahead().filter(|curb| curb.number > after));
+    curbs.sort_by_key(|curb| curb.number);
+    curbs.truncate(PAGE_MAX);
+    curbs
 }
 
 fn load(disk: &Disk) -> Result<(Coverage, Vec<Curb>), Damaged> {

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use harrow_base::radio::Purpose;
 use harrow_charter::keys::{PublicKey, Secret};
 use harrow_charter::signature::Signature;
-use harrow_charter::stewardship::Amendment;
+use harrow_charter::stewardship::{Amendment, Curb};
 use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, RelayId, SiteId, Urgency, WardId};
 use harrow_ledger::papers::{Checkpoint, Cut, Record, RecordKey, Reference};
 use harrow_ledger::witness::{NetPosition, Position};
@@ -166,6 +166,10 @@ pub enum Question {
     Promise {
         term: u32,
     },
+    /// For a page of the curbs that it holds ahead of its log, past this number.
+    Curbs {
+        after: u32,
+    },
 }
 
 impl Question {
@@ -190,6 +194,10 @@ pub enum Answer {
         since: u32,
         ward: WardId,
         position: NetPosition,
+    },
+    Curbs {
+        after: u32,
+        curbs: Vec<Curb>,
     },
 }
 

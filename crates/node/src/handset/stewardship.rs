@@ -177,9 +177,19 @@ impl Handset {
 
     /// The task is safe once the `Save` that follows has been carried out.
     pub fn handle_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
+        self.carry_out_task(now, task)?;
+        while let Some(task) = self.desk.as_mut().and_then(|it| it.poll_orphan(self.chassis.atlas.charter()))
+        {
+            // A curb that today's charter has no place for must not hold up the rest.
+            let _ = self.carry_out_task(now, task);
+        }
+        Ok(())
+    }
+
+    fn carry_out_task(&mut self, now: Time, task: Task) -> Result<(), TaskError> {
         if let Some(first) = self.chassis.with_turn(now, |turn| self.desk.as_ref()?.prerequisite(turn, &task))
         {
-            self.handle_task(now, first)?;
+            self.carry_out_task(now, first)?;
         }
         let (Some(desk), Some(reader)) = (&mut self.desk, &mut self.reader) else {
             let is_takeover = matches!(task, Task::TakeOver);
@@ -202,7 +212,9 @@ impl Handset {
         if let Some(reader) = self.reader.as_mut().filter(|reader| reader.is_overtaken()) {
             self.chassis.with_turn(now, |turn| reader.give_way(turn));
             self.must_restart = true;
-        } else if let Some(task) = self.desk.as_ref().and_then(|desk| desk.poll_task(self.charter())) {
+        } else if let Some(task) =
+            self.desk.as_mut().and_then(|it| it.poll_task(self.chassis.atlas.charter()))
+        {
             // Only a takeover can be refused, by a charter that has since given its key to another. It is then given up.
             let _ = self.handle_task(now, task);
         }

@@ -176,18 +176,42 @@ fn a_witness_keeps_an_early_freeze_through_a_restart_and_is_told_again_after_los
     assert_eq!(day.charters(&simulation).map(|it| it.curbs_ahead().count()), [1; 7]);
 }
 
-/// The desk is lost with most of its log, and the steward proceeds without that. No later amendment could thaw the account.
+/// The desk is lost with most of its log, and the steward proceeds without that.
 #[test]
-fn an_early_freeze_is_lifted_if_its_amendment_is_given_up() {
+fn an_early_freeze_whose_amendment_is_lost_holds_until_the_steward_thaws_it() {
     let day = SignUpDay::new(18, 40);
-    let (scenario, at) = (day.scenario(lose_desk(day.curbed_at + 600)), day.curbed_at + 6 * HOUR);
-    let mut tasks = day.tasks(&scenario, [(day.curbed_at, day.freeze(true))]);
+    let proof = Move::sign(day.far, 1, &day.founded.member_words(day.far), &day.founded.charter);
+    [day.freeze(true), Change::Move(proof)].into_par_iter().for_each(|curb| {
+        let (scenario, at) = (day.scenario(lose_desk(day.curbed_at + 600)), day.curbed_at + 6 * HOUR);
+        let mut tasks = day.tasks(&scenario, [(day.curbed_at, curb)]);
+        tasks.extend([(at, Task::Proceed), (at + 3 * HOUR, Task::Amend(day.freeze(false)))]);
+        let mut simulation = play(&scenario, &tasks, at - 1);
+        while simulation.now() < Time::from_secs(at + 2 * HOUR) && simulation.advance() {
+            assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [true; 7]);
+        }
+        assert!(handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
+        assert_eq!(day.charters(&simulation).map(|it| it.curbs_ahead().count()), [0; 7]);
+        play_on(&mut simulation, at + 4 * HOUR);
+        assert!(!handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
+        assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [false; 7]);
+    });
+}
+
+#[test]
+fn more_than_a_page_of_lost_curbs_is_signed_again_though_two_witnesses_are_dead() {
+    let day = SignUpDay::in_valley(Recipe { members: 18, handsets: 18, ..QUIET }, 60);
+    let (lost_at, at) = (day.curbed_at + HOUR, day.curbed_at + 8 * HOUR);
+    let dead = deaths(lost_at, &day.seats()[5..], &day.founded.charter);
+    let scenario = day.scenario(lose_desk(lost_at).into_iter().chain(dead));
+    let freezes = (1..16).map(|n| Change::Freeze { member: MemberId(n), is_frozen: true });
+    let curbs = Vec::from_iter(freezes.chain([day.limit(1500)]));
+    let mut tasks = day.tasks(&scenario, (day.curbed_at..).zip(curbs.clone()));
     tasks.push((at, Task::Proceed));
-    let mut simulation = play(&scenario, &tasks, at - 1);
-    assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [true; 7]);
-    play_on(&mut simulation, at + 2 * HOUR);
-    assert!(!handset(&scenario, &simulation, STEWARD).charter().is_frozen(day.far));
-    assert_eq!(day.charters(&simulation).map(|it| it.is_frozen(day.far)), [false; 7]);
+    let mut simulation = play(&scenario, &tasks, at - HOUR);
+    assert!(handset(&scenario, &simulation, STEWARD).charter().edition() < 60, "no curb was lost");
+    play_on(&mut simulation, at + 1);
+    let log = handset(&scenario, &simulation, STEWARD).charter().amendments();
+    assert!(Vec::from_iter(log.iter().map(|it| it.change.clone())).ends_with(&curbs));
 }
 
 #[test]

@@ -186,21 +186,39 @@ fn nor_over_one_that_they_were_asked_for_only_while_its_radio_was_unplugged() {
 
 /// Its curb goes ahead of it, on airtime that a desk which has just started lacks for the amendment.
 #[test]
-#[should_panic(expected = "no relay has the freeze")]
-fn a_freeze_that_is_shown_in_force_would_outlive_the_desk() {
-    let scenario = scenario(restart_desk(1, 0.0).into_iter().chain([(DAY, Verb::Audit)]));
+fn a_freeze_that_is_shown_in_force_outlives_the_desk() {
+    let started = |loss: &[_]| {
+        scenario(restart_desk(1, 0.0).into_iter().chain(loss.to_vec()).chain([(DAY, Verb::Audit)]))
+    };
+    let (unharmed, mut lost_amendments) = (started(&[]), 0);
     for at_s in (80..1200).step_by(20) {
-        let mut simulation = play(&scenario, &[(at_s, freeze(BEN))], at_s + 1);
+        let mut simulation = play(&unharmed, &[(at_s, freeze(BEN))], at_s + 1);
         let is_in_force = |it: &Handset| {
             let last = it.charter().amendments().last();
             last.is_none_or(|last| it.desk().unwrap().progress(last, it.charter()).is_in_force)
         };
-        while !is_in_force(handset(&scenario, &simulation, STEWARD)) {
+        while !is_in_force(handset(&unharmed, &simulation, STEWARD)) {
             assert!(simulation.advance());
         }
-        let is_signed = handset(&scenario, &simulation, STEWARD).charter().edition() > 0;
-        assert!(!is_signed || !logs(&scenario, &simulation).concat().is_empty(), "no relay has the freeze");
+        if handset(&unharmed, &simulation, STEWARD).charter().edition() == 0 {
+            continue;
+        }
+        let scenario = started(&lose_desk(simulation.now().as_secs() + 1));
+        let tasks = [(at_s, freeze(BEN)), (3 * HOUR, Task::Proceed), (3 * HOUR + 1, limit(1))];
+        let mut simulation = play(&scenario, &tasks, 2 * HOUR);
+        lost_amendments += usize::from(logs(&scenario, &simulation).concat().is_empty());
+        while simulation.now() < Time::from_secs(5 * HOUR) && simulation.advance() {
+            for &seat in scenario.charter.witnesses(BEN) {
+                assert!(
+                    simulation.relay(seat.into()).unwrap().charter().is_frozen(BEN),
+                    "frozen at {at_s} s"
+                );
+            }
+        }
+        let [log] = &logs(&scenario, &simulation)[..] else { panic!("the relays differ") };
+        assert_eq!(Vec::from_iter(log.iter().cloned().map(Task::Amend)), [freeze(BEN), limit(1)]);
     }
+    assert!(lost_amendments > 0);
 }
 
 /// A ward that is cut off is as silent as one that is dead.

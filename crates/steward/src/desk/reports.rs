@@ -39,7 +39,7 @@ const ASKED_PACE: Duration = Duration::from_secs(2);
 const SPREADING: Duration = Duration::from_secs(25);
 const AGAIN: Backoff = Backoff::secs(40, 3600);
 /// A relay that still lags at this many askings has been passed over by the gossip.
-const OVERDUE_TRIES: u32 = 4;
+pub const OVERDUE_TRIES: u32 = 4;
 /// The radio gives up an urgent message that it has had no airtime for in this long.
 const QUEUE_LIFE: Duration = Duration::from_secs(600);
 /// Limits that are lowered more often are routine, or a sheet of them would spend the airtime that a freeze needs.

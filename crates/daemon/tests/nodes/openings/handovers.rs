@@ -98,7 +98,6 @@ async fn a_former_stewards_backup_has_those_yet_to_join() {
 
 /// Relays take a notice only under the present key.
 #[tokio::test]
-#[should_panic(expected = "it is not signed again")]
 async fn a_waiting_notice_in_the_records_is_signed_by_the_successor() {
     const UNNOTED: Table<(u32, RelayId), ()> = Table::new(0x7c);
     let (ada, bruno, _) = handed_over_with(|_, rows| {
