@@ -1,5 +1,5 @@
 # 656. The swarm's seed 17: three seats gave no report, and an account never paid again
-**State:** does not show on today's code. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of seven earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
+**State:** not reproduced, and not shown to be mended. **Found by** `harrow swarm --steward --seeds 17`, with stand-in signatures, on three of seven earlier forms of [413](413-forged-word-of-a-jam.md)'s commit.
 
 ## How it showed
 Four payments of one member stayed pending to the end, with all seven seats awake for the last ten hours.
@@ -13,4 +13,5 @@ The seed passes on the three later forms that were played, which have `27806802`
 
 ## Tests
 `a_chain_with_three_votes_does_not_halt_its_payer_after_a_wipe_and_a_power_cut` stages what the trace showed, in 12 forms: three or four voters, either of two seats wiped, and a payee leaving or none. All pass.
-It was not run on the code before `27806802`, so it too does not show that this was the same case.
+They pass on the ledger from before `27806802` too, so they lack whatever halted that account.
+There every payment also ended in 24 more forms, with a leaving or a lower limit before or after the wipe, and the power cut at once or an hour later. None of those left a doubt on any disk.
