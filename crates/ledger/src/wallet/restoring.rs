@@ -81,6 +81,11 @@ pub fn has_caught_up(member: MemberId, disk: &Disk) -> Result<bool, Damaged> {
     Ok(ACCOUNTS.load::<BTreeMap<_, _>>(disk)?.get(&member).is_some_and(|account| !account.must_read_first))
 }
 
+/// See [`super::Payer::may_have_rival`].
+pub fn may_have_rival(member: MemberId, disk: &Disk) -> Result<bool, Damaged> {
+    Ok(Rivals::load(member, disk)?.may_exist)
+}
+
 pub fn requests(disk: &Disk) -> Result<BTreeMap<RequestId, Keyed>, Damaged> {
     PAYMENTS.load(disk)
 }

@@ -36,10 +36,9 @@ impl Drawer {
         // Either clock may have leapt ahead, so a taking is old only if both say so.
         let age =
             |held: &Held| turn.now.since(held.taking.received_at).min(turn.date().since(held.received_on));
-        let of_sales = links.of_sales();
-        let old =
-            self.held.iter().filter(|(payment, held)| age(held) > KEPT_FOR && !of_sales.contains(payment));
-        let mut old: Vec<_> = old.map(|(_, held)| held).collect();
+        let mut old = Vec::from_iter(self.held.values().filter(|held| age(held) > KEPT_FOR));
+        let is_of_sale = links.of_sales(turn.charter);
+        old.retain(move |held| !is_of_sale(held));
         self.held.keep_archivable(&mut old, turn.charter);
         old.sort_by_key(|held| held.arrived);
         old.truncate(spare);

@@ -7,16 +7,17 @@
 //! signs on after a break begins with an order that bears an id or a round. So the link of a chained order counts only if
 //! the certificate also has the chain from its head, with no such order in it.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Charter, MemberId};
-use harrow_ledger::wallet::Tick;
+use harrow_ledger::wallet::{Held, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::pairing::tag_of;
 use super::sales::SALES_KEPT;
 use crate::papers::{Certificate, Memo, Order, PaidFor, SaleNumber};
 use crate::rules::Seq;
@@ -101,10 +102,15 @@ impl Links {
                 .is_some_and(|it| it.certified.is_none() && it.order != *order)
     }
 
-    /// The payments that may be all that shows a sale as paid.
-    pub fn of_sales(&self) -> BTreeSet<(MemberId, Seq)> {
-        let latest = LinkedOrder::latest_for_sales(self.iter());
-        latest.into_iter().map(|linked| (linked.order.payer, linked.order.seq)).collect()
+    /// Tells whether a taking may be all that shows a sale as paid, or puts it in doubt. It names that by its link or its tag.
+    pub fn of_sales(&self, charter: &Charter) -> impl Fn(&Held) -> bool {
+        // No sale from before this is listed as unpaid.
+        let from = LinkedOrder::latest_for_sales(self.iter()).get(SALES_KEPT - 1).and_then(|it| it.certified);
+        move |Held { taking, arrived, .. }| {
+            from <= Some(*arrived)
+                && (self.get(taking.payer, taking.seq).is_some_and(|it| it.sale().is_some())
+                    || tag_of(taking, charter).is_some_and(SaleNumber::is_challenge))
+        }
     }
 
     /// Where the chain began in which the link to this order was made. A start forgets that.

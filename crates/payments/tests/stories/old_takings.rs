@@ -94,6 +94,29 @@ fn a_sale_that_was_paid_stays_so_when_the_takings_of_its_day_are_dropped() {
 }
 
 #[test]
+fn so_does_one_whose_link_never_came_and_one_that_may_be_paid_stays_in_doubt() {
+    let mut exchange = Exchange::new();
+    let sales = [1, 2].map(|random| {
+        let opening = exchange.open_sale(VENDOR).0;
+        (opening, opening.number(random))
+    });
+    exchange.switch_off(handset(VENDOR));
+    exchange.lose(|_, _, it| matches!(it, Message::Link { .. }));
+    for (sale, sum) in sales.iter().zip([450, 500]) {
+        exchange.key_in(handset(ANN), purchase(ANN, VENDOR, sum, PaidFor::Sale(sale.1))).unwrap();
+        exchange.wait_s(600);
+    }
+    exchange.switch_on(handset(VENDOR));
+    exchange.settle_from(ANN, Disk::new());
+    sell(&mut exchange, 205);
+    assert_eq!(sales.map(|it| exchange.verdict_on(VENDOR, it, 450)), [Some(true), None]);
+    exchange.wait_s(41 * DAY_S);
+    sell(&mut exchange, 1);
+    assert_eq!(certificates_held(&exchange), 200);
+    assert_eq!(sales.map(|it| exchange.verdict_on(VENDOR, it, 450)), [Some(true), None], "after 40 days");
+}
+
+#[test]
 fn a_certificate_that_its_payer_hid_for_forty_days_is_counted_if_it_is_receipted() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));

@@ -20,7 +20,7 @@ pub(in crate::wallet) struct Rivals {
     /// From this place in line on, requests were keyed in on a disk that is known to be behind the account.
     behind_from: Option<usize>,
     /// This handset has replaced another, or has met another's order.
-    may_exist: bool,
+    pub may_exist: bool,
 }
 
 impl Rivals {

@@ -430,10 +430,9 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
 }
 
 #[test]
-fn so_it_may_if_the_replacement_has_archived_its_payment() {
+fn so_it_may_if_the_replacement_has_archived_a_payment_of_its_customers() {
     let mut exchange = stall();
-    let sale = ring_up(&mut exchange, 1, 7);
-    pay_for(&mut exchange, ANN, &sale, PRICE);
+    take(&mut exchange, ANN, PRICE);
     replace_handset(&mut exchange, 0);
     exchange.settle();
     (0..230).for_each(|_| take(&mut exchange, ANN, 1));

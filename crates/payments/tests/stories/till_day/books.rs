@@ -158,6 +158,25 @@ fn upgrade_after(exchange: &mut Exchange, off_s: u64) {
 }
 
 #[test]
+fn an_earlier_releases_backup_of_a_replaced_till_counts_no_old_taking_today() {
+    for is_blank in [false, true] {
+        let mut exchange = stall();
+        take(&mut exchange, ANN, 1000);
+        exchange.wait_s(2 * DAY_S);
+        exchange.settle_from(BEN, Disk::new());
+        take(&mut exchange, ANN, 50);
+        let mut backup = exchange.copy_disk(BEN);
+        backup.retain(|key, _| !matches!(key[0], 0x61..=0x69));
+        if is_blank {
+            exchange.restart_from(handset(BEN), Disk::new());
+        }
+        add_backup(&mut exchange, backup);
+        exchange.wait_s(3600);
+        assert_eq!(nets(&mut exchange).iter().sum::<i128>(), 50, "{is_blank}");
+    }
+}
+
+#[test]
 fn an_upgrade_leaves_a_refund_in_its_day_though_that_has_no_taking() {
     for (off_s, due) in [(0, &[4000, -1500][..]), (2 * DAY_S, &[4000, -1500, 0])] {
         let mut exchange = stall();

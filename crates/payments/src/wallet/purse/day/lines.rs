@@ -91,7 +91,9 @@ pub(super) fn late_bookings(
         return Ok(None);
     }
     let (days, takings) = (Days::load(member, disk, false)?, restoring::takings(disk)?);
-    let (links, doubts) = (LINKS.load::<BTreeMap<_, _>>(disk)?, Doubts::default());
+    let links = LINKS.load::<BTreeMap<_, _>>(disk)?;
+    // An earlier release saved no date from which a replaced till has had every day.
+    let doubts = Doubts { may_lack_days: restoring::may_have_rival(member, disk)?, may_lack_refunds: false };
     let booking_at = |key| Some(days.booking_of_trade(takings.get(&key)?, links.get(&key), doubts));
     let late = takings.iter().filter(|(_, it)| it.taking.payee == member && it.is_recovered);
     let late = late.filter_map(|(&key, held)| Some((Entry::of(&held.taking), booking_at(key)?)));
@@ -103,8 +105,8 @@ pub(super) fn late_bookings(
     Ok(Some(late.chain(refunds).filter(|&(entry, _)| days.book.booking(entry).is_none()).collect()))
 }
 
-/// What a running till suspects, beyond what its disk says.
-#[derive(Clone, Copy, Default)]
+/// What a till suspects, beyond what its days say.
+#[derive(Clone, Copy)]
 struct Doubts {
     may_lack_days: bool,
     may_lack_refunds: bool,
