@@ -20,3 +20,5 @@ Only the seats that the desk still needs are asked again. On 0.4.0 with only tha
 
 ## What is left
 The jam itself, which is that of bugs 45 and 69. The seed passes or fails as frames change: it passed at c831c287, and failed again, in the same jam, on the build that had this fix. The two tests that begin `a_long_valley_on_one_channel…` are expected to fail for it.
+
+At f137975a that seed passes, as do all of 810070 to 810099. Nothing has mended the jam.

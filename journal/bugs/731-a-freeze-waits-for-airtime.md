@@ -1,0 +1,22 @@
+# 731. A freeze can wait over five minutes for the desk's airtime
+**State:** open. **Found by** promise W14 of `tests/outside`, once in four plays on an overloaded machine.
+
+## How it showed
+A faster clock overloads the machine at will. Of the plays of W14's two stories, 0 of 2 broke it at speed 50, 0 of 4 at 300, 3 of 4 at 600, and 2 of 2 at 1,000.
+
+## Cause
+By the air's diary of `freeze_behind_a_hundred_admissions`, the desk has no airtime in hand when the freeze is signed. Frames were told apart by size, and not decoded.
+
+| speed | the desk's airtime in the hour before | in the five minutes after |
+|--:|--:|--:|
+| 50 | 14.6 s | 4.9 s, all in 72 s |
+| 300 to 1,000 | 21 to 25 s | 1.7 to 2.2 s |
+
+In two of its three failures the desk spent most of that on frames of 172 to 199 bytes, the size of an admission's pieces.
+By reading: `RoutineBudget` is charged once for each amendment, and not for the mesh's repeats, which late acks cause. A queued amendment is also as urgent as a curb's question. So a lossy link may do the same.
+
+## Fix
+None was tried. A curb's question should pass the amendments in the radio's queue, and repeats should count against the budget.
+
+## Tests
+None in CI. Play that story with `--speed 600`.
