@@ -53,5 +53,5 @@ Another model held these against `c606baf2`, or against their first form where t
 | `forks.rs`, order | **Weaker:** a marked text may come behind a later one, as it does in 8 of the 300 merged plays. The old demand is back as an expected failure |
 | The wait of `f137975a` | **As strict.** It adds an assertion |
 | K39 | As above, and still expected to fail |
-| K42 | M9's excuse is gone. A6's stands as it was, and also covers confirming such a refund |
+| K42 | M9's excuse is gone. A6's stands as it was, and also covers confirming such a refund. It now has an expected failure: [752](bugs/752-a-sound-refund-is-refused.md) |
 | K43, `swarm --splits` | The votes must now show the deadlock. The clone that reports it is excused too |

@@ -393,3 +393,26 @@ fn part_refunds_do_not_pass_the_sum_though_the_till_has_forgotten_one() {
         exchange.assert_asked_about(&[third]);
     }
 }
+
+/// Ben never refunded Ann's 450, and has since bought something from this member.
+fn assert_a_blank_till_refunds_after_paying(seller: MemberId) {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, BEN, 450);
+    exchange.settle();
+    exchange.pay(BEN, seller, 5);
+    exchange.settle();
+    exchange.settle_from(BEN, Disk::new());
+    assert_anns_450_is_refunded(&mut exchange);
+}
+
+#[test]
+fn a_blank_till_refunds_an_old_taking_that_was_never_refunded() {
+    assert_a_blank_till_refunds_after_paying(CAT);
+}
+
+/// Until the account's first claim, that payment looks like an earlier release's refund.
+#[test]
+#[should_panic(expected = "MayBeRefunded")]
+fn and_though_it_has_bought_from_that_customer() {
+    assert_a_blank_till_refunds_after_paying(ANN);
+}
