@@ -105,6 +105,7 @@ impl Conversation {
         let old = core::mem::replace(&mut self.outgoing, Outgoing::new(pair, life, pace));
         let new = &mut self.outgoing;
         (new.outbox, new.aside, new.acked, new.keys) = (old.outbox, old.aside, old.acked, old.keys);
+        new.delivered_as_repeat = old.delivered_as_repeat;
         new.fill_window(now);
         let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, now, pace));
         (self.incoming.reached, self.incoming.keys) = (old.reached, old.keys);

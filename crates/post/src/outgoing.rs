@@ -24,6 +24,8 @@ pub struct Outgoing {
     pub outbox: Vec<Written>,
     /// The texts of other branches, with their positions there.
     pub aside: Vec<(u64, Aside)>,
+    /// The texts of which another try was delivered.
+    pub delivered_as_repeat: BTreeSet<Origin>,
     /// The texts before this position have been acknowledged, or were overtaken.
     pub acked: u64,
     /// A text keeps its key until it is deleted, since a repair may have it sent again.
@@ -72,6 +74,7 @@ impl Outgoing {
             pace,
             outbox: Vec::new(),
             aside: Vec::new(),
+            delivered_as_repeat: BTreeSet::new(),
             acked: 0,
             keys: BTreeMap::new(),
             flights: VecDeque::new(),

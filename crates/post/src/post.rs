@@ -15,11 +15,11 @@ use rand::Rng;
 pub use self::listing::Heading;
 use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
-use crate::lineage::Life;
+use crate::lineage::{Life, Origin};
 use crate::pace::Load;
 use crate::store::{
-    ACKED, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED, SET_ASIDE, WRITTEN_AFTER,
-    Written, claim_id, fingerprint,
+    ACKED, DELIVERED_AS_REPEAT, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED,
+    SET_ASIDE, WRITTEN_AFTER, Written, claim_id, fingerprint,
 };
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
@@ -122,6 +122,11 @@ impl Post {
         for ((pair, origin), key) in KEYS_SENT.load::<Vec<_>>(disk)? {
             if let Some(conversation) = self.conversations.get_mut(&pair) {
                 conversation.outgoing.keys.insert(origin, key);
+            }
+        }
+        for ((pair, origin), ()) in DELIVERED_AS_REPEAT.load::<Vec<_>>(disk)? {
+            if let Some(conversation) = self.conversations.get_mut(&pair) {
+                conversation.outgoing.delivered_as_repeat.insert(origin);
             }
         }
         for pair in BTreeSet::from_iter(self.inbox.pairs().filter(is_kept)) {
@@ -335,9 +340,12 @@ impl Post {
 
     fn entry(&self, pair: Pair, place: usize) -> OutboxEntry {
         let outgoing = &self.conversations[&pair].outgoing;
-        let aside = place.checked_sub(outgoing.outbox.len()).map(|index| &outgoing.aside[index].1.written);
-        let written = aside.unwrap_or_else(|| &outgoing.outbox[place]);
-        let has_ended = aside.is_some() || (place as u64) < outgoing.acked;
+        let aside = place.checked_sub(outgoing.outbox.len()).map(|index| &outgoing.aside[index]);
+        let (position, written) =
+            aside.map_or_else(|| (place as u64, &outgoing.outbox[place]), |(at, it)| (*at, &it.written));
+        let has_arrived = outgoing.delivered_as_repeat.contains(&Origin { author: written.life, position });
+        let has_ended = has_arrived || aside.is_some() || position < outgoing.acked;
+        let overtaken = written.is_overtaken && !has_arrived;
         OutboxEntry {
             request: written.request,
             folder: written.folder,
@@ -345,8 +353,8 @@ impl Post {
             written_at: written.at,
             written_after: self.requests[&written.request],
             on_its_way: outgoing.is_on_its_way(place as u64),
-            delivered: has_ended && !written.is_overtaken,
-            overtaken: written.is_overtaken,
+            delivered: has_ended && !overtaken,
+            overtaken,
             recipient_left: !has_ended && self.charter.has_left(pair.peer),
         }
     }

@@ -16,8 +16,8 @@ use serde::de::DeserializeOwned;
 use crate::Folder;
 use crate::lineage::{Origin, Reached};
 use crate::store::{
-    ACKED, ARRIVED, DATES, HEARD_LATE, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED,
-    SET_ASIDE, Stored, UNORDERED, WRITTEN_AFTER, Written, claim_id,
+    ACKED, ARRIVED, DATES, DELIVERED_AS_REPEAT, HEARD_LATE, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED,
+    OUTBOX, Pair, REACHED, SET_ASIDE, Stored, UNORDERED, WRITTEN_AFTER, Written, claim_id,
 };
 
 /// A position can be made up, so an outbox ends at a gap that would take more rows than this.
@@ -45,6 +45,7 @@ impl Sieve {
             || ACKED.read(key, value)?.is_some_and(|(pair, _)| is_own(pair))
             || UNORDERED.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || SET_ASIDE.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
+            || DELIVERED_AS_REPEAT.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
             || KEYS_SENT.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || KEYS_STORED.read(key, value)?.is_some_and(|((pair, _), _)| is_own(pair))
             || HEARD_LATE.read(key, value)?.is_some_and(|((pair, _), ())| is_own(pair))
@@ -130,6 +131,7 @@ fn fill_gaps(disk: &mut Disk) -> Result<(), Damaged> {
 /// [`branches`] of an outbox can have texts waiting. A text whose id names another on the disk gets a new one.
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     let listing = branches::listing(disk)?;
+    branches::note_delivered_repeats(disk, backup)?;
     let has_room = branches::set_aside(disk, backup)?;
     reopen(disk, backup)?;
     let (mut writes, own, backed_up) = (Writes::default(), outboxes(disk)?, outboxes(backup)?);

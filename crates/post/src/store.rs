@@ -102,6 +102,8 @@ pub const KEYS_STORED: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x3a);
 pub const HEARD_LATE: Table<(Pair, Life), ()> = Table::new(0x3b);
 /// Sent texts of a branch of the outbox that does not go on. Each was delivered or overtaken.
 pub const SET_ASIDE: Table<(Pair, Origin), Aside> = Table::new(0x3c);
+/// Sent texts that count as delivered however they end, since another try of the same request was.
+pub const DELIVERED_AS_REPEAT: Table<(Pair, Origin), ()> = Table::new(0x3f);
 
 /// What a recipient knows a request by, when its sender's disk may have forgotten it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

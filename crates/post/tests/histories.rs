@@ -390,6 +390,29 @@ fn and_lists_once_a_text_that_was_repeated_meanwhile() {
     }
 }
 
+#[test]
+fn and_a_text_stays_delivered_if_either_of_its_tries_was() {
+    for mut valley in valleys() {
+        valley.write(ANN, BOB, "Milk");
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.wait(1);
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        send(&mut valley, "Bread");
+        for _ in 0..2 {
+            valley.add_backup(ANN);
+            for seconds in [0, HOUR] {
+                valley.run(seconds);
+                let tries = valley.post(ANN).outbox().into_iter().filter(|it| it.text.body == "Eggs");
+                assert_eq!(Vec::from_iter(tries.map(|it| (it.delivered, it.overtaken))), [(true, false)]);
+            }
+        }
+        assert_eq!(valley.inbox(BOB).iter().filter(|it| *it == "Eggs").count(), 1);
+    }
+}
+
 /// A handset that is off has no clock, so it cannot tell that no second handset has written since.
 #[test]
 #[should_panic(expected = "it is marked")]

@@ -8,10 +8,12 @@ use alloc::vec::Vec;
 use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Writes};
 
-use super::{are_one_history, ids, is_same, outboxes};
+use super::{are_one_history, copy, ids, is_same, outboxes};
 use crate::Folder;
 use crate::lineage::Origin;
-use crate::store::{ACKED, OUTBOX, Pair, SET_ASIDE, Written, claim_id, fingerprint, place_of};
+use crate::store::{
+    ACKED, DELIVERED_AS_REPEAT, OUTBOX, Pair, SET_ASIDE, Written, claim_id, fingerprint, place_of,
+};
 
 /// Sets aside the backup's branch, or else the disk's, which the backup then continues. Returns false if both branches
 /// of some conversation have texts waiting.
@@ -74,6 +76,51 @@ pub fn set_aside(disk: &mut Disk, backup: &Disk) -> Result<bool, Damaged> {
     }
     writes.apply_to(disk);
     Ok(has_room)
+}
+
+/// Only one try of a request is kept, so each must know if another was delivered.
+pub fn note_delivered_repeats(disk: &mut Disk, backup: &Disk) -> Result<(), Damaged> {
+    let (mut undelivered, mut writes) = (BTreeMap::<_, Vec<_>>::new(), Writes::default());
+    for rows in [&*disk, backup] {
+        for_each_sent(rows, false, |key, it| {
+            undelivered.entry(request_of(key.0, it)).or_default().push(key)
+        })?;
+    }
+    for rows in [&*disk, backup] {
+        copy(&DELIVERED_AS_REPEAT, rows, &mut writes, |_, ()| true)?;
+        for_each_sent(rows, true, |key, it| {
+            let tries = undelivered.get(&request_of(key.0, it)).into_iter().flatten();
+            tries
+                .filter(|&&other| other != key)
+                .for_each(|other| DELIVERED_AS_REPEAT.put(&mut writes, other, &()));
+        })?;
+    }
+    writes.apply_to(disk);
+    Ok(())
+}
+
+/// Visits the sent texts that are shown as `delivered`, or the others.
+fn for_each_sent(
+    disk: &Disk,
+    delivered: bool,
+    mut visit: impl FnMut((Pair, Origin), &Written),
+) -> Result<(), Damaged> {
+    let acked = ACKED.load::<BTreeMap<_, _>>(disk)?;
+    let repeats = DELIVERED_AS_REPEAT.load::<BTreeMap<_, _>>(disk)?;
+    let outbox = OUTBOX.rows(disk).map(|row| {
+        row.map(|((pair, position), it)| {
+            ((pair, Origin { author: it.life, position }), acked.get(&pair) > Some(&position), it)
+        })
+    });
+    for row in outbox.chain(SET_ASIDE.rows(disk).map(|row| row.map(|(key, it)| (key, true, it.written)))) {
+        let (key, has_ended, written) = row?;
+        if !written.is_lost()
+            && delivered == (has_ended && !written.is_overtaken || repeats.contains_key(&key))
+        {
+            visit(key, &written);
+        }
+    }
+    Ok(())
 }
 
 /// What is the same in two tries of one request, though either may have been deleted.
