@@ -52,6 +52,29 @@ test("a request whose answer is lost asks its customer once, and leads to its sa
   await expect(heading(bruno, "Paid")).toBeVisible();
 });
 
+for (const isRetyped of [true, false]) {
+  test(`a sale whose answer was lost is not the next customer's, with the price ${isRetyped ? "keyed in again" : "left"}`, async ({ valley }) => {
+    const bruno = await valley.open("Bruno", "till");
+    await loseAnswer(bruno, "/v1/sales");
+    await bruno.getByLabel("Price").fill("4.50");
+    await press(bruno, "Show code");
+    await expect(problem(bruno).first()).toContainText("safe to try again");
+    const [{ id, number }] = (await valley.api("Bruno", "/v1/till")).body.waiting;
+    await valley.api("Ada", "/v1/payments", { id: 1, payee: "Bruno", amount: 450, sale: number });
+    await expect.poll(async () => (await valley.api("Bruno", `/v1/sales/${id}`)).body.state).toBe("paid");
+
+    if (isRetyped) {
+      await bruno.getByLabel("Price").fill("4.5");
+    } else {
+      await press(bruno, "Show code");
+      await expect(problem(bruno).first()).toContainText(`sale ${number}`);
+    }
+    await press(bruno, "Show code");
+    await expect(heading(bruno, "Not paid yet").first()).toBeVisible();
+    await expect.poll(async () => (await valley.api("Bruno", "/v1/till")).body.waiting).toHaveLength(1);
+  });
+}
+
 test("a corrected request that is sent again after a reload cancels the wrong one", async ({ valley }) => {
   await valley.api("Bruno", "/v1/sales", { id: 7, amount: 450, customer: "Edith" });
   const bruno = await valley.open("Bruno", "ask?id=7&amount=450&customer=Ada");

@@ -173,6 +173,18 @@ test("a long conversation is fetched from its end, and its older texts only when
   await expect(ada.getByRole("button", { name: "Show older" })).toBeHidden();
 });
 
+test("an unread conversation is listed however many newer ones there are", async ({ valley }) => {
+  await valley.api("Ada", "/v1/texts", { id: 1, recipient: "Bruno", body: "Any cheddar left?" });
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/inbox")).body).toHaveLength(1);
+  await valley.api("Bruno", "/v1/texts", { id: 1, recipient: "Bruno", body: "Order more." });
+  await expect.poll(async () => (await valley.api("Bruno", "/v1/inbox")).body).toHaveLength(2);
+  const bruno = await valley.open("Bruno", "texts");
+  // The valley has too few members to fill the list, so it is cut to one conversation.
+  await bruno.route(/latest=true/, (route) => route.continue({ url: route.request().url().replace(/last=\d+/, "last=1") }));
+  await bruno.reload();
+  await expect(bruno.getByRole("link", { name: "Any cheddar left?" })).toContainText("1 new");
+});
+
 test("a muted member's texts are delivered, and stay out of sight until they are unmuted", async ({ valley }) => {
   await valley.cli("Bruno", ["text", "Ada", "First"]);
   const ada = await valley.open("Ada", "texts");

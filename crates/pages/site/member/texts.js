@@ -78,11 +78,14 @@ export function texts({ archived }) {
         last.delete(text.name);
         last.set(text.name, { ...text, unread: 0 });
       }
-      for (const { number, sender } of archived ? [] : me.inbox) {
-        if (unreadNumbers.has(number) && last.has(sender)) last.get(sender).unread++;
-      }
       if (!archived) me.muted.forEach((name) => last.delete(name));
-      showEach(rows, [...last.values()].reverse().slice(0, TEXTS_SHOWN), row);
+      const shown = [...last.values()].reverse();
+      for (const { number, sender: name, body, stored_s: at_s } of archived ? [] : [...me.inbox].reverse()) {
+        if (!unreadNumbers.has(number) || me.muted.includes(name)) continue;
+        if (!last.has(name)) shown.push(last.set(name, { name, body, at_s, unread: 0 }).get(name));
+        last.get(name).unread++;
+      }
+      showEach(rows, shown.filter(({ unread }, place) => unread > 0 || place < TEXTS_SHOWN), row);
     },
   };
 }

@@ -26,7 +26,12 @@ function sumSoFar(typed) {
 function keypad() {
   const price = h("input.figure", { name: "amount", "aria-label": "Price", inputmode: "none", placeholder: "0.00", autocomplete: "off", autofocus: true });
   const sum = h("small", { role: "status" });
-  price.oninput = () => (sum.textContent = sumSoFar(price.value));
+  // A try that had no answer is made again under its id, until another price is keyed in.
+  let sale = null;
+  price.oninput = () => {
+    sale = null;
+    sum.textContent = sumSoFar(price.value);
+  };
   const key = (sign) => {
     const onclick = () => {
       price.value = sign === "⌫" ? price.value.slice(0, -1) : price.value + sign;
@@ -35,14 +40,17 @@ function keypad() {
     };
     return h("button.plain", { type: "button", tabindex: -1, "aria-label": KEY_NAMES[sign], onclick }, sign);
   };
-  let sale = {};
   const charge = async ({ amount: typed, how }) => {
     const amount = addUp(typed);
     if (!amount) throw new Error("amount: key in the price first");
-    if (sale.amount !== amount) sale = { id: freshId(), amount };
+    if (sale?.amount !== amount) sale = { id: freshId(), amount };
     if (how === "radio") return go("ask", sale);
-    await post("/v1/sales", sale);
-    go("sale", { id: sale.id });
+    const { id, number, state, payments } = await post("/v1/sales", sale);
+    if (state !== "waiting" || payments.length > 0) {
+      sale = null;
+      throw new Error(`The first try opened sale ${number}, which has since had a payment or been cancelled. If this is another customer, tap again.`);
+    }
+    go("sale", { id });
   };
   return form(charge, price, sum, h("div.keypad", {},
     h("div.keys", {}, KEYS.map(key)),
