@@ -65,18 +65,27 @@ impl Request {
         words: impl Fn(&T) -> String,
     ) -> Result<()> {
         let mut may_be_taken = false;
-        let work = async |visit: &Visit| {
+        let mut work = async |visit: &Visit| {
+            may_be_taken = true;
             let made = visit.post(path, form).await;
             may_be_taken = !matches!(made, Err(ClientError::Refused { status: 400..500, .. }));
-            made
+            Ok(made?)
         };
-        match self.handset.visit(work).await {
+        match self.handset.visit(async |visit: &Visit| unless_interrupted(work(visit)).await).await {
             Err(error) if may_be_taken => Err(anyhow!(
                 "{error}. It may be done all the same: try again with --id {}, which cannot do it twice",
                 self.id()
             )),
             made => self.handset.report(&made?, words),
         }
+    }
+}
+
+/// Turns a signal into an error, so that the command can say how to repeat its request.
+pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        done = work => done,
+        () = harrow_daemon::interruption()? => Err(anyhow!("interrupted")),
     }
 }
 

@@ -8,7 +8,7 @@ use harrow_daemon::statement::{Line, Statement};
 use harrow_daemon::{Client, ClientError, Visit, money};
 use harrow_node::Waiting;
 
-use super::handset::{Handset, lines, with_query};
+use super::handset::{Handset, lines, unless_interrupted, with_query};
 use crate::output;
 
 /// The status with which a handset says that it may have forgotten the payment.
@@ -168,12 +168,7 @@ async fn pay(handset: &Handset, mut form: NewPayment, is_new: bool, wait: bool) 
         };
         if wait && made.is_ok() { outcome(visit, form.id).await } else { Ok(made?) }
     };
-    let made = handset.visit(async |visit: &Visit| {
-        tokio::select! {
-            made = work(visit) => made,
-            () = harrow_daemon::interruption()? => Err(anyhow!("interrupted")),
-        }
-    });
+    let made = handset.visit(async |visit: &Visit| unless_interrupted(work(visit)).await);
     made.await.map_err(|error| match (form.id, first_start) {
         (id, Some(start)) if may_be_taken => anyhow!(
             "{error}. The payment may be made all the same, so do not make a new one: \

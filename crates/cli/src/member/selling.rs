@@ -4,7 +4,7 @@ use harrow_daemon::api::forms::{
 };
 use harrow_daemon::{Client, ClientError, Visit, money};
 
-use super::handset::{Handset, Request, json, lines, with_query};
+use super::handset::{Handset, Request, json, lines, unless_interrupted, with_query};
 use super::paying::payment;
 
 /// A reader needs this many light squares all round a code.
@@ -113,8 +113,9 @@ pub async fn run(command: Command) -> Result<()> {
                 let today: Till = visit.get("/v1/till?limit=0").await?;
                 let day =
                     day.or(today.days.last().map(|open| open.id)).context("the till has no open day")?;
-                visit.post(&format!("/v1/till/end-day?day={day}"), &()).await.map_err(|error| match error {
-                    ClientError::Refused { status: 400..500, .. } => error.into(),
+                let ended = async { Ok(visit.post(&format!("/v1/till/end-day?day={day}"), &()).await?) };
+                unless_interrupted(ended).await.map_err(|error| match error.downcast_ref() {
+                    Some(ClientError::Refused { status: 400..500, .. }) => error,
                     _ => anyhow!("{error}. The day may have ended: try again with --day {day}, which cannot end another"),
                 })
             };

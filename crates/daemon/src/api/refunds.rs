@@ -168,7 +168,13 @@ struct Which {
 async fn receipt(caller: Caller, which: Result<Query<Which>, QueryRejection>) -> Reply<forms::Receipt> {
     let Query(Which { payer, seq }) = which?;
     let paid = find_taking(&caller, &payer, seq).await?;
-    Ok(Json(caller.handle.ask(move |turn| forms::Receipt::new(turn.node, paid)).await?))
+    let unkeyed = caller.unkeyed.clone();
+    let ask = move |turn: Turn<Handset>| {
+        // Whoever does not see a waiting refund here would make it again.
+        unkeyed.key_in(turn.node, turn.now);
+        forms::Receipt::new(turn.node, paid)
+    };
+    Ok(Json(caller.handle.ask(ask).await?))
 }
 
 /// As after a restore. A guest makes no refund in any case.

@@ -15,7 +15,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
 
-pub use super::purse::day::cursors::{CURSORS, Cursors};
+pub use super::purse::day::cursors::{CURSORS, Cursors, OLD_CURSORS};
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
 use super::today::STAMP_LEAD_MAX;
 use super::{LinkedOrder, Memory, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};

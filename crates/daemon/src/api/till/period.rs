@@ -6,7 +6,9 @@ use std::ops::Range;
 use axum::http::StatusCode;
 use harrow_base::Time;
 use harrow_charter::MemberId;
-use harrow_node::pairing::{Booking, CURSORS, Cursors, DayBook, DayLine, Entry, GivenBack, Source, Sums};
+use harrow_node::pairing::{
+    Booking, CURSORS, Cursors, DayBook, DayLine, Entry, GivenBack, OLD_CURSORS, Source, Sums,
+};
 use harrow_node::{Day, Handset, Tick};
 
 use super::{Listing, key_is_gone};
@@ -33,7 +35,7 @@ impl Period {
         hides_ended_days: bool,
     ) -> Result<Self, Problem> {
         let book = turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
-        let cursors =
+        let mut cursors =
             Cursors::load(own, &book, &turn.store.table(CURSORS.prefix)?).map_err(anyhow::Error::from)?;
         let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick } = book;
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
@@ -41,6 +43,11 @@ impl Period {
         let is_later = |day: &&Day| span_s.is_some_and(|it| last_date(day).as_secs_f64() >= it.start);
         let has_unplaced = (days.iter().chain([&open]).filter(is_later))
             .any(|day| day.sums().earlier != 0 || day.may_be_incomplete);
+        if let Some(cursor) = listing.since_tick.map(Tick).filter(|&it| cursors.is_foreign(it)) {
+            cursors
+                .recall(own, cursor, &turn.store.table(OLD_CURSORS.prefix)?)
+                .map_err(anyhow::Error::from)?;
+        }
         let foreign = listing.since_tick.map(Tick).filter(|&it| cursors.is_foreign(it));
         let has_foreign_cursor = foreign.is_some();
         // A `next_tick` below the cursor tells its holder so.

@@ -16,7 +16,9 @@ fn cursors(exchange: &mut Exchange) -> Cursors {
 /// The sums of the lines.
 fn since(exchange: &mut Exchange, cursor: Tick) -> Option<Vec<u64>> {
     let news = lines(exchange).into_iter().filter(|line| line.tick >= cursor);
-    (!cursors(exchange).is_foreign(cursor)).then(|| news.map(|it| it.entry.amount.hundredths()).collect())
+    let mut cursors = cursors(exchange);
+    cursors.recall(BEN, cursor, &exchange.disks[&handset(BEN)]).unwrap();
+    (!cursors.is_foreign(cursor)).then(|| news.map(|it| it.entry.amount.hundredths()).collect())
 }
 
 #[test]
@@ -83,4 +85,20 @@ fn an_added_backup_lists_nothing_again_though_the_clock_is_a_day_behind() {
         take(&mut exchange, CAT, 7);
         assert_eq!(since(&mut exchange, cursor), Some(vec![7]));
     }
+}
+
+#[test]
+fn a_cursor_outlasts_the_archiving_of_the_line_before_it() {
+    let mut exchange = stall();
+    exchange.settle_from(BEN, Disk::new());
+    take(&mut exchange, ANN, 9);
+    let cursor = cursors(&mut exchange).latest();
+    (0..205).for_each(|_| take(&mut exchange, ANN, 1));
+    for days in [41, 1, 1] {
+        exchange.wait_s(days * DAY_S);
+        take(&mut exchange, ANN, 2);
+    }
+    assert!(lines(&mut exchange).iter().all(|line| line.tick >= cursor), "it is not archived");
+    assert!(since(&mut exchange, cursor).expect("it is disowned").ends_with(&[1, 2, 2, 2]));
+    assert_eq!(since(&mut exchange, Tick(cursor.0 + 1)), None);
 }

@@ -11,7 +11,7 @@ use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::midnight_before;
+use super::{cursors, midnight_before};
 use crate::rules::Seq;
 
 /// Any two time zones are a whole number of these apart.
@@ -189,13 +189,15 @@ impl Book {
     /// Leaves only the sums of these lines in their days.
     pub fn drop_lines(&mut self, writes: &mut Writes, is_dropped: impl Fn(&DayLine) -> bool) {
         for day in self.days.values_mut().filter(|day| day.lines.iter().any(&is_dropped)) {
-            let mut quarters = Quarters::new();
+            let (mut quarters, mut ticks) = (Quarters::new(), Vec::new());
             for line in day.lines.extract_if(.., |line| is_dropped(line)) {
+                ticks.push(line.tick);
                 quarters.entry(line.quarter()).or_default().push((line.entry, line.booking));
                 self.bookings.remove(&line.entry);
                 let sums = day.dropped.entry(line.quarter()).or_default();
                 *sums = [*sums, line.sums()].into_iter().sum();
             }
+            cursors::keep_old(self.member, &ticks, writes);
             if let Some(&(first, _)) = quarters.values().flatten().next() {
                 DROPPED_LINES.put(writes, &(self.member, day.began_on, first), &quarters);
             }

@@ -15,6 +15,8 @@ use super::{DayBook, FIRST_TICKS};
 
 /// The cursors that may follow no line.
 pub const CURSORS: Table<(MemberId, Tick), Cursor> = Table::new(0x69);
+/// The cursors that followed lines which were archived together, by the first. They are many, and seldom needed.
+pub const OLD_CURSORS: Table<(MemberId, Tick), BTreeSet<Tick>> = Table::new(0x67);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cursor {
@@ -52,6 +54,13 @@ impl Cursors {
         !self.given.contains(&cursor) && (self.void.contains(&cursor) || self.first_before(cursor).is_some())
     }
 
+    /// For a cursor that seems foreign. `disk` needs only the rows of [`OLD_CURSORS`].
+    pub fn recall(&mut self, member: MemberId, cursor: Tick, disk: &Disk) -> Result<(), Damaged> {
+        let was_given = rows_of(member, &OLD_CURSORS, disk)?.values().any(|it| it.contains(&cursor));
+        self.given.extend((was_given && !self.void.contains(&cursor)).then_some(cursor));
+        Ok(())
+    }
+
     /// Where the holder of a foreign cursor must begin again, so as to miss nothing.
     pub fn first_before(&self, cursor: Tick) -> Option<Tick> {
         self.firsts.range(..cursor).next_back().copied()
@@ -65,6 +74,14 @@ impl Cursors {
 
 fn after(tick: Tick) -> Tick {
     Tick(tick.0.saturating_add(1))
+}
+
+/// For the lines with these ticks, which are being reduced to sums.
+pub(super) fn keep_old(member: MemberId, ticks: &[Tick], writes: &mut Writes) {
+    let cursors = BTreeSet::from_iter(ticks.iter().copied().filter(|&it| it > Tick::default()).map(after));
+    if let Some(&first) = cursors.first() {
+        OLD_CURSORS.put(writes, &(member, first), &cursors);
+    }
 }
 
 /// For a disk that is being restored, and will go on from the tick `next`.
