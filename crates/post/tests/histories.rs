@@ -427,3 +427,21 @@ fn a_replaced_handsets_text_is_not_marked_though_its_reader_was_off() {
     valley.run(24 * HOUR);
     assert_eq!(shown(&mut valley), ["One", "Two"], "it is marked");
 }
+
+/// Giving up the backup's text begins a new life, so the next one seems to come from a life that has ended.
+#[test]
+#[should_panic(expected = "it is marked")]
+fn a_text_that_is_written_just_after_adding_a_backup_is_not_marked() {
+    for mut valley in valleys() {
+        send(&mut valley, "Hello");
+        valley.write(ANN, BOB, "Old");
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "New");
+        valley.add_backup(ANN);
+        send(&mut valley, "Newest");
+        assert_eq!(valley.inbox(BOB), ["Hello", "New", "Newest"]);
+        assert!(valley.post(BOB).inbox().iter().all(|it| !it.unordered), "it is marked");
+    }
+}
