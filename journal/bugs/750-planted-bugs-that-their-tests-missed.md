@@ -16,3 +16,5 @@ Most tests had been blunted by a later, second defence, which hid the loss of th
 | A repeated opening is a duplicate for ever | Its story ends without that rule | An opening is repeated until it has drawn every lap |
 | Damage to the last commit undoes it unnoticed | `prefer_the_later_commit` now prevents that | It is planted there. The old line stays as *A commit has one phase*, with a test of a torn commit |
 | The lower bound of the takings, a wiped peer's word, and two peers' history | Other stories catch them | Those are recorded |
+
+All 159 were planted again at `4ce04b75`. One more had slipped past its story, though another story caught it: *A blank handset that restarts signs before it reads*. It now has a test of the core.

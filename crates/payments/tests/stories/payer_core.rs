@@ -69,6 +69,17 @@ fn a_restarted_device_signs_nothing_before_its_claim_is_certified() {
 }
 
 #[test]
+fn a_blank_disk_has_not_caught_up_merely_because_a_request_is_saved_on_it() {
+    let (charter, scratch) = (&charter(), &mut Scratch::new());
+    let cx = &mut context(charter, scratch);
+    key_in(&mut restarted(cx, &Disk::new()), cx);
+    let blank = disk_of(cx);
+    with_an_order(cx);
+    let first = disk_of(cx);
+    assert_eq!([blank, first].map(|it| restarted(cx, &it).account().must_read_first), [true, false]);
+}
+
+#[test]
 fn an_order_is_saved_as_it_is_chosen() {
     let (charter, scratch) = (&charter(), &mut Scratch::new());
     let cx = &mut context(charter, scratch);
