@@ -361,3 +361,31 @@ fn every_payment_and_refund_is_in_one_day_and_an_ended_day_never_changes() {
     let failed: Vec<_> = (0..112).into_par_iter().filter(fails).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
+
+#[test]
+#[should_panic = "after the repeat"]
+fn a_backups_refund_of_an_earlier_taking_stays_counted_when_it_is_repeated() {
+    let refund = |exchange: &mut Exchange| {
+        let refund = purchase(BEN, ANN, 400, PaidFor::Refund(0));
+        exchange
+            .with_wallet(BEN, |it, turn| {
+                it.pay_as(turn, RequestId(4242), refund, Terms::MayBeOld, Novelty::MayBeRepeat)
+            })
+            .unwrap();
+        exchange.wait_s(600);
+    };
+    let mut exchange = stall();
+    take(&mut exchange, ANN, 1000);
+    exchange.wait_s(DAY_S);
+    exchange.settle_from(BEN, Disk::new());
+    let before = exchange.copy_disk(BEN);
+    refund(&mut exchange);
+    let after = exchange.copy_disk(BEN);
+    exchange.settle_from(BEN, noticed(before));
+    exchange.pay(BEN, CAT, 1);
+    add_backup(&mut exchange, after);
+    exchange.settle();
+    assert_eq!(nets(&mut exchange).iter().sum::<i128>(), -400);
+    refund(&mut exchange);
+    assert_eq!(nets(&mut exchange).iter().sum::<i128>(), -400, "after the repeat");
+}
