@@ -195,11 +195,12 @@ impl<'a> Scrutineer<'a> {
         open.flat_map(|(_, votes)| votes.keys().map(|&(_, order)| order)).collect()
     }
 
-    /// Whether two orders have three votes each at a number of this account that has no certificate.
+    /// Whether two orders have three votes each in the direct round, at a number of this account that has no certificate.
     pub fn is_deadlocked(&self, payer: MemberId) -> bool {
         let is_open = |seq| self.certified.iter().all(|it| (it.payer, it.seq) != (payer, seq));
-        let is_split = |votes: &Votes| votes.values().filter(|it| it.len() >= VOUCHERS).count() > 1;
-        self.votes.iter().any(|(&(of, seq), votes)| of == payer && is_split(votes) && is_open(seq))
+        let direct_round = |seq| self.claimed.get(&(payer, seq)).copied().unwrap_or_default();
+        let mut own = self.votes.iter().filter(|((of, _), _)| *of == payer);
+        own.any(|(&(_, seq), votes)| is_split_in(direct_round(seq), votes) && is_open(seq))
     }
 
     /// Whether the vote was not known before.
@@ -226,6 +227,11 @@ impl<'a> Scrutineer<'a> {
     }
 }
 
+/// One order may have votes in several rounds, and that locks nothing.
+fn is_split_in(round: Round, votes: &Votes) -> bool {
+    votes.iter().filter(|((of, _), voters)| *of == round && voters.len() >= VOUCHERS).count() > 1
+}
+
 impl Watcher for Scrutineer<'_> {
     fn watch(&mut self, now: Time, node: Option<NodeId>, happening: Happening) {
         let Some(node) = node else { return };
@@ -243,5 +249,33 @@ impl Watcher for Scrutineer<'_> {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harrow_ledger::papers::Deed;
+
+    use super::*;
+
+    /// Each is a round, the sum of an order, and how many voted for it then.
+    fn is_deadlock(votes: [(Round, u64, usize); 2]) -> bool {
+        let scenario = crate::swarm::Trial::draw(1).scenario;
+        let (mut scrutineer, payer) = (Scrutineer::new(&scenario), MemberId(0));
+        let mut seats = scenario.charter.witnesses(payer).iter();
+        for (round, sum, voters) in votes {
+            let order =
+                Order::plain(payer, 0, Deed::Pay { payee: MemberId(1), amount: sum.try_into().unwrap() });
+            seats.by_ref().take(voters).for_each(|&seat| _ = scrutineer.count(seat, round, order));
+        }
+        scrutineer.is_deadlocked(payer)
+    }
+
+    #[test]
+    fn a_deadlock_takes_two_orders_with_three_direct_votes_each() {
+        assert!(is_deadlock([(0, 1, 3), (0, 2, 3)]));
+        assert!(!is_deadlock([(0, 1, 4), (0, 2, 2)]));
+        assert!(!is_deadlock([(0, 1, 3), (1, 1, 3)]), "one order in two rounds");
+        assert!(!is_deadlock([(0, 1, 3), (1, 2, 3)]), "a cleared order can be finished");
     }
 }
