@@ -73,38 +73,36 @@ impl Witness {
         }
         if self.is_awake() && total.sum <= held.sum {
             self.ask_after_undecided(turn, member);
-            self.finish_abandoned(turn, member, route.asker.0);
+            let is_owed = |order: &&Order| order.payment().is_some_and(|(payee, _)| payee == member);
+            for payer in BTreeSet::from_iter(self.core.locks().voted().filter(is_owed).map(|it| it.payer)) {
+                self.finish_abandoned(turn, payer, route.asker.0);
+            }
         }
     }
 
-    /// Sends round again each batch in which this witness voted for a payment to the member, and whose clerk has gone.
+    /// Sends round again the batch in which this witness voted at the payer's open number, if its clerk has gone.
     /// Anyone may be the clerk of what payers have signed for the first round, and the clerk chooses the stamp.
-    fn finish_abandoned(&mut self, turn: &mut Turn, member: MemberId, clerk: Address) {
-        let is_owed = |order: &&Order| order.payment().is_some_and(|(payee, _)| payee == member);
-        let payers = BTreeSet::from_iter(self.core.locks().voted().filter(is_owed).map(|order| order.payer));
+    pub(super) fn finish_abandoned(&mut self, turn: &mut Turn, payer: MemberId, clerk: Address) {
         // It is rounded, so that the voters which one draft passes send the same batch.
         let date = turn.date().as_secs();
         let stamp = Stamp::at(Time::from_secs(date - date % ABANDONED_AFTER.as_secs()));
-        for payer in payers {
-            let next = self.core.books().account(payer).next;
-            let paper =
-                self.core.locks().paper_behind(payer, next, self.core.books().direct_round(payer, next));
-            let Some(mut submission) =
-                paper.filter(|it| turn.date().abs_diff(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
-            else {
-                continue;
-            };
-            let verified = self.hearsay.verify(turn, &submission);
-            if !verified.is_some_and(|it| it.is_current_for(payer, turn.charter)) {
-                continue;
-            }
-            // Prevotes are on the old stamp, so the tour gathers them again.
-            (submission.batch.stamp, submission.prevotes) = (stamp, None);
-            let batch = submission.batch.reference();
-            if self.hearsay.submission(batch).is_none() && self.hear_batch(turn, submission, clerk) {
-                self.lobby.admit(turn.now, batch);
-                self.tend_lobby(turn);
-            }
+        let next = self.core.books().account(payer).next;
+        let paper = self.core.locks().paper_behind(payer, next, self.core.books().direct_round(payer, next));
+        let Some(mut submission) =
+            paper.filter(|it| turn.date().abs_diff(it.batch.stamp.time()) > ABANDONED_AFTER).cloned()
+        else {
+            return;
+        };
+        let verified = self.hearsay.verify(turn, &submission);
+        if !verified.is_some_and(|it| it.is_current_for(payer, turn.charter)) {
+            return;
+        }
+        // Prevotes are on the old stamp, so the tour gathers them again.
+        (submission.batch.stamp, submission.prevotes) = (stamp, None);
+        let batch = submission.batch.reference();
+        if self.hearsay.submission(batch).is_none() && self.hear_batch(turn, submission, clerk) {
+            self.lobby.admit(turn.now, batch);
+            self.tend_lobby(turn);
         }
     }
 }

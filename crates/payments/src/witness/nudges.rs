@@ -2,7 +2,8 @@
 //! witness tells that handset when a number stays open, or when a guest has used one.
 //!
 //! The handset answers with a claim, which ends the nudging. If it stays silent the payee is asked
-//! too, who may hold a certificate that no witness does.
+//! too, who may hold a certificate that no witness does. A payee who lacks it checks, and so has it finished. No check shows
+//! a payment of nothing, so the witness sends that round again unasked.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -105,6 +106,7 @@ impl Witness {
 
     pub(super) fn send_nudges(&mut self, turn: &mut Turn) {
         let (now, is_awake) = (turn.now, self.is_awake());
+        let mut empty = BTreeSet::new();
         for (&payer, watch) in self.nudges.0.iter_mut().filter(|(_, watch)| watch.due <= now) {
             // The number may only seem open, because this witness missed its certificate.
             self.catch_up.suspect_gap(turn);
@@ -117,10 +119,19 @@ impl Witness {
             turn.send(handset, Urgency::Text, &Message::Nudge { payer, seq: watch.seq });
             if watch.sent > 0 && !turn.is_queueing() && !turn.is_any_jam_on() {
                 let voted = self.core.locks().voted().filter(|it| (it.payer, it.seq) == (payer, watch.seq));
-                BTreeSet::from_iter(voted).into_iter().for_each(|order| ask_payee(turn, order));
+                for order in BTreeSet::from_iter(voted) {
+                    ask_payee(turn, order);
+                    let payment = order.payment().filter(|_| order.amount() == 0);
+                    empty.extend(payment.map(|(payee, _)| (payer, payee)));
+                }
             }
             watch.due = now + AGAIN.after(watch.sent);
             watch.sent += 1;
+        }
+        for (payer, payee) in empty {
+            if turn.charter.is_member(payee) {
+                self.finish_abandoned(turn, payer, Address::Handset(turn.charter.member(payee).handset));
+            }
         }
     }
 }

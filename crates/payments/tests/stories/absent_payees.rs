@@ -165,7 +165,6 @@ fn and_though_another_payer_in_their_batch_has_moved_to_a_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "the payment of nothing has not arrived")]
 fn scattered_votes_for_a_payment_of_nothing_reach_its_payee_too() {
     let mut exchange = Exchange::new();
     vote_across_a_cut(&mut exchange, &[BEN], 0);
