@@ -66,3 +66,7 @@ A payment that passes can use up what the waiting one needed, which is then refu
 The changed tests are as strict as before about what is promised. Where they no longer demand a refusal, they demand the audit's balance, and that the payment behind is made.
 
 A later reader confirmed that the payment with four votes cannot be finished as it stands. If two of its voters lie, five reports can rule it out, so its payer may hold a clearance for a rival. The balance is then rightly unchecked.
+
+## Seed 121
+`harrow swarm --splits --seeds 121` passes at f137975a. No fix was aimed at it, so that shows only that the seed no longer meets this bug.
+A payment that hangs on a deadlocked order cannot be mended by letting witnesses open rounds either: no round can settle that number, and liars may hide a certificate for both. A refusal of the payee's payment would be a guess. The payee can release it.

@@ -29,3 +29,19 @@ A disk of 0.4.0 has no edition, so at first the upgrade itself finished a long-f
 ## Later
 Bug [561](561-no-fence-for-old-images.md) built a fence for starts. A stronger one was then tried, in which any *one* start bars every batch stamped up to two minutes after it.
 The story that is left then no longer ran as before, since its second voter has heard the first start. But `two_liars_leave_a_wiped_witness_in_no_doubt…` failed, and one relay that keeps restarting, or says so, would halt its ward for good.
+
+## Why no fence is free
+It takes less than was thought: only the *first* vote need be lost early. A votes and is put back. A cheat then has B, C and two more vote on the same batch, each on an empty tally. Those two die, B and C are put back, and five seats certify a rival.
+`and_to_votes_of_which_only_the_first_was_lost…` plays that, and is expected to fail. Each late voter has heard exactly one start, so a fence after *two* starts would be no fix, whatever it did for the older story.
+
+No seat that is left has heard of the order. So a rule must refuse at one of these steps, each of which looks, to all who take part, like a harmless one.
+
+| step | to refuse it means |
+|---|---|
+| A wakes, having heard all six | No relay ever returns from a restart |
+| Four vote on a batch from before one start | One relay that keeps restarting, or says so, bars every batch |
+| B and C wake on three awake peers, or the five then vote | A ward with two relays dead halts at a restart, though five witnesses are in reach |
+
+So with votes of one phase, a rule that always refuses costs one of those. Two ways round it were weighed and not built, so this is no proof that nothing can be done.
+- **A ration.** A peer honours one start of a seat in so many hours, and gives no answer to wake on until it has. A liar then only keeps itself asleep. But every plain restart would drop all of its ward's queued batches, a liar could do so once in each ration while a market's batches queue for hours, and a second restart with two relays dead would halt the ward meanwhile. It would still rest on dates.
+- **A second phase** for a batch from before any start, so that five know of it before any votes. That changes when a direct vote may be cast, and with it the model and the tour.

@@ -1,5 +1,5 @@
 # 440. A chained vote was doubted for good, and two dead relays then halted an honest account
-**State:** fixed. It came with the fix of bug [430](430-a-restored-witness-kept-no-doubts.md).
+**State:** fixed. It came with the fix of bug [430](430-a-restored-witness-kept-no-doubts.md). Since bug [442](442-an-image-from-before-a-wipe.md) a curb no longer rules the head out, so this story takes three keepers.
 
 **How it showed.** A model, testing that fix, had two relays vote for a chain. The first payee began to leave, and the ward lost power. Five relays stayed in doubt, and once the two had died the payer could not pay.
 

@@ -1,5 +1,5 @@
 # 442. An image from before an earlier wipe excludes a vote that its relay did cast
-**State:** fixed for an image that holds a rival's vote, and open for one that holds a lost curb. See *Later*. A model found it by reading the proof of bug [430](430-a-restored-witness-kept-no-doubts.md), and wrote the story.
+**State:** fixed, at a cost in waiting for keepers. See *Later* and *Curbs*. A model found it by reading the proof of bug [430](430-a-restored-witness-kept-no-doubts.md), and wrote the story.
 
 **How it shows.** A seat votes for a rival unheard, is imaged and wiped, and then is one of five that vote for the order. Put back, it is the third seat that holds the rival and denies the order. Two more signers are put back, and the rival is certified.
 
@@ -27,3 +27,19 @@ Both are expected to fail, and in both the seat holds and hears what it would af
 
 The reader feared that a seat could also wake before a thaw that its peers do hold has reached it. A warrant for a lifted curb was built for that, and dropped: an answer's tag covers the edition, so such a seat hears none of those peers.
 `three_images_from_before_a_thaw…` and the two after it show that, with no change to the code.
+
+## Curbs
+**Fix.** No curb or move rules a vote out any more. A restarted witness doubts every pledge that its peers do not conclusively deny, as a wiped one did. Its edition now decides only whether it may *cast* that vote.
+The warrants for keys and limits had no other use and are gone, with the theorem's conditions on curbs, amendments and takings.
+
+The fear above was that a seat which was off at the freeze would cast the third vote, once its peers were no sure deniers. So taking a vote up has its own count, in which a current peer that merely doubts still counts against it (`lawful` in `doubting.rs`).
+
+**Weighed and not built.** A reservation in place of the doubt would keep a frozen payment releasable after a power cut. But three images that all hold the freeze would all swear against the order.
+Acting on a thaw only once five hold it would cover that, but not a vote after a lower limit on takings that only the three knew, nor an order that is signed again after a move.
+
+**Tests.** The three expected failures pass, and so does the new `and_though_all_three_hold_the_freeze…`. All four were seen to fail first. `a_seat_that_was_off_at_the_freeze_casts_no_third_vote…` guards the count.
+
+**Cost.** It is paid within the fault envelope. If a curb or a move has overtaken a payment with two votes, and three of the other five restart together before it is released, that one account waits until keepers vouch. With a relay dead, one vote is enough. The upgrade from 0.4.0 is such a restart.
+`harrow status` asks for the keepers, and the rest of the ward pays meanwhile. `a_power_cut_after_a_freeze_leaves_no_doubt` is now expected to fail. It, `nor_does_an_upgrade` and `nor_does_a_power_cut_after_a_lower_limit…` required the guess.
+Their successors demand the same ends once the keepers who are asked have vouched, and that the payment is not finished meanwhile.
+The story of bug [440](440-a-chained-vote-was-doubted-for-good.md) is such a case, so its payer waits again until three keepers have vouched. Its first test is now expected to fail, and both have successors with those keepers.

@@ -37,6 +37,8 @@ pub struct Testimony<'a> {
 pub struct Denials {
     /// Those that know that they never gave it.
     sure: Seats,
+    /// Those too that are current, and would know that if they could trust their disks.
+    current: Seats,
     /// Those too that have no trace of it, and have not lost their memory as far as they know.
     traceless: Seats,
     /// The others, but for those that have yet to wake from a loss of memory.
@@ -57,6 +59,9 @@ impl Denials {
                 continue;
             }
             self.traceless = self.traceless.with(it.peer);
+            if it.memory >= Memory::Current {
+                self.current = self.current.with(it.peer);
+            }
             if it.memory >= Memory::Current && !is_among(it.untraced) {
                 self.sure = self.sure.with(it.peer);
             }
@@ -66,6 +71,11 @@ impl Denials {
 
     pub fn rule_out_a_quorum(self) -> bool {
         includes_a_signer(self.sure.count(), self.traceless.count())
+    }
+
+    /// Whether they would rule it out if the current seats could trust their disks.
+    pub fn lack_only_certainty(self) -> bool {
+        includes_a_signer(self.current.count(), self.traceless.count())
     }
 }
 

@@ -107,7 +107,7 @@ impl WitnessCore {
         let mut overtaken: Vec<_> = self.locks.voted().filter(is_overtaken).map(Fingerprint::of).collect();
         overtaken.extend(self.locks.last_promises().map(Fingerprint::of_last_promise));
         if question.is_waking {
-            overtaken.extend(self.warrants(context));
+            overtaken.extend(self.warrants());
         } else {
             (open, overtaken) = Default::default();
         }

@@ -3,7 +3,6 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use super::warrants::Warrant;
 use super::{CatchUp, Memory};
 use crate::Context;
 use crate::papers::Pledge;
@@ -72,23 +71,33 @@ impl WitnessCore {
 
     /// What it may have pledged since its disk was in this state, and what only if it lost that state first.
     /// Asked before it takes up any lock, which would then pass for its disk's word.
-    pub(super) fn may_have_pledged(&self, context: &Context) -> (Vec<Pledge>, Vec<Pledge>) {
-        let was_barred =
-            |pledge: &Pledge| self.was_barred(pledge, |order, it| self.is_warranted(order, it), context);
+    pub(super) fn may_have_pledged(&self) -> (Vec<Pledge>, Vec<Pledge>) {
         // Such a vote cannot be taken up, and the upgrade restarts every relay, so all would doubt it for good.
         let cleared = BTreeSet::from_iter(self.catch_up.papers.iter().flat_map(Paper::cleared));
         let predates_prevotes = |pledge: &Pledge| {
             pledge.vote().is_some_and(|it| {
                 it.mark.is_some_and(|it| it.is_legacy)
-                    && self.is_warranted(it, Warrant::Uncleared(pledge.round()))
+                    && self.is_warranted(pledge.round(), it)
                     && !cleared.contains(&(pledge.round(), *it))
             })
         };
         let is_lost = self.catch_up.memory == Memory::Lost;
         self.undenied()
             .into_keys()
-            .filter(|it| is_lost || !was_barred(it) && !predates_prevotes(it))
+            .filter(|it| is_lost || !predates_prevotes(it))
             .partition(|it| !self.is_excluded(it))
+    }
+
+    /// Those of these pledges that it may take up in spite of a curb or a move. Its vote could be the third beside two
+    /// liars', so it only doubts one that it knew to be forbidden, or that enough current peers have not cast.
+    pub(super) fn lawful(&self, pledges: &[Pledge], context: &Context) -> Vec<Pledge> {
+        let heard = self.catch_up.testimonies();
+        let is_lawful = |pledge: &Pledge| {
+            let Pledge::DirectVote(order) = pledge.unchained() else { return true };
+            !self.was_barred(&order, context)
+                && !Denials::default().with(pledge, &heard).lack_only_certainty()
+        };
+        pledges.iter().copied().filter(is_lawful).collect()
     }
 
     /// After a comparison.

@@ -1,36 +1,21 @@
-//! Votes that a witness cannot have cast and lost, since its disk shows that the steward had forbidden them.
+//! Votes that a waking witness does not take up on few peers' word, since its disk shows that the steward had forbidden them.
+//!
+//! It doubts them all the same. The disk may be an image from before a thaw, or from before it lost the curb.
 
-use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_charter::stewardship::{Amendment, Change, Membership, Move};
 use harrow_charter::{Amount, Charter, MemberId};
 
-use super::warrants::Warrant;
 use crate::Context;
 use crate::papers::{Order, Pledge};
 use crate::witness::WitnessCore;
 use crate::witness::paper::Paper;
 
 impl WitnessCore {
-    /// Whether a curb or a move that it held while awake has forbidden this pledge ever since. Only a direct vote can be.
-    pub(super) fn was_barred(
-        &self,
-        pledge: &Pledge,
-        is_warranted: impl Fn(&Order, Warrant) -> bool,
-        context: &Context,
-    ) -> bool {
-        let Pledge::DirectVote(order) = pledge.unchained() else { return false };
-        self.was_forbidden(&order, |it| is_warranted(&order, it), context)
-    }
-
-    fn was_forbidden(
-        &self,
-        order: &Order,
-        is_warranted: impl Fn(Warrant) -> bool,
-        context: &Context,
-    ) -> bool {
-        let (charter, retired_by) = (context.charter, self.retiring_move(order, &is_warranted, context));
+    /// Whether a curb or a move that it held while awake has forbidden a direct vote for this order ever since.
+    pub(super) fn was_barred(&self, order: &Order, context: &Context) -> bool {
+        let (charter, retired_by) = (context.charter, self.retiring_move(order, context));
         let log = charter.amendments().iter().filter(|it| retired_by.is_none_or(|number| it.number < number));
         let has_stood = |member: MemberId, is_bar: &dyn Fn(&Change) -> Option<bool>| {
             let words = log.clone().rev().filter_map(|it| Some((it.number, is_bar(&it.change)?)));
@@ -53,10 +38,7 @@ impl WitnessCore {
         };
         retired_by.is_some_and(|number| self.knew(number, order.payer))
             || order.payment().is_some_and(|(payee, _)| {
-                was_frozen
-                    || was_gone(order.payer)
-                    || was_gone(payee)
-                    || self.was_over_limit(order, is_warranted, charter)
+                was_frozen || was_gone(order.payer) || was_gone(payee) || self.was_over_limit(order, charter)
             })
     }
 
@@ -70,33 +52,18 @@ impl WitnessCore {
     }
 
     /// The amendment that retired the latest key with which the order is known to be signed.
-    fn retiring_move(
-        &self,
-        order: &Order,
-        is_warranted: impl Fn(Warrant) -> bool,
-        context: &Context,
-    ) -> Option<u32> {
+    fn retiring_move(&self, order: &Order, context: &Context) -> Option<u32> {
         let Context { charter, verifier, .. } = *context;
         let is_move = |it: &&Amendment| matches!(&it.change, Change::Move(it) if it.member == order.payer);
         let moves = Vec::from_iter(charter.amendments().iter().filter(is_move));
         let on_paper = self.papers_with(order).map(|it| it.moves_before(order.payer, charter, verifier));
-        let latest = on_paper.chain((1..=moves.len()).filter(|&it| is_warranted(Warrant::Key(it)))).max()?;
-        moves.get(latest).map(|it| it.number)
+        moves.get(on_paper.max()?).map(|it| it.number)
     }
 
-    /// Whether only a lower limit stands in its way, by the takings that it can prove or that are warranted.
-    fn was_over_limit(
-        &self,
-        order: &Order,
-        is_warranted: impl Fn(Warrant) -> bool,
-        charter: &Charter,
-    ) -> bool {
+    /// Whether only a lower limit stands in its way, by the takings that it can prove.
+    fn was_over_limit(&self, order: &Order, charter: &Charter) -> bool {
         let verdicts = Vec::from_iter(self.papers_with(order).map(|it| self.is_covered(order, it, charter)));
-        let highest = self.highest_limit(order.payer, charter);
-        let is_enough = |limit| limit <= highest && is_warranted(Warrant::Limit(limit));
-        verdicts.contains(&[true, false])
-            && !verdicts.contains(&[true, true])
-            && !limits_of(order.payer, charter).into_iter().any(is_enough)
+        verdicts.contains(&[true, false]) && !verdicts.contains(&[true, true])
     }
 
     /// The orders on this paper that it may have voted for, by these `pledges`, before it heard of a curb or a move.
@@ -129,14 +96,9 @@ impl WitnessCore {
         early.filter_map(|it| it.limit).chain(highest).fold(binding, Ord::min)
     }
 
-    pub(super) fn is_within(&self, limit: Amount, order: &Order, paper: &Paper, charter: &Charter) -> bool {
+    fn is_within(&self, limit: Amount, order: &Order, paper: &Paper, charter: &Charter) -> bool {
         let binding = charter.binding_limit(order.payer, self.books.account(order.payer).heeded);
         let chain = self.books.chain_before(order, paper.orders());
         self.books.admits_with(i128::from(limit) - i128::from(binding), order, &chain, true, charter).is_ok()
     }
-}
-
-/// Every limit that the account has had, or has ahead of the log.
-pub(super) fn limits_of(payer: MemberId, charter: &Charter) -> BTreeSet<Amount> {
-    charter.limits(payer).iter().map(|&(_, limit)| limit).chain([charter.credit_limit(payer)]).collect()
 }

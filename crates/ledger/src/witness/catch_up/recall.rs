@@ -159,9 +159,8 @@ impl WitnessCore {
     /// By the usual rules: round by round, and within a round for what most of them hold. All break a tie alike.
     /// It doubts the rest.
     pub(super) fn take_peers_locks(&mut self, context: &mut Context) {
-        let ((pledges, excluded), memory) = (self.may_have_pledged(context), self.catch_up.memory);
-        let lawful =
-            Vec::from_iter(pledges.iter().copied().filter(|it| !self.was_barred(it, |_, _| false, context)));
+        let ((pledges, excluded), memory) = (self.may_have_pledged(), self.catch_up.memory);
+        let lawful = self.lawful(&pledges, context);
         let (voters, contested) = (self.voters(), self.contested());
         let mut papers = core::mem::take(&mut self.catch_up.papers);
         papers.sort_by_key(|paper| {

@@ -128,11 +128,11 @@ fn curbed_chain(payees: &[MemberId]) -> Exchange {
     exchange
 }
 
-#[test]
-fn a_chain_whose_head_is_curbed_does_not_halt_its_payer_after_a_power_cut_and_two_deaths() {
+fn assert_pays_after_two_deaths(then: fn(&mut Exchange)) {
     for payees in [&[BEN, VENDOR][..], &[BEN, VENDOR, VENDOR, VENDOR]] {
         let mut exchange = curbed_chain(payees);
         kill(&mut exchange, &[0, 1]);
+        then(&mut exchange);
         exchange.restart_from(handset(ANN), Disk::new());
         for sum in 1..=4 {
             let request = exchange.pay(ANN, CAT, sum);
@@ -142,10 +142,30 @@ fn a_chain_whose_head_is_curbed_does_not_halt_its_payer_after_a_power_cut_and_tw
     }
 }
 
+fn vouch_for_three(exchange: &mut Exchange) {
+    for &witness in &exchange.witnesses(ANN)[2..5] {
+        assert!(exchange.asks_for_keeper(witness));
+        exchange.vouch_for_disk(witness);
+    }
+    exchange.wait_s(24 * 3600);
+}
+
 #[test]
-fn nor_does_it_leave_a_doubt_while_its_payer_is_away() {
+#[should_panic(expected = "payment 1 after")]
+fn a_chain_whose_head_is_curbed_does_not_halt_its_payer_after_a_power_cut_and_two_deaths() {
+    assert_pays_after_two_deaths(|_| ());
+}
+
+#[test]
+fn that_payer_goes_on_once_three_keepers_have_vouched() {
+    assert_pays_after_two_deaths(vouch_for_three);
+}
+
+#[test]
+fn and_their_word_leaves_no_doubt_while_the_payer_is_away() {
     const DOUBTS: u8 = 0x1e;
-    let exchange = curbed_chain(&[BEN, VENDOR]);
+    let mut exchange = curbed_chain(&[BEN, VENDOR]);
+    vouch_for_three(&mut exchange);
     for witness in exchange.witnesses(ANN) {
         assert!(exchange.disks[&witness].keys().all(|key| key[0] != DOUBTS));
     }

@@ -94,7 +94,6 @@ fn and_to_an_order_beyond_a_lower_limit_whose_takings_they_can_no_longer_be_show
 
 /// That seat holds and hears what it would after a restart, beside a payment that a freeze has overtaken.
 #[test]
-#[should_panic(expected = "a rival of an order with five votes")]
 fn and_though_one_image_holds_a_freeze_that_its_relay_lost_before_it_voted() {
     let mut exchange = with_handsets_off(stewards_word::exchange());
     let (witnesses, mut images) = (exchange.witnesses(ANN), exchange.disks.clone());
@@ -158,7 +157,6 @@ fn so_do_three_images_from_before_a_leaver_stayed_after_all() {
 
 /// Only seat 2 ever had the thaw, so its waking is like a restart beside a payment that a freeze has overtaken.
 #[test]
-#[should_panic(expected = "a rival of an order with five votes")]
 fn and_three_images_do_though_no_seat_in_reach_has_the_thaw() {
     let mut exchange = with_handsets_off(stewards_word::exchange());
     let (witnesses, mut images) = (exchange.witnesses(ANN), exchange.disks.clone());
@@ -181,8 +179,27 @@ fn and_three_images_do_though_no_seat_in_reach_has_the_thaw() {
     assert_no_rival_is_certified(&mut exchange, 0);
 }
 
+/// The other two signers never had the freeze.
 #[test]
-#[should_panic(expected = "a rival of an order with five votes")]
+fn and_though_all_three_hold_the_freeze_and_only_they_had_the_thaw() {
+    let mut exchange = with_handsets_off(stewards_word::exchange());
+    let (witnesses, first) = (exchange.witnesses(ANN), exchange.charter.clone());
+    let others = [&witnesses[..2], &witnesses[5..]].concat();
+    amend(&mut exchange, freeze(true), &others);
+    let images = exchange.disks.clone();
+    let mut twin = stewards_word::exchange();
+    [true, false].into_iter().for_each(|it| amend(&mut twin, freeze(it), &[]));
+    let frozen = std::mem::replace(&mut exchange.charter, first);
+    exchange.adopt(twin.charter.clone(), &others);
+    gather(&mut exchange, &witnesses[2..], &[order(ANN, 0, BEN, LIMIT)]);
+    kill(&mut exchange, &[2, 3, 4]);
+    exchange.adopt(frozen, &[]);
+    put_back(&mut exchange, &witnesses[2..5], &images);
+    exchange.adopt(twin.charter.clone(), &[]);
+    assert_no_rival_is_certified(&mut exchange, 0);
+}
+
+#[test]
 fn or_one_holds_a_move_that_its_relay_lost_before_it_voted() {
     let mut exchange = with_handsets_off(stewards_word::exchange());
     let (witnesses, mut images) = (exchange.witnesses(ANN), exchange.disks.clone());

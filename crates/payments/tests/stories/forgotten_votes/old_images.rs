@@ -47,21 +47,85 @@ fn three_do_not_swear_against_a_frozen_payment_that_they_may_have_signed() {
     }
 }
 
-/// Their disks show that they knew of the freeze, and had not voted by then.
-#[test]
-fn a_power_cut_after_a_freeze_leaves_no_doubt() {
-    let (mut exchange, request, _) = frozen_with_votes_of(&[0, 1], &[]);
+/// Returns how many were asked.
+fn vouch_where_asked(exchange: &mut Exchange) -> usize {
+    let asked =
+        Vec::from_iter(exchange.witnesses(ANN).into_iter().filter(|&it| exchange.asks_for_keeper(it)));
+    asked.iter().for_each(|&it| exchange.vouch_for_disk(it));
+    exchange.wait_s(3 * 3600);
+    asked.len()
+}
+
+fn count_voters(exchange: &Exchange) -> usize {
+    exchange.witnesses(ANN).iter().filter(|it| !open_votes(&exchange.disks[it]).unwrap().is_empty()).count()
+}
+
+fn assert_keepers_release_it_after_a_power_cut(mut exchange: Exchange, request: RequestId) {
     restart(&mut exchange, &[0, 1, 2, 3, 4, 5, 6]);
-    assert!(is_released(&mut exchange, request));
+    assert!(!is_released(&mut exchange, request));
+    assert_eq!(count_voters(&exchange), 2);
+    assert_eq!(vouch_where_asked(&mut exchange), 5);
+    assert_eq!(exchange.outcome(request), Some(Released));
+}
+
+/// Three of them hold and hear what they do in `and_though_all_three_hold_the_freeze_and_only_they_had_the_thaw`.
+#[test]
+fn after_a_power_cut_a_frozen_payment_is_released_on_the_word_of_the_keepers_who_are_asked() {
+    let (exchange, request, _) = frozen_with_votes_of(&[0, 1], &[]);
+    assert_keepers_release_it_after_a_power_cut(exchange, request);
 }
 
 /// An earlier release saved no edition, and the freeze may have been in force for months.
 #[test]
-fn nor_does_an_upgrade() {
+fn so_it_is_after_an_upgrade() {
     let (mut exchange, request, _) = frozen_with_votes_of(&[0, 1], &[]);
     exchange.disks.values_mut().for_each(|disk| disk.retain(|key, _| key[0] != 0x08));
+    assert_keepers_release_it_after_a_power_cut(exchange, request);
+}
+
+#[test]
+#[should_panic(expected = "it waits for keepers")]
+fn a_power_cut_after_a_freeze_leaves_no_doubt() {
+    let (mut exchange, request, _) = frozen_with_votes_of(&[0, 1], &[]);
     restart(&mut exchange, &[0, 1, 2, 3, 4, 5, 6]);
-    assert!(is_released(&mut exchange, request));
+    assert!(is_released(&mut exchange, request), "it waits for keepers");
+}
+
+#[test]
+fn it_takes_no_keeper_with_one_vote_or_if_three_that_did_not_vote_stay_awake() {
+    let cases: [(&[usize], &[&[usize]]); 2] =
+        [(&[0], &[&[0, 1, 2, 3, 4, 5, 6]]), (&[0, 1], &[&[0, 1, 2, 3], &[4, 5], &[6]])];
+    for (voters, restarts) in cases {
+        let (mut exchange, request, _) = frozen_with_votes_of(voters, &[]);
+        restarts.iter().for_each(|seats| restart(&mut exchange, seats));
+        assert!(is_released(&mut exchange, request), "with the votes of {voters:?}");
+    }
+}
+
+#[test]
+fn the_rest_of_the_ward_pays_meanwhile_though_a_relay_is_dead() {
+    let (mut exchange, ..) = frozen_with_votes_of(&[0, 1], &[]);
+    kill(&mut exchange, &[6]);
+    restart(&mut exchange, &[0, 1, 2, 3, 4, 5]);
+    exchange.switch_on(handset(BEN));
+    let request = exchange.pay(BEN, CAT, 1);
+    exchange.wait_s(3600);
+    assert_eq!(exchange.outcome(request), Some(Completed));
+}
+
+/// The two could be liars, and the payment a thief's.
+#[test]
+fn a_seat_that_was_off_at_the_freeze_casts_no_third_vote_for_its_peers_doubts() {
+    let mut exchange = stewards_word::exchange();
+    half_pay(&mut exchange, &[0, 1]);
+    [ANN, BEN].into_iter().for_each(|it| exchange.switch_off(handset(it)));
+    kill(&mut exchange, &[6]);
+    amend(&mut exchange, freeze(true), &[]);
+    exchange.heal();
+    restart(&mut exchange, &[0, 1, 2, 3, 4, 5]);
+    restart(&mut exchange, &[6]);
+    assert!(exchange.is_awake(exchange.witnesses(ANN)[6]));
+    assert_eq!(count_voters(&exchange), 2);
 }
 
 /// Three of the five may have voted and been put back, for all that any disk shows. The freeze was not yet in force.
@@ -75,7 +139,7 @@ fn five_that_were_off_at_the_freeze_finish_the_payment() {
 }
 
 #[test]
-fn nor_does_a_power_cut_after_a_lower_limit_or_a_move_strand_a_payment_or_finish_it() {
+fn a_power_cut_after_a_lower_limit_or_a_move_finishes_no_payment_and_keepers_free_the_account() {
     let lower = |it: &mut Exchange| amend(it, Change::Limit { member: ANN, limit: amount(100) }, &[]);
     for overtake in [lower, |it: &mut Exchange| move_key(it, 1..=1)] {
         let mut exchange = stewards_word::exchange();
@@ -83,6 +147,7 @@ fn nor_does_a_power_cut_after_a_lower_limit_or_a_move_strand_a_payment_or_finish
         exchange.switch_off(handset(ANN));
         overtake(&mut exchange);
         let request = pay_after_restarts(&mut exchange, &[&[0, 1, 2, 3, 4, 5, 6]]);
+        assert_eq!(vouch_where_asked(&mut exchange), 5);
         assert_eq!((exchange.outcome(request), exchange.audit().balances[&BEN]), (Some(Completed), 0));
     }
 }
@@ -118,12 +183,7 @@ fn after_a_power_cut_it_is_settled_on_the_word_of_the_keepers_who_are_asked() {
         wipe(&mut exchange, wiped);
         exchange.wait_s(3 * 3600);
         assert_eq!(exchange.outcome(request), None);
-        for witness in exchange.witnesses(ANN) {
-            if exchange.asks_for_keeper(witness) {
-                exchange.vouch_for_disk(witness);
-            }
-        }
-        exchange.wait_s(3 * 3600);
+        vouch_where_asked(&mut exchange);
         assert_eq!(exchange.outcome(request), Some(Completed), "{wiped:?} wiped");
     }
 }
@@ -177,5 +237,36 @@ fn three_keep_to_votes_that_each_has_lost_before_the_next_was_cast() {
     submit_among(&mut exchange, &witnesses[..5], &rival);
     away.into_iter().for_each(|it| exchange.resume(it));
     submit_only_to(&mut exchange, &first, &[5, 6]);
+    assert_eq!(exchange.audit().balances[&CAT], 0, "two orders have five votes");
+}
+
+/// The four see a slow batch and one restart. Then the five see two more restarts, with two relays dead.
+#[test]
+#[should_panic(expected = "two orders have five votes")]
+fn and_to_votes_of_which_only_the_first_was_lost_before_the_fifth() {
+    let mut exchange = exchange();
+    exchange.switch_off(handset(BEN));
+    let (witnesses, images) = (exchange.witnesses(ANN), exchange.disks.clone());
+    let first = submission(&exchange, order(ANN, 0, BEN, LIMIT), ANN);
+    let vote_apart = |exchange: &mut Exchange, seats: &[usize]| {
+        exchange.lose(|from, _, _| from != GUEST);
+        seats.iter().for_each(|&it| exchange.submit_stubbornly(GUEST, witnesses[it], first.clone()));
+        exchange.wait_s(1);
+        assert_eq!(count_voters(exchange), seats.len());
+        chains::only_catch_up(exchange);
+    };
+    let put_back = |exchange: &mut Exchange, seats: &[Address]| {
+        seats.iter().for_each(|it| exchange.restart_from(*it, images[it].clone()));
+        exchange.wait_s(600);
+    };
+    vote_apart(&mut exchange, &[0]);
+    kill(&mut exchange, &[0]);
+    exchange.wait_s(300);
+    put_back(&mut exchange, &witnesses[..1]);
+    vote_apart(&mut exchange, &[1, 2, 5, 6]);
+    kill(&mut exchange, &[5, 6]);
+    put_back(&mut exchange, &witnesses[1..3]);
+    let rival = submission(&exchange, order(ANN, 0, CAT, LIMIT), ANN);
+    submit_among(&mut exchange, &witnesses[..5], &rival);
     assert_eq!(exchange.audit().balances[&CAT], 0, "two orders have five votes");
 }
