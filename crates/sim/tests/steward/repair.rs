@@ -98,7 +98,18 @@ fn a_village_does_not_keep_asking_for_a_notice_that_its_keeper_holds_for_another
     let tasks = [(10, announce(&scenario, Some("mill"), "ford"))];
     let [mut told, mut usual] = [&tasks[..], &[]].map(|tasks| play_through(&scenario, tasks, 20 * HOUR));
     assert_eq!(bodies(&scenario, &told, FAY), [""; 0]);
-    let [told, usual] = [&mut told, &mut usual].map(|it| traffic_since(&scenario, it, 2 * HOUR).1);
+    // The desk is judged apart, since it also answers relays' alarms, which come by chance.
+    let desk = scenario.handset_of(STEWARD);
+    let [told, usual] = [&mut told, &mut usual].map(|it| it.take_stock().record.frames);
+    let mut of_desk = told.iter().filter(|it| it.node == desk && it.at.as_secs() >= 10);
+    let notice = of_desk.next().unwrap();
+    assert!(of_desk.all(|it| it.at.as_secs() < 2 * HOUR || it.bytes < notice.bytes), "the desk repeats it");
+    let [told, usual] = [told, usual].map(|frames| {
+        frames
+            .iter()
+            .filter(|it| it.at.as_secs() >= 2 * HOUR && it.node != desk && !scenario.is_relay(it.node))
+            .count()
+    });
     assert!(told < usual + 40, "{told} frames against {usual}");
 }
 
