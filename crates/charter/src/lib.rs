@@ -22,6 +22,7 @@ pub mod signature;
 mod stand_in;
 pub mod stewardship;
 mod survey;
+mod tenure;
 pub mod wards;
 
 pub use address::{Address, Parcel, Urgency};
@@ -36,6 +37,7 @@ pub use path_loss::estimate_snr_db;
 pub use people::{Handset, HandsetRow, Member, MemberRow};
 pub use roster::{ByMember, Roster};
 pub use survey::{ESTIMATED_LOSS, Link, Site, Survey, heard_above};
+pub use tenure::{Tenancy, Tenure};
 
 /// If not, this build is for simulations only, and anyone can forge its signatures.
 pub const HAS_REAL_CURVES: bool = cfg!(not(feature = "stand-in"));

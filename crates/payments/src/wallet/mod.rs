@@ -28,6 +28,7 @@ mod shortfall;
 mod showings;
 mod strangers;
 mod suspicion;
+mod tenure;
 mod terms;
 mod till;
 mod today;

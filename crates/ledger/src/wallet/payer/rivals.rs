@@ -5,7 +5,7 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
-use harrow_charter::MemberId;
+use harrow_charter::{MemberId, Tenancy, Tenure};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,16 @@ impl Payer {
     pub(super) fn draw_fence_mark(&mut self, cx: &mut Context) -> u32 {
         let mark = self.draw_mark(cx);
         *self.fence_mark.insert(mark)
+    }
+
+    pub fn tenancy(&self) -> Tenancy {
+        if self.is_guest || self.is_retired {
+            Tenancy::StoodDown
+        } else if self.is_behind() {
+            Tenancy::TakingOver
+        } else {
+            Tenancy::Holds(Tenure::default())
+        }
     }
 
     /// Whether it has yet to have a takeover certified.
