@@ -2,6 +2,7 @@
 //! on only says what to change.
 
 mod map;
+mod shelf;
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -11,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::map::Disk;
+pub use self::shelf::{Rank, Shelf};
 
 /// A row on the disk cannot be read, or names a member whom the charter lacks. No machine can start from that disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
