@@ -74,6 +74,13 @@ fn differences(place: &str, then: &Value, now: &Value) -> Vec<String> {
             .flat_map(|at| differences(&format!("{place}[{at}]"), &then[at], &now[at]))
             .collect(),
         _ if then == now => Vec::new(),
+        // A time is saved in microseconds, and below that shows only how the running clock rounds.
+        (Value::Number(then), Value::Number(now))
+            if then.is_f64()
+                && then.as_f64().zip(now.as_f64()).is_some_and(|(a, b)| (a - b).abs() < 1e-6) =>
+        {
+            Vec::new()
+        }
         _ => vec![format!("{place} was {then}, and is {now}")],
     }
 }
@@ -125,11 +132,18 @@ async fn a_market_and_closed_books_of_formats_13_and_14_open_whole() {
     }
 }
 
+#[tokio::test]
+async fn a_market_and_closed_books_of_format_15_open_whole() {
+    for archive in ["15-market", "15-closings"] {
+        assert_it_opens_whole(archive).await;
+    }
+}
+
 /// A backup has no feed, and the account counts the feed's notices. An open sale may have been paid since, and the day may lack takings.
 #[tokio::test]
 async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
     let mut losses = Vec::new();
-    for exchange in ["2-market", "12-market", "13-market", "14-market"].map(Exchange::unpack) {
+    for exchange in ["2-market", "12-market", "13-market", "14-market", "15-market"].map(Exchange::unpack) {
         for (name, member) in [("bob", "bob"), ("farm", "eve")] {
             let folder = exchange.folder(name);
             let file = fs::read(folder.path().join("backup.harrow")).unwrap();
