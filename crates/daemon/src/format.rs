@@ -7,6 +7,7 @@ mod to_12;
 mod to_13;
 mod to_14;
 mod to_15;
+mod to_16;
 
 use harrow_base::disk::{Damaged, Disk};
 
@@ -30,6 +31,7 @@ pub const STEPS: &[Step] = &[
     Step { from: 12, to: 13, rewrites: to_13::REWRITES },
     Step { from: 13, to: 14, rewrites: to_14::REWRITES },
     Step { from: 14, to: 15, rewrites: to_15::REWRITES },
+    Step { from: 15, to: 16, rewrites: to_16::REWRITES },
 ];
 
 /// What this version writes.
