@@ -6,13 +6,15 @@
 //! share. The worse the congestion, the further apart the slots, and the fuller their batches.
 
 use harrow_base::Time;
-use harrow_ledger::wallet::Keyed;
+use harrow_charter::MemberId;
+use harrow_ledger::wallet::{Keyed, Payer};
 use rand::Rng;
 
-use super::attempt::{Attempt, ask_nearby};
+use super::attempt::{Attempt, ask_nearby, is_walking};
 use super::bustle::Bustle;
-use super::purse::Purse;
+use super::evidence::Evidence;
 use super::purse::shared_fence::{beginning_after, has_large_market};
+use super::till::Till;
 use crate::parameters::admission::{
     AGE_SHARE, DRY_SHORTFALL, DRY_WAIT_MAX, GATHERING, LATE_AGE, LEVEL_MAX, LEVELS_PER_STEP, LOOK,
     LULL_WAIT_MAX, NARROW_QUEUE_MAX, OFFERING, QUEUE_MAX, SLOT, SLOT_PERIOD, STALLHOLDERS_SHARE,
@@ -22,8 +24,8 @@ use crate::turn::Turn;
 
 /// Why the next payment in line does not go ahead, and when to look again.
 #[derive(Clone, Copy)]
-pub struct Hold {
-    pub until: Time,
+struct Hold {
+    until: Time,
     reason: Reason,
 }
 
@@ -34,23 +36,60 @@ enum Reason {
     Slot,
 }
 
-impl Purse {
-    pub(super) fn review_hold(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let reason = self.reason_to_hold(turn, bustle);
+pub struct Admission {
+    member: MemberId,
+    hold: Option<Hold>,
+}
+
+impl Admission {
+    pub fn new(member: MemberId) -> Self {
+        Self { member, hold: None }
+    }
+
+    /// Whether the next payment waits for the market to have room for it.
+    pub fn is_holding(&self) -> bool {
+        self.hold.is_some()
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.hold.map(|hold| hold.until)
+    }
+
+    pub fn review(
+        &mut self,
+        turn: &mut Turn,
+        payer: &Payer,
+        attempt: Option<&mut Attempt>,
+        evidence: &Evidence,
+        till: &Till,
+        bustle: &Bustle,
+    ) {
+        let reason = payer.payments().first_in_line().and_then(|(_, keyed)| {
+            let is_most_likely_paid = || is_most_likely_paid(payer, attempt.as_deref());
+            if !self.is_late(turn, payer, bustle) {
+                is_queue_too_long(turn, payer, keyed, evidence, till, bustle).then_some(Reason::Queue)
+            } else if is_most_likely_paid() && bustle.visit.awaits_neighbours(turn) {
+                Some(Reason::Neighbours)
+            } else {
+                let level = congestion(turn, keyed, is_most_likely_paid(), bustle);
+                let awaits_slot = level > 0 && self.slot_began(turn, level).is_none();
+                (awaits_slot || bustle.visit.awaits_close(turn)).then_some(Reason::Slot)
+            }
+        });
+        let reason = reason.filter(|_| may_hold(payer));
         // Those who wait for the same thing must not all go at the moment that it comes.
         let is_kept = |hold: Hold| {
-            let may_go_early = hold.reason == Reason::Neighbours || !self.may_hold();
+            let may_go_early = hold.reason == Reason::Neighbours || !may_hold(payer);
             turn.now < hold.until && reason.map_or(!may_go_early, |it| it == hold.reason)
         };
         if self.hold.is_some_and(is_kept) {
             return;
         }
-        if let (Some(Reason::Neighbours | Reason::Slot), Some(order)) = (reason, self.payer.account().signed)
-        {
+        if let (Some(Reason::Neighbours | Reason::Slot), Some(order)) = (reason, payer.account().signed) {
             ask_nearby(turn, &order);
         }
         if reason.is_none() && self.hold.is_some_and(|hold| hold.reason != Reason::Queue) {
-            self.attempt.iter_mut().for_each(|attempt| attempt.resume(turn.now));
+            attempt.into_iter().for_each(|attempt| attempt.resume(turn.now));
         }
         self.hold = reason.map(|reason| {
             let until = match reason {
@@ -65,73 +104,17 @@ impl Purse {
         });
     }
 
-    /// A member who asks to release a payment is never kept waiting. Numbers are settled in order, so the payments before it
-    /// go ahead too.
-    fn may_hold(&self) -> bool {
-        let payments = self.payer.payments();
-        payments.first_in_line().is_some()
-            && !self.payer.is_curbed()
-            && !payments.line().any(|(_, keyed)| keyed.wants_release)
-    }
-
-    fn reason_to_hold(&self, turn: &Turn, bustle: &Bustle) -> Option<Reason> {
-        let (_, keyed) = self.payer.payments().first_in_line()?;
-        let reason = if !self.is_late(turn, bustle) {
-            self.is_queue_too_long(turn, keyed, bustle).then_some(Reason::Queue)
-        } else if self.is_most_likely_paid() && bustle.visit.awaits_neighbours(turn) {
-            Some(Reason::Neighbours)
-        } else {
-            let level = self.congestion(turn, keyed, bustle);
-            let awaits_slot = level > 0 && self.slot_began(turn, level).is_none();
-            (awaits_slot || bustle.visit.awaits_close(turn)).then_some(Reason::Slot)
-        };
-        reason.filter(|_| self.may_hold())
-    }
-
-    fn is_queue_too_long(&self, turn: &Turn, keyed: &Keyed, bustle: &Bustle) -> bool {
-        let longest = if turn.is_narrow() { NARROW_QUEUE_MAX } else { QUEUE_MAX };
-        let from_takings = i128::from(keyed.purchase.amount) - self.credit_left(turn);
-        let longest = match from_takings > 0 {
-            true => longest.mul_f32(STALLHOLDERS_SHARE),
-            false => longest + turn.now.since(keyed.keyed_at).mul_f32(AGE_SHARE),
-        };
-        // Evidence costs the relays as much as ten to thirty payments, and a rush may bring takings that need none.
-        let (waited, queue_wait) = (turn.now.since(keyed.keyed_at), bustle.queue_wait(turn, self.ward));
-        let is_dry = bustle.lane(self.ward).shortfall(turn.now) > DRY_SHORTFALL && !queue_wait.is_zero();
-        let awaits_lull = (bustle.is_rush(turn.now) && waited < LULL_WAIT_MAX
-            || is_dry && waited < DRY_WAIT_MAX)
-            && self.evidence.falls_short(&self.till, self.ward, from_takings);
-        turn.carrier.is_in_crowd()
-            && self.payer.account().signed.is_none()
-            && (queue_wait > longest || awaits_lull)
-    }
-
     /// A device that is catching up with its account asks only for certificates, and may have many to ask for.
-    fn is_late(&self, turn: &Turn, bustle: &Bustle) -> bool {
+    fn is_late(&self, turn: &Turn, payer: &Payer, bustle: &Bustle) -> bool {
         let is_late = |(_, keyed): (_, &Keyed)| {
             bustle.visit.has_left_over(turn, keyed.keyed_at)
                 || turn.now.since(keyed.keyed_at) > LATE_AGE
                     && !turn.carrier.is_in_crowd()
                     && !turn.carrier.is_in_square()
         };
-        self.payer.payments().first_in_line().is_some_and(is_late)
+        payer.payments().first_in_line().is_some_and(is_late)
             && has_large_market(turn, self.member)
-            && !self.is_walking()
-    }
-
-    /// Whether every payment in line went into a market's batch, so that only the payer is still waiting.
-    fn is_most_likely_paid(&self) -> bool {
-        self.attempt.as_ref().is_some_and(Attempt::is_entrusted)
-            && self.payer.in_hand().is_some_and(|order| !order.is_claim())
-            && self.payer.payments().line().len() <= self.payer.chain().count()
-    }
-
-    /// A payee may still be waiting for a young payment, so only heavy strain holds that up.
-    fn congestion(&self, turn: &Turn, keyed: &Keyed, bustle: &Bustle) -> u32 {
-        let is_awaited = turn.now.since(keyed.keyed_at) <= LATE_AGE && !self.is_most_likely_paid();
-        let steps =
-            bustle.visit.strain(turn) + if is_awaited { -1.0 } else { f32::from(turn.carrier.is_jammed()) };
-        (libm::ceilf(steps * LEVELS_PER_STEP) as u32).min(LEVEL_MAX)
+            && !is_walking(payer)
     }
 
     /// When the spot's slot began, if one is open at this level of congestion.
@@ -143,9 +126,56 @@ impl Purse {
     }
 
     /// Until when a late order waits for the neighbours' to share its batch.
-    pub(super) fn gathers_until(&self, turn: &Turn, bustle: &Bustle) -> Option<Time> {
+    pub fn gathers_until(&self, turn: &Turn, payer: &Payer, bustle: &Bustle) -> Option<Time> {
         self.slot_began(turn, 0)
             .map(|at| at + GATHERING)
-            .filter(|&at| turn.now < at && self.is_late(turn, bustle))
+            .filter(|&at| turn.now < at && self.is_late(turn, payer, bustle))
     }
+}
+
+/// A member who asks to release a payment is never kept waiting. Numbers are settled in order, so the payments before it
+/// go ahead too.
+fn may_hold(payer: &Payer) -> bool {
+    let payments = payer.payments();
+    payments.first_in_line().is_some()
+        && !payer.is_curbed()
+        && !payments.line().any(|(_, keyed)| keyed.wants_release)
+}
+
+fn is_queue_too_long(
+    turn: &Turn,
+    payer: &Payer,
+    keyed: &Keyed,
+    evidence: &Evidence,
+    till: &Till,
+    bustle: &Bustle,
+) -> bool {
+    let ward = turn.charter.member(till.member).ward;
+    let longest = if turn.is_narrow() { NARROW_QUEUE_MAX } else { QUEUE_MAX };
+    let from_takings = i128::from(keyed.purchase.amount) - payer.credit_left(turn.charter);
+    let longest = match from_takings > 0 {
+        true => longest.mul_f32(STALLHOLDERS_SHARE),
+        false => longest + turn.now.since(keyed.keyed_at).mul_f32(AGE_SHARE),
+    };
+    // Evidence costs the relays as much as ten to thirty payments, and a rush may bring takings that need none.
+    let (waited, queue_wait) = (turn.now.since(keyed.keyed_at), bustle.queue_wait(turn, ward));
+    let is_dry = bustle.lane(ward).shortfall(turn.now) > DRY_SHORTFALL && !queue_wait.is_zero();
+    let awaits_lull = (bustle.is_rush(turn.now) && waited < LULL_WAIT_MAX || is_dry && waited < DRY_WAIT_MAX)
+        && evidence.falls_short(till, ward, from_takings);
+    turn.carrier.is_in_crowd() && payer.account().signed.is_none() && (queue_wait > longest || awaits_lull)
+}
+
+/// Whether every payment in line went into a market's batch, so that only the payer is still waiting.
+fn is_most_likely_paid(payer: &Payer, attempt: Option<&Attempt>) -> bool {
+    attempt.is_some_and(Attempt::is_entrusted)
+        && payer.in_hand().is_some_and(|order| !order.is_claim())
+        && payer.payments().line().len() <= payer.chain().count()
+}
+
+/// A payee may still be waiting for a young payment, so only heavy strain holds that up.
+fn congestion(turn: &Turn, keyed: &Keyed, is_most_likely_paid: bool, bustle: &Bustle) -> u32 {
+    let is_awaited = turn.now.since(keyed.keyed_at) <= LATE_AGE && !is_most_likely_paid;
+    let steps =
+        bustle.visit.strain(turn) + if is_awaited { -1.0 } else { f32::from(turn.carrier.is_jammed()) };
+    (libm::ceilf(steps * LEVELS_PER_STEP) as u32).min(LEVEL_MAX)
 }

@@ -4,17 +4,18 @@
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, SEATS, Urgency};
-use harrow_ledger::wallet::{Need, Payer, Step};
+use harrow_charter::{Address, SEATS, Urgency, WardId};
+use harrow_ledger::wallet::{Payer, Step};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Heard;
 use super::bustle::Bustle;
-use super::clerk::{Assurance, Handover};
-use super::purse::Purse;
+use super::clerk::Assurance;
+use super::lane::Lane;
+use super::purse::gaps::show_last;
 use crate::message::Message;
-use crate::papers::{Order, Reports, Submission};
+use crate::papers::{Order, Submission};
 use crate::rules::Objection;
 use crate::turn::{Backoff, Turn, rest_after};
 
@@ -80,6 +81,22 @@ pub struct Attempt {
     told_settled: u32,
     /// One that has had no answer, and the last try at which it is sent again as it is.
     ballot: Option<(Submission, u32)>,
+}
+
+/// What a try is to send.
+pub enum Try {
+    Order,
+    /// The opening of a further round.
+    Round,
+    Ballot(Submission),
+}
+
+/// What the witnesses' objections to a try call for.
+pub struct Setback {
+    pub is_device_behind: bool,
+    pub is_ward_behind: bool,
+    /// A seat that has not seen the funds.
+    pub doubter: Option<usize>,
 }
 
 impl Attempt {
@@ -165,6 +182,166 @@ impl Attempt {
         true
     }
 
+    /// Says whether a try is due. If the last has had no answer, a claim that `may_rest` first asks until when to rest, saying
+    /// whether it has rested already.
+    pub fn is_due(
+        &mut self,
+        turn: &mut Turn,
+        may_rest: bool,
+        rest: impl FnOnce(&mut Turn, bool) -> Option<Time>,
+    ) -> bool {
+        self.rests_until.take_if(|_| !may_rest);
+        if turn.now < self.due() {
+            return false;
+        }
+        let has_rested = self.rests_until.is_some();
+        self.rests_until = if may_rest && self.began.is_some() { rest(turn, has_rested) } else { None };
+        self.rests_until.is_none()
+    }
+
+    /// `first_round` is the signed order, unless its number is being unlocked. `None` while there is still someone to ask
+    /// what became of the last try.
+    pub fn begin_try(
+        &mut self,
+        turn: &mut Turn,
+        first_round: Option<Order>,
+        is_walking: bool,
+        bustle: &Bustle,
+    ) -> Option<Try> {
+        if first_round.is_some_and(|order| self.inquire(turn, &order, is_walking, bustle)) {
+            return None;
+        }
+        (self.tries, self.began) = (self.tries + 1, Some(turn.now));
+        (self.questions, self.ward_questions, self.is_entrusted) = (0, 0, false);
+        self.ballot.take_if(|(_, last_try)| self.tries > *last_try);
+        if first_round.is_none() && self.ballot.is_none() {
+            return Some(Try::Round);
+        }
+        self.due = turn.now + HANDOVER_WAIT;
+        Some(self.ballot.as_ref().map_or(Try::Order, |(ballot, _)| Try::Ballot(ballot.clone())))
+    }
+
+    /// Whether this try is to leave at once, in a batch of its own. It may not hurry if others are gathering.
+    pub fn goes_alone(&self, turn: &mut Turn, lane: &Lane, is_walking: bool, may_hurry: bool) -> bool {
+        let Self { tries, objections, told_settled, .. } = *self;
+        let is_owed_haste = tries == 1 && is_walking || tries == 2 && objections == 1 || told_settled > 1;
+        let is_wary = tries > WARY_FROM_TRY
+            && !lane.is_silent(turn.now)
+            && !turn.is_queueing()
+            && turn.dice.random_bool(WARY_CHANCE);
+        is_wary || is_owed_haste && may_hurry
+    }
+
+    /// The order is not tried again for as long as its clerk is seeing to it.
+    pub fn hear_assurance(&mut self, turn: &mut Turn, ward: WardId, assurance: &Assurance, bustle: &Bustle) {
+        let Some(began) = self.began else { return };
+        if bustle.may_have_queue(turn, ward) {
+            self.stalled_at = turn.now;
+        }
+        let trusted_until = (began.max(self.stalled_at) + TRUST).min(began + TRUST_MAX);
+        if assurance.is_hearsay && turn.now > trusted_until {
+            return;
+        }
+        let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
+        let grid_s = turn.allow_for_queues(self.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
+        // At a market a try costs only a place in a batch.
+        let rest =
+            if bustle.is_thronged(turn) { Duration::ZERO } else { rest_after(began.since(self.answered_at)) };
+        let earliest = (assurance.at + bustle.assurance_gap(turn, began).mul_f32(missed)).max(began + rest);
+        let on_grid = turn.carrier.date(earliest).as_secs().next_multiple_of(grid_s) + 1;
+        self.due = turn.reading_at(Time::from_secs(on_grid)) + RETRY_SPREAD.mul_f32(turn.dice.random());
+        self.questions = 0;
+        self.is_entrusted |= assurance.is_hearsay && bustle.is_thronged(turn);
+    }
+
+    /// A batch came back in which the member's order did not get five votes. `None` unless it answers the latest try.
+    pub fn hear_refusal(
+        &mut self,
+        turn: &mut Turn,
+        payer: &mut Payer,
+        heard: &Heard,
+        place: usize,
+    ) -> Option<Setback> {
+        let is_ballot = self.ballot.as_ref().is_some_and(|(it, _)| it.batch == heard.certificate.batch);
+        let is_current = self.began.is_some_and(|began| {
+            is_ballot || turn.carrier.date(began) - STAMP_SLACK <= heard.certificate.batch.stamp.time()
+        });
+        let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
+        let votes = (is_current && !objections.is_empty()).then(|| heard.verify(turn))??;
+        payer.hear_objections(votes, turn.charter);
+        self.due = turn.after_about(pause_after(self.objections, payer));
+        (self.began, self.objections) = (None, self.objections + 1);
+        (self.answered_at, self.ballot) = (turn.now, None);
+        // A chained order shares the objection to the one before it, which another batch may have settled.
+        let is_settled =
+            objections.contains(&Objection::Settled) && heard.certificate.batch.before(place).is_none();
+        self.told_settled += u32::from(is_settled);
+
+        let is_repeated = self.objections > 1;
+        let votes = heard.certificate.tally.votes.iter();
+        let doubters =
+            votes.filter(|(_, objections)| objections.get(&(place as u8)) == Some(&Objection::Funds));
+        Some(Setback {
+            is_device_behind: is_settled && (is_repeated || payer.lacks_epoch()),
+            // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
+            is_ward_behind: objections.contains(&Objection::Behind) && is_repeated,
+            doubter: doubters.choose(turn.dice).map(|(&seat, _)| seat),
+        })
+    }
+
+    /// Says whether the round has gone unanswered so often that the device may be behind.
+    pub fn open_round(&mut self, turn: &mut Turn, payer: &mut Payer, ward: WardId) -> bool {
+        let Some(opening) = payer.open_round(&mut turn.context()) else { return false };
+        let seats = turn.charter.ward(ward).seats;
+        if let Some(reports) = payer.proposer().and_then(|it| it.cause.clone()) {
+            let cause = Message::Reported { reports };
+            seats.iter().for_each(|&relay| turn.send(Address::Relay(relay), Urgency::Payment, &cause));
+        }
+        let wait = turn.allow_for_queues(self.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
+        self.due = turn.after_about(wait.max(rest_after(turn.now.since(self.answered_at))));
+        let tries = self.tries;
+        let any_seat = seats[turn.dice.random_range(0..SEATS)];
+        let to = if tries % 2 == 1 { Address::Ward(ward) } else { Address::Relay(any_seat) };
+        // Witnesses that missed the number before cannot report on this one.
+        let may_be_behind = tries.is_multiple_of(3);
+        if may_be_behind {
+            show_last(turn, payer, to, Urgency::Payment);
+        }
+        turn.send(to, Urgency::Payment, &Message::Open { opening });
+        may_be_behind
+    }
+
+    /// Returns the ballot, once a round has come to one.
+    pub fn take_step(
+        &mut self,
+        turn: &mut Turn,
+        payer: &Payer,
+        wish: &Order,
+        step: Step,
+    ) -> Option<Submission> {
+        match step {
+            Step::Wait => {}
+            Step::Reopen => self.due = turn.after_about(pause_after(self.tries, payer)),
+            Step::Fetch(votes) => {
+                for (round, seats) in votes {
+                    let Some(seat) = seats.iter().choose(turn.dice) else { continue };
+                    let to = Address::Relay(turn.charter.witnesses(wish.payer)[seat]);
+                    turn.send(
+                        to,
+                        Urgency::Payment,
+                        &Message::WantPaper { payer: wish.payer, seq: wish.seq, round },
+                    );
+                }
+            }
+            Step::Submit(submission) => {
+                (self.began, self.answered_at) = (Some(turn.now), turn.now);
+                self.ballot = Some((submission.clone(), self.tries + BALLOT_TRIES));
+                return Some(submission);
+            }
+        }
+        None
+    }
+
     fn wait(&self, backoff: Backoff) -> Duration {
         backoff.after(self.tries.saturating_sub(1))
     }
@@ -180,205 +357,7 @@ pub fn ask_nearby(turn: &mut Turn, order: &Order) {
     turn.send(Address::Nearby, Urgency::Payment, &Message::Missed { payer: order.payer, seq: order.seq });
 }
 
-impl Purse {
-    pub(super) fn is_deadlocked(&self) -> bool {
-        self.payer.proposer().is_some_and(|it| it.is_deadlocked)
-    }
-
-    pub(super) fn tend_attempt(&mut self, turn: &mut Turn, bustle: &Bustle) {
-        let first_round = match self.payer.poll_need() {
-            Some(Need::Certify(order)) => Some(order),
-            Some(Need::Unlock) => None,
-            None => return self.attempt = None,
-        };
-        let (is_walking, gathers_until) = (self.is_walking(), self.gathers_until(turn, bustle));
-        let may_rest = self.is_claim_unhurried(turn, bustle);
-        let attempt = self.attempt.get_or_insert(Attempt::new(turn.now.max(self.listens_until)));
-        attempt.rests_until.take_if(|_| !may_rest);
-        if turn.now < attempt.due() {
-            return;
-        }
-        if may_rest && attempt.began.is_some() {
-            let has_rested = attempt.rests_until.is_some();
-            let until = self.rest_claim(turn, bustle, has_rested);
-            self.attempt.iter_mut().for_each(|it| it.rests_until = until);
-        } else {
-            attempt.rests_until = None;
-        }
-        let Some(attempt) = self.attempt.as_mut().filter(|it| it.rests_until.is_none()) else { return };
-        if first_round.is_some_and(|order| attempt.inquire(turn, &order, is_walking, bustle)) {
-            return;
-        }
-        (attempt.tries, attempt.began) = (attempt.tries + 1, Some(turn.now));
-        (attempt.questions, attempt.ward_questions, attempt.is_entrusted) = (0, 0, false);
-        let Attempt { tries, objections, told_settled, .. } = *attempt;
-        attempt.ballot.take_if(|(_, last_try)| tries > *last_try);
-        if first_round.is_none() && attempt.ballot.is_none() {
-            return self.open_round(turn);
-        }
-        attempt.due = turn.now + HANDOVER_WAIT;
-        if let Some((ballot, _)) = &attempt.ballot {
-            return self.handover = Some(Handover::Ballot(ballot.clone()));
-        }
-        if tries > 1 {
-            self.prove_funds(turn);
-        }
-        self.sign_ahead(turn);
-        let lane = bustle.lane(self.ward);
-        let is_owed_haste = tries == 1 && is_walking || tries == 2 && objections == 1 || told_settled > 1;
-        let is_wary = tries > WARY_FROM_TRY
-            && !lane.is_silent(turn.now)
-            && !turn.is_queueing()
-            && turn.dice.random_bool(WARY_CHANCE);
-        let is_alone = is_wary || is_owed_haste && !bustle.is_thronged(turn) && gathers_until.is_none();
-        self.hand_over(turn, is_alone, tries == 1, gathers_until);
-    }
-
-    /// Chains on any payments that have been keyed in since the order went to a clerk, so that they catch the same batch.
-    pub(super) fn lengthen_order(&mut self, turn: &mut Turn) {
-        let before = self.payer.account().ahead.len();
-        if self.attempt.is_some() && !self.payer.is_unlocking() && self.handover.is_none() {
-            self.sign_ahead(turn);
-            if self.payer.account().ahead.len() > before {
-                self.hand_over(turn, false, true, None);
-            }
-        }
-    }
-
-    /// Since the first payment in line was keyed in.
-    fn waited(&self, now: Time) -> Duration {
-        self.payer.payments().first_in_line().map_or(Duration::ZERO, |(_, keyed)| now.since(keyed.keyed_at))
-    }
-
-    fn hand_over(&mut self, turn: &Turn, is_alone: bool, is_first_try: bool, gathers_until: Option<Time>) {
-        let Some(order) = self.payer.offer(turn.charter) else { return };
-        let waited = self.waited(turn.now);
-        let for_claim = self.appointment.filter(|it| it.offer_at <= turn.now && order.order.is_claim());
-        let shared_until = gathers_until.or(for_claim.map(|it| it.leaves_at)).filter(|&at| turn.now < at);
-        self.handover = Some(Handover::Order { order, is_alone, is_first_try, waited, shared_until });
-    }
-
-    /// The order is not tried again for as long as its clerk is seeing to it.
-    pub(super) fn hear_assurance(&mut self, turn: &mut Turn, assurance: &Assurance, bustle: &Bustle) {
-        let Some(attempt) = &mut self.attempt else { return };
-        let Some(began) = attempt.began else { return };
-        if bustle.may_have_queue(turn, self.ward) {
-            attempt.stalled_at = turn.now;
-        }
-        let trusted_until = (began.max(attempt.stalled_at) + TRUST).min(began + TRUST_MAX);
-        if assurance.is_hearsay && turn.now > trusted_until {
-            return;
-        }
-        let missed = if assurance.is_hearsay { ASSURANCES_MISSED } else { 1.0 };
-        let grid_s = turn.allow_for_queues(attempt.wait(RETRY_GRID)).min(SLOW_ANSWER_WAIT).as_secs();
-        // At a market a try costs only a place in a batch.
-        let rest = if bustle.is_thronged(turn) {
-            Duration::ZERO
-        } else {
-            rest_after(began.since(attempt.answered_at))
-        };
-        let earliest = (assurance.at + bustle.assurance_gap(turn, began).mul_f32(missed)).max(began + rest);
-        let on_grid = turn.carrier.date(earliest).as_secs().next_multiple_of(grid_s) + 1;
-        attempt.due = turn.reading_at(Time::from_secs(on_grid)) + RETRY_SPREAD.mul_f32(turn.dice.random());
-        attempt.questions = 0;
-        attempt.is_entrusted |= assurance.is_hearsay && bustle.is_thronged(turn);
-    }
-
-    /// A batch came back in which the member's order did not get five votes.
-    pub(super) fn hear_refusal(&mut self, turn: &mut Turn, heard: &Heard, place: usize) {
-        let Some(attempt) = &mut self.attempt else { return };
-        let is_ballot = attempt.ballot.as_ref().is_some_and(|(it, _)| it.batch == heard.certificate.batch);
-        let is_current = attempt.began.is_some_and(|began| {
-            is_ballot || turn.carrier.date(began) - STAMP_SLACK <= heard.certificate.batch.stamp.time()
-        });
-        let objections: Vec<_> = heard.certificate.tally.objections_to(place).collect();
-        let Some(votes) = (is_current && !objections.is_empty()).then(|| heard.verify(turn)).flatten() else {
-            return;
-        };
-        self.payer.hear_objections(votes, turn.charter);
-        attempt.due = turn.after_about(pause_after(attempt.objections, &self.payer));
-        (attempt.began, attempt.objections) = (None, attempt.objections + 1);
-        (attempt.answered_at, attempt.ballot) = (turn.now, None);
-        // A chained order shares the objection to the one before it, which another batch may have settled.
-        let is_settled =
-            objections.contains(&Objection::Settled) && heard.certificate.batch.before(place).is_none();
-        attempt.told_settled += u32::from(is_settled);
-
-        let is_repeated = attempt.objections > 1;
-        if is_settled && (is_repeated || self.payer.lacks_epoch()) {
-            self.catch_up(turn.now);
-        }
-        let votes = heard.certificate.tally.votes.iter();
-        let doubters =
-            votes.filter(|(_, objections)| objections.get(&(place as u8)) == Some(&Objection::Funds));
-        if let Some((&seat, _)) = doubters.choose(turn.dice) {
-            self.evidence.doubt(turn, &self.till, self.ward, turn.charter.ward(self.ward).seats[seat]);
-            self.prove_funds(turn);
-        }
-        // The first time, the witnesses will have asked each other, and every payer of the batch has the same to show.
-        if objections.contains(&Objection::Behind) && is_repeated {
-            self.show_last(turn, Address::Ward(self.ward), Urgency::Payment);
-        }
-    }
-
-    fn open_round(&mut self, turn: &mut Turn) {
-        let Some(attempt) = &mut self.attempt else { return };
-        let Some(opening) = self.payer.open_round(&mut turn.context()) else { return };
-        let seats = turn.charter.ward(self.ward).seats;
-        if let Some(reports) = self.payer.proposer().and_then(|it| it.cause.clone()) {
-            let cause = Message::Reported { reports };
-            seats.iter().for_each(|&relay| turn.send(Address::Relay(relay), Urgency::Payment, &cause));
-        }
-        let wait = turn.allow_for_queues(attempt.wait(REPORTS_WAIT)).min(SLOW_ANSWER_WAIT);
-        attempt.due = turn.after_about(wait.max(rest_after(turn.now.since(attempt.answered_at))));
-        let tries = attempt.tries;
-        let any_seat = seats[turn.dice.random_range(0..SEATS)];
-        let to = if tries % 2 == 1 { Address::Ward(self.ward) } else { Address::Relay(any_seat) };
-        // Witnesses that missed the number before cannot report on this one.
-        if tries % 3 == 0 {
-            self.show_last(turn, to, Urgency::Payment);
-            self.catch_up(turn.now);
-        }
-        turn.send(to, Urgency::Payment, &Message::Open { opening });
-    }
-
-    pub(super) fn hear_reports(&mut self, turn: &mut Turn, reports: &Reports) {
-        if let Some(step) = self.payer.hear_reports(&turn.context(), reports) {
-            self.take_step(turn, step);
-        }
-    }
-
-    /// Says whether the paper was one that this purse was waiting for.
-    pub(super) fn hear_paper(&mut self, turn: &mut Turn, paper: &Submission) -> bool {
-        let Some(step) = self.payer.hear_paper(&turn.context(), paper) else { return false };
-        self.take_step(turn, step);
-        true
-    }
-
-    fn take_step(&mut self, turn: &mut Turn, step: Step) {
-        let (Some(wish), Some(attempt)) = (self.payer.wish(), &mut self.attempt) else { return };
-        match step {
-            Step::Wait => {}
-            Step::Reopen => attempt.due = turn.after_about(pause_after(attempt.tries, &self.payer)),
-            Step::Fetch(votes) => {
-                for (round, seats) in votes {
-                    let Some(seat) = seats.iter().choose(turn.dice) else { continue };
-                    let to = Address::Relay(turn.charter.ward(self.ward).seats[seat]);
-                    turn.send(
-                        to,
-                        Urgency::Payment,
-                        &Message::WantPaper { payer: wish.payer, seq: wish.seq, round },
-                    );
-                }
-            }
-            Step::Submit(submission) => {
-                (attempt.began, attempt.answered_at) = (Some(turn.now), turn.now);
-                if submission.batch.orders[0] != wish {
-                    self.finishing = Some(submission.batch.orders[0]);
-                }
-                attempt.ballot = Some((submission.clone(), attempt.tries + BALLOT_TRIES));
-                self.handover = Some(Handover::Ballot(submission));
-            }
-        }
-    }
+/// Whether the device is most likely still behind, and only signs to be told the next certificate.
+pub fn is_walking(payer: &Payer) -> bool {
+    payer.account().last_was_foreign && payer.account().claimed.is_none()
 }

@@ -49,22 +49,22 @@ pub use harrow_ledger::wallet::restoring::has_own_past;
 pub use harrow_ledger::wallet::{Memory, SaleOpening, Tick, open_account};
 
 use self::bustle::Bustle;
-use self::clerk::Clerk;
+use self::clerk::{Assurance, Clerk, Handover};
 pub use self::client::{
     Notice, Novelty, Obstacle, Outcome, PayError, Payment, Purchase, Taking, Terms, Waiting,
 };
 use self::gossip::Gossip;
 pub use self::links::LinkedOrder;
-use self::purse::Purse;
 pub use self::purse::day::{Day, midnight_before};
 pub use self::purse::refunds::Refunds;
 pub use self::purse::restoring::{add_tills, mark_as_restored, owners};
+use self::purse::{Hearing, Purse};
 pub use self::sales::SALES_KEPT;
 use self::strangers::Strangers;
 use self::today::Today;
 use crate::message::{Load, Message, Ticket};
 pub use crate::papers::PaidFor;
-use crate::papers::{Certificate, NOTE_BYTES_MAX, Order, Record, Verified};
+use crate::papers::{Certificate, NOTE_BYTES_MAX, Order, Record, Submission, Verified};
 use crate::turn::Turn;
 
 /// About what it takes to call the roll, send a batch and call out its certificate.
@@ -207,9 +207,12 @@ impl Wallet {
                 self.clerks.first().map_or(0.0, |it| self.bustle.lane(it.ward).shortfall(turn.now));
             self.bustle.visit.hear_trade(turn, shortfall);
         }
-        let mut mattered = false;
+        let (mut mattered, mut ballots, mut assurances) = (false, Vec::new(), Vec::new());
         for clerk in &mut self.clerks {
-            mattered |= clerk.handle_message(turn, from, message, &mut self.bustle);
+            if let Some(heard) = clerk.handle_message(turn, from, message, &mut self.bustle) {
+                assurances.extend(heard);
+                mattered = true;
+            }
         }
         for purse in &mut self.purses {
             // What concerns this member alone may have come by relays.
@@ -217,7 +220,11 @@ impl Wallet {
             if is_for_other || matches!(message, Message::Receipts { .. }) {
                 purse.deliveries.overhear(turn, &purse.payer, from);
             }
-            mattered |= purse.handle_message(turn, from, message);
+            let hearing = purse.handle_message(turn, from, message);
+            mattered |= !matches!(hearing, Hearing::NotOurs);
+            if let Hearing::Ballot(ballot) = hearing {
+                ballots.push((purse.member, ballot));
+            }
         }
         if let Message::Missed { payer, seq } | Message::WantReceipt { payer, seq, .. } = message {
             mattered |= self.bustle.visit.is_over(turn) && self.gossip.hear_question(turn, *payer, *seq);
@@ -268,7 +275,7 @@ impl Wallet {
             _ => {}
         }
         if mattered {
-            self.handle_timeout(turn);
+            self.advance(turn, ballots, &assurances);
         }
         mattered
     }
@@ -302,6 +309,16 @@ impl Wallet {
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
+        self.advance(turn, Vec::new(), &[]);
+    }
+
+    /// Does whatever is due. The ballots and the assurances are those that a message has just brought about.
+    fn advance(
+        &mut self,
+        turn: &mut Turn,
+        mut ballots: Vec<(MemberId, Submission)>,
+        assurances: &[Assurance],
+    ) {
         self.gossip.handle_timeout(turn);
         self.bustle.visit.note_market_day(turn);
         let is_stallholder =
@@ -313,20 +330,24 @@ impl Wallet {
         for clerk in &mut self.clerks {
             let ward = clerk.ward;
             for purse in self.purses.iter_mut().filter(|purse| purse.ward == ward) {
-                purse.advance(turn, &self.bustle);
-                if clerk.is_gathering(turn.now, purse.member) {
-                    purse.lengthen_order(turn);
+                let ballot = ballots.extract_if(.., |(payer, _)| *payer == purse.member).next();
+                let mut handover =
+                    purse.advance(turn, &self.bustle).or(ballot.map(|(_, it)| Handover::Ballot(it)));
+                if handover.is_none() && clerk.is_gathering(turn.now, purse.member) {
+                    handover = purse.lengthen_order(turn);
                 }
-                if let Some(handover) = purse.handover.take() {
+                if let Some(handover) = handover {
                     clerk.take(turn, handover, is_reluctant, &mut self.bustle);
-                } else if purse.attempt.is_none() || purse.hold.is_some() {
+                } else if !purse.wants_clerk() {
                     clerk.withdraw(purse.member);
                 }
             }
-            clerk.handle_timeout(turn, &mut self.bustle);
-            for assurance in clerk.assurances.drain(..) {
-                if let Some(purse) = self.purses.iter_mut().find(|purse| purse.member == assurance.payer) {
-                    purse.hear_assurance(turn, &assurance, &self.bustle);
+            let own = clerk.handle_timeout(turn, &mut self.bustle);
+            for assurance in assurances.iter().chain(&own) {
+                if let Some(purse) =
+                    self.purses.iter_mut().find(|it| it.member == assurance.payer && it.ward == ward)
+                {
+                    purse.hear_assurance(turn, assurance, &self.bustle);
                 }
             }
         }
@@ -340,10 +361,7 @@ impl Wallet {
 
     /// The charter has changed, and with it perhaps a payee's key or a member's limit.
     pub fn handle_amendment(&mut self, turn: &mut Turn) {
-        for purse in &mut self.purses {
-            purse.payer.handle_amendment(turn.charter);
-            purse.review_return(turn);
-        }
+        self.purses.iter_mut().for_each(|purse| purse.handle_amendment(turn));
         self.hear_strangers_again(turn);
         self.handle_timeout(turn);
     }
@@ -373,7 +391,7 @@ impl Wallet {
 
     /// Whether a certificate may be called out for it at any moment.
     pub fn is_trading(&self) -> bool {
-        self.must_listen || self.purses.iter().any(|purse| purse.attempt.is_some())
+        self.must_listen || self.purses.iter().any(Purse::is_ordering)
     }
 
     pub fn is_rush(&self, now: Time) -> bool {
@@ -480,6 +498,11 @@ impl Wallet {
     /// The members whose open number no key can settle.
     pub fn deadlocked(&self) -> impl Iterator<Item = MemberId> {
         self.purses.iter().filter(|purse| purse.is_deadlocked()).map(|purse| purse.member)
+    }
+
+    /// The members whose payments wait, by a witness's word, for the certificate of an earlier one.
+    pub fn awaiting_lost_records(&self) -> impl Iterator<Item = MemberId> {
+        self.purses.iter().filter(|purse| purse.awaits_lost_record()).map(|purse| purse.member)
     }
 
     /// Whether nothing is pending, and the balances are known to be true.

@@ -67,15 +67,16 @@ impl Clerk {
         self.sent.last_mut().expect("it was just dispatched").is_restamped = true;
     }
 
-    pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
-        let now = turn.now;
+    pub(super) fn send_due(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> Vec<Assurance> {
+        let (now, mut assurances) = (turn.now, Vec::new());
         self.sent.retain(|sent| sent.is_remembered(now));
         for sent in self.sent.iter_mut().filter(|sent| sent.due() <= now) {
             if sent.handle_timeout(turn, bustle) {
                 let payers = sent.submission.batch.chains().map(|chain| chain[0].payer);
-                self.assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
+                assurances.extend(payers.map(|payer| Assurance { payer, at: now, is_hearsay: false }));
             }
         }
+        assurances
     }
 
     /// Says whether the payer's order is in hand here, in which case its payers are soon told so again.

@@ -53,13 +53,12 @@ pub struct Clerk {
     entrusted: Vec<Entrusted>,
     sent: Vec<Sent>,
     calls: Calls,
-    pub assurances: Vec<Assurance>,
 }
 
 impl Clerk {
     pub fn new(ward: WardId) -> Self {
-        let (entrusted, sent, calls, assurances) = Default::default();
-        Self { ward, room: Room::new(ward), is_first_try: true, entrusted, sent, calls, assurances }
+        let (entrusted, sent, calls) = Default::default();
+        Self { ward, room: Room::new(ward), is_first_try: true, entrusted, sent, calls }
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -124,14 +123,15 @@ impl Clerk {
         self.sent.iter_mut().for_each(|sent| sent.hurry(now));
     }
 
-    /// Says whether the message may have concerned this clerk.
+    /// `None` if the message cannot have concerned this clerk.
     pub fn handle_message(
         &mut self,
         turn: &mut Turn,
         from: Address,
         message: &Message,
         bustle: &mut Bustle,
-    ) -> bool {
+    ) -> Option<Vec<Assurance>> {
+        let mut assurances = Vec::new();
         match message {
             Message::Offer { order, is_reluctant, can_wait_s } => {
                 self.brief_room(turn, bustle);
@@ -142,7 +142,7 @@ impl Clerk {
                 self.brief_room(turn, bustle);
                 let fills_at = turn.now + bustle.time_to_fill(turn.now, self.ward, call.orders);
                 for entrusted in self.room.hear_roll_call(turn, from, call, fills_at) {
-                    self.assurances.push(Assurance {
+                    assurances.push(Assurance {
                         payer: entrusted.payer,
                         at: entrusted.closes_at,
                         is_hearsay: true,
@@ -160,11 +160,11 @@ impl Clerk {
                 return self.hear_of_queue(turn.now, from, None);
             }
             Message::Missed { payer, seq } => {
-                return self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq);
+                return (self.reassure(*payer) | self.calls.hear_missed(turn, *payer, *seq)).then(Vec::new);
             }
             Message::Spoiled { batch } => self.weed(turn, *batch),
             Message::Misdated { batch, stamp } => self.restamp(turn, *batch, *stamp),
-            Message::Cry { certificate, .. } => return self.strike_off(turn, certificate),
+            Message::Cry { certificate, .. } => return self.strike_off(turn, certificate).then(Vec::new),
             // A witness answered for some order of a batch that was sent, and its payer may not have heard.
             Message::Show { record: Record::Certificate(certificate) }
                 if matches!(from, Address::Relay(_)) && certificate.batch.ward == self.ward =>
@@ -177,9 +177,9 @@ impl Clerk {
                     self.calls.add(turn.now, certificate.clone(), None);
                 }
             }
-            _ => return false,
+            _ => return None,
         }
-        true
+        Some(assurances)
     }
 
     fn brief_room(&mut self, turn: &Turn, bustle: &Bustle) {
@@ -190,7 +190,8 @@ impl Clerk {
     }
 
     /// Batches leave oldest first. So while older ones are leaving, a clerk need not say that its own still waits.
-    fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Time>) -> bool {
+    fn hear_of_queue(&mut self, now: Time, clerk: Address, departed: Option<Time>) -> Option<Vec<Assurance>> {
+        let mut assurances = Vec::new();
         for entrusted in &mut self.entrusted {
             let is_behind = departed.is_some_and(|stamped_at| stamped_at <= entrusted.closes_at);
             if entrusted.clerk == clerk {
@@ -200,18 +201,19 @@ impl Clerk {
                 continue;
             }
             let at = now.max(entrusted.closes_at);
-            self.assurances.push(Assurance { payer: entrusted.payer, at, is_hearsay: true });
+            assurances.push(Assurance { payer: entrusted.payer, at, is_hearsay: true });
         }
-        !self.assurances.is_empty()
+        (!assurances.is_empty()).then_some(assurances)
     }
 
-    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) {
+    pub fn handle_timeout(&mut self, turn: &mut Turn, bustle: &mut Bustle) -> Vec<Assurance> {
         self.brief_room(turn, bustle);
         self.room.handle_timeout(turn);
         if let Some(orders) = self.room.closed.take() {
             self.dispatch_orders(turn, orders);
         }
-        self.send_due(turn, bustle);
+        let assurances = self.send_due(turn, bustle);
         self.calls.handle_timeout(turn);
+        assurances
     }
 }

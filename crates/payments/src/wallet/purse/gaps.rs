@@ -1,20 +1,22 @@
 //! A ward that has gone on from one survivor's disk may lack numbers that this device has seen settled, and then votes
 //! for nothing of the account's. A witness names one of them, and the device sees to it that the ward is shown it.
+//! A witness also nudges a device about one number that it has not seen settled.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table};
+use harrow_base::{Duration, Time};
 use harrow_charter::{Address, Charter, MemberId, Urgency};
+use harrow_ledger::wallet::Payer;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::{LINE_MAX, NUDGE_GAP, Purse};
+use super::LINE_MAX;
 use crate::message::Message;
 use crate::papers::{Certificate, Record};
 use crate::rules::Seq;
 use crate::turn::Turn;
-use crate::wallet::Wallet;
 use crate::wallet::attempt::Attempt;
 
 const SPARES: Table<MemberId, Vec<Certificate>> = Table::new(0x5a);
@@ -23,32 +25,78 @@ const SPARES_MAX: usize = 16;
 const PAYEES_ASKED: usize = 4;
 /// One more is drawn from up to a whole line of payments further back, and most often from the nearest.
 const FURTHER_DOUBLINGS: u32 = LINE_MAX.ilog2();
+/// A nudge is not authenticated, so it is heeded only this often.
+const NUDGE_GAP: Duration = Duration::from_secs(240);
+/// In a jam the nudges of all seven seats come hours late, and a certificate that reaches one seat serves them all. So the
+/// same one is shown only this often.
+const JAM_SHOW_GAP: Duration = Duration::from_secs(12 * 3600);
 
-pub(super) fn load_spares(
+pub(super) struct Gaps {
     member: MemberId,
-    disk: &Disk,
-    charter: &Charter,
-) -> Result<Vec<Certificate>, Damaged> {
-    let spares = SPARES.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
-    let is_sound = spares.iter().flat_map(|it| &it.batch.orders).all(|order| order.is_listed(charter));
-    if is_sound { Ok(spares) } else { Err(SPARES.damaged()) }
+    /// The latest that no payee can be asked for, oldest first.
+    spare_certificates: Vec<Certificate>,
+    /// The account's next number when a witness last said that it lacks an earlier one.
+    named_at: Option<Seq>,
+    nudged_at: Option<Time>,
+    /// When a nudge was last answered with a certificate, and the account's next number then.
+    shown_for_nudge: Option<(Time, Seq)>,
 }
 
-impl Wallet {
-    /// The members whose payments wait, by a witness's word, for the certificate of an earlier one.
-    pub fn awaiting_lost_records(&self) -> impl Iterator<Item = MemberId> {
-        let waits = |it: &&Purse| it.is_stuck() && it.gap_named_at == Some(it.payer.account().next);
-        self.purses.iter().filter(waits).map(|it| it.member)
+pub fn show_last(turn: &mut Turn, payer: &Payer, to: Address, urgency: Urgency) {
+    for record in payer.last_records() {
+        turn.send(to, urgency, &Message::Show { record });
     }
 }
 
-impl Purse {
-    fn is_stuck(&self) -> bool {
-        self.attempt.as_ref().is_some_and(Attempt::is_repeated)
+impl Gaps {
+    pub fn load(member: MemberId, disk: &Disk, charter: &Charter) -> Result<Self, Damaged> {
+        let spare_certificates = SPARES.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default();
+        if !spare_certificates.iter().flat_map(|it| &it.batch.orders).all(|order| order.is_listed(charter)) {
+            return Err(SPARES.damaged());
+        }
+        Ok(Self { member, spare_certificates, named_at: None, nudged_at: None, shown_for_nudge: None })
+    }
+
+    /// Whether a witness has said that it lacks a number before the open one.
+    pub fn is_named(&self, payer: &Payer) -> bool {
+        self.named_at == Some(payer.account().next)
+    }
+
+    /// Says whether a witness's word is to be heeded now, and if so notes that one was.
+    fn heeds(&mut self, now: Time) -> bool {
+        let is_heeded = self.nudged_at.is_none_or(|at| now.since(at) >= NUDGE_GAP);
+        if is_heeded {
+            self.nudged_at = Some(now);
+        }
+        is_heeded
+    }
+
+    /// Says whether it takes a claim to put the ward at rest.
+    pub fn hear_nudge(&mut self, turn: &mut Turn, payer: &Payer, witness: Address, seq: Seq) -> bool {
+        let account = payer.account();
+        if !self.heeds(turn.now) {
+            return false;
+        } else if seq >= account.next {
+            // A device that is at work on that number already will hear of any rival from the ward.
+            return seq > account.next || payer.in_hand().is_none();
+        }
+        let is_recent = |(at, next)| next == account.next && turn.now.since(at) < JAM_SHOW_GAP;
+        let is_in_queue = turn.is_any_jam_on() && self.shown_for_nudge.is_some_and(is_recent);
+        if !matches!(witness, Address::Relay(_)) || is_in_queue {
+            return false;
+        }
+        let follows_guest = account.last_order(self.member).is_some_and(|it| it.is_from_guest());
+        if self.shown_for_nudge.take_if(|(_, next)| follows_guest && *next == account.next).is_some() {
+            // Showing did not help, so a guest has claimed the open number since, and gone.
+            return true;
+        }
+        self.shown_for_nudge = Some((turn.now, account.next));
+        show_last(turn, payer, witness, Urgency::Errand);
+        false
     }
 
     /// For an order that has no payee, or that is for no request of this device's.
-    pub(super) fn keep_spare(&mut self, turn: &mut Turn, certificate: &Certificate) {
+    pub fn keep_spare(&mut self, turn: &mut Turn, certificate: &Certificate) {
         let spares = &mut self.spare_certificates;
         spares.push(certificate.clone());
         spares.drain(..spares.len().saturating_sub(SPARES_MAX));
@@ -56,27 +104,27 @@ impl Purse {
     }
 
     /// The witness's word is not authenticated, so it is heeded only while an order is stuck, and as seldom as a nudge.
-    pub(super) fn fill_gap(&mut self, turn: &mut Turn, seq: Seq) {
-        if !self.is_stuck() || self.nudged_at.is_some_and(|at| turn.now.since(at) < NUDGE_GAP) {
+    pub fn fill(&mut self, turn: &mut Turn, own: &Payer, attempt: &mut Attempt, seq: Seq) {
+        if !attempt.is_repeated() || !self.heeds(turn.now) {
             return;
         }
-        (self.nudged_at, self.gap_named_at) = (Some(turn.now), Some(self.payer.account().next));
-        self.attempt.iter_mut().for_each(|it| it.await_missing_record(turn));
-        let payer = self.member;
+        self.named_at = Some(own.account().next);
+        attempt.await_missing_record(turn);
+        let (payer, ward) = (self.member, turn.charter.member(self.member).ward);
         let mut others = BTreeSet::new();
         for spare in &self.spare_certificates {
             for (_, order) in spare.certified().filter(|(_, it)| it.payer == payer && it.seq >= seq) {
                 if order.seq == seq {
                     let record = Record::Certificate(spare.clone());
-                    return turn.send(Address::Ward(self.ward), Urgency::Text, &Message::Show { record });
+                    return turn.send(Address::Ward(ward), Urgency::Text, &Message::Show { record });
                 } else if order.payment().is_none() || order.is_from_guest() {
                     others.insert(order.seq);
                 }
             }
         }
         // No request keeps its number, so the payee is found by counting back. That can go a little too far.
-        let back = (self.payer.account().next.saturating_sub(seq) as usize).saturating_sub(others.len());
-        let all = self.payer.payments().oldest_first();
+        let back = (own.account().next.saturating_sub(seq) as usize).saturating_sub(others.len());
+        let all = own.payments().oldest_first();
         let paid = all.iter().rev().filter(|(_, keyed)| keyed.is_paid());
         let payees = Vec::from_iter(paid.map(|(_, keyed)| turn.charter.member(keyed.purchase.payee).handset));
         let mut asked = BTreeSet::new();

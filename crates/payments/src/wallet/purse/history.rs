@@ -3,12 +3,11 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Address, SEATS};
-use harrow_ledger::wallet::{CaughtUp, HistoryReader};
+use harrow_charter::{Address, MemberId, SEATS};
+use harrow_ledger::wallet::{CaughtUp, HistoryReader, Payer};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::Purse;
 use crate::message::{Message, Nonce, Request, Try};
 use crate::papers::{Bypass, HistoryAnswer, SignedOrder};
 use crate::parameters::checks::{CONGESTED_GAP, TRIES_BEFORE_PASSING};
@@ -16,8 +15,8 @@ use crate::parameters::history::{LISTING_GAP, RECOUNT_GAP, REQUERY_DELAY};
 use crate::query::{self, Query};
 use crate::rules::VOUCHERS;
 use crate::turn::{Turn, earliest};
-use crate::wallet::Heard;
-use crate::wallet::bustle::Bustle;
+use crate::wallet::deliveries::Deliveries;
+use crate::wallet::till::Till;
 
 #[derive(Default)]
 pub(super) struct HistoryQueries {
@@ -30,20 +29,6 @@ pub(super) struct HistoryQueries {
     /// For the certificates of the payments that it has found there and must see receipted.
     certificates: Option<Query>,
     recount_at: Option<Time>,
-}
-
-impl HistoryQueries {
-    pub fn due(&self) -> Option<Time> {
-        let queries = earliest(
-            [self.catching_up, self.tracing, self.listing, self.certificates].map(|it| Some(it?.due)),
-        );
-        earliest([queries, self.recount_at])
-    }
-
-    /// A claim or an order of this run is certified, so the device is at the head of the account.
-    pub fn note_caught_up(&mut self) {
-        self.catching_up = None;
-    }
 }
 
 /// In a jam, a query that has gone unanswered for most of an hour is repeated as seldom as a check, however urgent.
@@ -72,68 +57,81 @@ fn ask(turn: &mut Turn, reader: &mut HistoryReader, attempt: Try) {
     }
 }
 
-impl Purse {
+impl HistoryQueries {
+    pub fn due(&self) -> Option<Time> {
+        let queries = earliest(
+            [self.catching_up, self.tracing, self.listing, self.certificates].map(|it| Some(it?.due)),
+        );
+        earliest([queries, self.recount_at])
+    }
+
+    /// A claim or an order of this run is certified, so the device is at the head of the account.
+    pub fn note_caught_up(&mut self) {
+        self.catching_up = None;
+    }
+
     /// The device is blank, or seems to be more than a number behind, or behind numbers whose certificates have been dropped.
-    pub(in crate::wallet) fn catch_up(&mut self, now: Time) {
-        self.history.catching_up.get_or_insert(Query::at(now)).hurry(now);
+    pub fn catch_up(&mut self, now: Time) {
+        self.catching_up.get_or_insert(Query::at(now)).hurry(now);
     }
 
     /// The sum that a bypass holds back is freed if a certificate for less turns up, at a number that the device has passed or
     /// never saw. So where there may be a bypass, it reads the sum spent from the history now and then.
-    fn recount(&mut self, turn: &mut Turn) {
-        let HistoryQueries { catching_up, recount_at, .. } = &mut self.history;
-        if self.is_guest || self.payer.is_retired() || Bypass::allowance(self.member, turn.charter) == 0 {
+    fn recount(&mut self, turn: &mut Turn, payer: &Payer, till: &Till) {
+        let Self { catching_up, recount_at, .. } = self;
+        if till.is_guest || payer.is_retired() || Bypass::allowance(till.member, turn.charter) == 0 {
             *recount_at = None;
         } else if recount_at.is_none() {
             *recount_at = Some(turn.now + RECOUNT_GAP.mul_f32(turn.dice.random()));
         } else if *recount_at <= Some(turn.now) {
             *recount_at = Some(turn.now + RECOUNT_GAP);
-            if self.payer.is_open_number_free() && !turn.carrier.is_in_crowd() {
+            if payer.is_open_number_free() && !turn.carrier.is_in_crowd() {
                 catching_up.get_or_insert(Query::at(turn.now));
             }
         }
     }
 
-    pub(super) fn tend_history(&mut self, turn: &mut Turn) {
-        self.recount(turn);
-        let HistoryQueries { catching_up, tracing, listing, .. } = &mut self.history;
-        let (last_trace, is_trace_urgent) = (tracing.take(), self.payer.is_trace_urgent());
+    pub fn handle_timeout(&mut self, turn: &mut Turn, payer: &mut Payer, till: &Till, not_before: Time) {
+        self.recount(turn, payer, till);
+        let Self { catching_up, tracing, listing, .. } = self;
+        let (last_trace, is_trace_urgent) = (tracing.take(), payer.is_trace_urgent());
         // Answers are tagged for the account's present key.
-        if self.payer.is_retired() {
+        if payer.is_retired() {
             (*catching_up, *listing) = (None, None);
         } else if let Some(query) = catching_up {
-            let reader = self.payer.catch_up();
+            let reader = payer.catch_up();
             if reader.take_change() {
-                query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
+                query.follow_up(not_before.max(turn.now + REQUERY_DELAY));
             }
             poll(turn, query).inspect(|&attempt| ask(turn, reader, attempt));
             *listing = None;
-        } else if let Some(reader) = self.payer.trace() {
+        } else if let Some(reader) = payer.trace() {
             let last = last_trace.filter(|it| it.is_urgent() == is_trace_urgent);
-            let query = tracing.insert(last.unwrap_or(Query::at(turn.now.max(self.listens_until))));
+            let query = tracing.insert(last.unwrap_or(Query::at(turn.now.max(not_before))));
             if is_trace_urgent {
                 query.hurry(query.due);
                 if reader.take_change() {
-                    query.follow_up(self.listens_until.max(turn.now + REQUERY_DELAY));
+                    query.follow_up(not_before.max(turn.now + REQUERY_DELAY));
                 }
             }
             poll(turn, query).inspect(|&attempt| ask(turn, reader, attempt));
             *listing = None;
-        } else if let Some(reader) = self.payer.list_past().filter(|_| !self.is_guest) {
+        } else if let Some(reader) = payer.list_past().filter(|_| !till.is_guest) {
             let is_busy = turn.carrier.is_in_crowd() || !turn.are_relays_idle() || turn.is_any_jam_on();
             let query = listing.get_or_insert(Query::at(turn.now + LISTING_GAP));
             query.poll_unless(turn, is_busy).inspect(|&attempt| ask(turn, reader, attempt));
         } else {
             *listing = None;
         }
-        self.fetch_found(turn);
     }
 
-    fn fetch_found(&mut self, turn: &mut Turn) {
-        let certificates = &mut self.history.certificates;
-        let found = self.payer.found_paid();
+    /// Asks for the certificates of the payments that the history has shown.
+    pub fn fetch_found(&mut self, turn: &mut Turn, member: MemberId, payer: &Payer, deliveries: &Deliveries) {
+        let ward = turn.charter.member(member).ward;
+        let certificates = &mut self.certificates;
+        let found = payer.found_paid();
         let is_pending = found.values().any(Option::is_some);
-        if is_pending || !found.is_empty() && self.deliveries.is_yielding(turn.now, &self.payer) {
+        if is_pending || !found.is_empty() && deliveries.is_yielding(turn.now, payer) {
             certificates.get_or_insert(Query::at(turn.now)).hurry(turn.now);
         }
         if found.is_empty() {
@@ -141,59 +139,45 @@ impl Purse {
         } else if let Some(attempt) = poll(turn, certificates.get_or_insert(Query::at(turn.now))) {
             // By chance, since one that nobody can supply must not hide the rest.
             let (&seq, &request) = found.iter().choose(turn.dice).expect("there is one");
-            let missed = Message::Missed { payer: self.member, seq };
+            let missed = Message::Missed { payer: member, seq };
             if attempt.number == 0 {
-                return turn.send(Address::Ward(self.ward), attempt.urgency(), &missed);
+                return turn.send(Address::Ward(ward), attempt.urgency(), &missed);
             }
             // The ward may have dropped the certificate, and fewer than five witnesses may still hold the order.
-            let chain =
-                found.range(seq..).take(1 + SignedOrder::AHEAD_MAX).map(|(&seq, _)| (self.member, seq));
-            query::ask(turn, self.ward, Request::Reissue((chain.collect(), None)), attempt);
-            if let Some(keyed) = request.and_then(|it| self.payer.payments().get(it)) {
+            let chain = found.range(seq..).take(1 + SignedOrder::AHEAD_MAX).map(|(&seq, _)| (member, seq));
+            query::ask(turn, ward, Request::Reissue((chain.collect(), None)), attempt);
+            if let Some(keyed) = request.and_then(|it| payer.payments().get(it)) {
                 let payee = Address::Handset(turn.charter.member(keyed.purchase.payee).handset);
                 turn.send(payee, attempt.urgency(), &missed);
             }
         }
     }
 
-    pub(super) fn hear_history(&mut self, turn: &mut Turn, answer: &HistoryAnswer, tag: Nonce) {
-        let was_current = self.is_current();
-        if self.history.catching_up.is_none() && self.payer.is_tracing() {
-            self.history.tracing.take_if(|_| self.payer.hear_trace(&mut turn.context(), answer, tag));
-        } else if self.history.catching_up.is_none() {
-            self.history.listing.take_if(|_| self.payer.hear_past(&mut turn.context(), answer, tag));
-        } else if let Some(CaughtUp { settled, has_skipped, may_hide_refunds, has_more }) =
-            self.payer.hear_history(&mut turn.context(), answer, tag)
-        {
-            settled.into_iter().for_each(|it| self.follow_settling(turn, it, was_current));
-            if has_skipped {
-                self.note_spending_elsewhere(turn);
-                self.seek_head(turn);
-            }
-            if may_hide_refunds {
-                self.note_unnamed_refund(turn, None);
-            }
-            self.attempt.take_if(|_| self.payer.in_hand().is_none());
-            self.history.catching_up = None;
-            if has_more {
+    /// Returns what the device has learned, once the answers have taken it further.
+    pub fn hear(
+        &mut self,
+        turn: &mut Turn,
+        payer: &mut Payer,
+        answer: &HistoryAnswer,
+        tag: Nonce,
+    ) -> Option<CaughtUp> {
+        if self.catching_up.is_some() {
+            let caught_up = payer.hear_history(&mut turn.context(), answer, tag)?;
+            self.catching_up = None;
+            if caught_up.has_more {
                 self.catch_up(turn.now);
             }
+            return Some(caught_up);
+        } else if payer.is_tracing() {
+            self.tracing.take_if(|_| payer.hear_trace(&mut turn.context(), answer, tag));
+        } else {
+            self.listing.take_if(|_| payer.hear_past(&mut turn.context(), answer, tag));
         }
+        None
     }
 
-    /// Says whether the certificate is that of a payment which the history has shown.
-    pub(super) fn hear_found(&mut self, turn: &mut Turn, heard: &Heard, bustle: &Bustle) -> bool {
-        let found = self.payer.found_paid().keys();
-        let numbers = Vec::from_iter(found.copied().filter(|&it| {
-            heard
-                .certificate
-                .order_of(self.member, it)
-                .is_some_and(|(place, _)| heard.certificate.certifies(place))
-        }));
-        let Some(certificate) = numbers.first().and_then(|_| heard.verify(turn)) else { return false };
-        self.payer.deliver_found(&mut turn.context(), certificate);
-        self.history.certificates = None;
-        numbers.into_iter().for_each(|seq| self.deliveries.begin(turn, &self.payer, seq, true, bustle));
-        true
+    /// The certificate of a payment which the history has shown has come.
+    pub fn note_found(&mut self) {
+        self.certificates = None;
     }
 }

@@ -1,4 +1,4 @@
-//! When a handset claims ahead of need. `journal/claims.md` has the trials.
+//! When a handset claims: because its disk may lack an order, or ahead of need. `journal/claims.md` has the trials.
 //!
 //! A claim is twice as long as an order, and a payment that has to wait for one takes two round trips. Neither matters at
 //! home, and both do at a market. So neighbours claim in one batch, at an appointment, while the relays are idle. A handset
@@ -6,12 +6,14 @@
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{MemberId, Ward};
+use harrow_ledger::wallet::Payer;
 use rand::Rng;
 
-use super::Purse;
-use crate::turn::Turn;
+use crate::turn::{Turn, earliest};
 use crate::wallet::bustle::Bustle;
 
+/// A claim that no payment needs waits about this long, so that one which comes meanwhile can be the takeover.
+const FENCE_DELAY: Duration = Duration::from_secs(90);
 /// A spot's residents claim in shifts of two batches. A whole village at once can run a ward dry before anyone sees that.
 const SHIFT_MEMBERS_MAX: usize = 36;
 /// Each shift has one appointment in this long. The appointments are spread over it.
@@ -28,14 +30,14 @@ const FIRST_WAIT: Duration = Duration::from_secs(360);
 const WARD_MEMBERS_MIN: usize = 100;
 
 #[derive(Clone, Copy)]
-pub(in crate::wallet) struct Appointment {
-    pub offer_at: Time,
-    pub leaves_at: Time,
+struct Appointment {
+    offer_at: Time,
+    leaves_at: Time,
 }
 
 impl Appointment {
     /// `None` for a member whose claim would not slow any market.
-    pub(super) fn first(turn: &mut Turn, member: MemberId) -> Option<Self> {
+    fn first(turn: &mut Turn, member: MemberId) -> Option<Self> {
         has_large_market(turn, member).then(|| Self::after(turn, member, turn.now + FIRST_WAIT))
     }
 
@@ -87,42 +89,118 @@ fn shift_after(turn: &Turn, member: MemberId, earliest: Time) -> Time {
     beginning_after(turn, member, PERIOD, earliest + lead) - lead
 }
 
-impl Purse {
+pub(super) struct Claims {
+    member: MemberId,
+    is_guest: bool,
+    /// When to claim, if there is cause to think that the disk lacks an order.
+    fence_at: Option<Time>,
+    /// No request in line could be decided in the last turn, so a claim or a fence may go first.
+    is_line_stalled: bool,
+    /// The next chance to share one with the neighbours, until the first since the start is made.
+    appointment: Option<Appointment>,
+}
+
+impl Claims {
+    pub fn new(
+        turn: &mut Turn,
+        member: MemberId,
+        is_guest: bool,
+        is_restart: bool,
+        is_known_stale: bool,
+    ) -> Self {
+        let fence_at = is_known_stale.then(|| turn.after_about(FENCE_DELAY));
+        let appointment =
+            Appointment::first(turn, member).filter(|_| is_restart && !is_guest && !is_known_stale);
+        Self { member, is_guest, fence_at, is_line_stalled: false, appointment }
+    }
+
+    /// Whether there is cause to think that the disk lacks an order.
+    pub fn is_wanted(&self) -> bool {
+        self.fence_at.is_some()
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.fence_at.is_some_and(|at| at <= now)
+    }
+
+    pub fn want_now(&mut self, now: Time) {
+        self.fence_at = Some(self.fence_at.map_or(now, |at| at.min(now)));
+    }
+
+    pub fn want_soon(&mut self, turn: &mut Turn) {
+        if !self.is_guest {
+            self.fence_at = self.fence_at.or_else(|| Some(turn.after_about(FENCE_DELAY)));
+        }
+    }
+
+    /// A check will tell instead whether the disk lacks an order.
+    pub fn leave_to_check(&mut self) {
+        self.fence_at = None;
+    }
+
+    /// A claim that something waits for goes at once.
+    pub fn cancel_appointment(&mut self) {
+        self.appointment = None;
+    }
+
+    /// A claim or a marked order of this run is certified.
+    pub fn note_certified(&mut self) {
+        (self.fence_at, self.appointment) = (None, None);
+    }
+
+    pub fn note_line_stalled(&mut self, is_stalled: bool) {
+        self.is_line_stalled = is_stalled;
+    }
+
+    pub fn due(&self, payer: &Payer) -> Option<Time> {
+        let is_free = || payer.is_open_number_free() && payer.payments().first_in_line().is_none();
+        earliest([
+            self.fence_at.filter(|_| self.is_line_stalled || is_free()),
+            self.appointment.map(|it| it.offer_at).filter(|_| is_free()),
+        ])
+    }
+
+    /// When the batch leaves, of an appointment that has begun.
+    pub fn shared_until(&self, now: Time) -> Option<Time> {
+        self.appointment.filter(|it| it.offer_at <= now).map(|it| it.leaves_at)
+    }
+
     /// Whether the order in hand is a claim ahead of need. Hundreds of those, each tried every few minutes,
     /// would keep a slow ward dry for hours.
-    pub(in crate::wallet) fn is_claim_unhurried(&self, turn: &Turn, bustle: &Bustle) -> bool {
-        self.payer.in_hand().is_some_and(|order| order.is_claim())
-            && self.payer.payments().first_in_line().is_none()
+    pub fn is_unhurried(&self, turn: &Turn, payer: &Payer, bustle: &Bustle) -> bool {
+        payer.in_hand().is_some_and(|order| order.is_claim())
+            && payer.payments().first_in_line().is_none()
             && self.fence_at.is_none()
             && has_large_market(turn, self.member)
             && !bustle.is_at_market(turn)
     }
 
     /// Neighbours whose claims went unanswered try again together, on the same terms as at first. Returns until when this one waits.
-    pub(in crate::wallet) fn rest_claim(
+    pub fn rest(
         &mut self,
         turn: &mut Turn,
+        payer: &Payer,
         bustle: &Bustle,
         has_rested: bool,
     ) -> Option<Time> {
         if !has_rested {
             self.appointment = Some(Appointment::after(turn, self.member, turn.now));
         }
-        let is_kept = self.keeps_appointment(turn, bustle);
+        let is_kept = self.keeps_appointment(turn, payer, bustle);
         self.appointment.filter(|_| !is_kept).map(|it| it.offer_at)
     }
 
     /// Those who only live beside the square have not come. They would all claim in the minute that it opens.
-    pub(super) fn has_come_unclaimed(&self, turn: &Turn, bustle: &Bustle) -> bool {
+    pub fn has_come_unclaimed(&self, turn: &Turn, payer: &Payer, bustle: &Bustle) -> bool {
         self.appointment.is_some()
-            && self.payer.is_open_number_free()
+            && payer.is_open_number_free()
             && bustle.is_thronged(turn)
             && turn.carrier.is_in_square()
     }
 
     /// Says whether to claim now. It is asked only when there is nothing else to sign.
-    pub(super) fn keeps_appointment(&mut self, turn: &mut Turn, bustle: &Bustle) -> bool {
-        if self.has_come_unclaimed(turn, bustle) {
+    pub fn keeps_appointment(&mut self, turn: &mut Turn, payer: &Payer, bustle: &Bustle) -> bool {
+        if self.has_come_unclaimed(turn, payer, bustle) {
             self.appointment = None;
             return true;
         } else if self.appointment.is_none_or(|it| it.offer_at > turn.now) {

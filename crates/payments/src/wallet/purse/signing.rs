@@ -23,7 +23,7 @@ impl Purse {
         let is_lapsing = self.payer.payments().lapsing().next().is_some();
         let has_request = self.payer.payments().first_in_line().is_some();
         if self.payer.lacks_epoch() && (is_lapsing || has_request || self.can_heed(turn)) {
-            self.appointment = None;
+            self.claims.cancel_appointment();
             self.payer.claim(&mut turn.context());
             #[cfg(feature = "lying")]
             if !self.payer.lacks_epoch() && !self.payer.is_unlocking() {
@@ -36,18 +36,18 @@ impl Purse {
             self.keep_up_if_stalled(turn);
         } else if self.payer.owes_fence() {
             self.payer.sign_fence(&mut turn.context());
-        } else if self.fence_at.is_some_and(|at| at <= turn.now) || self.keeps_appointment(turn, bustle) {
+        } else if self.claims.is_due(turn.now) || self.claims.keeps_appointment(turn, &self.payer, bustle) {
             self.payer.claim(&mut turn.context());
         } else if self.can_heed(turn) {
             self.payer.sign_heed(&mut turn.context());
         }
         if !self.payer.is_open_number_free() {
-            self.account_check.signed_at = turn.now;
+            self.account_check.note_signing(turn.now);
         } else if self.payer.is_unlocking() && !was_unlocking {
             self.sign_next(turn, bustle);
         } else if self.payer.is_behind() && !self.payer.is_retired() {
             // Whatever it has had settled, and in whichever run, none of that was a takeover.
-            self.fence_soon(turn);
+            self.claims.want_soon(turn);
         }
     }
 
@@ -61,7 +61,7 @@ impl Purse {
         if !lacks_verdict || !self.payer.is_open_number_free() {
             return;
         }
-        let is_due = self.fence_at.is_some_and(|at| at <= turn.now);
+        let is_due = self.claims.is_due(turn.now);
         if is_due && self.payer.owes_fence() {
             self.payer.sign_fence(&mut turn.context());
         } else if is_due {
@@ -69,14 +69,14 @@ impl Purse {
         } else if self.can_heed(turn) {
             self.payer.sign_heed(&mut turn.context());
         }
-        self.is_line_stalled = self.payer.is_open_number_free();
+        self.claims.note_line_stalled(self.payer.is_open_number_free());
     }
 
     /// A payment may need takings that the witnesses can neither prove nor rule out, which can last for
     /// good, or that the relays are too busy to be asked about. Or its refusal may wait for a relay's word on the terms.
     /// The next request that can be decided goes before it.
     pub(super) fn give_way(&mut self, turn: &mut Turn) {
-        let may_pass = self.spares_check(turn) || self.till.checker.has_dragged();
+        let may_pass = self.till.spares_check(turn) || self.till.checker.has_dragged();
         let latest = self.payer.payments().line().last().map(|(_, it)| it.keyed_at);
         let is_stuck = |keyed: &Keyed| {
             let (payee, amount) = (keyed.purchase.payee, i128::from(keyed.purchase.amount));
@@ -104,8 +104,8 @@ impl Purse {
     }
 
     /// Chains on the requests that are next in line, as far as it is plain what becomes of them.
-    pub(in crate::wallet) fn sign_ahead(&mut self, turn: &mut Turn) {
-        let (now, is_stuck) = (turn.now, self.attempt.as_ref().is_some_and(Attempt::is_repeated));
+    pub(super) fn sign_ahead(&mut self, turn: &mut Turn) {
+        let (now, is_stuck) = (turn.now, self.is_stuck());
         let may_be_regretted =
             |keyed: &Keyed| is_stuck && !keyed.wants_release && now.since(keyed.keyed_at) < SECOND_THOUGHTS;
         while self.payer.next_to_sign().is_some_and(|(_, keyed)| !may_be_regretted(keyed))
@@ -129,7 +129,13 @@ impl Purse {
         }
         let Some(order) = self.payer.sign_request(&mut turn.context(), takings) else { return false };
         if order.deed == Deed::Void(Reason::Refused) {
-            self.note_obstacle(turn, request, self.payer.signed_cost(turn.charter));
+            self.refusals.note_obstacle(
+                turn,
+                &self.payer,
+                &self.till,
+                request,
+                self.payer.signed_cost(turn.charter),
+            );
         }
         let link = |memo| {
             SaleLink::make_chained(&order, self.payer.account().next, &memo, self.payer.key(), turn.charter)
@@ -142,7 +148,7 @@ impl Purse {
 
     /// Shows the ward what it needs to see before it can vote for the signed order, or for the one that is being
     /// finished in its place. A closing may have dropped some of what that was first voted for on.
-    pub(in crate::wallet) fn prove_funds(&mut self, turn: &mut Turn) {
+    pub(super) fn prove_funds(&mut self, turn: &mut Turn) {
         let finishing = self.finishing.filter(|order| order.seq == self.payer.account().next);
         let [own, other] = [
             self.payer.signed_cost(turn.charter),
@@ -154,5 +160,36 @@ impl Purse {
         }
         let from_takings = own.max(other).min(self.till.at_least());
         self.evidence.prove(turn, &mut self.till, self.ward, from_takings);
+    }
+
+    /// Whether a lowered limit is to be made binding, and the ward has seen that the balance is within it.
+    fn can_heed(&mut self, turn: &mut Turn) -> bool {
+        let from_takings = -self.credit_left(turn);
+        self.payer.limit_to_heed(turn.charter).is_some()
+            && from_takings <= self.till.at_least()
+            && self.evidence.prove(turn, &mut self.till, self.ward, from_takings)
+    }
+
+    /// For a signed payment that the terms have since barred, or left uncovered.
+    pub(super) fn refuse_if_curbed(&mut self, turn: &mut Turn) {
+        let Some((payee, amount)) = self.payer.account().signed.and_then(|order| order.payment()) else {
+            return;
+        };
+        let from_takings = i128::from(amount) - self.credit_left(turn);
+        let is_covered = from_takings <= 0 || from_takings <= self.till.at_least();
+        if is_covered && !turn.charter.bars(self.member, payee)
+            || self.payer.wish() != self.payer.account().signed
+        {
+            return;
+        }
+        if !self.is_surely_refused(turn, payee, amount.into()) {
+            self.till.hurry_check(turn.now);
+        } else if self.payer.refuse_if_curbed(self.till.bounds(), turn.charter) {
+            self.attempt = Some(Attempt::new(turn.now));
+            // A life that an old disk has forgotten may have refused it already, for another reason.
+            if let Some((request, _)) = self.payer.payments().first_in_line().filter(|_| self.is_current()) {
+                self.refusals.note_obstacle(turn, &self.payer, &self.till, request, 0);
+            }
+        }
     }
 }
