@@ -1,6 +1,6 @@
 //! The transport's parameters, by mechanism. No rule of safety rests on any of them.
 
-/// `witness/drafts.rs`
+/// `witness/anti_entropy/drafts.rs`
 pub mod drafts {
     use harrow_base::Duration;
 
@@ -12,7 +12,7 @@ pub mod drafts {
     pub const REDRAFTS_MAX: u16 = 3;
 }
 
-/// `witness/checkpoints.rs` and `witness/copying.rs`. `journal/checkpoints.md` has the trials.
+/// `witness/anti_entropy/checkpoints.rs` and `witness/anti_entropy/copying.rs`. `journal/checkpoints.md` has the trials.
 pub mod checkpoints {
     use harrow_base::Duration;
 
@@ -59,7 +59,7 @@ pub mod queries {
     pub const DEFERRAL_MAX: Duration = Duration::from_secs(12 * 3600);
 }
 
-/// `witness/totals.rs`. What is given for each member is multiplied by the size of the ward, so that the load on the
+/// `witness/anti_entropy/totals.rs`. What is given for each member is multiplied by the size of the ward, so that the load on the
 /// relays is bounded in a large exchange and a small one is prompt.
 pub mod totals {
     use harrow_base::Duration;
@@ -131,7 +131,7 @@ pub mod checks {
     pub const RIVAL_INTERVALS_MAX: u32 = 16;
 }
 
-/// `witness/notices.rs`
+/// `witness/anti_entropy/notices.rs`
 pub mod notices {
     use harrow_base::Duration;
 
@@ -150,7 +150,7 @@ pub mod notices {
     pub const LEAVERS_TRIES: u32 = 6;
 }
 
-/// `wallet/backfill.rs` and `witness/listing.rs`
+/// `wallet/backfill.rs` and `witness/anti_entropy/listing.rs`
 pub mod backfill {
     use harrow_base::Duration;
 

@@ -4,8 +4,8 @@ use alloc::collections::BTreeMap;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::Address;
+use harrow_ledger::witness::WitnessCore;
 
-use super::Witness;
 use crate::message::Message;
 use crate::turn::Turn;
 
@@ -38,24 +38,19 @@ impl Allowances {
     }
 }
 
-impl Witness {
-    /// Anyone can use up a device's allowance by speaking in its name. So a payer has a second one, which
-    /// takes their signature on something that could settle their next number.
-    pub(super) fn draw_on_payer(&mut self, turn: &Turn, message: &Message) -> bool {
-        let (charter, verifier) = (turn.charter, turn.verifier);
-        let payer = match message {
-            Message::Submit { submission } => (submission.batch.orders.iter())
-                .find(|order| {
-                    self.core.books().admits(order, &[], submission.is_under_way(), charter).is_ok()
-                })
-                .filter(|_| submission.is_genuine(charter, verifier))
-                .map(|order| order.payer),
-            Message::Open { opening } => (opening.seq == self.core.books().account(opening.payer).next
-                && opening.is_genuine(charter, verifier))
-            .then_some(opening.payer),
-            _ => None,
-        };
-        let handset = |payer| Address::Handset(charter.member(payer).handset);
-        payer.is_some_and(|payer| self.payers_allowances.draw(turn.now, handset(payer)))
-    }
+/// Anyone can use up a device's allowance by speaking in its name. So a payer has a second one, which
+/// takes their signature on something that could settle their next number.
+pub(super) fn signer_of(turn: &Turn, core: &WitnessCore, message: &Message) -> Option<Address> {
+    let (charter, verifier) = (turn.charter, turn.verifier);
+    let payer = match message {
+        Message::Submit { submission } => (submission.batch.orders.iter())
+            .find(|order| core.books().admits(order, &[], submission.is_under_way(), charter).is_ok())
+            .filter(|_| submission.is_genuine(charter, verifier))
+            .map(|order| order.payer),
+        Message::Open { opening } => (opening.seq == core.books().account(opening.payer).next
+            && opening.is_genuine(charter, verifier))
+        .then_some(opening.payer),
+        _ => None,
+    };
+    payer.map(|payer| Address::Handset(charter.member(payer).handset))
 }

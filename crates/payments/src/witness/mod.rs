@@ -1,87 +1,54 @@
 //! A relay's work in one seat of one ward: it brings papers to the seat's [`WitnessCore`], and carries on what that signs.
+//!
+//! [`Votes`] and [`AntiEntropy`] each keep their own state, and share only the [`Replica`]. Neither calls the other: what
+//! one needs of the other it returns as an [`Event`].
 
-mod absences;
 pub(crate) mod allowance;
-mod catch_up;
-mod checkpoints;
-mod checks;
-mod copying;
-mod drafts;
-mod empty_payments;
-mod guests;
-mod hearsay;
-mod inquiry;
-mod listing;
-mod lobby;
-mod means;
-mod notices;
-mod nudges;
-mod supplies;
-mod telling;
-mod topology;
-mod totals;
-mod tour;
-mod trips;
+mod anti_entropy;
+mod replica;
+mod votes;
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk};
-use harrow_base::{Duration, Start, Time};
-use harrow_charter::keys::{AgreementKey, Secret};
-use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
-use harrow_ledger::witness::{Paper, WitnessCore};
+use harrow_base::{Start, Time};
+use harrow_charter::keys::Secret;
+use harrow_charter::{Address, MemberId, Urgency, WardId};
+use harrow_ledger::witness::{Paper, Sources, WitnessCore};
 
-use self::absences::Absences;
-use self::allowance::Allowances;
-use self::catch_up::CatchUp;
-use self::checkpoints::Checkpointer;
-use self::checks::HeldChecks;
-use self::copying::Copyist;
-use self::drafts::PassedDrafts;
-use self::empty_payments::EmptyPayments;
-use self::guests::Guests;
-use self::hearsay::Hearsay;
-use self::lobby::Lobby;
-use self::means::Means;
-use self::notices::Notices;
-use self::nudges::Nudges;
-use self::supplies::Supplies;
-use self::telling::Told;
-use self::topology::Topology;
-use self::totals::Totals;
-use self::trips::Trips;
-use crate::message::{Draft, Message, Request, Step, is_device};
-use crate::papers::{Certificate, Order, Record, Seat, Seats};
+use self::allowance::{Allowances, signer_of};
+use self::anti_entropy::AntiEntropy;
+use self::replica::Replica;
+use self::votes::{Votes, hear_shown_again, pass_inquiry};
+use crate::message::{Asker, Message, Request, Route, is_device};
+use crate::papers::{Certificate, Record, Seat, Seats, Submission};
 use crate::turn::{Turn, earliest};
 
-/// The most records that one request brings back.
-const RECORDS_PER_ANSWER: usize = 3;
-
 pub struct Witness {
-    ward: WardId,
-    seat: Seat,
-    seats: [RelayId; SEATS],
-    core: WitnessCore,
-    agreement: AgreementKey,
-    hearsay: Hearsay,
-    supplies: Supplies,
-    told: Told,
-    guests: Guests,
-    lobby: Lobby,
-    means: Means,
-    trips: Trips,
-    topology: Topology,
-    absences: Absences,
-    catch_up: CatchUp,
-    checkpointer: Checkpointer,
-    copyist: Option<Copyist>,
-    passed_drafts: PassedDrafts,
-    nudges: Nudges,
-    notices: Notices,
-    empty_payments: EmptyPayments,
-    totals: Totals,
-    held_checks: HeldChecks,
+    me: Replica,
+    votes: Votes,
+    anti_entropy: AntiEntropy,
     allowances: Allowances,
     payers_allowances: Allowances,
 }
+
+enum Event {
+    /// A batch has five votes.
+    Sealed(Box<Certificate>),
+    /// The seat has voted or promised at this payer's number.
+    Locked(MemberId),
+    /// The seat seems to lack records that its peers have.
+    Gap,
+    /// Something has come that a tour may be waiting for.
+    Unblocked,
+    /// Something has come that these peers owed, or that may end a lock.
+    Supplied(Seats),
+    /// This payer's vote may have been left with no clerk, and this one would take it on.
+    Abandoned { payer: MemberId, clerk: Address },
+}
+
+type Events = Vec<Event>;
 
 impl Witness {
     pub fn new(
@@ -94,112 +61,147 @@ impl Witness {
     ) -> Result<Self, Damaged> {
         let agreement = secret.agreement();
         let core = WitnessCore::load(&mut turn.context(), ward, seat, secret, disk, start)?;
-        let catch_up = CatchUp::new(turn, core.is_awake());
-        let mut witness = Self {
-            ward,
-            seat,
-            seats: turn.charter.ward(ward).seats,
-            core,
-            agreement,
-            hearsay: Hearsay::default(),
-            supplies: Supplies::default(),
-            told: Told::default(),
-            guests: Guests::default(),
-            lobby: Lobby::default(),
-            means: Means::default(),
-            trips: Trips::default(),
-            topology: Topology::new(turn, ward),
-            absences: Absences::default(),
-            catch_up,
-            checkpointer: Checkpointer::default(),
-            copyist: None,
-            passed_drafts: PassedDrafts::default(),
-            nudges: Nudges::default(),
-            notices: Notices::load(ward, disk)?,
-            empty_payments: EmptyPayments::default(),
-            totals: Totals::default(),
-            held_checks: HeldChecks::default(),
+        let me = Replica::new(turn, ward, seat, core, agreement);
+        Ok(Self {
+            anti_entropy: AntiEntropy::new(turn, &me, disk)?,
+            me,
+            votes: Votes::default(),
             allowances: Allowances::default(),
             payers_allowances: Allowances::default(),
-        };
-        witness.watch_all(turn);
-        witness.schedule_poll(turn);
-        witness.schedule_checkpoint(turn);
-        Ok(witness)
+        })
     }
 
     pub fn core(&self) -> &WitnessCore {
-        &self.core
+        &self.me.core
+    }
+
+    pub fn ward(&self) -> WardId {
+        self.me.ward
     }
 
     /// See [`WitnessCore::start_lying`].
     #[cfg(feature = "lying")]
     pub fn start_lying(&mut self) {
-        self.core.start_lying();
+        self.me.core.start_lying();
     }
 
     /// See [`WitnessCore::is_awake`].
     pub fn is_awake(&self) -> bool {
-        self.core.is_awake()
+        self.me.is_awake()
     }
 
     /// See [`WitnessCore::has_caught_up`].
     pub fn has_caught_up(&self) -> bool {
-        self.core.has_caught_up()
+        self.me.core.has_caught_up()
     }
 
     /// Whether it has fetched all that it can, and waits for nobody to finish anything.
     pub fn is_settled(&self) -> bool {
-        self.core.has_sought_history() && self.copyist.is_none() && self.nudges.is_empty()
+        self.me.core.has_sought_history() && self.anti_entropy.is_settled()
+    }
+
+    /// Whom it has caught up with so far, if it should have been awake by now.
+    pub fn overdue_waking(&self, now: Time) -> Option<Sources> {
+        self.anti_entropy.catch_up().overdue_waking(&self.me, now)
+    }
+
+    /// The peers that it has yet to catch up with, or that have since fallen silent.
+    pub fn awaited(&self) -> impl Iterator<Item = Seat> {
+        self.anti_entropy.catch_up().awaited(&self.me)
+    }
+
+    /// The accounts that it has long held up, only because its disk may be an old image.
+    pub fn overdue_doubts(&self, now: Time) -> impl Iterator<Item = MemberId> {
+        self.anti_entropy.catch_up().overdue_doubts(&self.me, now)
     }
 
     /// Has it compare its log with a peer's soon.
     pub fn check_log(&mut self, turn: &Turn) {
-        self.catch_up.suspect_gap(turn);
+        self.anti_entropy.suspect_gap(turn);
     }
 
-    pub fn ward(&self) -> WardId {
-        self.ward
+    /// See [`WitnessCore::vouch_for_disk`].
+    pub fn vouch_for_disk(&mut self, turn: &mut Turn) {
+        self.anti_entropy.vouch_for_disk(turn, &mut self.me);
+    }
+
+    pub fn handle_amendment(&mut self, turn: &mut Turn) {
+        self.me.core.note_edition(&mut turn.context());
     }
 
     /// A message that was sent to this relay. It may be for another of the relay's wards.
     pub fn handle_message(&mut self, turn: &mut Turn, from: Address, message: &Message) {
         if let Message::Reported { reports } = message {
-            return self.core.hear_of_deadlock(&turn.context(), reports);
+            return self.me.core.hear_of_deadlock(&turn.context(), reports);
         } else if !self.is_for_this_ward(turn, message) || self.hear_other_ward(turn, from, message) {
             return;
         }
-        self.topology.review(turn, self.ward);
+        self.me.topology.review(turn, self.me.ward);
         if is_device(from) {
-            if self.allowances.draw(turn.now, from) || self.draw_on_payer(turn, message) {
+            if self.allowances.draw(turn.now, from)
+                || signer_of(turn, &self.me.core, message)
+                    .is_some_and(|it| self.payers_allowances.draw(turn.now, it))
+            {
                 self.handle_member(turn, turn.carrier.locate(from), message.clone());
             } else if let Message::Show { record } = message {
-                self.learn(turn, record.clone());
+                self.learn(turn, record);
             }
-        } else if let Some(peer) = self.seat_of(from) {
-            self.supplies.hear_peer(message);
+        } else if let Some(peer) = self.me.seat_of(from) {
+            self.votes.hear_peer(message);
             self.handle_peer(turn, peer, message.clone());
         }
     }
 
+    /// Says whether it was a message between wards, by way of a relay or of a member.
+    fn hear_other_ward(&mut self, turn: &mut Turn, from: Address, message: &Message) -> bool {
+        let sits_in = |ward| turn.charter.ward(ward).seats.map(Address::Relay).contains(&from);
+        match *message {
+            Message::Ask { request: Request::Totals(ask), attempt, .. } if sits_in(ask.to) => {
+                if self.allowances.draw(turn.now, from) {
+                    self.anti_entropy.hear_ask_totals(
+                        turn,
+                        &mut self.me,
+                        ask,
+                        Route::new(Asker(from), attempt),
+                    );
+                }
+            }
+            Message::Show { record: ref record @ Record::Totals(ref totals) } if sits_in(totals.ward) => {
+                if self.learn_and_spread(turn, record) || !self.me.core.lacks(record) {
+                    self.anti_entropy.hear_totals(turn, totals);
+                }
+            }
+            Message::Ask { request: Request::Credit(ref base), .. } => {
+                if self.me.seat_of(from).is_some() || self.allowances.draw(turn.now, from) {
+                    let events = self.anti_entropy.hear_base(turn, &mut self.me, from, base);
+                    self.dispatch(turn, events);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
     fn handle_member(&mut self, turn: &mut Turn, from: Address, message: Message) {
+        let Self { me, votes, anti_entropy, .. } = self;
+        let mut events = Vec::new();
         match message {
             Message::Submit { submission } => self.begin_tour(turn, submission, from),
             Message::Missed { payer, seq } => {
-                let key = self.core.books().settling(payer, seq).next();
-                self.tell(turn, from, key.filter(|_| seq < self.core.books().account(payer).next));
+                let key = me.core.books().settling(payer, seq).next();
+                votes.tell(turn, me, from, key.filter(|_| seq < me.core.books().account(payer).next));
             }
-            Message::Open { opening } => self.begin_inquiry(turn, opening, from),
+            Message::Open { opening } => events = votes.begin_inquiry(turn, me, opening, from),
             Message::WantPaper { payer, seq, round } => {
-                if let Some(submission) = self.core.locks().paper_behind(payer, seq, round).cloned() {
+                if let Some(submission) = me.core.locks().paper_behind(payer, seq, round).cloned() {
                     turn.send(from, Urgency::Payment, &Message::Paper { submission });
                 }
             }
-            Message::Ask { request, attempt, .. } => self.hear_request(turn, from, request, attempt),
-            Message::Noted { member, tag } => self.hear_noted(turn, member, tag),
-            Message::Holds { payer, seq, tag } => self.hear_holds(turn, (payer, seq), tag),
+            Message::Ask { request, attempt, .. } => {
+                events = anti_entropy.hear_request(turn, me, from, request, attempt)
+            }
             Message::AskHistory { query, attempt } => {
-                if let Some((answer, tag)) = self.core.tell_history(&turn.context(), &query) {
+                if let Some((answer, tag)) = me.core.tell_history(&turn.context(), &query) {
                     turn.send(
                         from,
                         attempt.urgency(),
@@ -207,52 +209,38 @@ impl Witness {
                     );
                 }
             }
-            Message::Show { record } if self.learn(turn, record.clone()) => {
-                turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
+            Message::Show { record } => {
+                if !self.learn_and_spread(turn, &record)
+                    && let Record::Certificate(it) = record
+                {
+                    hear_shown_again(turn, &self.me, from, &it);
+                }
             }
-            Message::Show { record: Record::Certificate(it) } => self.hear_shown_again(turn, from, &it),
-            _ => {}
+            _ => anti_entropy.handle_member(turn, me, &message),
         }
+        self.dispatch(turn, events);
     }
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
-        self.absences.note_life(peer);
-        match message {
-            Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
-            Message::Tour { step, .. } => self.hear_step(turn, peer, step, true),
-            Message::Seal { batch, tally, .. } => self.hear_seal(turn, Some(peer), batch, tally),
-            Message::Show { record } => _ = self.learn(turn, record),
+        let Self { me, votes, anti_entropy, .. } = self;
+        me.note_life(peer);
+        let events = match message {
+            Message::Call { submission, clerk } => votes.hear_call(turn, me, submission, clerk),
+            Message::Tour { step, .. } => votes.hear_step(turn, me, peer, step, true),
+            Message::Seal { batch, tally, .. } => votes.hear_seal(turn, me, Some(peer), batch, tally),
             Message::Inquiry { opening, asker, trip, reports } => {
-                self.inquire(turn, opening, asker, trip, reports);
+                votes.inquire(turn, me, opening, asker, trip, reports)
             }
-            Message::Signed { draft: Draft::Challenge((challenge, _)), .. } => {
-                self.hear_challenge(turn, challenge)
+            Message::Want { of, first, want, .. } => return votes.hear_want(turn, me, peer, of, first, want),
+            Message::Show { record } => {
+                self.learn(turn, &record);
+                return;
             }
-            Message::Sign { draft, route, .. } => self.review_draft(turn, draft, route),
-            Message::Want { of, first, want, .. } => {
-                self.guests.hear_want(turn.now, peer);
-                self.hearsay.hear_want(turn, want);
-                if of.contains(self.seat) {
-                    self.supply(turn, peer, of, first, want);
-                }
-            }
-            Message::Submit { submission } => self.hear_paper(turn, Paper::Submission(submission)),
-            Message::Open { opening } => self.hear_paper(turn, Paper::Opening(opening)),
-            Message::Closed { checkpoint, .. } => self.hear_checkpoint(turn, peer, checkpoint),
-            Message::Ask { request: Request::Page((name, page)), .. } => {
-                self.give_page(turn, peer, name, page)
-            }
-            Message::Page { name, page, bytes, .. } => self.hear_page(turn, peer, name, page, &bytes),
-            Message::Compare { closed, question, .. } => self.answer_compare(turn, peer, closed, &question),
-            Message::AskArchive { query, in_full, .. } => self.give_excerpts(turn, peer, &query, in_full),
-            Message::Archive { excerpts, tag, .. } => self.hear_excerpts(turn, peer, excerpts, tag),
-            Message::Awake { .. } => self.hear_awake(turn, peer),
-            Message::Compared { lacks, tag, .. } => self.hear_compared(turn, peer, lacks, tag),
-            Message::Fetch { is_waking, salt, records, papers, .. } => {
-                self.answer_fetch(turn, peer, is_waking, salt, &records, &papers)
-            }
-            _ => {}
-        }
+            Message::Submit { submission } => return self.hear_paper(turn, Paper::Submission(submission)),
+            Message::Open { opening } => return self.hear_paper(turn, Paper::Opening(opening)),
+            _ => anti_entropy.handle_peer(turn, me, peer, message),
+        };
+        self.dispatch(turn, events);
     }
 
     /// A message that was heard on its way to someone else. It is learnt from, and not answered.
@@ -260,77 +248,153 @@ impl Witness {
         if !self.is_for_this_ward(turn, message) {
             return;
         }
-        let peer = self.seat_of(from).inspect(|&peer| self.absences.note_life(peer));
-        match message.clone() {
-            Message::Submit { submission } if is_device(from) => {
-                _ = self.hear_batch(turn, submission, turn.carrier.locate(from))
+        let Self { me, votes, .. } = self;
+        let peer = me.seat_of(from).inspect(|&peer| me.note_life(peer));
+        let events = match (message.clone(), peer) {
+            (Message::Submit { submission }, _) if is_device(from) => {
+                votes.hear_batch(turn, me, submission, turn.carrier.locate(from)).unwrap_or_default()
             }
-            Message::Tour { step, .. } => _ = peer.inspect(|&peer| self.hear_step(turn, peer, step, false)),
-            Message::Call { submission, clerk } => self.hear_call(turn, submission, clerk),
-            Message::Seal { batch, tally, .. } => self.hear_seal(turn, peer, batch, tally),
-            // Evidence on its way to another ward is not for this log, though it may concern a member here.
-            Message::Show { record } if peer.is_some() => _ = self.learn(turn, record),
-            Message::Submit { submission } if peer.is_some() => {
-                self.hear_paper(turn, Paper::Submission(submission))
+            (Message::Tour { step, .. }, Some(peer)) => votes.hear_step(turn, me, peer, step, false),
+            (Message::Call { submission, clerk }, _) => votes.hear_call(turn, me, submission, clerk),
+            (Message::Seal { batch, tally, .. }, _) => votes.hear_seal(turn, me, peer, batch, tally),
+            // Only a peer's: evidence on its way to another ward is not for this log, though it may concern a member here.
+            (
+                it @ (Message::Show { .. }
+                | Message::Submit { .. }
+                | Message::Open { .. }
+                | Message::Compare { .. }),
+                Some(peer),
+            ) => {
+                return self.handle_peer(turn, peer, it);
             }
-            Message::Open { opening } if peer.is_some() => self.hear_paper(turn, Paper::Opening(opening)),
-            Message::Compare { closed, question, .. } => {
-                peer.inspect(|&peer| self.answer_compare(turn, peer, closed, &question));
-            }
-            _ => {}
-        }
+            _ => return,
+        };
+        self.dispatch(turn, events);
     }
 
     /// A message of this witness's own that could not be sent on its way to `to`. A tour goes on without that seat.
     pub fn handle_stranded(&mut self, turn: &mut Turn, to: Address, message: &Message) {
-        let Some(peer) = self.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
+        let Some(peer) = self.me.seat_of(to).filter(|_| self.is_for_this_ward(turn, message)) else { return };
         match message.clone() {
-            // One that was given up on long ago has gone on already.
-            Message::Tour { step, .. } if self.guests.take_back(step.batch, peer) => {
-                self.absences.note_silence(turn.now, peer);
-                self.pass_tour(turn, Step { trip: step.trip.past(peer), ..step })
+            Message::Tour { step, .. } => {
+                let events = self.votes.hear_stranded_step(turn, &mut self.me, peer, step);
+                self.dispatch(turn, events);
             }
             Message::Inquiry { opening, asker, trip, reports } => {
-                self.pass_inquiry(turn, opening, asker, trip.past(peer), reports);
+                pass_inquiry(turn, &self.me, opening, asker, trip.past(peer), reports);
             }
-            Message::Sign { draft, route, .. } => self.pass_draft(turn, draft, route, peer),
-            Message::Compare { question, .. } => self.hear_stranded_question(turn, peer, question.of),
-            _ => {}
+            message => self.anti_entropy.handle_stranded(turn, &mut self.me, peer, message),
         }
     }
 
     pub fn handle_timeout(&mut self, turn: &mut Turn) {
-        self.core.heed_date(&mut turn.context());
-        self.tend_tours(turn);
-        self.ask_for_the_missed(turn);
-        self.send_supplies(turn);
-        self.tend_catch_up(turn);
-        self.tend_history(turn);
-        self.tend_checkpoint(turn);
-        self.tend_copying(turn);
-        self.send_nudges(turn);
-        self.send_notice(turn);
-        self.name_an_empty_payment(turn);
-        self.tend_totals(turn);
-        self.tend_checks(turn);
+        self.me.core.heed_date(&mut turn.context());
+        let events = self.votes.tend_lobby(turn, &mut self.me);
+        self.dispatch(turn, events);
+        self.resume_tours(turn);
+        let events = self.votes.retry_steps(turn, &mut self.me);
+        self.dispatch(turn, events);
+        self.votes.ask_for_the_missed(turn, &self.me);
+        self.votes.send_supplies(turn, &self.me);
+        let events = self.anti_entropy.tend_books(turn, &mut self.me);
+        self.dispatch(turn, events);
+        self.anti_entropy.tend_takings(turn, &mut self.me);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        earliest([
-            self.guests.due(),
-            self.lobby.due(),
-            self.hearsay.due(),
-            self.supplies.due(),
-            Some(self.catch_up.due()),
-            self.history_due(),
-            Some(self.checkpointer.due),
-            self.copyist.as_ref().map(|copyist| copyist.due),
-            self.nudges.due(),
-            self.notices.due(),
-            self.empty_payments.due(),
-            self.totals.due(),
-            self.held_checks.due(),
-        ])
+        earliest([self.votes.due(), self.anti_entropy.due(&self.me)])
+    }
+
+    fn dispatch(&mut self, turn: &mut Turn, events: Events) {
+        for event in events {
+            match event {
+                Event::Sealed(certificate) => _ = self.learn(turn, &Record::Certificate(*certificate)),
+                Event::Locked(payer) => self.anti_entropy.watch(turn, &self.me, payer),
+                Event::Gap => self.anti_entropy.suspect_gap(turn),
+                Event::Unblocked => self.resume_tours(turn),
+                Event::Supplied(givers) => self.take_stock(turn, givers),
+                Event::Abandoned { payer, clerk } => self.finish_abandoned(turn, payer, clerk),
+            }
+        }
+    }
+
+    /// Says whether the batch is genuine.
+    fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
+        self.votes
+            .hear_batch(turn, &mut self.me, submission, clerk)
+            .map(|events| self.dispatch(turn, events))
+            .is_some()
+    }
+
+    fn begin_tour(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
+        let batch = submission.batch.reference();
+        if !self.hear_batch(turn, submission.clone(), clerk)
+            || !self.votes.is_by_todays_keys(batch, turn.charter)
+        {
+            return turn.send(clerk, Urgency::Payment, &Message::Spoiled { batch });
+        }
+        let events = self.votes.begin_tour(turn, &mut self.me, &submission, clerk);
+        self.dispatch(turn, events);
+    }
+
+    fn finish_abandoned(&mut self, turn: &mut Turn, payer: MemberId, clerk: Address) {
+        let Some(submission) = self.votes.abandoned(turn, &self.me, payer) else { return };
+        let batch = submission.batch.reference();
+        if self.hear_batch(turn, submission, clerk) {
+            let events = self.votes.admit(turn, &mut self.me, batch);
+            self.dispatch(turn, events);
+        }
+    }
+
+    fn resume_tours(&mut self, turn: &mut Turn) {
+        for guest in self.votes.take_ready(turn.now) {
+            let events = self.votes.entertain(turn, &mut self.me, guest);
+            self.dispatch(turn, events);
+        }
+    }
+
+    fn hear_paper(&mut self, turn: &mut Turn, paper: Paper) {
+        if self.me.core.hear_paper(&turn.context(), paper) {
+            self.take_stock(turn, Seats::default());
+        }
+    }
+
+    fn take_stock(&mut self, turn: &mut Turn, givers: Seats) {
+        let crossed_off = self.me.core.cross_off_papers(|name| self.votes.submission(name));
+        self.anti_entropy.note_supplied(
+            turn,
+            &mut self.me,
+            givers.iter().chain(crossed_off.iter()).collect(),
+        );
+    }
+
+    /// Enters a record in the books if it is new and proves something, and says whether it did.
+    fn learn(&mut self, turn: &mut Turn, record: &Record) -> bool {
+        let core = &mut self.me.core;
+        let verified = core.lacks(record).then(|| record.verify(turn.charter, turn.verifier)).flatten();
+        let Some(givers) = verified.and_then(|it| core.learn(&mut turn.context(), it)) else { return false };
+        if let Record::Certificate(Certificate { batch, .. }) = record
+            && batch.ward == self.me.ward
+        {
+            self.votes.note_sealed(turn.now, batch.reference(), record.key());
+        }
+        self.anti_entropy.note_record(turn, &mut self.me, record);
+        self.take_stock(turn, givers);
+        self.resume_tours(turn);
+        true
+    }
+
+    /// The same for one that came from outside the ward, which its peers then lack too.
+    fn learn_and_spread(&mut self, turn: &mut Turn, record: &Record) -> bool {
+        let is_new = self.learn(turn, record);
+        if is_new {
+            turn.send(
+                Address::Seats(self.me.ward),
+                Urgency::Payment,
+                &Message::Show { record: record.clone() },
+            );
+        }
+        is_new
     }
 
     fn is_for_this_ward(&self, turn: &Turn, message: &Message) -> bool {
@@ -359,78 +423,9 @@ impl Witness {
                 turn.charter.member(opening.payer).ward
             }
 
-            Message::Show { record } => return self.core.books().is_concerned(record, turn.charter),
+            Message::Show { record } => return self.me.core.books().is_concerned(record, turn.charter),
             _ => return false,
         };
-        ward == self.ward
-    }
-
-    /// Enters a record in the books if it is new and proves something, and says whether it did.
-    fn learn(&mut self, turn: &mut Turn, record: Record) -> bool {
-        let verified = self.core.lacks(&record).then(|| record.verify(turn.charter, turn.verifier)).flatten();
-        let Some(givers) = verified.and_then(|it| self.core.learn(&mut turn.context(), it)) else {
-            return false;
-        };
-        self.follow_comparisons(turn.now);
-        match &record {
-            Record::Bypass(bypass) => {
-                self.watch(turn, bypass.0.payer);
-                bypass.undecided().iter().for_each(|order| ask_payee(turn, order));
-            }
-            Record::Certificate(Certificate { batch, .. }) if batch.ward == self.ward => {
-                if batch.is_from_market() {
-                    self.totals.note_markets_batch(turn.now);
-                }
-                self.lobby.hear_end(batch.reference());
-                self.hearsay.note_sealed(turn.now, batch.reference(), record.key());
-                batch.orders.iter().for_each(|order| self.watch(turn, order.payer));
-                batch.orders.iter().for_each(|order| self.follow_empty_payments(turn, order));
-                batch
-                    .orders
-                    .iter()
-                    .filter_map(Order::payment)
-                    .for_each(|(payee, _)| self.review_takings(turn, payee));
-            }
-            Record::Totals(totals) => {
-                totals.body.lines.iter().for_each(|&(payee, _)| self.review_takings(turn, payee));
-                self.held_checks.note_totals(turn.now);
-            }
-            _ => {}
-        }
-        self.take_stock(turn, givers);
-        self.resume_tours(turn);
-        true
-    }
-
-    /// For a member whose takings seem to fall short.
-    fn ask_after_undecided(&self, turn: &mut Turn, payee: MemberId) {
-        self.core.books().undecided_to(payee).for_each(|order| ask_payee(turn, order));
-    }
-
-    /// When it is next this seat's turn at something that the seats do in turn, `gap` apart. The date only deals out the
-    /// turns, so that a restart does not put one off.
-    fn next_turn(&self, turn: &Turn, gap: Duration) -> Time {
-        let (gap_s, round_s) = (gap.as_secs(), gap.as_secs() * SEATS as u64);
-        turn.now + Duration::from_secs(round_s - (turn.date().as_secs() + gap_s * self.seat as u64) % round_s)
-    }
-
-    fn peers(&self) -> impl Iterator<Item = Seat> + use<> {
-        Seats::default().with(self.seat).others().iter()
-    }
-
-    fn seat_of(&self, address: Address) -> Option<Seat> {
-        (0..SEATS).find(|&seat| seat != self.seat && self.address_of(seat) == address)
-    }
-
-    fn address_of(&self, seat: Seat) -> Address {
-        Address::Relay(self.seats[seat])
-    }
-}
-
-/// A payment that is undecided, or has long been open, may have a certificate that only its payee holds.
-fn ask_payee(turn: &mut Turn, order: &Order) {
-    if let Some((payee, _)) = order.payment().filter(|(payee, _)| turn.charter.is_member(*payee)) {
-        let handset = Address::Handset(turn.charter.member(payee).handset);
-        turn.send(handset, Urgency::Text, &Message::Missed { payer: order.payer, seq: order.seq });
+        ward == self.me.ward
     }
 }

@@ -2,20 +2,23 @@
 //! missed it asks for: see `supplies.rs`.
 
 use alloc::collections::BTreeMap;
+use alloc::vec;
 use alloc::vec::Vec;
 use core::cell::OnceCell;
 
 use harrow_base::{Duration, Time};
-use harrow_charter::{Address, Charter, QUORUM, Urgency};
+use harrow_charter::{Address, QUORUM, Urgency};
 use harrow_ledger::witness::Books;
 
-use super::Witness;
+use super::Votes;
 use crate::message::{Message, Want};
 use crate::papers::{
     Batch, Certificate, Record, RecordKey, Reference, Seat, Seats, Stamp, Submission, Tally, Verified,
 };
 
 use crate::turn::{Backoff, Turn};
+use crate::witness::replica::Replica;
+use crate::witness::{Event, Events};
 
 /// From the last sign of a tour to asking how it ended.
 const PATIENCE: Backoff = Backoff::secs(12, 120);
@@ -65,11 +68,6 @@ impl Hearsay {
         let known = self.submission(submission.batch.reference()).map(|(known, _)| known.as_ref());
         let checked = known.filter(|known| known.is_current(turn.charter) && **known == submission);
         checked.or_else(|| submission.verify_in_part(turn.charter, turn.verifier)).map(Verified::cloned)
-    }
-
-    /// Whether the batch is known, and no payer of its has moved to a new key since they signed.
-    pub fn is_by_todays_keys(&self, batch: Reference, charter: &Charter) -> bool {
-        self.submission(batch).is_some_and(|(it, _)| it.is_current(charter))
     }
 
     pub fn certificate<'a>(&self, batch: Reference, books: &'a Books) -> Option<&'a Certificate> {
@@ -135,15 +133,21 @@ impl Hearsay {
     }
 }
 
-impl Witness {
-    /// Remembers a batch if it is genuine and could be handed on with its votes, and says whether it is.
-    pub(super) fn hear_batch(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) -> bool {
+impl Votes {
+    /// Remembers a batch if it is genuine and could be handed on with its votes. `None` if it is not.
+    pub fn hear_batch(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        submission: Submission,
+        clerk: Address,
+    ) -> Option<Events> {
         let batch = submission.batch.reference();
         if submission.batch.is_too_long(turn.charter) {
-            return false;
+            return None;
         }
-        let Some(submission) = self.hearsay.verify(turn, &submission) else { return false };
-        let sealed = self.hearsay.certificate(batch, self.core.books());
+        let submission = self.hearsay.verify(turn, &submission)?;
+        let sealed = self.hearsay.certificate(batch, me.core.books());
         let is_clash = sealed.is_some_and(|it| it.batch != submission.batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         // A reference is short, and another batch's seal would answer this one for as long as it was remembered.
@@ -151,26 +155,25 @@ impl Witness {
             *rumour = Rumour { at: turn.now, ..Rumour::default() };
         }
         rumour.submission = Some((submission, clerk));
-        if let Some(tally) = rumour.tally.take() {
-            self.hear_seal(turn, None, batch, tally);
-        }
+        let mut events =
+            rumour.tally.take().map_or(Vec::new(), |it| self.hear_seal(turn, me, None, batch, it));
         self.guests.hear_batch(turn.now, batch);
-        self.resume_tours(turn);
-        true
+        events.push(Event::Unblocked);
+        Some(events)
     }
 
     /// A till would take a misdated payment for an earlier one, and a batch that is postdated, or older than a start, gets no vote.
     /// So the first voter tells the aggregator the date, once, in place of voting.
     /// Says whether it did. Behind queues the batch is more likely to be that old.
-    pub(super) fn sends_back_misdated(&mut self, turn: &mut Turn, batch: Reference) -> bool {
-        let is_sure = self.is_awake()
+    pub(super) fn sends_back_misdated(&mut self, turn: &mut Turn, me: &Replica, batch: Reference) -> bool {
+        let is_sure = me.is_awake()
             && turn.carrier.knows_date()
             && !turn.is_backlogged()
             && !turn.is_any_jam_on()
-            && !self.totals.is_market_on(turn.now);
+            && !me.is_market_on(turn.now);
         let is_misdated = |it: &Batch, turn: &mut Turn| {
             let is_far_out = turn.date().abs_diff(it.stamp.time()) > STAMP_ERROR_MAX;
-            self.core.wants_new_stamp(it.stamp, &turn.context())
+            me.core.wants_new_stamp(it.stamp, &turn.context())
                 || is_sure && is_far_out && !it.has_two_phases() && !it.is_from_market()
         };
         if let Some(Rumour { submission: Some((submission, clerk)), was_sent_back, .. }) =
@@ -184,14 +187,27 @@ impl Witness {
         false
     }
 
-    pub(super) fn hear_call(&mut self, turn: &mut Turn, submission: Submission, clerk: Address) {
+    pub fn hear_call(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        submission: Submission,
+        clerk: Address,
+    ) -> Events {
         self.hearsay.note_call(turn.now, submission.batch.reference());
-        self.hear_batch(turn, submission, clerk);
+        self.hear_batch(turn, me, submission, clerk).unwrap_or_default()
     }
 
-    pub(super) fn hear_seal(&mut self, turn: &mut Turn, from: Option<Seat>, batch: Reference, tally: Tally) {
+    pub fn hear_seal(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        from: Option<Seat>,
+        batch: Reference,
+        tally: Tally,
+    ) -> Events {
         self.guests.forget(batch);
-        tally.votes.keys().for_each(|&voter| self.absences.note_life(voter));
+        tally.votes.keys().for_each(|&voter| me.note_life(voter));
         self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {
@@ -200,14 +216,15 @@ impl Witness {
             let certificate = Certificate { batch: submission.batch.clone(), tally };
             (rumour.ask_at, rumour.fruitless) =
                 (None, certificate.backed().next().is_none().then(|| certificate.tally.clone()));
-            self.learn(turn, Record::Certificate(certificate));
+            return vec![Event::Sealed(certificate.into())];
         } else {
             rumour.tally = Some(tally);
             self.hearsay.note_tour(turn, batch, from.into_iter().collect());
         }
+        Vec::new()
     }
 
-    pub(super) fn ask_for_the_missed(&mut self, turn: &mut Turn) {
+    pub fn ask_for_the_missed(&mut self, turn: &mut Turn, me: &Replica) {
         let is_due = |rumour: &Rumour| rumour.ask_at.is_some_and(|at| at <= turn.now);
         let due: Vec<_> = self
             .hearsay
@@ -219,14 +236,14 @@ impl Witness {
         for (batch, involved) in due {
             // In a dry ward the tour is most likely still waiting somewhere.
             let heard_at = self.hearsay.rumour(turn.now, batch).at;
-            if self.is_ward_dry(turn) && turn.now < heard_at + DRY_PATIENCE {
+            if me.is_ward_dry(turn) && turn.now < heard_at + DRY_PATIENCE {
                 self.hearsay.rumour(turn.now, batch).ask_at = Some(heard_at + DRY_PATIENCE);
                 continue;
             }
-            let peer = self
-                .cheapest_peer(turn, involved.others().with(self.seat))
-                .filter(|&peer| self.topology.is_in_earshot(self.seat, peer));
-            let anyone = self.cheapest_peer(turn, Seats::default());
+            let peer = me
+                .cheapest_peer(turn, involved.others().with(me.seat))
+                .filter(|&peer| me.topology.is_in_earshot(me.seat, peer));
+            let anyone = me.cheapest_peer(turn, Seats::default());
             let rumour = self.hearsay.rumour(turn.now, batch);
             let peer = peer.filter(|_| rumour.asks == 0).or(anyone);
             rumour.asks += 1;
@@ -235,13 +252,8 @@ impl Witness {
             let want = if rumour.submission.is_some() { Want::Seal(batch) } else { Want::Batch(batch) };
             // A ward that is short of airtime has better uses for it. What is needed will be asked for then.
             if let Some(peer) = peer.filter(|_| turn.carrier.reserve() > Duration::from_secs(1)) {
-                self.want(turn, peer, want);
+                me.want(turn, peer, want);
             }
         }
-    }
-
-    /// Said to all, with no ack, where the peer will most likely hear it.
-    pub(super) fn aloud_to(&self, peer: Seat) -> Address {
-        if self.topology.is_in_earshot(self.seat, peer) { Address::Nearby } else { self.address_of(peer) }
     }
 }

@@ -4,10 +4,11 @@
 use harrow_base::{Duration, Time};
 use harrow_charter::Address;
 
-use super::Witness;
+use super::Votes;
 use crate::message::{Spare, Step};
 use crate::papers::Reference;
 use crate::turn::Turn;
+use crate::witness::replica::Replica;
 
 /// What every voter should have in hand. From 2.5 to 4.7 s did as well as each other: `journal/market-storms.md`.
 const SPARE_MIN: Duration = Duration::from_secs(3);
@@ -40,21 +41,21 @@ impl Means {
     }
 }
 
-impl Witness {
-    pub(super) fn note_means(&mut self, turn: &Turn, step: &Step) {
-        if self.hearsay.submission(step.batch).is_some() && !self.can_afford(turn, step.batch) {
+impl Votes {
+    pub(super) fn note_means(&mut self, turn: &Turn, me: &Replica, step: &Step) {
+        if self.hearsay.submission(step.batch).is_some() && !self.can_afford(turn, me, step.batch) {
             self.means.overdrew_at = turn.now;
         }
         self.means.hear_spare(turn.now, step.spare);
     }
 
-    pub(super) fn can_afford(&self, turn: &Turn, batch: Reference) -> bool {
+    pub(super) fn can_afford(&self, turn: &Turn, me: &Replica, batch: Reference) -> bool {
         let spare = turn.carrier.reserve().min(self.means.spare(turn.now));
-        spare >= SPARE_MIN || !turn.is_queueing() || self.is_paced(turn, batch)
+        spare >= SPARE_MIN || !turn.is_queueing() || self.is_paced(turn, me, batch)
     }
 
-    pub(super) fn is_paced(&self, turn: &Turn, batch: Reference) -> bool {
-        let market = turn.charter.ward(self.ward).market;
+    pub(super) fn is_paced(&self, turn: &Turn, me: &Replica, batch: Reference) -> bool {
+        let market = turn.charter.ward(me.ward).market;
         self.hearsay.submission(batch).is_some_and(|(submission, clerk)| {
             submission.batch.is_from_market()
                 && matches!(*clerk, Address::HandsetAt { near, .. } if Some(near) == market)

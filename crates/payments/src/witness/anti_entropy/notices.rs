@@ -11,12 +11,12 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
 use harrow_charter::{Address, MemberId, Urgency, WardId};
 
-use super::Witness;
 use crate::message::{Message, Nonce, news_for, noted_tag, notifying_seats};
 use crate::papers::{DAY, Total};
 use crate::parameters::notices::*;
 use crate::parameters::queries::{BUSY_POLL, DEFERRAL_MAX};
 use crate::turn::Turn;
+use crate::witness::replica::Replica;
 
 /// The takings that each member has last said that they hold.
 const NOTED: Table<(WardId, MemberId), Total> = Table::new(0x1c);
@@ -56,23 +56,15 @@ impl Notices {
     pub fn due(&self) -> Option<Time> {
         Some(self.owed.values().map(|it| it.due).min()?.max(self.paused_until))
     }
-}
-
-impl Witness {
-    fn takings_by_ward(&self, turn: &Turn, member: MemberId) -> Vec<Total> {
-        (0..turn.charter.wards.len())
-            .map(|ward| self.core.books().paid_by(WardId::at(ward), member))
-            .collect()
-    }
 
     /// After anything that may have changed the member's takings.
-    pub(super) fn review_takings(&mut self, turn: &Turn, member: MemberId) {
-        let is_ours = turn.charter.is_member(member) && turn.charter.member(member).ward == self.ward;
-        let Some(place) = notifying_seats(member).position(|seat| seat == self.seat && is_ours) else {
+    pub fn review_takings(&mut self, turn: &Turn, me: &Replica, member: MemberId) {
+        let is_ours = turn.charter.is_member(member) && turn.charter.member(member).ward == me.ward;
+        let Some(place) = notifying_seats(member).position(|seat| seat == me.seat && is_ours) else {
             return;
         };
-        let takings = news_for(member, &self.takings_by_ward(turn, member), turn.charter);
-        let Notices { noted, owed, .. } = &mut self.notices;
+        let takings = news_for(member, &takings_by_ward(turn, me, member), turn.charter);
+        let Self { noted, owed, .. } = self;
         if takings == noted.get(&member).copied().unwrap_or_default() {
             owed.remove(&member);
         } else if owed.get(&member).is_none_or(|it| it.takings != takings) {
@@ -85,50 +77,54 @@ impl Witness {
     }
 
     /// At the start.
-    pub(super) fn review_all_takings(&mut self, turn: &Turn) {
-        turn.charter.ward(self.ward).members.iter().for_each(|&member| self.review_takings(turn, member));
-        for owed in self.notices.owed.values_mut().filter(|it| it.since == turn.now) {
+    pub fn review_all_takings(&mut self, turn: &Turn, me: &Replica) {
+        turn.charter.ward(me.ward).members.iter().for_each(|&member| self.review_takings(turn, me, member));
+        for owed in self.owed.values_mut().filter(|it| it.since == turn.now) {
             (owed.due, owed.is_inherited) = (owed.due - QUIET + SEAT_GAP, true);
         }
     }
 
-    pub(super) fn send_notice(&mut self, turn: &mut Turn) {
-        if core::mem::replace(&mut self.notices.edition, turn.charter.edition()) != turn.charter.edition() {
-            turn.charter.returns().into_keys().for_each(|member| self.review_takings(turn, member));
+    pub fn send_notice(&mut self, turn: &mut Turn, me: &Replica) {
+        if core::mem::replace(&mut self.edition, turn.charter.edition()) != turn.charter.edition() {
+            turn.charter.returns().into_keys().for_each(|member| self.review_takings(turn, me, member));
         }
-        if self.notices.due().is_none_or(|due| turn.now < due) {
+        if self.due().is_none_or(|due| turn.now < due) {
             return;
         }
-        let Some((due, member)) = self.notices.owed.iter().map(|(&member, it)| (it.due, member)).min() else {
+        let Some((due, member)) = self.owed.iter().map(|(&member, it)| (it.due, member)).min() else {
             return;
         };
-        let has_rested = self.notices.sent_at.is_none_or(|at| turn.now.since(at) >= BUSY_INTERVAL);
-        let is_deferred = match self.notices.owed[&member].is_inherited && has_rested {
-            true => self.defers_upkeep(turn, due),
-            false => self.is_busy_for_upkeep(turn) && (!has_rested || turn.now.since(due) < DAY),
+        let has_rested = self.sent_at.is_none_or(|at| turn.now.since(at) >= BUSY_INTERVAL);
+        let is_deferred = match self.owed[&member].is_inherited && has_rested {
+            true => me.defers_upkeep(turn, due),
+            false => me.is_busy_for_upkeep(turn) && (!has_rested || turn.now.since(due) < DAY),
         };
-        let owed = self.notices.owed.get_mut(&member).expect("it was just found");
+        let owed = self.owed.get_mut(&member).expect("it was just found");
         if turn.charter.has_left(member) && owed.tries >= LEAVERS_TRIES {
             // The steward may bring them back.
             return owed.due = turn.now + RETRY.first;
         } else if is_deferred {
-            return self.notices.paused_until = turn.after_about(BUSY_POLL);
+            return self.paused_until = turn.after_about(BUSY_POLL);
         }
         (owed.due, owed.tries) = (turn.now + RETRY.after(owed.tries), owed.tries + 1);
-        (self.notices.paused_until, self.notices.sent_at) = (turn.now + INTERVAL, Some(turn.now));
-        let (takings, edition) = (self.takings_by_ward(turn, member), turn.charter.edition());
+        (self.paused_until, self.sent_at) = (turn.now + INTERVAL, Some(turn.now));
+        let (takings, edition) = (takings_by_ward(turn, me, member), turn.charter.edition());
         let handset = Address::Handset(turn.charter.member(member).handset);
         turn.send(handset, Urgency::Errand, &Message::Notice { member, takings, edition });
     }
 
-    pub(super) fn hear_noted(&mut self, turn: &mut Turn, member: MemberId, tag: Nonce) {
+    pub fn hear_noted(&mut self, turn: &mut Turn, me: &Replica, member: MemberId, tag: Nonce) {
         let key = turn.charter.member(member).key;
-        if let Some(&Owed { takings, .. }) = self.notices.owed.get(&member)
-            && tag == noted_tag(&self.agreement, key, takings, turn.charter)
+        if let Some(&Owed { takings, .. }) = self.owed.get(&member)
+            && tag == noted_tag(&me.agreement, key, takings, turn.charter)
         {
-            NOTED.put(turn.writes(), &(self.ward, member), &takings);
-            self.notices.noted.insert(member, takings);
-            self.notices.owed.remove(&member);
+            NOTED.put(turn.writes(), &(me.ward, member), &takings);
+            self.noted.insert(member, takings);
+            self.owed.remove(&member);
         }
     }
+}
+
+fn takings_by_ward(turn: &Turn, me: &Replica, member: MemberId) -> Vec<Total> {
+    (0..turn.charter.wards.len()).map(|ward| me.core.books().paid_by(WardId::at(ward), member)).collect()
 }

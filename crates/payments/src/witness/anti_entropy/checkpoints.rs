@@ -4,11 +4,12 @@
 use harrow_base::Time;
 use harrow_charter::{Address, Urgency};
 
-use super::Witness;
+use super::AntiEntropy;
 use crate::message::{Asker, Draft, Message, Route, Try};
 use crate::papers::{Checkpoint, ClosedBooks, Record};
 use crate::parameters::checkpoints::*;
 use crate::turn::Turn;
+use crate::witness::replica::Replica;
 
 #[derive(Default)]
 pub struct Checkpointer {
@@ -33,34 +34,34 @@ impl Checkpointer {
     }
 }
 
-impl Witness {
-    pub(super) fn schedule_checkpoint(&mut self, turn: &Turn) {
-        self.checkpointer.due = self.next_turn(turn, SEAT_GAP);
+impl AntiEntropy {
+    pub(super) fn schedule_checkpoint(&mut self, turn: &Turn, me: &Replica) {
+        self.checkpointer.due = me.next_turn(turn, SEAT_GAP);
     }
 
-    pub(super) fn tend_checkpoint(&mut self, turn: &mut Turn) {
+    pub(super) fn tend_checkpoint(&mut self, turn: &mut Turn, me: &mut Replica) {
         if turn.now < self.checkpointer.due {
             return;
         }
-        self.schedule_checkpoint(turn);
+        self.schedule_checkpoint(turn, me);
         if self.checkpointer.turns_to_pass > 0 && turn.is_any_jam_on() {
             // Logs differ while records queue, so most tries fail.
             self.checkpointer.turns_to_pass -= 1;
-        } else if self.is_awake()
-            && !self.totals.is_market_on(turn.now)
-            && let Some(checkpoint) = self.draft_checkpoint(turn)
+        } else if me.is_awake()
+            && !me.is_market_on(turn.now)
+            && let Some(checkpoint) = self.draft_checkpoint(turn, me)
         {
             let attempt = Try { number: self.checkpointer.tries, is_urgent: false };
             self.checkpointer.turns_to_pass = if turn.is_any_jam_on() { JAM_TURNS_PASSED } else { 0 };
             self.checkpointer.tries = attempt.number.wrapping_add(1);
-            let route = Route::new(Asker(self.address_of(self.seat)), attempt);
-            self.begin_draft(turn, Draft::Checkpoint(checkpoint), route);
+            let route = Route::new(Asker(me.address_of(me.seat)), attempt);
+            self.begin_draft(turn, me, Draft::Checkpoint(checkpoint), route);
         }
     }
 
     /// `None` unless one is worth its airtime now.
-    fn draft_checkpoint(&self, turn: &Turn) -> Option<Checkpoint> {
-        let (books, mut tail) = (self.core.books(), self.core.books().tail());
+    fn draft_checkpoint(&self, turn: &Turn, me: &Replica) -> Option<Checkpoint> {
+        let (books, mut tail) = (me.core.books(), me.core.books().tail());
         let is_young = |record: &&Record| matches!(record, Record::Certificate(it) if turn.date().abs_diff(it.batch.stamp.time()) < SETTLING);
         tail.truncate(tail.iter().position(is_young).unwrap_or(tail.len()));
         let is_busy = turn.carrier.scarcity() >= SCARCITY_MAX || turn.is_any_jam_on();
@@ -73,17 +74,23 @@ impl Witness {
         };
         let totals = is_worth(&tail).then(|| books.totals().after(&tail))?;
         tail.retain(|it| totals.cover(it));
-        is_worth(&tail).then(|| ClosedBooks::unsigned(self.ward, totals).checkpoint)
+        is_worth(&tail).then(|| ClosedBooks::unsigned(me.ward, totals).checkpoint)
     }
 
     /// A draft has five signatures, and has been to every seat that it was for.
-    pub(super) fn finish_checkpoint(&mut self, turn: &mut Turn, checkpoint: Checkpoint, route: Route) {
-        let doubtful = self.doubtful_seats(turn);
+    pub(super) fn finish_checkpoint(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        checkpoint: Checkpoint,
+        route: Route,
+    ) {
+        let doubtful = me.doubtful_seats(turn);
         let differs = |seat| !checkpoint.endorsement.signers.contains(seat) && !doubtful.contains(seat);
         if route.attempt.number >= UNANIMOUS_TRIES || !route.visited.iter().any(differs) {
-            let closed = Message::Closed { ward: self.ward, checkpoint: Some(checkpoint.clone()) };
-            turn.send(Address::Seats(self.ward), Urgency::Payment, &closed);
-            self.hear_checkpoint(turn, self.seat, Some(checkpoint));
+            let closed = Message::Closed { ward: me.ward, checkpoint: Some(checkpoint.clone()) };
+            turn.send(Address::Seats(me.ward), Urgency::Payment, &closed);
+            self.hear_checkpoint(turn, me, me.seat, Some(checkpoint));
         }
     }
 }

@@ -4,11 +4,12 @@
 use harrow_base::Time;
 use harrow_charter::{SEATS, Urgency};
 
-use super::Witness;
+use super::AntiEntropy;
 use crate::message::{Message, Request, Try};
 use crate::papers::{Checkpoint, ClosedBooks, Download, Reference, Seat, Seats, page_of};
 use crate::parameters::checkpoints::PAGE_WAIT;
 use crate::turn::Turn;
+use crate::witness::replica::Replica;
 
 pub struct Copyist {
     checkpoint: Checkpoint,
@@ -26,21 +27,22 @@ pub struct Copyist {
     pub due: Time,
 }
 
-impl Witness {
-    pub(super) fn tell_checkpoint(&self, turn: &mut Turn, peer: Seat) {
-        let checkpoint = self.core.books().checkpoint().cloned();
-        turn.send(self.address_of(peer), Urgency::Payment, &Message::Closed { ward: self.ward, checkpoint });
-    }
-
-    pub(super) fn hear_checkpoint(&mut self, turn: &mut Turn, peer: Seat, checkpoint: Option<Checkpoint>) {
-        let own = self.core.books().checkpoint();
-        if checkpoint.as_ref().map(|it| it.body.height) < own.map(|it| it.body.height) && peer != self.seat {
-            self.tell_checkpoint(turn, peer);
+impl AntiEntropy {
+    pub fn hear_checkpoint(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        peer: Seat,
+        checkpoint: Option<Checkpoint>,
+    ) {
+        let own = me.core.books().checkpoint();
+        if checkpoint.as_ref().map(|it| it.body.height) < own.map(|it| it.body.height) && peer != me.seat {
+            me.tell_checkpoint(turn, peer);
         }
         let is_news = |it: &Checkpoint| {
             own.is_none_or(|own| it.may_follow(own))
                 && self.checkpointer.turned_down != Some((it.body.totals.digest, turn.charter.edition()))
-                && it.ward == self.ward
+                && it.ward == me.ward
                 && it.is_proof(turn.charter, turn.verifier)
         };
         let Some(checkpoint) = checkpoint.filter(is_news) else { return };
@@ -49,8 +51,8 @@ impl Witness {
             checkpoint.body.height > it.checkpoint.body.height
                 || it.silences > 1 && checkpoint.body.totals != it.checkpoint.body.totals
         };
-        if let Some(closed) = self.core.totals_of(&checkpoint) {
-            self.close_books(turn, &closed);
+        if let Some(closed) = me.core.totals_of(&checkpoint) {
+            self.close_books(turn, me, &closed);
         } else if self.copyist.as_ref().is_none_or(gives_way) {
             let (download, due) = (Download::new(checkpoint.body.totals), turn.now);
             let (asked, givers, passed_over, has_been_spoilt, silences) = Default::default();
@@ -58,61 +60,48 @@ impl Witness {
                 checkpoint,
                 download,
                 asked,
-                last_asked: self.seat,
+                last_asked: me.seat,
                 givers,
                 passed_over,
                 has_been_spoilt,
                 silences,
                 due,
             });
-            self.ask_for_page(turn);
+            self.ask_for_page(turn, me);
         }
     }
 
     /// It gives up once every peer has been silent. A comparison brings the checkpoint up again, if any peer has it.
-    pub(super) fn tend_copying(&mut self, turn: &mut Turn) {
+    pub(super) fn tend_copying(&mut self, turn: &mut Turn, me: &Replica) {
         if let Some(copyist) = self.copyist.as_mut().filter(|copyist| copyist.due <= turn.now) {
             copyist.passed_over = copyist.passed_over.with(copyist.last_asked);
             copyist.silences += 1;
             self.copyist.take_if(|it| it.silences >= SEATS as u32);
-            self.ask_for_page(turn);
+            self.ask_for_page(turn, me);
         }
     }
 
-    fn ask_for_page(&mut self, turn: &mut Turn) {
+    fn ask_for_page(&mut self, turn: &mut Turn, me: &Replica) {
         let Some(mut copyist) = self.copyist.take() else { return };
-        if copyist.passed_over.with(self.seat).count() == SEATS {
+        if copyist.passed_over.with(me.seat).count() == SEATS {
             copyist.passed_over = Seats::default();
         }
         let Copyist { last_asked, passed_over, has_been_spoilt, .. } = copyist;
         let stays = has_been_spoilt && !passed_over.contains(last_asked);
         let peer =
-            self.cheapest_peer(turn, passed_over.with(last_asked)).filter(|_| !stays).unwrap_or(last_asked);
+            me.cheapest_peer(turn, passed_over.with(last_asked)).filter(|_| !stays).unwrap_or(last_asked);
         (copyist.asked, copyist.last_asked) = (copyist.asked.with(peer), peer);
         copyist.due = turn.after_about(PAGE_WAIT.after(copyist.silences / 2));
         let request = Request::Page((copyist.checkpoint.body.totals.name(), copyist.download.next_page()));
-        let ask = Message::Ask { ward: self.ward, request, attempt: Try::default() };
-        turn.send(self.address_of(peer), Urgency::Payment, &ask);
+        let ask = Message::Ask { ward: me.ward, request, attempt: Try::default() };
+        turn.send(me.address_of(peer), Urgency::Payment, &ask);
         self.copyist = Some(copyist);
     }
 
-    pub(super) fn give_page(&self, turn: &mut Turn, peer: Seat, name: Reference, page: u32) {
-        let Some(closed) = self.core.books().closed().filter(|it| it.checkpoint.body.totals.name() == name)
-        else {
-            return self.tell_checkpoint(turn, peer);
-        };
-        let mut bytes = page_of(closed.bytes(), page);
-        bytes.iter_mut().filter(|_| self.core.is_lying()).for_each(|byte| *byte ^= 1);
-        turn.send(
-            self.address_of(peer),
-            Urgency::Payment,
-            &Message::Page { ward: self.ward, name, page, bytes },
-        );
-    }
-
-    pub(super) fn hear_page(
+    pub fn hear_page(
         &mut self,
         turn: &mut Turn,
+        me: &mut Replica,
         peer: Seat,
         name: Reference,
         page: u32,
@@ -126,30 +115,39 @@ impl Witness {
         if copyist.download.is_whole() {
             let bytes = copyist.download.finish().unwrap_or_default();
             if let Ok(closed) = (copyist.checkpoint.clone(), bytes).try_into() {
-                return self.close_books(turn, &closed);
+                return self.close_books(turn, me, &closed);
             } else if core::mem::take(&mut copyist.givers).count() == 1 {
                 copyist.passed_over = copyist.passed_over.with(peer);
             }
             (copyist.asked, copyist.has_been_spoilt) = (Seats::default(), true);
         }
-        self.ask_for_page(turn);
+        self.ask_for_page(turn, me);
     }
 
-    fn close_books(&mut self, turn: &mut Turn, closed: &ClosedBooks) {
+    fn close_books(&mut self, turn: &mut Turn, me: &mut Replica, closed: &ClosedBooks) {
         self.copyist.take_if(|it| !it.checkpoint.may_follow(&closed.checkpoint));
         let verified = closed.verify(turn.charter, turn.verifier);
-        if verified.is_some_and(|it| self.core.close_books(&mut turn.context(), it)) {
+        if verified.is_some_and(|it| me.core.close_books(&mut turn.context(), it)) {
             self.checkpointer.note_checkpoint();
-            self.watch_all(turn);
-            self.follow_comparisons(turn.now);
-            if !self.core.has_recent_records() {
+            self.watch_all(turn, me);
+            self.catch_up.follow_comparisons(me, turn.now);
+            if !me.core.has_recent_records() {
                 self.catch_up.suspect_gap(turn);
             }
         } else {
             self.checkpointer.turned_down =
                 Some((closed.checkpoint.body.totals.digest, turn.charter.edition()));
             self.checkpointer.is_forked |=
-                verified.is_some() && !self.core.books().totals().follow(closed.totals());
+                verified.is_some() && !me.core.books().totals().follow(closed.totals());
         }
     }
+}
+
+pub fn give_page(turn: &mut Turn, me: &Replica, peer: Seat, name: Reference, page: u32) {
+    let Some(closed) = me.core.books().closed().filter(|it| it.checkpoint.body.totals.name() == name) else {
+        return me.tell_checkpoint(turn, peer);
+    };
+    let mut bytes = page_of(closed.bytes(), page);
+    bytes.iter_mut().filter(|_| me.core.is_lying()).for_each(|byte| *byte ^= 1);
+    turn.send(me.address_of(peer), Urgency::Payment, &Message::Page { ward: me.ward, name, page, bytes });
 }

@@ -2,20 +2,25 @@
 //! seal goes astray all the payers of its batch ask at once. One answer does for a market, where it is called out.
 
 use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, HandsetId, Urgency};
 
-use super::Witness;
+use super::Votes;
 use crate::message::Message;
-use crate::papers::{Record, RecordKey};
+use crate::papers::{Certificate, Order, Record, RecordKey};
 use crate::turn::Turn;
+use crate::witness::replica::Replica;
+use rand::seq::IndexedRandom;
 
 /// An answer that left so lately may still be on its way.
 const ON_ITS_WAY: Duration = Duration::from_secs(20);
 const REMEMBERED_MAX: usize = 32;
 /// Whoever is told may keep it to themselves. So a handset is passed over only this often for answers to others.
 const PASSES_MAX: u8 = 2;
+/// A gap is drawn from the first so many.
+const GAPS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Told {
@@ -36,10 +41,16 @@ impl Told {
     }
 }
 
-impl Witness {
-    pub(super) fn tell(&mut self, turn: &mut Turn, to: Address, keys: impl IntoIterator<Item = RecordKey>) {
+impl Votes {
+    pub fn tell(
+        &mut self,
+        turn: &mut Turn,
+        me: &Replica,
+        to: Address,
+        keys: impl IntoIterator<Item = RecordKey>,
+    ) {
         for key in keys {
-            let Some(record) = self.core.books().record(&key) else { continue };
+            let Some(record) = me.core.books().record(&key) else { continue };
             let is_called_out = matches!(record, Record::Certificate(it) if it.batch.is_from_market());
             let would_reach = |earlier: Address| match (earlier, to) {
                 (Address::HandsetAt { near: there, .. }, Address::HandsetAt { near, .. })
@@ -64,6 +75,36 @@ impl Witness {
             }
             told.push_back((key, to, turn.now));
             turn.send(to, Urgency::Payment, &Message::Show { record: record.clone() });
+        }
+    }
+}
+
+/// A payer shows its last certificate again, so the numbers before it may be lost to the whole ward.
+pub fn hear_shown_again(turn: &mut Turn, me: &Replica, from: Address, shown: &Certificate) {
+    if shown.batch.ward == me.ward
+        && me.core.books().record(&Record::Certificate(shown.clone()).key()).is_some()
+    {
+        name_a_gap(turn, me, from, &shown.batch.orders);
+    }
+}
+
+/// Tells a payer of a number that was settled and is missing, as when the ward has gone on from one survivor's disk.
+/// Its payee holds the certificate, and the payer's handset is best placed to find that payee.
+pub fn name_a_gap(turn: &mut Turn, me: &Replica, from: Address, orders: &[Order]) {
+    // In a rush it has most likely only missed a seal. At other times the stuck payers' own tries may be the load.
+    let is_rush = me.is_market_on(turn.now) && (turn.is_queueing() || turn.is_any_jam_on());
+    if !me.is_awake() || is_rush {
+        return;
+    }
+    let (books, charter) = (me.core.books(), turn.charter);
+    for payer in
+        orders.iter().map(|it| it.payer).filter(|&it| from.handset() == Some(charter.member(it).handset))
+    {
+        let gaps = (books.account(payer).next..books.last_beyond_a_gap(payer).unwrap_or(0))
+            .filter(|&it| books.settled(payer, it).is_none());
+        // By chance, since one that nobody holds must not hide the rest.
+        if let Some(&seq) = Vec::from_iter(gaps.take(GAPS_MAX)).choose(turn.dice) {
+            return turn.send(from, Urgency::Payment, &Message::Lacking { payer, seq });
         }
     }
 }

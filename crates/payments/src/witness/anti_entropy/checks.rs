@@ -5,11 +5,12 @@ use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 
-use super::Witness;
+use super::AntiEntropy;
 use crate::message::{AskCheck, Draft, Nonce, Route};
 use crate::papers::Check;
 use crate::parameters::checks::*;
 use crate::turn::{TokenBucket, Turn};
+use crate::witness::replica::Replica;
 
 struct Question {
     ask: AskCheck,
@@ -50,48 +51,54 @@ impl HeldChecks {
     }
 }
 
-impl Witness {
+impl AntiEntropy {
     /// A question that needs a refresh which is far off gets no answer. The handset asks again.
-    pub(super) fn hear_ask_check(&mut self, turn: &mut Turn, ask: AskCheck, route: Route) {
+    pub(super) fn hear_ask_check(&mut self, turn: &mut Turn, me: &mut Replica, ask: AskCheck, route: Route) {
         let question = Question { ask, route, heard_at: turn.now };
-        if turn.charter.member(ask.member).ward != self.ward {
+        if turn.charter.member(ask.member).ward != me.ward {
             return;
-        } else if self.has_totals_for(turn, &question) || !self.is_awake() || self.core.is_lying() {
-            return self.answer_check(turn, &question);
+        } else if self.has_totals_for(turn, me, &question) || !me.is_awake() || me.core.is_lying() {
+            return self.answer_check(turn, me, &question);
         }
-        let allowed_at = self.refresh_allowed_at(turn, ask.needs_fresh, route.attempt.is_urgent);
+        let allowed_at = self.refresh_allowed_at(turn, me, ask.needs_fresh, route.attempt.is_urgent);
         if !ask.needs_fresh && allowed_at > turn.now {
-            return self.answer_check(turn, &question);
+            return self.answer_check(turn, me, &question);
         }
         let since = turn.now - Duration::from_secs(ask.age_max_s.unwrap_or(0).into());
-        let refresh_at = self.demand_refresh(turn, (since, allowed_at), route.attempt, ask.is_for_one_seat);
+        let refresh_at =
+            self.demand_refresh(turn, me, (since, allowed_at), route.attempt, ask.is_for_one_seat);
         let held = &mut self.held_checks.questions;
         held.retain(|it| (it.ask.member, it.route.asker) != (ask.member, route.asker));
         if refresh_at < question.deadline() && held.len() < HELD_MAX {
             held.push(question);
         } else if !ask.needs_fresh {
-            self.answer_check(turn, &question);
+            self.answer_check(turn, me, &question);
         }
     }
 
-    fn has_totals_for(&self, turn: &Turn, Question { ask, heard_at, .. }: &Question) -> bool {
-        let age = self.core.age_of_totals(*heard_at, ask.nonce, turn.charter);
+    fn has_totals_for(&self, turn: &Turn, me: &Replica, Question { ask, heard_at, .. }: &Question) -> bool {
+        let age = me.core.age_of_totals(*heard_at, ask.nonce, turn.charter);
         age.is_some_and(|age_s| ask.age_max_s.is_none_or(|age_max_s| age_s <= age_max_s))
     }
 
-    pub(super) fn tend_checks(&mut self, turn: &mut Turn) {
+    pub(super) fn tend_checks(&mut self, turn: &mut Turn, me: &mut Replica) {
         if self.held_checks.due().is_none_or(|due| turn.now < due) {
             return;
         }
         self.held_checks.review_at = None;
         let mut held = core::mem::take(&mut self.held_checks.questions);
-        let ready = held.extract_if(.., |it| it.deadline() <= turn.now || self.has_totals_for(turn, it));
+        let ready = held.extract_if(.., |it| it.deadline() <= turn.now || self.has_totals_for(turn, me, it));
         let ready = Vec::from_iter(ready);
         self.held_checks.questions = held;
-        ready.iter().for_each(|question| self.answer_check(turn, question));
+        ready.iter().for_each(|question| self.answer_check(turn, me, question));
     }
 
-    fn answer_check(&mut self, turn: &mut Turn, &Question { ask, mut route, .. }: &Question) {
+    fn answer_check(
+        &mut self,
+        turn: &mut Turn,
+        me: &mut Replica,
+        &Question { ask, mut route, .. }: &Question,
+    ) {
         let mut check = Check::new(ask.member, ask.nonce);
         let HeldChecks { bucket, busy_bucket, .. } = &mut self.held_checks;
         let is_busy = !turn.are_relays_idle();
@@ -107,9 +114,9 @@ impl Witness {
             bucket.next_token_at(INTERVAL, 1) <= turn.now && !turn.is_too_busy_for_check(true);
         bucket.draw(turn.now, INTERVAL, BURST);
         if !ask.is_for_one_seat {
-            self.begin_draft(turn, Draft::Check(check), route);
-        } else if self.core.add_view(&turn.context(), &mut check) {
-            self.deliver_draft(turn, Draft::Check(check), route);
+            self.begin_draft(turn, me, Draft::Check(check), route);
+        } else if me.core.add_view(&turn.context(), &mut check) {
+            self.deliver_draft(turn, me, Draft::Check(check), route);
         }
     }
 }

@@ -1,21 +1,19 @@
 //! What the three kinds of round trip through the ward have in common: a batch's tour, an inquiry and a
 //! draft. Each goes from seat to seat, and each costs every witness on the way a frame.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{QUORUM, SEATS};
 use rand::Rng;
 
-use super::Witness;
-use super::lobby::Aside;
+use super::Replica;
 use super::topology::Prices;
 use crate::message::Trip;
-use crate::papers::{Reference, Seat, Seats};
+use crate::papers::{Seat, Seats};
 use crate::turn::Turn;
 
-const REMEMBERED_MAX: usize = 1024;
 /// A ward that seems short of a quorum still lets one trip start this often, in case it only seems so.
 const PROBE_GAP: Duration = Duration::from_secs(90);
 /// A seat that is catching up, where relays are queueing, needs its little airtime for that.
@@ -26,55 +24,49 @@ const LAST_RESORT: f32 = 1e6;
 const SILENT_FACTOR: f32 = 100.0;
 /// At full strength, prices sent tours a long way round to whichever seat was idlest.
 const PRICE_POWER: f32 = 0.85;
+/// Enough to call out a batch twice and take a step.
+const RESERVE_MIN: Duration = Duration::from_millis(1500);
+/// The price of a relay that has all but nothing left.
+const DRY_PRICE: f32 = 170.0;
+/// A ward with so many such seats, among busy relays, is dry.
+const DRY_SEATS: usize = 2;
+/// Asides have no place to wait, so a dry ward lets one of each kind pass this often.
+const ASIDE_GAP: Duration = Duration::from_secs(240);
 
-#[derive(Default)]
-pub struct Trips {
-    /// How far each lap had got when it was last here.
-    progress: BTreeMap<(Reference, u8), (Time, usize)>,
-    probed_at: Time,
+/// A trip that is not a tour.
+#[derive(Clone, Copy)]
+pub enum Aside {
+    Inquiry,
+    /// Of a closing, or of any paper of `drafts.rs`.
+    Draft,
 }
 
-impl Trips {
-    /// A lost ack makes a sender try another seat while the first carries on, so a lap can fork. Only the
-    /// branch that is ahead goes on from here. Left alone, forks multiply just when airtime is shortest.
-    pub fn is_ahead(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
-        let progress = progress_of(trip, signatures);
-        if self.progress.len() >= REMEMBERED_MAX {
-            let oldest = self.progress.iter().min_by_key(|(_, (at, _))| *at).map(|(lap, _)| *lap);
-            oldest.map(|lap| self.progress.remove(&lap));
-        }
-        let is_ahead = self.progress.get(&(subject, trip.lap)).is_none_or(|&(_, best)| progress > best);
-        if is_ahead {
-            self.progress.insert((subject, trip.lap), (now, progress));
-        }
-        is_ahead
+impl Replica {
+    pub fn is_ward_dry(&self, turn: &Turn) -> bool {
+        let is_dry = |&&seat: &&_| turn.carrier.price_of(seat).is_some_and(|price| price >= DRY_PRICE);
+        turn.carrier.reserve() < RESERVE_MIN
+            || turn.is_queueing() && self.seats.iter().filter(is_dry).count() >= DRY_SEATS
     }
 
-    /// Notes how far a peer has got, and says whether the lap is known to have got further.
-    pub fn hear_progress(&mut self, now: Time, subject: Reference, trip: Trip, signatures: usize) -> bool {
-        let best = self.progress.get(&(subject, trip.lap)).map_or(0, |&(_, best)| best);
-        !self.is_ahead(now, subject, trip, signatures) && progress_of(trip, signatures) < best
+    pub fn hear_of_aside(&mut self, now: Time, aside: Aside) {
+        self.asides_at[aside as usize] = now;
     }
-}
 
-fn progress_of(trip: Trip, signatures: usize) -> usize {
-    signatures * (SEATS + 1) + trip.visited.count()
-}
-
-impl Witness {
     /// A trip that starts here, unless it would most likely be wasted.
-    pub(super) fn begin_trip(&mut self, turn: &mut Turn, aside: Option<Aside>) -> Option<Trip> {
+    pub fn begin_trip(&mut self, turn: &mut Turn, aside: Option<Aside>) -> Option<Trip> {
         let is_ready = |&seat: &Seat| {
             if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
         };
         if (0..SEATS).filter(is_ready).count() < QUORUM {
             let gap = if turn.is_queueing() && !self.is_awake() { WAKING_PROBE_GAP } else { PROBE_GAP };
-            if turn.now.since(self.trips.probed_at) < gap {
+            if turn.now.since(self.probed_at) < gap {
                 return None;
             }
-            self.trips.probed_at = turn.now;
+            self.probed_at = turn.now;
         }
-        if !self.lets_pass(turn, aside) {
+        // A tour has had its wait in the lobby.
+        let is_due = |aside| turn.now.since(self.asides_at[aside as usize]) >= ASIDE_GAP;
+        if !aside.is_none_or(is_due) && self.is_ward_dry(turn) {
             return None;
         }
         Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })
@@ -83,32 +75,29 @@ impl Witness {
     fn price_of(&self, turn: &Turn, seat: Seat) -> f32 {
         match turn.carrier.price_of(self.seats[seat]) {
             None => 2.0 * LAST_RESORT,
-            Some(_) if self.catch_up.is_waking(turn.now, seat) => LAST_RESORT,
-            Some(price) if self.absences.is_absent(turn.now, seat) => {
-                SILENT_FACTOR * libm::powf(price, PRICE_POWER)
-            }
+            Some(_) if self.is_waking(turn.now, seat) => LAST_RESORT,
+            Some(price) if self.is_absent(turn.now, seat) => SILENT_FACTOR * libm::powf(price, PRICE_POWER),
             Some(price) => libm::powf(price, PRICE_POWER),
         }
     }
 
     /// The seats that have failed to answer, and have not been heard since.
-    pub(super) fn doubtful_seats(&self, turn: &Turn) -> Seats {
-        let is_doubtful = |&seat: &Seat| {
-            self.absences.is_absent(turn.now, seat) || self.price_of(turn, seat) >= LAST_RESORT
-        };
+    pub fn doubtful_seats(&self, turn: &Turn) -> Seats {
+        let is_doubtful =
+            |&seat: &Seat| self.is_absent(turn.now, seat) || self.price_of(turn, seat) >= LAST_RESORT;
         self.peers().filter(is_doubtful).collect()
     }
 
     /// How many more seats could sign. Where relays are queueing, a trip is not sent on the chance that a
     /// seat has woken, since it takes the airtime that the seat needs to wake.
-    pub(super) fn stops_left(&self, turn: &Turn, visited: Seats) -> usize {
+    pub fn stops_left(&self, turn: &Turn, visited: Seats) -> usize {
         let may_sign = |&seat: &Seat| !turn.is_queueing() || self.price_of(turn, seat) < LAST_RESORT;
         visited.others().iter().filter(may_sign).count()
     }
 
     /// Where a trip may go next, best first, if it has `stops` more to make. A little chance keeps one bad peer from
     /// standing in the way of every try.
-    pub(super) fn next_stops(&self, turn: &mut Turn, visited: Seats, stops: usize) -> Vec<Seat> {
+    pub fn next_stops(&self, turn: &mut Turn, visited: Seats, stops: usize) -> Vec<Seat> {
         let sending =
             core::array::from_fn(|seat| self.price_of(turn, seat) * turn.dice.random_range(1.0..1.2));
         let usual = sending.into_iter().fold(f32::MAX, f32::min);
@@ -125,12 +114,12 @@ impl Witness {
     }
 
     /// The peer that is cheapest to ask for something, leaving some out.
-    pub(super) fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
+    pub fn cheapest_peer(&self, turn: &mut Turn, except: Seats) -> Option<Seat> {
         let cost = |&seat: &Seat| (self.cost_of_answer(turn, seat) * turn.dice.random_range(1.0..1.3)) as u64;
         except.with(self.seat).others().iter().min_by_key(cost)
     }
 
-    pub(super) fn cost_of_answer(&self, turn: &Turn, peer: Seat) -> f32 {
+    pub fn cost_of_answer(&self, turn: &Turn, peer: Seat) -> f32 {
         self.price_of(turn, peer) * self.topology.hops[peer][self.seat]
     }
 }

@@ -5,19 +5,22 @@
 //! they also learn how recent the totals are. It is made when a member's check needs that, and serves all who ask later.
 
 use alloc::collections::BTreeMap;
+use alloc::vec;
 use alloc::vec::Vec;
 
 use harrow_base::{Duration, Time};
 use harrow_charter::{Address, MemberId, SEATS, Urgency, WardId};
 use rand::seq::IteratorRandom;
 
-use super::{Witness, ask_payee};
+use super::AntiEntropy;
 use crate::message::{AskTotals, Asker, BasePage, Draft, Message, Request, Route, Try};
-use crate::papers::{Challenge, DAY, Endorsed, PAGE_BYTES, Record, RunningTotals};
+use crate::papers::{Challenge, Endorsed, PAGE_BYTES, RunningTotals};
 use crate::parameters::queries::BUSY_POLL;
 use crate::parameters::totals::*;
 use crate::query::Query;
 use crate::turn::{TokenBucket, Turn, earliest};
+use crate::witness::replica::{Replica, ask_payee};
+use crate::witness::{Event, Events};
 
 #[derive(Default)]
 pub struct Totals {
@@ -30,8 +33,6 @@ pub struct Totals {
     challenged_at: Option<Time>,
     /// Every refresh in the ward draws on it.
     bucket: TokenBucket,
-    /// A market changes totals faster than five seats can sign them, and needs the airtime. Nothing is asked before this.
-    market_until: Time,
     pulls: BTreeMap<WardId, Pull>,
     /// The pages that have come of the cut that each member is showing. They may overtake each other.
     cuts: BTreeMap<(MemberId, WardId), BTreeMap<u32, Vec<u8>>>,
@@ -66,14 +67,10 @@ impl Pull {
 }
 
 impl Totals {
-    pub fn note_markets_batch(&mut self, now: Time) {
-        self.market_until = now + MARKET_MEMORY;
+    /// A market changes totals faster than five seats can sign them, and needs the airtime.
+    pub fn drop_questions(&mut self) {
         self.demand = None;
         self.pulls.clear();
-    }
-
-    pub fn is_market_on(&self, now: Time) -> bool {
-        now < self.market_until
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -93,19 +90,25 @@ fn is_too_soon_in_a_jam(turn: &Turn, last: Option<Time>, intervals: u32) -> bool
     turn.is_any_jam_on() && last.is_some_and(|at| turn.now.since(at) < refresh_interval(turn) * intervals)
 }
 
-impl Witness {
-    pub(super) fn schedule_poll(&mut self, turn: &Turn) {
-        let due = self.next_turn(turn, POLL_INTERVAL + turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER));
+impl AntiEntropy {
+    pub(super) fn schedule_poll(&mut self, turn: &Turn, me: &Replica) {
+        let due = me.next_turn(turn, POLL_INTERVAL + turn.per_member(me.ward, POLL_INTERVAL_PER_MEMBER));
         self.totals.poll = (due, due);
     }
 
     /// When the next refresh may begin. The bucket's reserve is for urgent checks, and any other waits while relays are busy.
-    pub(super) fn refresh_allowed_at(&self, turn: &Turn, needs_fresh: bool, is_urgent: bool) -> Time {
+    pub(super) fn refresh_allowed_at(
+        &self,
+        turn: &Turn,
+        me: &Replica,
+        needs_fresh: bool,
+        is_urgent: bool,
+    ) -> Time {
         let is_busy = turn.is_too_busy_for_check(needs_fresh);
         let burst = if is_urgent && !is_busy { REFRESH_BURST } else { REFRESH_BURST - URGENT_REFRESHES };
-        let wait = turn.per_member(self.ward, POLL_INTERVAL_PER_MEMBER) * u32::from(is_busy && !is_urgent);
+        let wait = turn.per_member(me.ward, POLL_INTERVAL_PER_MEMBER) * u32::from(is_busy && !is_urgent);
         let token_at = self.totals.bucket.next_token_at(refresh_interval(turn), burst);
-        token_at.max(turn.now + wait).max(self.totals.market_until)
+        token_at.max(turn.now + wait).max(me.market_until())
     }
 
     /// Schedules a refresh for totals from after `since`, unless one that is under way will bring them. Returns when theirs
@@ -113,6 +116,7 @@ impl Witness {
     pub(super) fn demand_refresh(
         &mut self,
         turn: &Turn,
+        me: &Replica,
         (since, allowed_at): (Time, Time),
         attempt: Try,
         is_shared: bool,
@@ -120,9 +124,9 @@ impl Witness {
         if let Some(at) = self.totals.challenged_at.filter(|&at| since <= at && turn.now < at + UNDER_WAY) {
             return at;
         }
-        let turns = if is_shared || allowed_at > turn.now { self.seat as u32 } else { 0 };
+        let turns = if is_shared || allowed_at > turn.now { me.seat as u32 } else { 0 };
         let due = allowed_at.max(turn.now) + GATHERING + SEAT_STAGGER * turns;
-        let unmet = self.totals.demand.filter(|it| self.lacks_totals(turn, it.since));
+        let unmet = self.totals.demand.filter(|it| lacks_totals(turn, me, it.since));
         let demand = match unmet {
             // Its token has gone on a peer's refresh, so it must not come to need a later one.
             Some(it) if it.yields > 0 && it.due < due => return due,
@@ -133,25 +137,17 @@ impl Witness {
     }
 
     /// A challenge is passing this seat.
-    pub(super) fn note_refresh(&mut self, turn: &Turn) {
+    pub(super) fn note_refresh(&mut self, turn: &Turn, me: &Replica) {
         self.totals.bucket.draw(turn.now, refresh_interval(turn), REFRESH_BURST);
         self.totals.challenged_at = Some(turn.now);
         // Once for each peer, or a liar's challenges could put it off for good.
         if let Some(demand) = self.totals.demand.as_mut().filter(|it| it.yields < SEATS - 1) {
-            let due = turn.now + PEERS_REFRESH_WAIT + SEAT_STAGGER * self.seat as u32;
+            let due = turn.now + PEERS_REFRESH_WAIT + SEAT_STAGGER * me.seat as u32;
             (demand.due, demand.yields) = (due.max(demand.due), demand.yields + 1);
         }
     }
 
-    fn lacks_totals(&self, turn: &Turn, since: Time) -> bool {
-        self.core.other_wards(turn.charter).any(|ward| self.is_behind(ward, since))
-    }
-
-    fn is_behind(&self, ward: WardId, since: Time) -> bool {
-        self.core.complete_at(ward) < Some(since)
-    }
-
-    pub(super) fn tend_totals(&mut self, turn: &mut Turn) {
+    pub(super) fn tend_totals(&mut self, turn: &mut Turn, me: &mut Replica) {
         if let Some(demand) = &mut self.totals.demand
             && demand.due <= turn.now
             // Each peer may go first, but a liar's challenges cannot put it off for good.
@@ -161,39 +157,27 @@ impl Witness {
             demand.due = turn.after_about(refresh_interval(turn));
         }
         if let Some(demand) = self.totals.demand.take_if(|it| it.due <= turn.now)
-            && self.lacks_totals(turn, demand.since)
+            && lacks_totals(turn, me, demand.since)
         {
             self.totals.challenging = Some(demand);
-            let route = Route::new(Asker(self.address_of(self.seat)), demand.attempt);
-            self.review_draft(turn, Draft::Challenge(Default::default()), route);
+            let route = Route::new(Asker(me.address_of(me.seat)), demand.attempt);
+            self.review_draft(turn, me, Draft::Challenge(Default::default()), route);
         }
         if self.totals.poll.1 <= turn.now {
-            self.poll_wards(turn);
+            self.poll_wards(turn, me);
         }
-        for ward in self.core.other_wards(turn.charter) {
-            self.tend_pull(turn, ward);
+        for ward in me.core.other_wards(turn.charter) {
+            self.tend_pull(turn, me, ward);
         }
     }
 
-    /// Whether what fell due at this time is to wait for idle relays. Some are never idle, so each seat has a time of day
-    /// at which it goes ahead all the same.
-    pub(super) fn defers_upkeep(&self, turn: &Turn, due: Time) -> bool {
-        let day =
-            |at| (turn.carrier.date(at) + DAY * self.seat as u32 / SEATS as u32).as_secs() / DAY.as_secs();
-        self.is_busy_for_upkeep(turn) && day(due) == day(turn.now)
-    }
-
-    pub(super) fn is_busy_for_upkeep(&self, turn: &Turn) -> bool {
-        !turn.are_relays_idle() || turn.is_any_jam_on() || self.totals.is_market_on(turn.now)
-    }
-
-    fn poll_wards(&mut self, turn: &mut Turn) {
-        if !self.is_awake() || self.defers_upkeep(turn, self.totals.poll.0) {
+    fn poll_wards(&mut self, turn: &mut Turn, me: &Replica) {
+        if !me.is_awake() || me.defers_upkeep(turn, self.totals.poll.0) {
             return self.totals.poll.1 = turn.after_about(BUSY_POLL);
         }
-        self.schedule_poll(turn);
-        self.core.books().undecided().for_each(|order| ask_payee(turn, order));
-        for ward in self.core.other_wards(turn.charter) {
+        self.schedule_poll(turn, me);
+        me.core.books().undecided().for_each(|order| ask_payee(turn, order));
+        for ward in me.core.other_wards(turn.charter) {
             let last = self.totals.pulls.get(&ward);
             if last.is_none_or(|it| it.tries_left == 0) {
                 let attempt = Try { number: last.map_or(0, |it| it.query.tries()), is_urgent: false };
@@ -204,19 +188,19 @@ impl Witness {
     }
 
     /// This seat's challenge has been round the ward.
-    pub(super) fn hear_challenge(&mut self, turn: &mut Turn, challenge: Challenge) {
+    pub fn hear_challenge(&mut self, turn: &mut Turn, me: &Replica, challenge: Challenge) {
         let Some(Demand { since, attempt, .. }) = self.totals.challenging.take() else { return };
 
-        for ward in self.core.other_wards(turn.charter) {
-            if self.is_behind(ward, since) {
+        for ward in me.core.other_wards(turn.charter) {
+            if is_behind(me, ward, since) {
                 let (challenge, query) = (Some((challenge, since)), Query::from_try(turn.now, attempt));
                 self.totals.pulls.insert(ward, Pull::new(challenge, query, TRIES_MAX));
             }
         }
     }
 
-    fn tend_pull(&mut self, turn: &mut Turn, ward: WardId) {
-        let complete_at = self.core.complete_at(ward);
+    fn tend_pull(&mut self, turn: &mut Turn, me: &Replica, ward: WardId) {
+        let complete_at = me.core.complete_at(ward);
         let Some(pull) = self.totals.pulls.get_mut(&ward) else { return };
         if pull.challenge.is_some_and(|(_, since)| complete_at >= Some(since)) {
             self.totals.pulls.remove(&ward);
@@ -226,11 +210,11 @@ impl Witness {
             (pull.tries_left > 0).then(|| pull.query.poll_unless(turn, false)).flatten()
         {
             (pull.tries_left, pull.asked_at) = (pull.tries_left - 1, Some(turn.now));
-            let held = self.core.books().paid_between(ward, self.ward, turn.charter);
-            let ask = AskTotals { to: self.ward, held, page: pull.page, challenge: pull.challenge.unzip().0 };
+            let held = me.core.books().paid_between(ward, me.ward, turn.charter);
+            let ask = AskTotals { to: me.ward, held, page: pull.page, challenge: pull.challenge.unzip().0 };
             let relays = attempt.left_out().others().iter().map(|seat| turn.charter.ward(ward).seats[seat]);
             let metres = |&relay: &_| {
-                (1e3 * turn.charter.survey.km(self.seats[self.seat].into(), From::from(relay))) as u32
+                (1e3 * turn.charter.survey.km(me.seats[me.seat].into(), From::from(relay))) as u32
             };
             let relay =
                 if attempt.number == 0 { relays.min_by_key(metres) } else { relays.choose(turn.dice) };
@@ -240,43 +224,39 @@ impl Witness {
     }
 
     /// Once the cut is whole, a base that proves more than was known is passed on, unless it came from a peer.
-    pub(super) fn hear_base(
+    pub fn hear_base(
         &mut self,
         turn: &mut Turn,
+        me: &mut Replica,
         from: Address,
         BasePage { paper, page, bytes }: &BasePage,
-    ) {
+    ) -> Events {
         let (source, count) =
             ((paper.body.member, paper.ward), (paper.body.cut.length as usize).div_ceil(PAGE_BYTES));
-        let is_wanted = (*page as usize) < count && turn.charter.member(paper.body.member).ward == self.ward;
+        let is_wanted = (*page as usize) < count && turn.charter.member(paper.body.member).ward == me.ward;
         let Some(paper) = is_wanted.then(|| paper.verify(turn.charter, turn.verifier)).flatten() else {
-            return;
+            return Vec::new();
         };
         let mut pages = self.totals.cuts.remove(&source).unwrap_or_default();
         pages.insert(*page, bytes.clone());
         if pages.len() < count {
             self.totals.cuts.insert(source, pages);
-            return;
+            return Vec::new();
         }
         let cut = Vec::from_iter(pages.into_values().flatten());
-        if self.core.learn_base(&mut turn.context(), paper, &cut) {
-            if self.seat_of(from).is_none() {
-                let seats = Address::Seats(self.ward);
-                BasePage::messages(self.ward, &paper, &cut)
+        if me.core.learn_base(&mut turn.context(), paper, &cut) {
+            if me.seat_of(from).is_none() {
+                let seats = Address::Seats(me.ward);
+                BasePage::messages(me.ward, &paper, &cut)
                     .for_each(|it| turn.send(seats, Urgency::Payment, &it));
             }
-            self.resume_tours(turn);
+            return vec![Event::Unblocked];
         }
+        Vec::new()
     }
 
-    /// Totals that have come from the ward that signed them. A full page may have another behind it.
-    pub(super) fn hear_totals(&mut self, turn: &mut Turn, totals: &Endorsed<RunningTotals>) {
-        let record = Record::Totals(totals.clone());
-        if self.learn(turn, record.clone()) {
-            turn.send(Address::Seats(self.ward), Urgency::Payment, &Message::Show { record });
-        } else if self.core.lacks(&record) {
-            return;
-        }
+    /// Totals that have come from the ward that signed them, and are in the books. A full page may have another behind it.
+    pub fn hear_totals(&mut self, turn: &Turn, totals: &Endorsed<RunningTotals>) {
         let Some(pull) = self.totals.pulls.get_mut(&totals.ward) else { return };
         if totals.body.lines.len() == RunningTotals::LINES_MAX {
             (pull.page, pull.query) = (pull.page.saturating_add(1), Query::at(turn.now));
@@ -285,4 +265,12 @@ impl Witness {
             self.totals.pulls.remove(&totals.ward);
         }
     }
+}
+
+fn lacks_totals(turn: &Turn, me: &Replica, since: Time) -> bool {
+    me.core.other_wards(turn.charter).any(|ward| is_behind(me, ward, since))
+}
+
+fn is_behind(me: &Replica, ward: WardId, since: Time) -> bool {
+    me.core.complete_at(ward) < Some(since)
 }

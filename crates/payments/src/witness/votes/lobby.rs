@@ -2,26 +2,23 @@
 //! step is followed in time and each is sent again. So a dry ward makes one tour at a time, and rests after each.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use harrow_base::{Duration, Time};
 use rand::Rng;
 
-use super::Witness;
+use super::Votes;
 use crate::papers::{Order, Reference};
 use crate::turn::Turn;
+use crate::witness::Events;
+use crate::witness::replica::Replica;
 
 const WAITING_MAX: usize = 64;
 const LOOK: Duration = Duration::from_secs(4);
 /// Every seat finds the ward free at the same moment. So a batch that has had to wait leaves at one look in so many.
 const LOOKS_PER_LOT: u32 = 6;
-/// Enough to call out a batch twice and take a step.
-const RESERVE_MIN: Duration = Duration::from_millis(1500);
-/// The price of a relay that has all but nothing left.
-const DRY_PRICE: f32 = 170.0;
-/// A ward with so many such seats, among busy relays, is dry.
-const DRY_SEATS: usize = 2;
-/// It begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`
+/// A dry ward begins a tour only while it knows of none under way, and none has begun for this long. `journal/dry-wards.md`
 /// has the trials behind all of these.
 const REST: Duration = Duration::from_secs(45);
 /// When airtime comes back, it goes on so with shorter rests, for this long and until its backlog has gone. Otherwise
@@ -37,22 +34,12 @@ const CROWDED_ORDERS: usize = 48;
 const CROWDED_SILENCE: Duration = Duration::from_secs(60);
 /// A seat that is always hearing of others' tours still begins one this often.
 const REST_MAX: Duration = Duration::from_secs(900);
-/// Asides have no place to wait, so a dry ward lets one of each kind pass this often.
-const ASIDE_GAP: Duration = Duration::from_secs(240);
 /// The fullest batch goes first, but one in so many is the oldest.
 const OLDEST_ONE_IN: u32 = 4;
 /// A ballot has one order, and counts as so many. It has cost an inquiry, which a rival's opening undoes if it waits.
 const BALLOT_WORTH: usize = 8;
 /// By then its payers have tried again in some other batch.
 const WAIT_MAX: Duration = Duration::from_secs(1800);
-
-/// A trip that is not a tour.
-#[derive(Clone, Copy)]
-pub enum Aside {
-    Inquiry,
-    /// Of a closing, or of any paper of `drafts.rs`.
-    Draft,
-}
 
 #[derive(Default)]
 pub struct Lobby {
@@ -65,8 +52,6 @@ pub struct Lobby {
     /// When a new one was, and when this seat last began one.
     stirred_at: Time,
     began_at: Time,
-    /// When each kind of aside was last heard to set out.
-    asides_at: [Time; 2],
     careful_until: Time,
 }
 
@@ -91,10 +76,6 @@ impl Lobby {
         }
     }
 
-    pub fn hear_of_aside(&mut self, now: Time, aside: Aside) {
-        self.asides_at[aside as usize] = now;
-    }
-
     pub fn hear_end(&mut self, batch: Reference) {
         self.under_way.remove(&batch);
     }
@@ -115,43 +96,30 @@ impl Lobby {
     }
 }
 
-impl Witness {
-    pub(super) fn is_ward_dry(&self, turn: &Turn) -> bool {
-        let is_dry = |&&seat: &&_| turn.carrier.price_of(seat).is_some_and(|price| price >= DRY_PRICE);
-        turn.carrier.reserve() < RESERVE_MIN
-            || turn.is_queueing() && self.seats.iter().filter(is_dry).count() >= DRY_SEATS
-    }
-
-    /// Whether a trip may set out now. A tour has had its wait.
-    pub(super) fn lets_pass(&mut self, turn: &Turn, aside: Option<Aside>) -> bool {
-        let is_due = |aside| turn.now.since(self.lobby.asides_at[aside as usize]) >= ASIDE_GAP;
-        aside.is_none_or(is_due) || !self.is_ward_dry(turn)
-    }
-
-    pub(super) fn tend_lobby(&mut self, turn: &mut Turn) {
+impl Votes {
+    pub fn tend_lobby(&mut self, turn: &mut Turn, me: &mut Replica) -> Events {
         if self.lobby.due().is_none_or(|due| due > turn.now) {
-            return;
+            return Vec::new();
         }
         self.lobby.look_at = turn.after_about(LOOK);
-        let is_dry = self.is_ward_dry(turn);
+        let is_dry = me.is_ward_dry(turn);
         if is_dry {
             self.lobby.careful_until = turn.now + CAREFUL_SPELL;
         }
         let batches = self.lobby.waiting.keys().filter_map(|&batch| self.hearsay.submission(batch));
         let orders = batches.map(|(it, _)| it.batch.orders.len()).sum();
         if turn.is_dry() {
-            return;
+            return Vec::new();
         }
         let is_resting = self.lobby.is_careful(turn.now) && !self.lobby.has_rested(turn.now, is_dry, orders);
         let is_oldests_turn = self.lobby.departures.is_multiple_of(OLDEST_ONE_IN);
-        let is_lying = self.core.is_lying();
+        let is_lying = me.core.is_lying();
         let rank = |(batch, came): (&Reference, &Time)| {
             let batch = &self.hearsay.submission(*batch)?.0.batch;
             // Only a tour can tell a payer that the books are closed on their number.
             let is_open = |order: &&Order| {
                 is_lying
-                    || !(self.core.books().open_from(order.payer)
-                        ..self.core.books().account(order.payer).next)
+                    || !(me.core.books().open_from(order.payer)..me.core.books().account(order.payer).next)
                         .contains(&order.seq)
             };
             let open = batch.orders.iter().filter(is_open);
@@ -163,14 +131,13 @@ impl Witness {
         let has_lot = turn.dice.random_ratio(1, LOOKS_PER_LOT);
         let is_free = |&(&batch, &came): &(&Reference, &Time)| {
             let is_its_turn = !is_resting && (has_lot || turn.now.since(came) < LOOK * 2);
-            self.is_paced(turn, batch)
-                || is_its_turn && (self.means.may_overdraw(turn.now) || self.can_afford(turn, batch))
+            self.is_paced(turn, me, batch)
+                || is_its_turn && (self.means.may_overdraw(turn.now) || self.can_afford(turn, me, batch))
         };
         let free = self.lobby.waiting.iter().filter(is_free);
-        if let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) {
-            self.lobby.waiting.remove(&batch);
-            (self.lobby.began_at, self.lobby.departures) = (turn.now, self.lobby.departures.wrapping_add(1));
-            self.set_out(turn, batch);
-        }
+        let Some((&batch, _)) = free.max_by_key(|&it| rank(it)) else { return Vec::new() };
+        self.lobby.waiting.remove(&batch);
+        (self.lobby.began_at, self.lobby.departures) = (turn.now, self.lobby.departures.wrapping_add(1));
+        self.set_out(turn, me, batch)
     }
 }

@@ -6,13 +6,13 @@ use alloc::collections::BTreeMap;
 use harrow_base::Time;
 use harrow_charter::{Address, MemberId, Urgency};
 
-use super::Witness;
 use crate::message::{Message, Nonce, holds_tag, notifying_seats};
 use crate::papers::Order;
 use crate::parameters::notices::{INTERVAL, QUIET, RETRY, SEAT_GAP};
 use crate::parameters::queries::BUSY_POLL;
 use crate::rules::Seq;
 use crate::turn::Turn;
+use crate::witness::replica::Replica;
 
 /// It is read from the books, so after a start each payee is asked once more.
 #[derive(Default)]
@@ -37,38 +37,41 @@ impl EmptyPayments {
     fn first(&self) -> Option<(Time, (MemberId, Seq))> {
         self.by_number.iter().filter_map(|(&number, it)| Some((it.due?, number))).min()
     }
-}
 
-impl Witness {
     /// After a certificate of this order. The history is long to read, and most orders change nothing here.
-    pub(super) fn follow_empty_payments(&mut self, turn: &Turn, order @ &Order { payer, seq, .. }: &Order) {
-        let fills_gap = seq.saturating_add(1) < self.core.books().account(payer).next;
-        let has_any = self.empty_payments.by_number.range((payer, 0)..=(payer, seq)).next().is_some();
+    pub fn follow_empty_payments(
+        &mut self,
+        turn: &Turn,
+        me: &Replica,
+        order @ &Order { payer, seq, .. }: &Order,
+    ) {
+        let fills_gap = seq.saturating_add(1) < me.core.books().account(payer).next;
+        let has_any = self.by_number.range((payer, 0)..=(payer, seq)).next().is_some();
         if order.amount() == 0 || fills_gap || has_any {
-            self.review_empty_payments(turn, payer);
+            self.review_empty_payments(turn, me, payer);
         }
     }
 
-    pub(super) fn review_empty_payments(&mut self, turn: &Turn, payer: MemberId) {
-        let (books, known) = (self.core.books(), &mut self.empty_payments.by_number);
+    pub fn review_empty_payments(&mut self, turn: &Turn, me: &Replica, payer: MemberId) {
+        let (books, known) = (me.core.books(), &mut self.by_number);
         let from = books.account(payer).unreceipted_from;
         known.retain(|&(of, seq), _| of != payer || seq >= from);
         let orders = books.unreceipted(payer).filter(|it| it.amount() == 0);
         for (seq, payee) in orders.filter_map(|it| Some((it.seq, it.payment()?.0))) {
-            if let Some(place) = notifying_seats(payee).position(|seat| seat == self.seat) {
+            if let Some(place) = notifying_seats(payee).position(|seat| seat == me.seat) {
                 let due = Some(turn.now + QUIET + SEAT_GAP * place as u32);
                 known.entry((payer, seq)).or_insert(Reminder { payee, due, tries: 0 });
             }
         }
     }
 
-    pub(super) fn name_an_empty_payment(&mut self, turn: &mut Turn) {
-        let first = self.empty_payments.first().filter(|_| self.empty_payments.due() <= Some(turn.now));
+    pub fn name_an_empty_payment(&mut self, turn: &mut Turn, me: &Replica) {
+        let first = self.first().filter(|_| self.due() <= Some(turn.now));
         let Some((due, (payer, seq))) = first else { return };
-        if self.defers_upkeep(turn, due.max(self.empty_payments.sent_at)) {
-            return self.empty_payments.paused_until = turn.after_about(BUSY_POLL);
+        if me.defers_upkeep(turn, due.max(self.sent_at)) {
+            return self.paused_until = turn.after_about(BUSY_POLL);
         }
-        let EmptyPayments { by_number, paused_until, sent_at } = &mut self.empty_payments;
+        let Self { by_number, paused_until, sent_at } = self;
         let Reminder { payee, due, tries } = by_number.get_mut(&(payer, seq)).expect("it was just found");
         (*due, *tries) = (Some(turn.now + RETRY.after(*tries)), *tries + 1);
         (*paused_until, *sent_at) = (turn.now + INTERVAL, turn.now);
@@ -78,10 +81,10 @@ impl Witness {
         }
     }
 
-    pub(super) fn hear_holds(&mut self, turn: &Turn, payment: (MemberId, Seq), tag: Nonce) {
-        if let Some(it) = self.empty_payments.by_number.get_mut(&payment)
+    pub fn hear_holds(&mut self, turn: &Turn, me: &Replica, payment: (MemberId, Seq), tag: Nonce) {
+        if let Some(it) = self.by_number.get_mut(&payment)
             && turn.charter.is_member(it.payee)
-            && tag == holds_tag(&self.agreement, turn.charter.member(it.payee).key, payment, turn.charter)
+            && tag == holds_tag(&me.agreement, turn.charter.member(it.payee).key, payment, turn.charter)
         {
             it.due = None;
         }

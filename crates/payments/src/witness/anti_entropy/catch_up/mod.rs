@@ -15,10 +15,12 @@ use harrow_charter::{MemberId, SEATS};
 use harrow_ledger::witness::Sources;
 
 use self::answers::Gist;
+pub use self::answers::answer_fetch;
 use self::history::HistoryCopier;
-use super::Witness;
+pub use self::history::give_excerpts;
 use crate::papers::{Order, Pledge, Reference, Seat};
 use crate::turn::{Backoff, Turn};
+use crate::witness::replica::Replica;
 
 /// The most that is asked for at once: a restarted peer earns that much in a few minutes.
 const FETCH_MAX: usize = 6;
@@ -27,8 +29,6 @@ const BRISK_RECORDS: usize = 60;
 const ROUTINE_GAP: Duration = Duration::from_secs(3600);
 /// It grows with each comparison in a row that brings nothing.
 const SUSPICION_GAP: Backoff = Backoff::secs(120, 900);
-/// How long a peer is taken to be waking after it said so.
-const WAKING_MEMORY: Duration = Duration::from_secs(120);
 /// A witness that has been waking for longer tells its keeper why.
 const TROUBLE_AFTER: Duration = Duration::from_secs(1800);
 
@@ -45,6 +45,9 @@ struct Wait {
     is_asked_again: bool,
 }
 
+/// The witness has heard enough, and votes from now on.
+pub struct Woke;
+
 pub struct CatchUp {
     /// When a witness that is still waking tells its keeper why.
     overdue_at: Option<Time>,
@@ -60,9 +63,6 @@ pub struct CatchUp {
     /// Routine comparisons take the peers in turn, so that two liars cannot have three running.
     last_peer: Option<Seat>,
     in_vain: u32,
-    peers_waking_until: [Time; SEATS],
-    /// The records that each peer has asked for since it was last heard to be awake.
-    supplied: [usize; SEATS],
     answered: [Option<(Gist, Time)>; SEATS],
     history: HistoryCopier,
 }
@@ -79,8 +79,6 @@ impl CatchUp {
             last_began: turn.now,
             last_peer: None,
             in_vain: 0,
-            peers_waking_until: [Time::ZERO; SEATS],
-            supplied: [0; SEATS],
             answered: [None; SEATS],
             history: HistoryCopier::default(),
         }
@@ -99,18 +97,6 @@ impl CatchUp {
         }
     }
 
-    pub fn note_waking(&mut self, turn: &Turn, peer: Seat, is_waking: bool) {
-        if is_waking {
-            self.peers_waking_until[peer] = turn.now + turn.allow_for_queues(WAKING_MEMORY);
-        } else {
-            (self.peers_waking_until[peer], self.supplied[peer]) = (Time::ZERO, 0);
-        }
-    }
-
-    pub fn is_waking(&self, now: Time, peer: Seat) -> bool {
-        now < self.peers_waking_until[peer]
-    }
-
     /// Waits for this peer until `until` at most.
     fn hurry(&mut self, peer: Seat, until: Time) {
         if let Some(awaited) = self.waits.get_mut(&peer).and_then(|it| it.until.as_mut()) {
@@ -126,28 +112,25 @@ impl CatchUp {
         (self.waits, self.fetching, self.fetched) = (BTreeMap::new(), None, 0);
         (self.next_at, self.overdue_at) = (turn.after_about(ROUTINE_GAP), None);
     }
-}
 
-impl Witness {
     /// Whom it has caught up with so far, if it should have been awake by now.
-    pub fn overdue_waking(&self, now: Time) -> Option<Sources> {
-        let is_overdue = !self.is_awake() && self.catch_up.overdue_at.is_some_and(|at| at < now);
-        is_overdue.then(|| self.core.sources())
+    pub fn overdue_waking(&self, me: &Replica, now: Time) -> Option<Sources> {
+        let is_overdue = !me.is_awake() && self.overdue_at.is_some_and(|at| at < now);
+        is_overdue.then(|| me.core.sources())
     }
 
     /// The peers that it has yet to catch up with, or that have since fallen silent.
-    pub fn awaited(&self) -> impl Iterator<Item = Seat> {
-        let has_answered = |peer: &Seat| {
-            self.catch_up.waits.get(peer).is_some_and(|it| it.is_asked_again && it.silences == 0)
-        };
-        self.core.unheard().iter().filter(move |peer| !has_answered(peer))
+    pub fn awaited(&self, me: &Replica) -> impl Iterator<Item = Seat> {
+        let has_answered =
+            |peer: &Seat| self.waits.get(peer).is_some_and(|it| it.is_asked_again && it.silences == 0);
+        me.core.unheard().iter().filter(move |peer| !has_answered(peer))
     }
 
     /// The accounts that it has long held up, only because its disk may be an old image. In a split, its reservation
     /// keeps its peers in doubt.
-    pub fn overdue_doubts(&self, now: Time) -> impl Iterator<Item = MemberId> {
-        let is_overdue = self.is_awake() && now.since(self.catch_up.woke_at) > TROUBLE_AFTER;
-        let locks = self.core.locks();
+    pub fn overdue_doubts(&self, me: &Replica, now: Time) -> impl Iterator<Item = MemberId> {
+        let is_overdue = me.is_awake() && now.since(self.woke_at) > TROUBLE_AFTER;
+        let locks = me.core.locks();
         let is_split = |pledge: &&Pledge| {
             let is_rival = |it: &Order| ((it.payer, it.seq), it.round) == (pledge.number(), pledge.round());
             locks.voted().any(is_rival)
@@ -159,43 +142,32 @@ impl Witness {
             .map(|it| it.number().0)
     }
 
-    fn checkpoint_name(&self) -> Option<Reference> {
-        self.core.books().checkpoint().map(|it| it.body.totals.name())
-    }
-
     /// Begins afresh if the core has dropped the comparisons that were under way, or is no longer awake.
-    pub(super) fn follow_comparisons(&mut self, now: Time) {
-        let state = &mut self.catch_up;
-        if !self.core.is_awake() {
-            state.overdue_at.get_or_insert(now + TROUBLE_AFTER);
+    pub fn follow_comparisons(&mut self, me: &Replica, now: Time) {
+        if !me.core.is_awake() {
+            self.overdue_at.get_or_insert(now + TROUBLE_AFTER);
         }
-        if self.core.comparisons().is_empty() && (!state.waits.is_empty() || !self.core.is_awake()) {
-            (state.waits, state.fetching, state.next_at) = (BTreeMap::new(), None, now);
+        if me.core.comparisons().is_empty() && (!self.waits.is_empty() || !me.core.is_awake()) {
+            (self.waits, self.fetching, self.next_at) = (BTreeMap::new(), None, now);
         }
-    }
-
-    pub fn handle_amendment(&mut self, turn: &mut Turn) {
-        self.core.note_edition(&mut turn.context());
     }
 
     /// See [`WitnessCore::vouch_for_disk`](harrow_ledger::witness::WitnessCore::vouch_for_disk).
-    pub fn vouch_for_disk(&mut self, turn: &mut Turn) {
-        self.core.vouch_for_disk(turn.context().writes);
-        if !self.is_awake() && !self.catch_up.waits.is_empty() {
-            self.go_on_comparing(turn);
-        }
+    pub fn vouch_for_disk(&mut self, turn: &mut Turn, me: &mut Replica) -> Option<Woke> {
+        me.core.vouch_for_disk(turn.context().writes);
+        (!me.is_awake() && !self.waits.is_empty()).then(|| self.go_on_comparing(turn, me))?
     }
 
     /// A peer that had lost its memory is worth comparing with again, and so is any that was to be asked again later.
-    pub(super) fn hear_awake(&mut self, turn: &Turn, peer: Seat) {
-        self.catch_up.note_waking(turn, peer, false);
+    pub fn hear_awake(&mut self, turn: &Turn, me: &mut Replica, peer: Seat) {
+        me.note_waking(turn, peer, false);
         // Its word may now end a doubt.
-        if self.is_awake() && self.core.has_doubts() {
-            self.catch_up.suspect_gap(turn);
+        if me.is_awake() && me.core.has_doubts() {
+            self.suspect_gap(turn);
         }
-        if let Some(wait) = self.catch_up.waits.get_mut(&peer)
-            && self.core.is_worth_asking_again(peer)
-            && (wait.until.is_some() || self.core.comparisons()[&peer].was_in_vain())
+        if let Some(wait) = self.waits.get_mut(&peer)
+            && me.core.is_worth_asking_again(peer)
+            && (wait.until.is_some() || me.core.comparisons()[&peer].was_in_vain())
         {
             wait.until = Some(turn.now);
         }

@@ -1,0 +1,66 @@
+//! Vote collection: batches are admitted, go round the ward for votes, and are sealed. Openings go round for reports.
+
+mod guests;
+mod hearsay;
+mod inquiry;
+mod laps;
+mod lobby;
+mod means;
+mod supplies;
+mod telling;
+mod tour;
+
+use harrow_base::Time;
+use harrow_charter::Charter;
+
+use self::guests::Guests;
+use self::hearsay::Hearsay;
+pub use self::inquiry::pass_inquiry;
+use self::laps::Laps;
+use self::lobby::Lobby;
+use self::means::Means;
+use self::supplies::Supplies;
+use self::telling::Told;
+pub use self::telling::hear_shown_again;
+use crate::message::Message;
+use crate::papers::{RecordKey, Reference, Submission, Verified};
+use crate::turn::earliest;
+
+/// None of this is saved: the locks are the core's.
+#[derive(Default)]
+pub struct Votes {
+    hearsay: Hearsay,
+    lobby: Lobby,
+    means: Means,
+    guests: Guests,
+    laps: Laps,
+    supplies: Supplies,
+    told: Told,
+}
+
+impl Votes {
+    pub fn due(&self) -> Option<Time> {
+        earliest([self.guests.due(), self.lobby.due(), self.hearsay.due(), self.supplies.due()])
+    }
+
+    /// A batch that was heard of lately.
+    pub fn submission(&self, batch: Reference) -> Option<Verified<&Submission>> {
+        Some(self.hearsay.submission(batch)?.0.as_ref())
+    }
+
+    /// Whether the batch is known, and no payer of its has moved to a new key since they signed.
+    pub fn is_by_todays_keys(&self, batch: Reference, charter: &Charter) -> bool {
+        self.submission(batch).is_some_and(|it| it.is_current(charter))
+    }
+
+    /// The batch's certificate is in the books, under this key.
+    pub fn note_sealed(&mut self, now: Time, batch: Reference, key: RecordKey) {
+        self.lobby.hear_end(batch);
+        self.hearsay.note_sealed(now, batch, key);
+    }
+
+    /// What a peer has said, this seat need not.
+    pub fn hear_peer(&mut self, said: &Message) {
+        self.supplies.hear_peer(said);
+    }
+}

@@ -1,0 +1,114 @@
+//! Answering a peer that has missed something. It cannot know who has it, so it asks all in earshot. Those
+//! that can answer wait their turn, first the one whose airtime is cheapest, and hold their peace once one has.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use harrow_base::Time;
+use harrow_charter::{Address, MemberId, Urgency};
+
+use super::Votes;
+use super::guests::SLOT;
+use crate::message::{Message, Spare, Want};
+use crate::papers::{Record, Reference, Seat, Seats};
+use crate::rules::Seq;
+use crate::turn::Turn;
+use crate::witness::replica::Replica;
+
+const OWED_MAX: usize = 16;
+/// The time that the first to answer has. It may have to wait for the common channel.
+const FIRSTS_SLOTS: u32 = 2;
+
+#[derive(Default)]
+pub struct Supplies(Vec<(Time, Message)>);
+
+impl Supplies {
+    pub fn due(&self) -> Option<Time> {
+        self.0.iter().map(|(due, _)| *due).min()
+    }
+
+    pub fn hear_peer(&mut self, said: &Message) {
+        self.0.retain(|(_, owed)| match (owed, said) {
+            (Message::Seal { batch, .. }, Message::Seal { batch: other, .. }) => batch != other,
+            (Message::Seal { batch, .. }, Message::Show { record: Record::Certificate(it) }) => {
+                *batch != it.batch.reference()
+            }
+            _ => owed != said,
+        });
+    }
+}
+
+impl Votes {
+    pub fn hear_want(
+        &mut self,
+        turn: &mut Turn,
+        me: &Replica,
+        peer: Seat,
+        asked: Seats,
+        first: Seats,
+        want: Want,
+    ) {
+        self.guests.hear_want(turn.now, peer);
+        self.hearsay.hear_want(turn, want);
+        if !asked.contains(me.seat) {
+            return;
+        }
+        let is_aloud = me.aloud_to(peer) == Address::Nearby;
+        let place = me.topology.place_among(first.iter().fold(asked, Seats::without), me.seat, peer);
+        let slots = if first.contains(me.seat) { 0 } else { first.count() as u32 * FIRSTS_SLOTS + place };
+        for answer in self.answers(turn, me, want) {
+            if !is_aloud {
+                turn.send(me.address_of(peer), Urgency::Payment, &answer);
+            } else if self.supplies.0.len() < OWED_MAX
+                && self.supplies.0.iter().all(|(_, owed)| *owed != answer)
+            {
+                self.supplies.0.push((turn.now + SLOT * slots, answer));
+            }
+        }
+        self.send_supplies(turn, me);
+    }
+
+    /// Whatever one peer has missed, others may have too, so it is said to all the seats.
+    pub fn send_supplies(&mut self, turn: &mut Turn, me: &Replica) {
+        let now = turn.now;
+        for (_, answer) in self.supplies.0.extract_if(.., |(due, _)| *due <= now) {
+            if let Message::Call { submission, .. } = &answer {
+                self.hearsay.note_call(now, submission.batch.reference());
+            }
+            turn.send(Address::Seats(me.ward), Urgency::Payment, &answer);
+        }
+    }
+
+    fn answers(&self, turn: &Turn, me: &Replica, want: Want) -> Vec<Message> {
+        let batch = match want {
+            Want::Account(payer, next, held) => return account_answers(me, payer, next, held),
+            Want::Seal(batch) | Want::Batch(batch) => batch,
+        };
+        let answer = match (want, self.hearsay.certificate(batch, me.core.books())) {
+            (Want::Seal(_), _) => self.hearsay.seal(batch, me.core.books()).map(|tally| Message::Seal {
+                ward: me.ward,
+                batch,
+                tally: tally.clone(),
+                spare: Spare::of(turn.carrier.reserve()),
+            }),
+            (_, Some(certificate)) => {
+                Some(Message::Show { record: Record::Certificate(certificate.clone()) })
+            }
+            (_, None) => self
+                .hearsay
+                .submission(batch)
+                .cloned()
+                .map(|(submission, clerk)| Message::Call { submission: submission.into_inner(), clerk }),
+        };
+        answer.into_iter().collect()
+    }
+}
+
+fn account_answers(me: &Replica, payer: MemberId, next: Seq, held: Reference) -> Vec<Message> {
+    let mut keys: BTreeSet<_> = me.core.books().settling(payer, next).take(2).collect();
+    if next >= me.core.books().account(payer).next {
+        keys.extend(me.core.books().latest_takings(payer).filter(|key| !held.0.contains(&key.hash[0])));
+    }
+    let records = keys.iter().filter_map(|key| me.core.books().record(key));
+    records.map(|record| Message::Show { record: record.clone() }).collect()
+}
