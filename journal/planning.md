@@ -116,3 +116,11 @@ It now gets the true links of its place, plus a roof's gain. No run has put the 
 
 On the doubled day, two relays took the payments unpaid at 11:00 from 3,145 to 170, and six more only to 132. Five of the eight went to the west, where the model's busiest relay is busy with texts.
 Ranking places by the payments alone was not tried.
+
+## A burst from home
+
+The founding guide's valley of seven relays "could work", with half of its market's payments in 6 s. Twenty dues at one moment and thirty purchases in five minutes,
+all from home, then took a median of 12 minutes with 39 members, and 9 with 23. With 7 members, ten payments took 23 s. The market's hour does not show this, since an aggregator gathers it.
+A plan now passes only if that burst meets the same aims, in the largest ward. Most plans are therefore *tight* until payments from home are gathered too.
+
+**A wrong first try** always played 50 payments. In a ward of two that is one handset sending all of them, which measures its duty cycle and not the valley.

@@ -11,7 +11,7 @@ const EASY_PAYMENTS_MAX: f64 = 0.5;
 /// Nor does it know of hop acks, routing and upkeep, which take a quarter or more of a busy relay's airtime.
 const EASY_LOAD_MAX: f64 = 0.75;
 /// Until then radios have no airtime saved up. Plans that cope later have jammed at a market that opened with the start.
-const SETTLED: Time = Time::from_secs(3 * 3600);
+pub const SETTLED: Time = Time::from_secs(3 * 3600);
 
 /// From the busiest relay under all the traffic, and the busiest under the payments alone, which go first: routed
 /// perfectly, and then by their `direct` ways. Real routing lies between the two, so a plan passes only if both fit.

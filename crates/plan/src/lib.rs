@@ -4,9 +4,10 @@
 //! `reach` refuses a plan that cannot work.
 //! `demand` finds the hour, `valley` holds the survey and wards, `streams` turns the demand into
 //! bytes between places, and `flow` routes them. `losses` and `siting` ask what one relay fewer or
-//! one more would change. `forecast` gives the model's verdict, and `trial` a run's.
+//! one more would change. `forecast` gives the model's verdict, and `trial` a run's, of the scenario and of a `burst`.
 //! `roofline` holds a run against the least that any routing could spend.
 
+mod burst;
 mod demand;
 mod flow;
 mod forecast;
@@ -64,11 +65,16 @@ pub struct Bottleneck {
 }
 
 impl Plan {
-    /// A plan that the model passes is simulated, and gets that run's verdict.
+    /// A plan that the model passes is simulated. If that run passes too, so is a burst of payments from home.
     pub fn make(draft: &Draft) -> Result<Self, ScenarioError> {
         let mut plan = Self::estimate(draft)?;
         if plan.verdict.outlook == Outlook::Copes {
-            plan.verdict = trial::verdict(&Scenario::found(draft)?);
+            let scenario = Scenario::found(draft)?;
+            plan.verdict = trial::verdict(&scenario);
+            if plan.verdict.outlook == Outlook::Copes {
+                let burst = Scenario::found(&burst::in_valley(draft, &scenario.charter))?;
+                plan.verdict = burst::add_verdict(plan.verdict, trial::verdict(&burst), burst.events.len());
+            }
             if plan.verdict.outlook != Outlook::Copes {
                 plan.verdict.reasons.extend(plan.sitings.first().map(forecast::cure));
             }

@@ -86,6 +86,20 @@ fn the_folder_that_is_founded_is_the_one_that_was_planned_and_played() {
     assert!(Folder::at(exchange.at("founded/blank-handset")).is_blank().unwrap());
 }
 
+/// Seven relays cope with a market of 40 members.
+#[test]
+fn a_plan_that_a_burst_from_home_would_jam_is_not_passed() {
+    let exchange = Exchange::with(SEVENTH, "");
+    fs::write(exchange.at("exchange.toml"), TERMS.replace("= 2", "= 38")).unwrap();
+    let run = succeeds(&mut exchange.run("sim", &["--out", &exchange.at("run")]));
+    assert!(run.contains("This plan can work"), "{run}");
+    let plan = succeeds(&mut exchange.run("plan", &[]));
+    assert!(
+        plan.starts_with("This plan is tight") && plan.contains("50 payments were made from home"),
+        "{plan}"
+    );
+}
+
 #[test]
 fn a_plan_adds_as_many_relays_as_are_asked_for() {
     let exchange = Exchange::with(SEVENTH, "");
