@@ -1,54 +1,100 @@
-//! An audit as a journal for hledger.
+//! The exchange's books as a journal for hledger.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
+use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
-use harrow_steward::desk::Audit;
+use harrow_steward::desk::{Audit, Books, Transaction};
+use jiff::Timestamp;
+use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
-use crate::statement::local_time;
 use crate::{Clock, money};
 
-/// What was brought forward, every payment since, and last an assertion of every balance, so that `hledger check` adds it all up afresh.
-pub fn journal(audit: &Audit, charter: &Charter, clock: &Clock, zone: &TimeZone) -> String {
+/// The first and the last day to list. With neither, a journal has the whole of the books.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Dates {
+    pub from: Option<Date>,
+    pub to: Option<Date>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DatesError {
+    #[error("to: that is before `from`: give the first day and then the last")]
+    Reversed,
+    #[error("to: no complete audit was made after {0}, so payments could be missing: audit after that day")]
+    NotClosed(Date),
+}
+
+/// Journals of dates that do not overlap add up. One of the whole books ends with an assertion of every balance, so
+/// that `hledger check` adds it all up afresh.
+pub fn journal(
+    (audit, books): (&Audit, &Books),
+    Dates { from, to }: Dates,
+    charter: &Charter,
+    (clock, zone): (&Clock, &TimeZone),
+) -> Result<String, DatesError> {
+    let day = |at: Time| {
+        Timestamp::try_from(clock.date(at.as_secs_f64())).map_or(Date::MAX, |it| zone.to_datetime(it).date())
+    };
+    match to {
+        Some(to) if from > Some(to) => return Err(DatesError::Reversed),
+        Some(to) if to >= day(books.closed_until) => return Err(DatesError::NotClosed(to)),
+        _ => {}
+    }
+    let dated = books.transactions.iter().map(|(at, transaction)| (day(*at), transaction));
+    let listed = Vec::from_iter(dated.filter(|&(day, _)| from <= Some(day) && to.is_none_or(|to| day <= to)));
+    let is_whole = from.is_none() && to.is_none();
+
     let currency = &charter.stewardship.currency;
     let unit = if currency.contains(' ') { format!("\"{currency}\"") } else { currency.clone() };
-    let day =
-        |reading_s| local_time(clock, zone, reading_s).map_or("9999-12-31".into(), |it| it[..10].to_string());
-    let mut lines =
-        format!("; {}: every certified payment\n\ncommodity 1000.00 {unit}\n", plain(&charter.name));
+    let first = from.map_or("its founding".into(), |it| it.to_string());
+    let last = to.map_or_else(|| format!("the audit of {}", day(audit.as_of)), |it| it.to_string());
+    let mut lines = format!("; {}: the books from {first} to {last}\n", plain(&charter.name));
     let mut line = |words: String| writeln!(lines, "{words}").expect("memory takes any write");
-    line(format!(
-        "; Dates are in the time zone {}\n",
-        zone.iana_name().unwrap_or("of the steward's handset")
-    ));
-    if !audit.is_complete {
-        line(
-            "; INCOMPLETE: too few witnesses agreed, so payments may be missing and balances wrong\n".into(),
-        );
+    line(match is_whole {
+        true => "; This file holds all that any earlier journal does, and takes its place.".into(),
+        false => "; Read it with the journals of the other dates, which add up to the balances.".into(),
+    });
+    line(format!("; Dates are in the time zone {}", zone.iana_name().unwrap_or("of the steward's handset")));
+    if !audit.is_complete && to.is_none() {
+        line("; INCOMPLETE: too few witnesses agreed, so payments may be missing and balances wrong".into());
     }
-    audit.balances.keys().for_each(|&member| line(format!("account {}", account(member, charter))));
+    line(format!("\ncommodity 1000.00 {unit}\n"));
+    let mut members = BTreeSet::from_iter(audit.balances.keys().copied());
+    for (_, transaction) in &listed {
+        match transaction {
+            Transaction::Payment(it) => members.extend([it.payer, it.payee]),
+            Transaction::Opening(sums) | Transaction::Totals(sums) => members.extend(sums.keys()),
+        }
+    }
+    members.into_iter().for_each(|member| line(format!("account {}", account(member, charter))));
 
-    if !audit.brought_forward.is_empty() {
-        line(format!("\n{} * brought forward", day(0.0)));
+    let posting =
+        |member, sum: i128| format!("    {}  {} {unit}", account(member, charter), money::show(sum));
+    for (booked, transaction) in listed {
+        let (title, sums) = match transaction {
+            Transaction::Opening(sums) => ("opening balances", sums),
+            Transaction::Totals(sums) => ("payments that no audit saw, by their totals", sums),
+            Transaction::Payment(payment) => {
+                let (made, sum) = (day(payment.at), i128::from(payment.amount));
+                let remark = if made == booked { String::new() } else { format!("  ; stamped {made}") };
+                line(format!("\n{booked} * ({}/{}) payment{remark}", payment.payer.0, payment.seq));
+                line(format!("{}\n{}", posting(payment.payee, sum), posting(payment.payer, -sum)));
+                continue;
+            }
+        };
+        line(format!("\n{booked} * {title}"));
+        sums.iter().for_each(|(&member, &sum)| line(posting(member, sum)));
     }
-    for (&member, &balance) in &audit.brought_forward {
-        line(format!("    {}  {} {unit}", account(member, charter), money::show(balance)));
+    if is_whole {
+        line(format!("\n{} * balances at the audit", day(audit.as_of)));
+        for (&member, &balance) in &audit.balances {
+            line(format!("{} = {} {unit}", posting(member, 0), money::show(balance)));
+        }
     }
-
-    // A clerk's stamp may say anything, and hledger checks assertions in the order of their dates.
-    let last_s = audit.as_of.as_secs_f64();
-    for payment in &audit.payments {
-        let (payer, payee) = (account(payment.payer, charter), account(payment.payee, charter));
-        let (day, sum) = (day(payment.at.as_secs_f64().min(last_s)), money::show(payment.amount));
-        line(format!("\n{day} * ({}/{}) payment", payment.payer.0, payment.seq));
-        line(format!("    {payee}  {sum} {unit}\n    {payer}  -{sum} {unit}"));
-    }
-    line(format!("\n{} * balances at the audit", day(last_s)));
-    for (&member, &balance) in &audit.balances {
-        line(format!("    {}  0.00 {unit} = {} {unit}", account(member, charter), money::show(balance)));
-    }
-    lines
+    Ok(lines)
 }
 
 /// The number keeps apart names that are alike once made plain.

@@ -1,5 +1,7 @@
 //! A steward at work in a small valley, over the simulated radio.
 
+#[path = "steward/books.rs"]
+mod books;
 #[path = "steward/bypass.rs"]
 mod bypass;
 #[path = "steward/copies.rs"]

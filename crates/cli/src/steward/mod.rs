@@ -175,6 +175,12 @@ enum Command {
         /// Of this audit, and not of the last
         #[arg(long, requires = "journal")]
         number: Option<u32>,
+        /// List only this day and later ones, as in 2027-01-01. Journals of dates that do not overlap add up
+        #[arg(long, value_name = "DATE", requires = "journal")]
+        from: Option<String>,
+        /// List only this day and earlier ones
+        #[arg(long, value_name = "DATE", requires = "journal")]
+        to: Option<String>,
         #[command(flatten)]
         desk: Handset,
     },
@@ -239,8 +245,11 @@ async fn work(command: Command) -> Result<()> {
             desk.post("/v1/steward/opening", &Reassignment { listed, member: name }, wording::entry).await
         }
         Command::Audits { journal: None, desk, .. } => desk.list("/v1/steward/audits", wording::kept).await,
-        Command::Audits { journal: Some(file), number, desk } => {
-            let path = with_query(JOURNAL, [("number", number.map(|it| it.to_string()))]);
+        Command::Audits { journal: Some(file), number, from, to, desk } => {
+            let path = with_query(
+                JOURNAL,
+                [("number", number.map(|it| it.to_string())), ("from", from), ("to", to)],
+            );
             desk.visit(async |visit| export(visit, &path, &file, A_JOURNAL).await).await?;
             report_saved(&desk, &file)
         }
@@ -282,7 +291,8 @@ async fn work(command: Command) -> Result<()> {
 /// It replaces only a file that has the same first line.
 async fn export(visit: &Visit, path: &str, file: &Path, kind: &str) -> Result<()> {
     let bytes = visit.download(path).await?;
-    let heading = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    // A journal's first line has its dates after the colon.
+    let heading = bytes.split_inclusive(|byte| b":\r\n".contains(byte)).next().unwrap_or_default();
     save(file, &bytes, kind, |old| old.starts_with(heading))
 }
 

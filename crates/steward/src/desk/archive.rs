@@ -7,7 +7,7 @@ use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
 use harrow_charter::{Charter, MemberId};
 
-use super::Audit;
+use super::{Audit, PERIODS, Period};
 use crate::parameters::audits::KEPT_MAX;
 
 /// By number, from 1.
@@ -16,6 +16,7 @@ pub const LAST_TRADES: Table<MemberId, Time> = Table::new(0x86);
 
 pub struct Archive {
     numbers: BTreeSet<u32>,
+    last_period: u32,
     pub(super) last: Option<Audit>,
     /// The date of each member's latest payment, made or received, that any audit has seen.
     pub(super) last_trades: BTreeMap<MemberId, Time>,
@@ -29,7 +30,9 @@ impl Archive {
             return Err(AUDITS.damaged());
         }
         let (numbers, last) = (audits.keys().copied().collect(), audits.pop_last().map(|(_, audit)| audit));
-        Ok(Self { numbers, last, last_trades: LAST_TRADES.load(disk)? })
+        let last_period =
+            PERIODS.rows(disk).try_fold(0, |last, row| row.map(|(number, _)| number.max(last)))?;
+        Ok(Self { numbers, last_period, last, last_trades: LAST_TRADES.load(disk)? })
     }
 
     pub fn keep(&mut self, audit: Audit, writes: &mut Writes) {
@@ -43,6 +46,9 @@ impl Archive {
                 }
             }
         }
+        self.last_period += 1;
+        PERIODS.put(writes, &self.last_period, &Period::of(&audit, self.last.as_ref()));
+        tracing::info!(payments = audit.payments.len(), audit.is_complete, "an audit has ended");
         let replaces_last = self.last.as_ref().is_some_and(|last| is_repeat(&audit, last));
         let number = self.numbers.last().map_or(1, |last| last + u32::from(!replaces_last));
         AUDITS.put(writes, &number, &audit);
@@ -56,6 +62,7 @@ impl Archive {
 
 /// Gives a disk those audits of a backup that it lacks. All are then numbered in the order of their dates.
 pub fn add_backup(disk: &mut Disk, backup: &Disk) -> Result<(), Damaged> {
+    super::books::add_backup(disk, backup)?;
     let own = LAST_TRADES.load::<BTreeMap<_, _>>(disk)?;
     for (member, at) in LAST_TRADES.load::<Vec<_>>(backup)? {
         LAST_TRADES.insert(disk, &member, own.get(&member).map_or(&at, |own| own.max(&at)));

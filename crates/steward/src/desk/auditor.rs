@@ -4,7 +4,8 @@
 //!
 //! No finding rests on a date, since the desk's may be wrong and a clerk's false. Every witness is asked for all that it
 //! holds. Trade goes on meanwhile, so a payment may be gathered without what it rested on. Whatever looks wrong is
-//! therefore reported only after a second pass, which is held against what the first had gathered.
+//! therefore reported only after a second pass, which is held against what the first had gathered. The balances leave out
+//! what was paid meanwhile, so that they are those of the audit's moment.
 
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
@@ -34,7 +35,7 @@ const CLOSED: Table<WardId, ClosedBooks> = Table::new(0x75);
 /// The steward has asked for an audit that has yet to end.
 const REQUESTED: Table<(), ()> = Table::new(0x8e);
 
-/// The books are compared as of this long ago, by when every witness should have heard of a certificate.
+/// The witnesses are asked this long after the audit's moment, by when each should have heard of a certificate.
 const SETTLING: Duration = Duration::from_secs(30);
 /// A stretch in which the desk holds more than this is halved rather than listed.
 const LIST_MAX: usize = 12;
@@ -133,7 +134,9 @@ pub struct Auditor {
     closed: BTreeMap<WardId, ClosedBooks>,
     /// The witnesses are compared on what was stamped before this.
     moment: Option<Stamp>,
-    /// Whether that is by the date on the air. If not, the audit begins again once the desk has it.
+    /// The date of the latest answer. A stamp well beyond it is false, and so is no reason to leave a payment out.
+    heard_until: Time,
+    /// Whether the moment is by the date on the air. If not, the audit begins again once the desk has it.
     is_dated: bool,
     /// Those who had left when it began.
     had_left: Vec<MemberId>,
@@ -173,6 +176,7 @@ impl Auditor {
             pile: certificates.chain(bypasses).collect(),
             closed,
             moment: None,
+            heard_until: Time::ZERO,
             is_dated: false,
             had_left: Vec::new(),
             visits: BTreeMap::new(),
@@ -215,12 +219,12 @@ impl Auditor {
     }
 
     fn begin(&mut self, turn: &Turn, is_requested: bool) {
-        self.moment = Some(Stamp::at(turn.date() - SETTLING).max(Stamp(1)));
+        self.moment = Some(Stamp::at(turn.date() + Stamp::UNIT));
         self.had_left =
             turn.charter.accounts().map(|it| it.0).filter(|&it| turn.charter.has_left(it)).collect();
         (self.second_pass, self.is_requested, self.is_dated) =
             (None, is_requested, turn.carrier.knows_date());
-        self.begin_pass(turn.charter, turn.now);
+        self.begin_pass(turn.charter, turn.now + Stamp::UNIT + SETTLING);
     }
 
     fn begin_pass(&mut self, charter: &Charter, now: Time) {
@@ -362,6 +366,7 @@ impl Auditor {
             return;
         }
         let Some((from, until)) = visit.stretches.pop() else { return };
+        self.heard_until = turn.date();
         self.alarmed.extend(has_conflict.then_some((ward, visit.seat)));
         if visit.said.is_none() {
             visit.said = Some((settled.map_or(summary, |it| it.open), checkpoint.clone()));
@@ -513,7 +518,7 @@ impl Auditor {
                 ));
             }
         }
-        Some(Audit { as_of, is_finished, witnesses, ..sums })
+        Some(Audit { as_of, is_finished, witnesses, ..sums }.without(as_of..=self.heard_until + SETTLING))
     }
 }
 

@@ -4,6 +4,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use harrow_base::Time;
 use harrow_charter::{Amount, Charter, MemberId, RelayId, WardId};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {
-    /// The witnesses' books are compared as they stood then. Whatever else they held when asked is counted too.
+    /// The payments and balances are those of this moment. The findings also cover what was paid while the audit ran.
     pub as_of: Time,
     /// Until it is, the figures are only of what has come so far.
     pub is_finished: bool,
@@ -41,6 +42,17 @@ pub struct Entry {
     pub amount: Amount,
 }
 
+impl Entry {
+    pub fn post(&self, balances: &mut BTreeMap<MemberId, i128>) {
+        *balances.entry(self.payer).or_default() -= i128::from(self.amount);
+        *balances.entry(self.payee).or_default() += i128::from(self.amount);
+    }
+
+    fn take_back(&self, balances: &mut BTreeMap<MemberId, i128>) {
+        Self { payer: self.payee, payee: self.payer, ..*self }.post(balances);
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Waiting,
@@ -60,6 +72,13 @@ impl Audit {
     /// Without those whose admissions were withheld at the time, and have been taken back since.
     pub fn under(mut self, charter: &Charter) -> Self {
         self.balances.retain(|&member, balance| *balance != 0 || charter.is_member(member));
+        self
+    }
+
+    /// Leaves the payments that are stamped in this span to the next audit.
+    pub(super) fn without(mut self, span: RangeInclusive<Time>) -> Self {
+        let later = self.payments.extract_if(.., |it| span.contains(&it.at));
+        later.for_each(|payment| payment.take_back(&mut self.balances));
         self
     }
 
@@ -117,16 +136,12 @@ pub fn reckon<'a>(
     payments.sort();
     // A checkpoint also counts recent payments, which are listed and so are not brought forward.
     for payment in payments.iter().filter(|it| it.seq < carried(it.payer).next) {
-        *brought_forward.entry(payment.payer).or_default() += i128::from(payment.amount);
-        *brought_forward.entry(payment.payee).or_default() -= i128::from(payment.amount);
+        payment.take_back(&mut brought_forward);
     }
     brought_forward.retain(|_, sum| *sum != 0);
     let mut balances: BTreeMap<_, _> = charter.directory().map(|(member, _)| (member, 0)).collect();
     balances.extend(&brought_forward);
-    for payment in &payments {
-        *balances.entry(payment.payer).or_default() -= i128::from(payment.amount);
-        *balances.entry(payment.payee).or_default() += i128::from(payment.amount);
-    }
+    payments.iter().for_each(|payment| payment.post(&mut balances));
     findings.extend(credit_rivals(&rivals, &mut balances));
 
     for (&member, account) in accounts.iter().filter(|_| is_complete) {

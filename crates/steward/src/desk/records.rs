@@ -6,9 +6,11 @@ use harrow_base::disk::{Damaged, Disk};
 use harrow_charter::Charter;
 
 use super::archive::{self, AUDITS, LAST_TRADES};
+use super::books::PERIODS;
 use super::notices::{self, ISSUED, UNNOTED};
 
-pub const RECORD_TABLES: [u8; 4] = [AUDITS.prefix, LAST_TRADES.prefix, ISSUED.prefix, UNNOTED.prefix];
+pub const RECORD_TABLES: [u8; 5] =
+    [AUDITS.prefix, PERIODS.prefix, LAST_TRADES.prefix, ISSUED.prefix, UNNOTED.prefix];
 
 /// Adds to a disk those that it lacks.
 pub fn add_records(disk: &mut Disk, records: &Disk) -> Result<(), Damaged> {
@@ -26,6 +28,7 @@ pub fn are_records_listed(records: &Disk, charter: &Charter) -> Result<bool, Dam
         members.extend(audit.payments.iter().flat_map(|it| [it.payer, it.payee]));
         members.extend(audit.balances.into_keys().chain(audit.brought_forward.into_keys()));
     }
+    members.extend(PERIODS.load::<Vec<_>>(records)?.iter().flat_map(|(_, period)| period.members()));
     Ok(members.into_iter().all(|it| charter.lists(it))
         && relays.into_iter().all(|it| it.index() < charter.relays.len()))
 }

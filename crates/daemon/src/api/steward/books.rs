@@ -12,7 +12,8 @@ use harrow_charter::Charter;
 use harrow_charter::stewardship::Membership;
 use harrow_node::Handset;
 use harrow_steward::Desk;
-use harrow_steward::desk::{AUDITS, Audit, RECORD_TABLES, TaskError};
+use harrow_steward::desk::{AUDITS, Audit, Books, PERIODS, RECORD_TABLES, TaskError};
+use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ use super::{Steward, check_is, problem};
 use crate::api::till::zone_named;
 use crate::api::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::journal::journal;
+use crate::journal::{Dates, journal};
 use crate::statement::{inert, local_time, sheet};
 use crate::{StoreError, expected, money};
 
@@ -42,6 +43,8 @@ pub struct Kept {
 struct Choice {
     number: Option<u32>,
     zone: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
 }
 
 pub(super) fn routes() -> Router<Arc<Household>> {
@@ -82,7 +85,8 @@ async fn list(caller: Caller) -> Reply<Vec<Kept>> {
 
 async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -> Result<String, Problem> {
     let mut audits = kept(&caller).await?;
-    let Query(Choice { number, zone }) = choice?;
+    let Query(Choice { number, zone, from, to }) = choice?;
+    let dates = Dates { from: date("from", from)?, to: date("to", to)? };
     let zone = zone_named(zone.as_deref())?;
     let audit = match number {
         Some(number) => audits.remove(&number).ok_or(Problem(
@@ -94,7 +98,17 @@ async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -
             .map(|(_, audit)| audit)
             .ok_or(Problem(StatusCode::CONFLICT, "no audit has finished: begin one, and wait for it".into())),
     };
-    Ok(journal(&audit?, &caller.charter(), &caller.clock, &zone))
+    let (audit, charter, clock) = (audit?, caller.charter(), caller.clock);
+    let rows = caller.handle.ask(|turn: Turn<Handset>| turn.store.table(PERIODS.prefix)).await??;
+    let periods: BTreeMap<_, _> = PERIODS.load(&rows).map_err(StoreError::Unusable)?;
+    let books = Books::until(&audit, periods.into_values().collect(), charter.opening_balances());
+    journal((&audit, &books), dates, &charter, (&clock, &zone))
+        .map_err(|error| Problem::invalid(error.to_string()))
+}
+
+fn date(field: &str, typed: Option<String>) -> Result<Option<Date>, Problem> {
+    let unfit = |_| Problem::invalid(format!("{field}: that is no date: write it like 2027-01-31"));
+    typed.map(|it| it.trim().parse().map_err(unfit)).transpose()
 }
 
 /// Balances are those of the last complete audit. A cell is empty where no audit has shown its value.

@@ -23,7 +23,7 @@ async fn records(desk: &Client) -> [Value; 5] {
         get(desk, "/v1/steward").await["notices"].take(),
         audits,
         get(desk, "/v1/steward/audit").await,
-        journal.lines().map(|line| line.split_once(" * ").map_or(line, |it| it.1)).collect(),
+        journal.lines().skip(1).map(|line| line.split_once(" * ").map_or(line, |it| it.1)).collect(),
     ]
 }
 
