@@ -3,7 +3,7 @@
 
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Start};
-use harrow_charter::{Address, HandsetId, MemberId};
+use harrow_charter::{Address, HandsetId, MemberId, Tenancy, Tenure};
 use harrow_fuzz::{Cast, Stage, VALLEY, fuzz_cast, household};
 use harrow_post::{Post, Text};
 use rand::{Rng, SeedableRng};
@@ -13,7 +13,8 @@ struct Household(Post);
 impl Cast for Household {
     fn new(stage: &mut Stage, start: Start) -> Self {
         let (members, dice) = (household(HandsetId(0)), Dice::from_rng(&mut stage.dice));
-        Self(Post::new(VALLEY.charter.clone(), &members, &Disk::new(), start, dice, stage.now).unwrap())
+        let holds = |_| Tenancy::Holds(Tenure::default());
+        Self(Post::new(VALLEY.charter.clone(), &members, holds, &Disk::new(), start, dice, stage.now).unwrap())
     }
 
     fn hear(&mut self, stage: &mut Stage, from: Address, cue: u8, bytes: &[u8]) {

@@ -21,3 +21,9 @@ pub enum Tenancy {
     /// Another handset holds the account. So it is for a guest, and for a key that has been retired.
     StoodDown,
 }
+
+impl Tenancy {
+    pub fn tenure(self) -> Option<Tenure> {
+        if let Self::Holds(tenure) = self { Some(tenure) } else { None }
+    }
+}

@@ -156,7 +156,8 @@ impl Keeper {
             };
             let Some(feed) = feed else {
                 self.look_for_held_soon();
-                if matches!(translate::confirm_held(&self.client).await, Ok(false)) {
+                let texts = self.confirm_held_texts().await;
+                if matches!((texts, translate::confirm_held(&self.client).await), (Ok(false), Ok(false))) {
                     self.held_look_at = None;
                 }
                 continue;
@@ -170,6 +171,20 @@ impl Keeper {
                 self.note(translate::dated(&self.stage.scenario.charter, entry)?)?;
             }
         }
+    }
+
+    /// Only a disk that has been put back can hold a text.
+    async fn confirm_held_texts(&self) -> Result<bool, ClientError> {
+        let played = &self.script.steps[..self.played];
+        if !played.iter().any(|(_, step)| matches!(step, Step::Restore)) {
+            return Ok(false);
+        }
+        let lost_at = played.iter().rposition(|(_, step)| matches!(step, Step::Destroy)).unwrap_or(0);
+        let old = played[..lost_at].iter().filter_map(|(_, step)| match step {
+            Step::Request(harrow_node::Request::Text(id, _)) => Some(*id),
+            _ => None,
+        });
+        translate::confirm_held_texts(&self.client, &Vec::from_iter(old)).await
     }
 
     fn look_for_held_soon(&mut self) {
@@ -214,6 +229,8 @@ impl Keeper {
             Step::Lie => self.lie().await?,
             Step::Request(request) => {
                 self.look_for_held_soon();
+                // A new text would give up any that is held. If the handset is still starting, none is.
+                self.confirm_held_texts().await.ok();
                 let (charter, request) = (&self.stage.scenario.charter.clone(), &request);
                 self.call(|client| async move { translate::key_in(&client, charter, request).await }).await?;
             }

@@ -28,6 +28,7 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
                 .map(drop)
         }
         Request::Confirm(RequestId(id)) => client.confirm(id).await.map(drop),
+        Request::ConfirmText(RequestId(id)) => client.confirm_text(id).await.map(drop),
         Request::Release(RequestId(id)) => match client.release(id).await {
             // The handset has forgotten the payment, so nothing happens.
             Err(ClientError::Refused { status: NOT_FOUND, .. }) => Ok(()),
@@ -43,6 +44,17 @@ pub async fn confirm_held(client: &Client) -> Result<bool, ClientError> {
         client.confirm(held.id).await?;
     }
     Ok(payments.iter().any(|it| it.state == State::Pending))
+}
+
+/// The member still means a text that is held, unless it is one of the `old`, which they wrote on a handset that they have
+/// since lost. Says whether any other is waiting.
+pub async fn confirm_held_texts(client: &Client, old: &[RequestId]) -> Result<bool, ClientError> {
+    let mut texts: Vec<forms::Outgoing> = client.get("/v1/texts").await?;
+    texts.retain(|it| !it.delivered && !it.overtaken && !old.contains(&RequestId(it.id)));
+    for held in texts.iter().filter(|it| it.held) {
+        client.confirm_text(held.id).await?;
+    }
+    Ok(!texts.is_empty())
 }
 
 pub fn member(charter: &Charter, name: &str) -> Result<MemberId> {

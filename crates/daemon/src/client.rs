@@ -69,6 +69,10 @@ impl Client {
         self.post("/v1/texts", text).await
     }
 
+    pub async fn confirm_text(&self, id: u64) -> Result<Outgoing, ClientError> {
+        self.post(&format!("/v1/texts/{id}/confirm"), &()).await
+    }
+
     pub async fn pay(&self, payment: &NewPayment) -> Result<Payment, ClientError> {
         self.post("/v1/payments", payment).await
     }

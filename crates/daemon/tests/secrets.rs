@@ -107,9 +107,10 @@ fn recovery_words_are_those_of_bip_39_and_a_slip_is_named() {
 
 const EXCHANGE: [u8; 16] = [1; 16];
 
-/// A row of the inbox, as the post lays it out: a number; then the recipient, the sender, a time, a folder, a body and no origin.
+/// A row of the inbox, as the post lays it out: a number; then the recipient, the sender, a time, a folder, a body, and no
+/// origin, takeover, lateness or block.
 fn text_for(member: MemberId) -> (Vec<u8>, Vec<u8>) {
-    let row = postcard::to_allocvec(&(member, MemberId(0), 0_u64, 0_u8, "a secret", None::<()>)).unwrap();
+    let row = postcard::to_allocvec(&(member, MemberId(0), 0_u64, 0_u8, "a secret", [0_u8; 5])).unwrap();
     (vec![0x32, member.0 as u8], row)
 }
 

@@ -325,6 +325,7 @@ fn deleting_one_of_several_texts_that_are_alike_blanks_only_its_notice_and_in_th
     let mut store = Store::open_on(drive.clone()).unwrap();
     store.save(&Writes::default(), Time::ZERO, &vec![Notice::Stored(text.clone()); 3]).unwrap();
     let entry = |number| harrow_node::InboxEntry {
+        late_by: None,
         number,
         text: text.clone(),
         stored_at: Time::ZERO,

@@ -12,6 +12,8 @@ pub enum Request {
     Release(RequestId),
     /// A payment that is held is still wanted.
     Confirm(RequestId),
+    /// And so is a text.
+    ConfirmText(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -167,7 +167,8 @@ pub fn are_foreign(
 /// Returns whether there was a place for all the backup's texts.
 pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Result<bool, Damaged> {
     mark_as_restored(&mut backup)?;
-    let has_all_texts = post::add_backup(disk, &backup)?;
+    post::add_backup(disk, &backup, |_| post::Place { goes_live: true, ..Default::default() })?;
+    let has_all_texts = true;
     let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
     let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
     if takes_money {

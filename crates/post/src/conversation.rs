@@ -6,17 +6,17 @@ use harrow_base::bits::{Reader, Writer};
 use harrow_base::radio::Purpose;
 use harrow_base::{Dice, Duration, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, MemberId, Parcel, Urgency};
+use harrow_charter::{Address, Charter, MemberId, Parcel, Tenancy, Urgency};
 
 use crate::Effects;
 use crate::compress::{compress, expand};
-use crate::incoming::Incoming;
+use crate::incoming::{Incoming, Letter};
 use crate::lineage::Life;
 use crate::outgoing::Outgoing;
 use crate::pace::{Apart, Load, Pace};
 use crate::seal::Seal;
 use crate::store::Pair;
-use crate::wire::{Context, Message, Unreadable};
+use crate::wire::{Chain, Context, Message, Unreadable};
 
 pub struct Conversation {
     pub outgoing: Outgoing,
@@ -27,6 +27,8 @@ pub struct Conversation {
     /// Between the two homes.
     km: f32,
     hearing: Seal,
+    /// That of the other member's key, which `hearing` opens.
+    generation: u32,
     envelope: Envelope,
 }
 
@@ -71,6 +73,7 @@ impl Conversation {
         secret: &Secret,
         pair: Pair,
         life: Life,
+        tenancy: Tenancy,
         started: Time,
         load: Load,
     ) -> Self {
@@ -89,26 +92,15 @@ impl Conversation {
         let km = charter.survey.km(home(pair.own), home(pair.peer)) as f32;
         let pace = Pace::new(apart, km, load);
         Self {
-            outgoing: Outgoing::new(pair, life, pace),
-            incoming: Incoming::new(pair, life, started, pace),
+            outgoing: Outgoing::new(pair, life, tenancy, pace),
+            incoming: Incoming::new(pair, life, tenancy.tenure(), started, pace),
             is_real: false,
             apart,
             km,
             hearing,
+            generation: charter.moves(pair.peer) as u32,
             envelope: Envelope { to: Address::Handset(handset(pair.peer)), names, saying },
         }
-    }
-
-    /// Keeps only what is on the disk, as a restart would.
-    pub fn begin_life(&mut self, now: Time, pair: Pair, life: Life) {
-        let pace = self.outgoing.pace;
-        let old = core::mem::replace(&mut self.outgoing, Outgoing::new(pair, life, pace));
-        let new = &mut self.outgoing;
-        (new.outbox, new.aside, new.acked, new.keys) = (old.outbox, old.aside, old.acked, old.keys);
-        new.delivered_as_repeat = old.delivered_as_repeat;
-        new.fill_window(now);
-        let old = core::mem::replace(&mut self.incoming, Incoming::new(pair, life, now, pace));
-        (self.incoming.reached, self.incoming.keys) = (old.reached, old.keys);
     }
 
     pub fn handle_load(&mut self, load: Load) {
@@ -124,6 +116,7 @@ impl Conversation {
 
     pub fn reseal(&mut self, charter: &Charter, secret: &Secret, pair: Pair) {
         (self.envelope.saying, self.hearing) = Seal::both_ways(charter, secret, pair);
+        self.generation = charter.moves(pair.peer) as u32;
     }
 
     /// `input` has been read as far as the names.
@@ -136,6 +129,8 @@ impl Conversation {
     ) -> Result<Heard, Unreadable> {
         let context = Context {
             expected: self.incoming.expected(),
+            tenure: self.incoming.expected_tenure(),
+            highest: self.incoming.reached.highest(),
             authors: &self.incoming.authors(),
             sent: self.outgoing.sent(),
             nonce: self.incoming.nonce(),
@@ -145,7 +140,7 @@ impl Conversation {
             self.hearing.open(&message, &mut input).map_err(|_| message.unreadable(&context))?;
         self.is_real = true;
         match message {
-            Message::Text { at, chain, ack, key } => {
+            Message::Text { at, tenure: _, chain, ack, key, waited_min } => {
                 let (body, is_heeded) = (expand(&body)?, self.incoming.listens_to(at.life));
                 if let Some(ack) = ack {
                     self.outgoing.handle_ack(now, ack.position, effects);
@@ -153,7 +148,15 @@ impl Conversation {
                 if !is_heeded && !self.incoming.turn_unasked(now, at, chain, age) {
                     return Err(Unreadable::Unproven);
                 }
-                self.incoming.handle_text(now, at.position, body, key, effects);
+                // A life that inherits a text may not know how long that has waited.
+                let waited_min = waited_min.or((chain != Chain::Inherits).then_some(0));
+                let age = age.zip(waited_min).map(|(age, it)| age + Duration::from_secs(60) * it);
+                self.incoming.handle_text(
+                    now,
+                    at.position,
+                    Letter { body, key, heard_at: now, age },
+                    effects,
+                );
                 if !is_heeded {
                     return Ok(Heard::Turned);
                 }
@@ -170,14 +173,19 @@ impl Conversation {
                     return Ok(Heard::Overtaken);
                 }
             }
-            Message::Overtaken(ack) => {
-                if self.outgoing.handle_overtaken(now, ack.position, effects) {
+            Message::Refused(ack, refusal) => {
+                if self.outgoing.handle_refusal(now, ack.position, refusal, effects) {
                     return Ok(Heard::Overtaken);
                 }
             }
             Message::Challenge { nonce } => return Ok(Heard::Challenge(nonce)),
-            Message::Proof { lineage, unacked, backlog, .. } => {
-                self.incoming.handle_proof(now, lineage, unacked, backlog, effects);
+            Message::Proof { lineage, unacked, standing, .. } => {
+                // A thief can claim any takeover, but must not outrank the member's next key.
+                let highest = standing.earlier.iter().map(|&(_, it)| it).fold(standing.tenure, Ord::max);
+                if highest.generation > self.generation {
+                    return Err(Unreadable::Useless);
+                }
+                self.incoming.handle_proof(now, lineage, unacked, standing, effects);
                 return Ok(Heard::Turned);
             }
         }
@@ -189,15 +197,28 @@ impl Conversation {
         effects.parcels.push(self.envelope.parcel(message, &[], Urgency::Text, Purpose::Upkeep));
     }
 
-    pub fn send_what_is_due(&mut self, now: Time, dice: &mut Dice, effects: &mut Effects) {
-        while let Some(text) = self.outgoing.poll_departure(now) {
+    pub fn send_what_is_due(
+        &mut self,
+        now: Time,
+        date: Option<Time>,
+        dice: &mut Dice,
+        effects: &mut Effects,
+    ) {
+        while let Some(text) = self.outgoing.poll_departure(now, date) {
             // An ack for a life that has ended makes its text unreadable, so a second try carries none.
             let (ack, purpose) = if text.is_first {
                 (self.incoming.take_riding_ack(), Purpose::Texts)
             } else {
                 (None, Purpose::Retries)
             };
-            let message = Message::Text { at: text.at, chain: text.chain, ack, key: text.key };
+            let message = Message::Text {
+                at: text.at,
+                tenure: text.tenure,
+                chain: text.chain,
+                ack,
+                key: text.key,
+                waited_min: text.waited_min,
+            };
             let parcel = self.envelope.parcel(&message, &compress(text.body), Urgency::Text, purpose);
             text.parcel.clone_from(&parcel.bytes);
             effects.parcels.push(parcel);

@@ -4,35 +4,40 @@
 //!    turn. So it never goes back to an older life. A proof shows that by its nonce. A text shows it by its age, but only
 //!    one that follows the latest text on the disk, so that a false age cannot disorder an inbox.
 //! 2. It takes that life's texts strictly in order, passing over only those that the sender has had an ack
-//!    for and those that [`Reached`] shows were stored before. It takes none that is known to be older
-//!    than one it has stored, and tells the sender so. One that it cannot place it takes, and tells the reader.
+//!    for and those that [`Reached`] shows were stored before. It takes none that may be older than one it has
+//!    stored, and tells the sender why.
 //! 3. It acknowledges only what lies behind it, and names the life, so an ack cannot fit another text.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::{Dice, Duration, Time};
-use harrow_charter::Urgency;
+use harrow_charter::{Tenancy, Tenure, Urgency};
 use rand::Rng;
 
 use crate::Effects;
-use crate::keys::Keys;
-use crate::lineage::{Life, Lineage, Order, Origin, Reached, Run};
-use crate::pace::{Pace, REPEAT_GAP};
+use crate::lineage::{Life, Lineage, Origin, Run, Standing};
+use crate::pace::{LATE_ARRIVAL, Pace, REPEAT_GAP};
+use crate::reached::{Reached, Refusal};
 use crate::store::{IdempotencyKey, KEYS_STORED, Pair, REACHED};
-use crate::wire::{Backlog, Chain, Mark, Message, Unacked, WINDOW};
+use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
 
 /// A text whose turn has come.
 pub struct Arrival {
     pub origin: Origin,
-    pub order: Order,
-    /// The life that wrote it has ended.
-    pub is_late: bool,
-    pub has_key: bool,
-    /// How long the texts of a running life had waited, by its proof.
-    pub waited: Duration,
+    pub tenure: Tenure,
     pub body: String,
+    pub late_by: Option<Duration>,
+}
+
+/// A text as it was heard.
+pub struct Letter {
+    pub body: String,
+    pub key: Option<IdempotencyKey>,
+    pub heard_at: Time,
+    /// The time from its writing until then, if that is known.
+    pub age: Option<Duration>,
 }
 
 pub struct Incoming {
@@ -42,14 +47,13 @@ pub struct Incoming {
     /// The keys of repeats whose sender has forgotten that it withdrew them. The post answers these in that write too.
     pub withdrawn: Vec<IdempotencyKey>,
     pub reached: Reached,
-    pub keys: Keys,
+    pub keys: BTreeSet<IdempotencyKey>,
+    /// The recipient's own, unless it is taking its account over.
+    tenure: Option<Tenure>,
     listening: Option<Listening>,
     /// When the handset started, or last turned to a life.
     turned_at: Time,
-    /// When the handset started, or last stored a text.
-    stored_by: Time,
-    /// With when it was first sent.
-    nonce: Option<(u32, Time)>,
+    nonce: Option<u32>,
     challenged_at: Option<Time>,
     challenge_due: Option<Time>,
     next_report: Time,
@@ -59,14 +63,12 @@ pub struct Incoming {
 /// Where we have got to with the life that last proved itself.
 struct Listening {
     lineage: Lineage,
+    standing: Standing,
     next: u64,
     /// The end of what the sender is known to have sent.
     sent: u64,
     /// Texts that came before their turn: less than a window of them.
-    early: BTreeMap<u64, (String, Option<IdempotencyKey>)>,
-    /// Those below this position may have been written before a text from another of the sender's handsets was stored.
-    passed: u64,
-    waited: Duration,
+    early: BTreeMap<u64, Letter>,
     /// The last ack that travelled as fast as a text.
     acked_promptly: u64,
     ack_due: Option<Time>,
@@ -75,15 +77,14 @@ struct Listening {
 }
 
 impl Listening {
-    fn new(lineage: Lineage) -> Self {
+    fn new(lineage: Lineage, standing: Standing) -> Self {
         let early = BTreeMap::new();
         Self {
             lineage,
+            standing,
             next: 0,
             sent: 0,
             early,
-            passed: 0,
-            waited: Duration::ZERO,
             acked_promptly: 0,
             ack_due: None,
             report_due: None,
@@ -101,21 +102,10 @@ impl Listening {
             .fold(0, |wanted, position| wanted | 1 << (position - self.next))
     }
 
-    /// Places the next text. A stored one proves nothing against it, if this text follows another try of the same request.
-    fn order(&self, reached: &Reached, keys: &Keys) -> Order {
-        let is_repeat = |stored| keys.has_try_of(stored, &self.lineage, self.next);
-        match reached.order(&self.lineage, self.next, is_repeat) {
-            Order::Latest if self.next < self.passed && !reached.outside(&self.lineage).all(is_repeat) => {
-                Order::MayBePassed
-            }
-            order => order,
-        }
-    }
-
     /// Only the text itself can show that it is no repeat of one that has been stored.
-    fn is_overtaken(&self, reached: &Reached, keys: &Keys) -> bool {
-        self.early.get(&self.next).is_some_and(|(_, key)| !key.is_some_and(|key| keys.contains(key)))
-            && self.order(reached, keys) == Order::Overtaken
+    fn refusal(&self, reached: &Reached, keys: &BTreeSet<IdempotencyKey>) -> Option<Refusal> {
+        self.early.get(&self.next).filter(|it| !it.key.is_some_and(|key| keys.contains(&key)))?;
+        reached.refusal(&self.lineage, &self.standing, self.next)
     }
 
     /// Whether the sender's window may soon close for want of an ack.
@@ -130,16 +120,17 @@ impl Listening {
 
 impl Incoming {
     /// A handset in its founding life has heard nothing yet, so it can listen to a founding life unasked.
-    pub fn new(pair: Pair, life: Life, started: Time, pace: Pace) -> Self {
+    pub fn new(pair: Pair, life: Life, tenure: Option<Tenure>, started: Time, pace: Pace) -> Self {
         Self {
             pair,
             arrived: Vec::new(),
             withdrawn: Vec::new(),
             reached: Reached::default(),
-            keys: Keys::default(),
-            listening: (life == Life::FOUNDING).then(|| Listening::new(Lineage::FOUNDING)),
+            keys: BTreeSet::new(),
+            tenure,
+            listening: (life == Life::FOUNDING)
+                .then(|| Listening::new(Lineage::FOUNDING, Standing::default())),
             turned_at: started,
-            stored_by: started,
             nonce: None,
             challenged_at: None,
             challenge_due: None,
@@ -148,20 +139,33 @@ impl Incoming {
         }
     }
 
+    /// A handset that stands down owes no answer. If it comes back, it listens to nobody, as after a restart.
+    pub fn handle_tenancy(&mut self, now: Time, tenancy: Tenancy) {
+        self.tenure = tenancy.tenure();
+        if tenancy == Tenancy::StoodDown {
+            (self.listening, self.nonce, self.challenge_due, self.turned_at) = (None, None, None, now);
+        }
+    }
+
     pub fn expected(&self) -> Option<Mark> {
         let on_disk = || self.reached.latest().map(|run| Mark { life: run.life, position: run.end });
         self.listening.as_ref().map(Listening::mark).or_else(on_disk)
+    }
+
+    /// That of the life which is [expected](Self::expected).
+    pub fn expected_tenure(&self) -> Tenure {
+        self.listening.as_ref().map_or(self.reached.highest(), |it| it.standing.tenure)
     }
 
     /// The runs that a life's first text may follow: those that a proof named and that have yet to be stored, and the latest.
     pub fn authors(&self) -> Vec<Run> {
         let proven =
             self.listening.iter().flat_map(|it| it.lineage.earlier.last().filter(|run| run.end >= it.next));
-        proven.chain(self.reached.latest().filter(|run| run.end > 0)).copied().collect()
+        proven.copied().chain(self.reached.latest()).collect()
     }
 
     pub fn nonce(&self) -> Option<u32> {
-        self.nonce.map(|(nonce, _)| nonce)
+        self.nonce
     }
 
     /// Whether the proof that we hold says who wrote the text that is due next.
@@ -180,22 +184,24 @@ impl Incoming {
             Chain::Continues => Some(at.life),
             Chain::Inherits => return false,
         };
-        let latest = self.reached.latest().copied();
-        let is_next = latest == follows.map(|life| Run { life, end: at.position });
+        let latest = self.reached.latest();
+        let is_next = latest == follows.map(|life| Run { life, end: at.position })
+            && self.tenure == Some(self.reached.stored_under());
         let is_fresh = age.is_some_and(|age| age < now.since(self.turned_at));
         if is_next && is_fresh {
             let earlier = Vec::from_iter(latest.filter(|run| run.life != at.life));
-            self.turn(now, Lineage { life: at.life, earlier, complete: true }).next = at.position;
+            let standing = Standing { tenure: self.reached.highest(), ..Standing::default() };
+            self.turn(now, Lineage { life: at.life, earlier, complete: true }, standing).next = at.position;
         }
         is_next && is_fresh
     }
 
-    fn turn(&mut self, now: Time, lineage: Lineage) -> &mut Listening {
+    fn turn(&mut self, now: Time, lineage: Lineage, standing: Standing) -> &mut Listening {
         (self.turned_at, self.nonce, self.challenge_due) = (now, None, None);
         let same_life = self.listening.take().filter(|listening| listening.lineage.life == lineage.life);
         self.listening.insert(match same_life {
-            Some(listening) => Listening { lineage, ..listening },
-            None => Listening::new(lineage),
+            Some(listening) => Listening { lineage, standing, ..listening },
+            None => Listening::new(lineage, standing),
         })
     }
 
@@ -214,7 +220,7 @@ impl Incoming {
     pub fn poll_challenge(&mut self, now: Time, dice: &mut Dice) -> Option<Message> {
         self.challenge_due.take_if(|due| *due <= now)?;
         self.challenged_at = Some(now);
-        Some(Message::Challenge { nonce: self.nonce.get_or_insert_with(|| (dice.random(), now)).0 })
+        Some(Message::Challenge { nonce: *self.nonce.get_or_insert_with(|| dice.random()) })
     }
 
     pub fn handle_proof(
@@ -222,19 +228,10 @@ impl Incoming {
         now: Time,
         lineage: Lineage,
         unacked: Unacked,
-        backlog: Backlog,
+        standing: Standing,
         effects: &mut Effects,
     ) {
-        // The proof was made after its challenge, so this compares only lengths of time, and no two clocks.
-        let asked_at = self.nonce.map_or(Time::ZERO, |(_, at)| at);
-        let waited = Duration::from_secs(backlog.waited_s.into());
-        let may_be_passed = self.reached.has_forked_from(&lineage) && asked_at < self.stored_by + waited;
-        let first_own = lineage.earlier.last().map_or(0, |run| run.end).max(unacked.first);
-        let listening = self.turn(now, lineage);
-        listening.waited = waited;
-        if may_be_passed {
-            listening.passed = first_own + u64::from(backlog.count);
-        }
+        self.turn(now, lineage, standing);
         self.handle_probe(now, unacked, false, effects);
     }
 
@@ -257,21 +254,14 @@ impl Incoming {
         listening.report_by(due.max(self.next_report));
     }
 
-    pub fn handle_text(
-        &mut self,
-        now: Time,
-        position: u64,
-        body: String,
-        key: Option<IdempotencyKey>,
-        effects: &mut Effects,
-    ) {
+    pub fn handle_text(&mut self, now: Time, position: u64, letter: Letter, effects: &mut Effects) {
         let is_awaited = |it: &&mut Listening| (it.next..it.next + WINDOW).contains(&position);
         let Some(listening) = self.listening.as_mut().filter(is_awaited) else {
             return;
         };
         let had_gap = listening.wanted() != 0;
         listening.sent = listening.sent.max(position + 1);
-        listening.early.insert(position, (body, key));
+        listening.early.insert(position, letter);
         self.store_in_order(now, effects);
         let Some(listening) = &mut self.listening else { return };
         if listening.wanted() != 0 && !had_gap {
@@ -285,30 +275,26 @@ impl Incoming {
         loop {
             listening.next = self.reached.first_new(&listening.lineage, listening.next);
             let Some(run) = listening.lineage.run_at(listening.next) else { break };
-            if listening.is_overtaken(&self.reached, &self.keys) {
+            if let Some(refusal) = listening.refusal(&self.reached, &self.keys) {
+                tracing::debug!(pair = ?self.pair, position = listening.next, ?refusal, "a text is refused");
                 listening.report_by(now.max(self.next_report));
                 break;
             }
-            let Some((body, key)) = listening.early.remove(&listening.next) else { break };
+            let Some(Letter { body, key, heard_at, age }) = listening.early.remove(&listening.next) else {
+                break;
+            };
             let origin = Origin { author: run.life, position: listening.next };
             // A repeat was first written at some earlier time, so it leaves the record of their order as it is.
-            if !key.is_some_and(|key| self.keys.contains(key)) {
-                let order = listening.order(&self.reached, &self.keys);
-                self.reached.note(&listening.lineage, listening.next + 1, order);
-                let is_late = run.life != listening.lineage.life;
-                self.arrived.push(Arrival {
-                    origin,
-                    order,
-                    is_late,
-                    has_key: key.is_some(),
-                    waited: listening.waited,
-                    body,
-                });
-                (self.stored_by, has_stored) = (now, true);
+            if !key.is_some_and(|key| self.keys.contains(&key)) {
+                let tenure = listening.standing.tenure_at(origin.position);
+                self.reached.note(&listening.lineage, origin.position, tenure, self.tenure);
+                let late_by = age.map(|age| age + now.since(heard_at)).filter(|&it| it >= LATE_ARRIVAL);
+                self.arrived.push(Arrival { origin, tenure, body, late_by });
+                has_stored = true;
             }
             if let Some(key) = key {
-                self.withdrawn.extend(self.keys.contains(key.withdrawal()).then_some(key));
-                self.keys.insert(key, origin);
+                self.withdrawn.extend(self.keys.contains(&key.withdrawal()).then_some(key));
+                self.keys.insert(key);
                 KEYS_STORED.put(&mut effects.writes, &(self.pair, origin), &key);
             }
             listening.next += 1;
@@ -339,8 +325,8 @@ impl Incoming {
             self.next_report = now + REPEAT_GAP;
             let wanted = listening.wanted();
             let is_prompt = core::mem::take(&mut listening.pressed) || wanted != 0;
-            if listening.is_overtaken(&self.reached, &self.keys) {
-                (Message::Overtaken(listening.mark()), true)
+            if let Some(refusal) = listening.refusal(&self.reached, &self.keys) {
+                (Message::Refused(listening.mark(), refusal), true)
             } else {
                 (Message::Report { ack: listening.mark(), wanted }, is_prompt)
             }

@@ -11,11 +11,11 @@ pub mod compress;
 mod conversation;
 mod inbox;
 mod incoming;
-mod keys;
 mod lineage;
 mod outgoing;
 mod pace;
 mod post;
+mod reached;
 pub mod rows;
 mod seal;
 mod store;
@@ -26,7 +26,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
-use harrow_base::{RequestId, Time};
+use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::{MemberId, Parcel};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,8 @@ pub enum TextError {
     NotOurMember,
     #[error("the recipient is not in the directory: check the name")]
     UnknownRecipient,
+    #[error("another handset has replaced this one: write from that one, or take the account back first")]
+    StoodDown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,7 +81,9 @@ pub struct InboxEntry {
     pub folder: Folder,
     pub text: Text,
     pub stored_at: Time,
-    /// Its sender has had two disks, and this may have been written before a text that is listed ahead of it, or repeat one.
+    /// How long before that it was written, if it came late and that is known. The mesh adds some two minutes for each hop.
+    pub late_by: Option<Duration>,
+    /// An earlier release stored it, though it may have been written before a text that is listed ahead of it.
     pub unordered: bool,
 }
 
@@ -94,8 +98,10 @@ pub struct OutboxEntry {
     /// It has been handed to the mesh, and has not come back stranded or been reported missing.
     pub on_its_way: bool,
     pub delivered: bool,
-    /// It came back with an old disk, after the recipient had stored a later text, or one before it is lost. It will not be sent.
+    /// It will not be sent: the recipient has stored a later text, or one before it is lost, or it waited in an added backup.
     pub overtaken: bool,
+    /// It may be older than a text that the recipient has, so it waits to be [confirmed](Post::confirm).
+    pub held: bool,
     /// Its recipient has left the exchange without acknowledging it. It is given up after a few more tries.
     pub recipient_left: bool,
 }
@@ -108,4 +114,6 @@ pub struct Effects {
     pub parcels: Vec<Parcel>,
     /// The bytes of parcels that are known to have arrived. A traveller may have brought them while the mesh kept a copy.
     pub needless: Vec<Vec<u8>>,
+    /// The members whose readers say that another handset has replaced this one. A reader can lie.
+    pub replaced: Vec<MemberId>,
 }

@@ -2,27 +2,37 @@
 //! does it asks, and it sends a text again only when that is known to be missing: a text that is merely
 //! slow is never doubled.
 
+mod holding;
+
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
 use harrow_base::{RequestId, Time};
-use harrow_charter::Urgency;
+use harrow_charter::{Tenancy, Tenure, Urgency};
 
-use crate::lineage::{Life, Lineage, Origin};
-use crate::pace::{ERRAND_PROBES_MAX, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
+use crate::lineage::{Life, Lineage, Origin, Standing};
+use crate::pace::{ERRAND_PROBES_MAX, LATE_DEPARTURE, PARTING_PROBES, PROBE_REVIEW, Pace, STRANDED_WAIT};
 use crate::store::{
-    ACKED, Aside, IdempotencyKey, KEYS_SENT, OUTBOX, Pair, SET_ASIDE, Written, fingerprint, place_of,
+    ACKED, Aside, IdempotencyKey, KEYS_SENT, OUTBOX, Pair, SET_ASIDE, Written, fingerprint, listing,
 };
-use crate::wire::{Backlog, Chain, Mark, Message, Unacked, WINDOW};
+use crate::wire::{Chain, Mark, Message, Unacked, WINDOW};
 use crate::{Effects, Folder, Notice};
 
 pub struct Outgoing {
     pair: Pair,
     pub life: Life,
+    /// A life has at most one tenure, and sends nothing without it.
+    tenancy: Tenancy,
+    /// The recipient cannot order the next text, so all wait for their member's word.
+    is_forked: bool,
+    /// The texts from here on were written since the handset started.
+    written_from: u64,
+    /// And these were written or confirmed since.
+    fresh_from: u64,
     pub pace: Pace,
     pub outbox: Vec<Written>,
-    /// The texts of other branches, with their positions there.
+    /// The texts of added backups, with their positions there.
     pub aside: Vec<(u64, Aside)>,
     /// The texts of which another try was delivered.
     pub delivered_as_repeat: BTreeSet<Origin>,
@@ -59,6 +69,8 @@ struct Flight {
 /// A text that is due to leave.
 pub struct Departure<'a> {
     pub at: Mark,
+    pub tenure: Tenure,
+    pub waited_min: Option<u32>,
     pub chain: Chain,
     pub body: &'a str,
     pub key: Option<IdempotencyKey>,
@@ -67,10 +79,14 @@ pub struct Departure<'a> {
 }
 
 impl Outgoing {
-    pub fn new(pair: Pair, life: Life, pace: Pace) -> Self {
+    pub fn new(pair: Pair, life: Life, tenancy: Tenancy, pace: Pace) -> Self {
         Self {
             pair,
             life,
+            tenancy,
+            is_forked: false,
+            written_from: 0,
+            fresh_from: 0,
             pace,
             outbox: Vec::new(),
             aside: Vec::new(),
@@ -81,6 +97,20 @@ impl Outgoing {
             timer: None,
             recipient_left: false,
         }
+    }
+
+    /// The outbox has been read from the disk.
+    pub fn start(&mut self, now: Time, writes: &mut Writes) {
+        (self.written_from, self.fresh_from) = (self.written(), self.written());
+        self.stamp(writes);
+        self.fill_window(now);
+    }
+
+    /// What a life has proved never changes, so a new lineage or standing takes a new life.
+    pub fn begin_life(&mut self, now: Time, life: Life, effects: &mut Effects) {
+        effects.needless.extend(self.flights.drain(..).map(|it| it.parcel).filter(|it| !it.is_empty()));
+        (self.life, self.is_forked, self.timer) = (life, false, None);
+        self.fill_window(now);
     }
 
     pub fn sent(&self) -> Mark {
@@ -106,7 +136,7 @@ impl Outgoing {
 
     pub fn is_on_its_way(&self, position: u64) -> bool {
         let flight = position.checked_sub(self.acked).and_then(|place| self.flights.get(place as usize));
-        flight.is_some_and(|flight| flight.due.is_none())
+        self.speaks_as().is_some() && flight.is_some_and(|flight| flight.due.is_none())
     }
 
     /// The outbox, and then the texts that are set aside.
@@ -116,10 +146,9 @@ impl Outgoing {
 
     /// As they are listed, each with its index among [those](Self::texts).
     pub fn in_order(&self) -> impl Iterator<Item = (u64, &Written)> {
-        let places = (0..self.written()).map(place_of).chain(self.aside.iter().map(|(_, it)| it.place));
-        let mut texts = Vec::from_iter(places.zip((0..).zip(self.texts())));
-        texts.sort_by_key(|&(place, _)| place);
-        texts.into_iter().map(|(_, text)| text)
+        let texts = Vec::from_iter(self.texts());
+        let order = listing(&self.outbox, self.aside.iter().map(|(_, it)| it));
+        order.into_iter().map(move |index| (index as u64, texts[index]))
     }
 
     fn written(&self) -> u64 {
@@ -140,7 +169,10 @@ impl Outgoing {
     /// A text that is not acknowledged stays where it is: later ones cannot arrive without it.
     pub fn move_to(&mut self, folder: Folder, requests: &BTreeSet<RequestId>, writes: &mut Writes) {
         let ended = (0..self.acked).zip(&mut self.outbox).map(|(position, it)| (position, it, None));
-        let aside = self.aside.iter_mut().map(|(position, it)| (*position, &mut it.written, Some(it.place)));
+        let aside = self
+            .aside
+            .iter_mut()
+            .map(|(position, it)| (*position, &mut it.written, Some((it.place, it.after))));
         for (position, written, aside_at) in ended.chain(aside) {
             if requests.contains(&written.request) && written.folder != Folder::Deleted {
                 let origin = Origin { author: written.life, position };
@@ -151,8 +183,12 @@ impl Outgoing {
                         KEYS_SENT.remove(writes, &(self.pair, origin));
                     }
                 }
-                if let Some(place) = aside_at {
-                    SET_ASIDE.put(writes, &(self.pair, origin), &Aside { written: written.clone(), place });
+                if let Some((place, after)) = aside_at {
+                    SET_ASIDE.put(
+                        writes,
+                        &(self.pair, origin),
+                        &Aside { written: written.clone(), place, after },
+                    );
                 } else {
                     OUTBOX.put(writes, &(self.pair, position), written);
                 }
@@ -181,7 +217,7 @@ impl Outgoing {
             .extend(newly.iter().filter(|it| !it.is_lost()).map(|written| Notice::Acked(written.request)));
         let landed = self.flights.drain(..newly.len().min(self.flights.len()));
         effects.needless.extend(landed.map(|flight| flight.parcel));
-        self.acked = position;
+        (self.acked, self.is_forked) = (position, false);
         ACKED.put(&mut effects.writes, &self.pair, &position);
         self.fill_window(now);
         self.timer = None;
@@ -230,14 +266,15 @@ impl Outgoing {
 
     /// The proof that a challenge asks for. With nothing to deliver there is nothing to prove.
     pub fn handle_challenge(&mut self, now: Time, nonce: u32) -> Option<Message> {
-        let unacked = self.unacked()?;
+        let (unacked, tenure) = (self.unacked()?, self.speaks_as()?);
         self.probe_soon(now);
         let lineage = Lineage::of(self.life, self.outbox.iter().map(Written::author), self.acked);
-        let own = self.outbox[self.acked as usize..].iter().filter(|written| written.life == self.life);
-        let waited =
-            own.clone().next().map_or(0, |first| now.since(first.at).as_micros().div_ceil(1_000_000));
-        let backlog = Backlog { count: own.count() as u32, waited_s: waited.try_into().unwrap_or(u32::MAX) };
-        Some(Message::Proof { nonce, lineage, unacked, backlog })
+        let waiting = lineage.earlier.iter().filter(|run| run.end > self.acked);
+        let stamps = waiting.filter_map(|run| Some((run.end, self.outbox[run.end as usize - 1].tenure?)));
+        let mut earlier = Vec::from_iter(stamps);
+        earlier.truncate(earlier.iter().rposition(|(_, it)| *it != tenure).map_or(0, |last| last + 1));
+        let standing = Standing { tenure, earlier, fresh_from: self.fresh_from.max(self.acked) };
+        Some(Message::Proof { nonce, lineage, unacked, standing })
     }
 
     pub fn handle_stranded(&mut self, now: Time, parcel: &[u8]) {
@@ -246,15 +283,26 @@ impl Outgoing {
         }
     }
 
-    pub fn poll_departure(&mut self, now: Time) -> Option<Departure<'_>> {
+    /// `date` is today's, by radio.
+    pub fn poll_departure(&mut self, now: Time, date: Option<Time>) -> Option<Departure<'_>> {
+        let tenure = self.speaks_as()?;
         let place = self.flights.iter().position(|flight| flight.due.is_some_and(|due| due <= now))?;
         self.probe_soon(now);
         let position = self.acked + place as u64;
         let (chain, flight) = (self.chain_at(position), &mut self.flights[place]);
         flight.due = None;
         let written = &self.outbox[position as usize];
+        let waited = if position >= self.written_from {
+            Some(now.since(written.at))
+        } else {
+            date.zip(written.date).map(|(today, then)| today.since(then))
+        };
         Some(Departure {
             at: Mark { life: self.life, position },
+            tenure,
+            waited_min: waited
+                .filter(|&it| it >= LATE_DEPARTURE)
+                .and_then(|it| (it.as_secs() / 60).try_into().ok()),
             chain,
             body: &written.body,
             key: self.keys.get(&Origin { author: written.life, position }).copied(),
@@ -275,6 +323,7 @@ impl Outgoing {
     }
 
     pub fn poll_probe(&mut self, now: Time) -> Option<(Message, Urgency)> {
+        self.speaks_as()?;
         let (unacked, is_holding_up) = (self.unacked()?, self.sent().position < self.written());
         let has_given_up = self.has_given_up();
         let timer = self.timer.as_mut().filter(|timer| timer.review_at <= now && !has_given_up)?;
@@ -292,6 +341,7 @@ impl Outgoing {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
+        self.speaks_as()?;
         let review_at = self.timer.as_ref().map(|timer| timer.review_at).filter(|_| !self.has_given_up());
         self.flights.iter().filter_map(|flight| flight.due).chain(review_at).min()
     }

@@ -37,6 +37,11 @@ pub const REPEAT_GAP: Duration = Duration::from_secs(30);
 
 /// From a parcel that the mesh has given back to the next try. Only this handset pays for these.
 pub const STRANDED_WAIT: Duration = Duration::from_secs(20);
+/// A text that leaves this long after it was written says so, for about two bytes.
+pub const LATE_DEPARTURE: Duration = Duration::from_secs(600);
+/// A reader is told when a text was written only if it is this late. The mesh rounds a parcel's age up by one to three
+/// minutes at each hop, so a prompt text from the far end of a valley can seem half as late.
+pub const LATE_ARRIVAL: Duration = Duration::from_secs(3600);
 
 /// What the mesh knows of the relays' queues.
 #[derive(Clone, Copy, Debug, Default)]

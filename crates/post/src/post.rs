@@ -1,15 +1,16 @@
 mod listing;
+mod loading;
+mod tenancy;
 
 use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 
 use harrow_base::bits::Reader;
 use harrow_base::disk::{Damaged, Disk};
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
-use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel};
+use harrow_charter::{Address, Charter, HandsetId, MemberId, Parcel, Tenancy};
 use rand::Rng;
 
 pub use self::listing::Heading;
@@ -17,10 +18,7 @@ use crate::conversation::{Conversation, Heard};
 use crate::inbox::Inbox;
 use crate::lineage::{Life, Origin};
 use crate::pace::Load;
-use crate::store::{
-    ACKED, DELIVERED_AS_REPEAT, INBOX, IdempotencyKey, KEYS_SENT, KEYS_STORED, OUTBOX, Pair, REACHED,
-    SET_ASIDE, WRITTEN_AFTER, Written, claim_id, fingerprint,
-};
+use crate::store::{IdempotencyKey, Pair, WRITTEN_AFTER, Written, fingerprint};
 use crate::strangers::Strangers;
 use crate::wire::Unreadable;
 use crate::{BODY_BYTES_MAX, Effects, Folder, OutboxEntry, Text, TextError};
@@ -31,6 +29,9 @@ const REMINDER: &str = "Automatic reply: you have repeated a request that you ha
 pub struct Post {
     charter: Arc<Charter>,
     household: BTreeMap<MemberId, Secret>,
+    tenancies: BTreeMap<MemberId, Tenancy>,
+    /// Today's, by radio.
+    date: Option<Time>,
     life: Life,
     started: Time,
     dice: Dice,
@@ -41,6 +42,8 @@ pub struct Post {
     strangers: Strangers,
     load: Load,
     timeout: Option<Time>,
+    /// Whether any text is held. A driver asks at every turn.
+    has_held: bool,
     effects: Effects,
 }
 
@@ -49,6 +52,7 @@ impl Post {
     pub fn new(
         charter: Arc<Charter>,
         household: &[(MemberId, Secret)],
+        tenancy: impl Fn(MemberId) -> Tenancy,
         disk: &Disk,
         start: Start,
         mut dice: Dice,
@@ -57,6 +61,8 @@ impl Post {
         let mut post = Self {
             charter,
             household: household.iter().cloned().collect(),
+            tenancies: household.iter().map(|&(member, _)| (member, tenancy(member))).collect(),
+            date: None,
             life: if start == Start::Founding { Life::FOUNDING } else { Life::draw(&mut dice) },
             started: now,
             dice,
@@ -66,94 +72,16 @@ impl Post {
             strangers: Strangers::default(),
             load: Load::default(),
             timeout: None,
+            has_held: false,
             effects: Effects::default(),
         };
         post.load(disk)?;
         for (pair, conversation) in &mut post.conversations {
             conversation.outgoing.note_membership(post.charter.has_left(pair.peer));
-            conversation.outgoing.fill_window(now);
+            conversation.outgoing.start(now, &mut post.effects.writes);
         }
         post.find_timeout();
         Ok(post)
-    }
-
-    fn load(&mut self, disk: &Disk) -> Result<(), Damaged> {
-        // The texts of a member whose key is not here stay on the disk, for the start at which it is.
-        let held = Vec::from_iter(self.household.keys().copied());
-        let is_kept = |pair: &Pair| held.contains(&pair.own);
-        let written_after: BTreeMap<_, _> = WRITTEN_AFTER.load(disk)?;
-        let mut taken = BTreeSet::new();
-        for row in OUTBOX.sorted(disk)? {
-            let ((pair, position), mut written) = row?;
-            // A text from before that count was kept is placed by the clock. None is placed before an earlier one.
-            let counted = written_after.get(&written.request).copied();
-            let after = counted.unwrap_or_else(|| self.inbox.arrived_by(pair.own, written.at));
-            // Earlier versions could leave two texts under one id.
-            let request = claim_id(&mut taken, written.request);
-            if core::mem::replace(&mut written.request, request) != request {
-                OUTBOX.put(&mut self.effects.writes, &(pair, position), &written);
-                WRITTEN_AFTER.put(&mut self.effects.writes, &request, &after);
-            }
-            let earlier = self.conversations.get(&pair).and_then(|it| it.outgoing.outbox.last());
-            self.requests.insert(request, after.max(earlier.map_or(0, |it| self.requests[&it.request])));
-            if !is_kept(&pair) {
-                continue;
-            }
-            let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
-            let outgoing = outgoing.filter(|outgoing| outgoing.outbox.len() as u64 == position);
-            outgoing.ok_or(OUTBOX.damaged())?.outbox.push(written);
-        }
-        for row in SET_ASIDE.sorted(disk)? {
-            let ((pair, origin), mut aside) = row?;
-            let written = &mut aside.written;
-            written.request = claim_id(&mut taken, written.request);
-            self.requests.insert(written.request, self.inbox.arrived_by(pair.own, written.at));
-            if is_kept(&pair) {
-                let conversation = self.real_conversation(pair).ok_or(SET_ASIDE.damaged())?;
-                conversation.outgoing.aside.push((origin.position, aside));
-            }
-        }
-        self.place_set_aside();
-        for (pair, acked) in ACKED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
-            let outgoing = self.real_conversation(pair).map(|conversation| &mut conversation.outgoing);
-            outgoing.filter(|outgoing| acked <= outgoing.outbox.len() as u64).ok_or(ACKED.damaged())?.acked =
-                acked;
-        }
-        for ((pair, origin), key) in KEYS_SENT.load::<Vec<_>>(disk)? {
-            if let Some(conversation) = self.conversations.get_mut(&pair) {
-                conversation.outgoing.keys.insert(origin, key);
-            }
-        }
-        for ((pair, origin), ()) in DELIVERED_AS_REPEAT.load::<Vec<_>>(disk)? {
-            if let Some(conversation) = self.conversations.get_mut(&pair) {
-                conversation.outgoing.delivered_as_repeat.insert(origin);
-            }
-        }
-        for pair in BTreeSet::from_iter(self.inbox.pairs().filter(is_kept)) {
-            self.real_conversation(pair).ok_or(INBOX.damaged())?;
-        }
-        for (pair, reached) in REACHED.load::<Vec<_>>(disk)?.into_iter().filter(|(pair, _)| is_kept(pair)) {
-            self.real_conversation(pair).ok_or(REACHED.damaged())?.incoming.reached = reached;
-        }
-        for ((pair, origin), key) in
-            KEYS_STORED.load::<Vec<_>>(disk)?.into_iter().filter(|((pair, _), _)| is_kept(pair))
-        {
-            self.real_conversation(pair).ok_or(KEYS_STORED.damaged())?.incoming.keys.insert(key, origin);
-        }
-        Ok(())
-    }
-
-    /// The clock alone places such a text among those received, but it must not pass a sent one that has a count.
-    fn place_set_aside(&mut self) {
-        for outgoing in self.conversations.values().map(|it| &it.outgoing).filter(|it| !it.aside.is_empty()) {
-            let (mut counted, mut floor) = (outgoing.outbox.iter().peekable(), 0);
-            for (_, written) in outgoing.in_order() {
-                let ceiling = counted.peek().map_or(u64::MAX, |next| self.requests[&next.request]);
-                counted.next_if(|next| next.request == written.request);
-                floor = self.requests[&written.request].max(floor).min(ceiling);
-                self.requests.insert(written.request, floor);
-            }
-        }
     }
 
     /// Takes up an amended charter. Texts to a member who has a new key are sealed for that key from now on.
@@ -183,7 +111,7 @@ impl Post {
     /// Whether the recipient has answered that the request with this key was withdrawn.
     pub fn was_withdrawn(&self, sender: MemberId, recipient: MemberId, key: IdempotencyKey) -> bool {
         let conversation = self.conversations.get(&Pair { own: sender, peer: recipient });
-        conversation.is_some_and(|it| it.incoming.keys.contains(key.reminder()))
+        conversation.is_some_and(|it| it.incoming.keys.contains(&key.reminder()))
     }
 
     /// The recipient stores one text for each key.
@@ -197,8 +125,9 @@ impl Post {
         if text.body.len() > BODY_BYTES_MAX {
             return Err(TextError::TooLong(text.body.len()));
         }
-        if !self.household.contains_key(&text.sender) {
-            return Err(TextError::NotOurMember);
+        let tenancy = *self.tenancies.get(&text.sender).ok_or(TextError::NotOurMember)?;
+        if tenancy == Tenancy::StoodDown {
+            return Err(TextError::StoodDown);
         }
         if !self.charter.is_member(text.recipient) || self.charter.has_left(text.recipient) {
             return Err(TextError::UnknownRecipient);
@@ -210,8 +139,20 @@ impl Post {
         {
             self.requests.insert(request, self.inbox.arrived);
             WRITTEN_AFTER.put(&mut self.effects.writes, &request, &self.inbox.arrived);
-            let (life, folder, body) = (outgoing.life, Folder::Current, text.body);
-            let written = Written { request, life, at: now, folder, body, is_overtaken: false };
+            if outgoing.give_up_held(now, u64::MAX, &mut self.effects) {
+                outgoing.begin_life(now, Life::draw(&mut self.dice), &mut self.effects);
+            }
+            let written = Written {
+                request,
+                life: outgoing.life,
+                at: now,
+                folder: Folder::Current,
+                body: text.body,
+                is_overtaken: false,
+                tenure: tenancy.tenure(),
+                date: self.date,
+                block: None,
+            };
             outgoing.write(now, written, key, &mut self.effects);
             self.handle_timeout(now);
         }
@@ -233,6 +174,10 @@ impl Post {
     pub fn handle_parcel(&mut self, now: Time, from: Address, bytes: &[u8], age: Option<Duration>) {
         let Address::Handset(from) = from else { return };
         let Some((pair, input)) = self.read_names(from, bytes) else { return };
+        // The text is for the handset that holds the account, and must go on waiting for that one's ack.
+        if self.tenancies.get(&pair.own) == Some(&Tenancy::StoodDown) {
+            return;
+        }
         if !self.conversations.contains_key(&pair)
             && let Some(oldest) = self.strangers.admit(pair)
             && self.conversations.get(&oldest).is_some_and(|conversation| !conversation.is_real)
@@ -253,16 +198,17 @@ impl Post {
             Ok(Heard::Turned) => {
                 for held in self.strangers.release(pair) {
                     // What is still unreadable was stale, or will be reported missing.
-                    conversation.handle(now, past_names(&held, names), None, &mut self.effects).ok();
+                    conversation
+                        .handle(now, past_names(&held.bytes, names), held.age(now), &mut self.effects)
+                        .ok();
                 }
                 conversation.incoming.handle_released();
             }
             Ok(Heard::Overtaken) => {
-                conversation.begin_life(now, pair, Life::draw(&mut self.dice));
-                conversation.outgoing.note_membership(self.charter.has_left(pair.peer));
+                conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), &mut self.effects)
             }
             Err(why @ (Unreadable::Unproven | Unreadable::Early)) => {
-                self.strangers.hold(pair, bytes);
+                self.strangers.hold(now, pair, bytes, age);
                 let (incoming, is_early) = (&mut conversation.incoming, why == Unreadable::Early);
                 if incoming.may_challenge(now, is_early) && self.strangers.may_answer(now) {
                     // The text that names its life would make a challenge needless, if that has an age too.
@@ -273,7 +219,7 @@ impl Post {
             Ok(Heard::Nothing) | Err(Unreadable::Useless) => {}
         }
         for arrival in conversation.incoming.arrived.drain(..) {
-            self.inbox.store(now, pair, arrival, &conversation.incoming.keys, &mut self.effects);
+            self.inbox.store(now, pair, arrival, &mut self.effects);
         }
         for key in core::mem::take(&mut conversation.incoming.withdrawn) {
             let text = Text { sender: pair.own, recipient: pair.peer, body: REMINDER.into() };
@@ -301,14 +247,14 @@ impl Post {
         self.conversations.values_mut().for_each(|conversation| conversation.handle_load(load));
     }
 
-    /// The date by radio, if a relay has borne it out. It only orders two backups that have nothing in common.
+    /// The date by radio, if a relay has borne it out. It only tells how long a text has waited across a restart.
     pub fn handle_date(&mut self, date: Option<Time>) {
-        self.inbox.date = date;
+        self.date = date;
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
         for conversation in self.conversations.values_mut() {
-            conversation.send_what_is_due(now, &mut self.dice, &mut self.effects);
+            conversation.send_what_is_due(now, self.date, &mut self.dice, &mut self.effects);
         }
         self.find_timeout();
     }
@@ -355,6 +301,7 @@ impl Post {
             on_its_way: outgoing.is_on_its_way(place as u64),
             delivered: has_ended && !overtaken,
             overtaken,
+            held: !has_ended && outgoing.is_held(),
             recipient_left: !has_ended && self.charter.has_left(pair.peer),
         }
     }
@@ -366,6 +313,7 @@ impl Post {
 
     fn find_timeout(&mut self) {
         self.timeout = self.conversations.values().filter_map(|it| it.poll_timeout()).min();
+        self.has_held = self.conversations.values().any(|it| it.outgoing.is_held());
     }
 
     fn read_names<'a>(&self, from: HandsetId, bytes: &'a [u8]) -> Option<(Pair, Reader<'a>)> {
@@ -383,7 +331,17 @@ impl Post {
     fn conversation(&mut self, pair: Pair) -> Option<&mut Conversation> {
         let secret = self.household.get(&pair.own)?;
         self.charter.members.get(pair.peer.index())?;
-        let open = || Conversation::new(&self.charter, secret, pair, self.life, self.started, self.load);
+        let open = || {
+            Conversation::new(
+                &self.charter,
+                secret,
+                pair,
+                self.life,
+                self.tenancies[&pair.own],
+                self.started,
+                self.load,
+            )
+        };
         Some(self.conversations.entry(pair).or_insert_with(|| Box::new(open())))
     }
 

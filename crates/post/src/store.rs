@@ -3,14 +3,16 @@
 use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use harrow_base::disk::Table;
-use harrow_base::{RequestId, Time};
-use harrow_charter::MemberId;
+use harrow_base::{Duration, RequestId, Time};
+use harrow_charter::{MemberId, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::lineage::{Life, Origin, Reached};
+use crate::lineage::{Life, Origin};
+use crate::reached::Reached;
 
 /// A member of this household, and someone they exchange texts with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +32,27 @@ pub struct Written {
     pub body: String,
     /// It will not be sent, since the recipient has stored a later one.
     pub is_overtaken: bool,
+    /// The tenure that it was written or confirmed in. It has none while its handset takes the account over.
+    pub tenure: Option<Tenure>,
+    /// The date by radio when it was written, which outlasts a restart, as the clock that gave `at` may not.
+    pub date: Option<Time>,
+    pub block: Option<Block>,
+}
+
+/// Names the backup that a text came with. Blocks are listed in this order, and then the disk's own texts, which have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Block {
+    pub tenure: Tenure,
+    /// The account's next number.
+    pub next_seq: u32,
+    /// How many texts had arrived.
+    pub arrived: u64,
+}
+
+impl Block {
+    pub fn or_earlier(self, other: Option<Self>) -> Self {
+        other.map_or(self, |other| self.min(other))
+    }
 }
 
 impl Written {
@@ -55,17 +78,17 @@ pub struct Aside {
     pub written: Written,
     /// The position in the outbox that it is listed before, and its rank there.
     pub place: (u64, u64),
+    /// As in [`WRITTEN_AFTER`].
+    pub after: Option<u64>,
 }
 
-impl From<&Written> for Aside {
-    fn from(written: &Written) -> Self {
-        Self { written: written.clone(), place: (0, 0) }
-    }
-}
-
-/// Where the outbox's text at this position is listed among those that are set aside.
-pub fn place_of(position: u64) -> (u64, u64) {
-    (position, u64::MAX)
+/// A conversation's sent texts as they are listed, each as its index in `outbox` followed by `aside`.
+pub fn listing<'a>(outbox: &[Written], aside: impl Iterator<Item = &'a Aside>) -> Vec<usize> {
+    let outbox = (0..outbox.len() as u64).map(|position| (position, u64::MAX));
+    let aside = aside.map(|it| it.place);
+    let mut places = Vec::from_iter(outbox.chain(aside).zip(0..));
+    places.sort();
+    places.into_iter().map(|(_, index)| index).collect()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +99,10 @@ pub struct Stored {
     pub body: String,
     /// It tells a text that is on two disks from two texts with the same words. Older versions did not keep it.
     pub origin: Option<Origin>,
+    /// Its writer's.
+    pub tenure: Tenure,
+    pub late_by: Option<Duration>,
+    pub block: Option<Block>,
 }
 
 /// By position in the conversation.
@@ -89,20 +116,15 @@ pub const REACHED: Table<Pair, Reached> = Table::new(0x33);
 pub const ARRIVED: Table<(), u64> = Table::new(0x34);
 /// For each text written, how many had arrived by then. Texts from before this table have no row.
 pub const WRITTEN_AFTER: Table<RequestId, u64> = Table::new(0x35);
-/// The date by radio when a text from this life of a sender was first stored, less its wait, or `None` if no relay had given the date.
-/// Older versions wrote no row.
-pub const DATES: Table<(Pair, Life), Option<Time>> = Table::new(0x37);
-/// The texts that may have been written before one that is listed ahead of them.
+/// The texts that an earlier release stored, though they may have been written before one that is listed ahead of them.
 pub const UNORDERED: Table<(Pair, Origin), ()> = Table::new(0x38);
 /// The keys that sent texts bear.
 pub const KEYS_SENT: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x39);
 /// The keys of the texts that have been stored, deleted ones too, and of their repeats.
 pub const KEYS_STORED: Table<(Pair, Origin), IdempotencyKey> = Table::new(0x3a);
-/// The lives that had ended by the time in [`DATES`], and so may be older than that by any amount.
-pub const HEARD_LATE: Table<(Pair, Life), ()> = Table::new(0x3b);
-/// Sent texts of a branch of the outbox that does not go on. Each was delivered or overtaken.
+/// The sent texts of added backups. None is ever sent: each was delivered, or is marked as overtaken.
 pub const SET_ASIDE: Table<(Pair, Origin), Aside> = Table::new(0x3c);
-/// Sent texts that count as delivered however they end, since another try of the same request was.
+/// Sent texts that an earlier release counted as delivered however they end, since another try of the same request was.
 pub const DELIVERED_AS_REPEAT: Table<(Pair, Origin), ()> = Table::new(0x3f);
 
 /// What a recipient knows a request by, when its sender's disk may have forgotten it.

@@ -14,9 +14,21 @@ const CONVERSATIONS_MAX: usize = 64;
 const ANSWER_GAP: Duration = Duration::from_secs(10);
 const ANSWER_BURST: u32 = 32;
 
+pub struct Held {
+    pub bytes: Vec<u8>,
+    arrived_at: Time,
+    age: Option<Duration>,
+}
+
+impl Held {
+    pub fn age(&self, now: Time) -> Option<Duration> {
+        Some(self.age? + now.since(self.arrived_at))
+    }
+}
+
 #[derive(Default)]
 pub struct Strangers {
-    held: VecDeque<(Pair, Vec<u8>)>,
+    held: VecDeque<(Pair, Held)>,
     conversations: VecDeque<Pair>,
     /// When the answers so far would all have left, had each waited its turn.
     answered_until: Time,
@@ -24,17 +36,17 @@ pub struct Strangers {
 
 impl Strangers {
     /// Keeps a parcel until its sender has proved its life, which saves sending it twice.
-    pub fn hold(&mut self, pair: Pair, bytes: &[u8]) {
+    pub fn hold(&mut self, now: Time, pair: Pair, bytes: &[u8], age: Option<Duration>) {
         if self.held.len() == PARCELS_HELD_MAX {
             self.held.pop_front();
         }
-        self.held.push_back((pair, bytes.into()));
+        self.held.push_back((pair, Held { bytes: bytes.into(), arrived_at: now, age }));
     }
 
-    pub fn release(&mut self, pair: Pair) -> Vec<Vec<u8>> {
+    pub fn release(&mut self, pair: Pair) -> Vec<Held> {
         let (theirs, others): (VecDeque<_>, _) = self.held.drain(..).partition(|(from, _)| *from == pair);
         self.held = others;
-        theirs.into_iter().map(|(_, bytes)| bytes).collect()
+        theirs.into_iter().map(|(_, held)| held).collect()
     }
 
     /// Notes a conversation that a parcel opened, and names one to drop unless it has since become real.

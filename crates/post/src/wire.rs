@@ -4,9 +4,11 @@
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
+use harrow_charter::Tenure;
 use serde::Serialize;
 
-use crate::lineage::{Life, Lineage, RUNS_EACH_WAY_MAX, Run};
+use crate::lineage::{Life, Lineage, RUNS_EACH_WAY_MAX, Run, Standing};
+use crate::reached::Refusal;
 use crate::store::IdempotencyKey;
 
 /// How many texts of a conversation may be on their way unacknowledged.
@@ -19,6 +21,8 @@ const NUMBER_ORDER: u32 = 2;
 const WAIT_ORDER: u32 = 6;
 /// In place of a report's wanted texts, which have a bit for each place in the window.
 const OVERTAKEN: u64 = 1 << WINDOW;
+const FORKED: u64 = OVERTAKEN + 1;
+const REPLACED: u64 = OVERTAKEN + 2;
 
 /// A position in the outbox as one life of the sender has it. It stands for one text, or for all before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -32,14 +36,6 @@ pub struct Mark {
 pub struct Unacked {
     pub first: u64,
     pub count: u64,
-}
-
-/// The unacknowledged texts that the life which is speaking has written itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Backlog {
-    pub count: u32,
-    /// Since the first of them was written, rounded up.
-    pub waited_s: u32,
 }
 
 /// How a text follows those before it in its sender's outbox. The tag covers this, so a reader whose disk ends just there
@@ -57,7 +53,15 @@ pub enum Chain {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum Message {
     /// The body follows the tag. The ack is for texts that went the other way.
-    Text { at: Mark, chain: Chain, ack: Option<Mark>, key: Option<IdempotencyKey> },
+    /// The tenure is that of the life which is speaking. A text that leaves late says how long it has waited.
+    Text {
+        at: Mark,
+        tenure: Tenure,
+        chain: Chain,
+        ack: Option<Mark>,
+        key: Option<IdempotencyKey>,
+        waited_min: Option<u32>,
+    },
     /// "I have stored every text before this."
     Ack(Mark),
     /// "What became of these?" It is `pressing` when further texts wait on the answer, or it is overdue.
@@ -67,9 +71,9 @@ pub enum Message {
     /// "I cannot read you. Which life are you in?"
     Challenge { nonce: u32 },
     /// The answer to a challenge, and a probe as well.
-    Proof { nonce: u32, lineage: Lineage, unacked: Unacked, backlog: Backlog },
-    /// An ack, and "the next is older than one that I have stored, so I will not take it."
-    Overtaken(Mark),
+    Proof { nonce: u32, lineage: Lineage, unacked: Unacked, standing: Standing },
+    /// An ack, and "I will not take the next."
+    Refused(Mark, Refusal),
 }
 
 /// What the reader of a message already knows.
@@ -77,6 +81,10 @@ pub enum Message {
 pub struct Context<'a> {
     /// The text that it expects next, if it knows which life the other side was last in.
     pub expected: Option<Mark>,
+    /// The tenure of that life.
+    pub tenure: Tenure,
+    /// That of the latest text. A life of any other tenure cannot be read until it has given a proof.
+    pub highest: Tenure,
     /// What it knows of who wrote the other side's texts.
     pub authors: &'a [Run],
     /// The end of what it has sent itself.
@@ -104,7 +112,11 @@ impl From<Malformed> for Unreadable {
 impl Message {
     pub fn emit(&self, out: &mut Writer) {
         match self {
-            Self::Text { at, chain, ack, key } => {
+            Self::Text { at, tenure: _, chain, ack, key, waited_min } => {
+                if let Some(minutes) = waited_min {
+                    out.fixed(0b1111001, 7);
+                    out.number((*minutes).into(), WAIT_ORDER);
+                }
                 if let Some(IdempotencyKey(halves)) = key {
                     out.fixed(0b1111011, 7);
                     halves.iter().for_each(|&half| out.fixed(half.into(), 32));
@@ -139,30 +151,50 @@ impl Message {
                 out.number(ack.position, NUMBER_ORDER);
                 out.number((*wanted).into(), 0);
             }
-            Self::Overtaken(ack) => {
+            Self::Refused(ack, refusal) => {
                 out.fixed(0b11101, 5);
                 out.number(ack.position, NUMBER_ORDER);
-                out.number(OVERTAKEN, 0);
+                match refusal {
+                    Refusal::Overtaken => out.number(OVERTAKEN, 0),
+                    Refusal::Forked => out.number(FORKED, 0),
+                    Refusal::Replaced(tenure) => {
+                        out.number(REPLACED, 0);
+                        emit_tenure(*tenure, out);
+                    }
+                }
             }
             Self::Challenge { nonce } => {
-                out.fixed(0b111100, 6);
+                out.fixed(0b1111000, 7);
                 out.fixed((*nonce).into(), 32);
             }
-            Self::Proof { nonce: _, lineage, unacked, backlog } => {
+            Self::Proof { nonce: _, lineage, unacked, standing } => {
                 out.fixed(0b1111010, 7);
                 emit_lineage(lineage, out);
                 unacked.emit(out);
-                backlog.emit(out);
+                emit_standing(standing, unacked.first, out);
             }
         }
     }
 
     /// The message that these bits would stand for. Only its tag can say that they do.
     pub fn parse(input: &mut Reader, context: &Context) -> Result<Self, Unreadable> {
-        Self::parse_after(input, context, false)
+        let waited_min = take_prefix(input, 0b1111001).then(|| input.small(WAIT_ORDER)).transpose()?;
+        let has_key = take_prefix(input, 0b1111011);
+        let key = if has_key {
+            Some(IdempotencyKey([input.fixed(32)? as u32, input.fixed(32)? as u32]))
+        } else {
+            None
+        };
+        match Self::parse_bare(input, context)? {
+            Self::Text { at, tenure, chain, ack, .. } => {
+                Ok(Self::Text { at, tenure, chain, ack, key, waited_min })
+            }
+            message if waited_min.is_none() && key.is_none() => Ok(message),
+            _ => Err(Unreadable::Useless),
+        }
     }
 
-    fn parse_after(input: &mut Reader, context: &Context, has_key: bool) -> Result<Self, Unreadable> {
+    fn parse_bare(input: &mut Reader, context: &Context) -> Result<Self, Unreadable> {
         if !input.flag()? {
             return Self::parse_text(input, context, Chain::Continues);
         } else if !input.flag()? {
@@ -179,29 +211,23 @@ impl Message {
             0b01 => {
                 let ack = Mark { position: parse_position(input)?, ..context.sent };
                 match input.number(0)? {
-                    OVERTAKEN => Self::Overtaken(ack),
+                    OVERTAKEN => Self::Refused(ack, Refusal::Overtaken),
+                    FORKED => Self::Refused(ack, Refusal::Forked),
+                    REPLACED => Self::Refused(ack, Refusal::Replaced(parse_tenure(input)?)),
                     wanted => Self::Report { ack, wanted: wanted.try_into().map_err(|_| Malformed)? },
                 }
             }
             0b11 => Self::parse_text(input, context, Chain::Inherits)?,
-            _ if has_key => return Err(Unreadable::Useless),
-            _ if !input.flag()? => Self::Challenge { nonce: input.fixed(32)? as u32 },
-            _ if input.flag()? => Self::parse_keyed(input, context)?,
-            _ => Self::Proof {
-                nonce: context.nonce.ok_or(Unreadable::Useless)?,
-                lineage: parse_lineage(input)?,
-                unacked: Unacked::parse(input)?,
-                backlog: Backlog::parse(input)?,
+            _ => match input.fixed(2)? {
+                0b00 => Self::Challenge { nonce: input.fixed(32)? as u32 },
+                0b10 => {
+                    let nonce = context.nonce.ok_or(Unreadable::Useless)?;
+                    let (lineage, unacked) = (parse_lineage(input)?, Unacked::parse(input)?);
+                    Self::Proof { nonce, lineage, unacked, standing: parse_standing(input, unacked.first)? }
+                }
+                _ => return Err(Unreadable::Useless),
             },
         })
-    }
-
-    fn parse_keyed(input: &mut Reader, context: &Context) -> Result<Self, Unreadable> {
-        let key = Some(IdempotencyKey([input.fixed(32)? as u32, input.fixed(32)? as u32]));
-        match Self::parse_after(input, context, true)? {
-            Self::Text { at, chain, ack, key: None } => Ok(Self::Text { at, chain, ack, key }),
-            _ => Err(Unreadable::Useless),
-        }
     }
 
     fn parse_text(input: &mut Reader, context: &Context, chain: Chain) -> Result<Self, Unreadable> {
@@ -209,20 +235,25 @@ impl Message {
         let position = widen(input, POSITION_BITS, expected.position.saturating_sub(WINDOW))?;
         Ok(Self::Text {
             at: Mark { position, ..expected },
+            tenure: context.tenure,
             chain,
             ack: parse_riding_ack(input, context)?,
             key: None,
+            waited_min: None,
         })
     }
 
     fn parse_opening(input: &mut Reader, context: &Context) -> Result<Self, Malformed> {
         let at = Mark { life: Life(input.fixed(32)? as u32), position: input.small::<u32>(0)?.into() };
         let follows = context.authors.iter().find(|run| run.end == at.position).map(|run| run.life);
+        let is_expected = context.expected.is_some_and(|it| it.life == at.life);
         Ok(Self::Text {
             at,
+            tenure: if is_expected { context.tenure } else { context.highest },
             chain: Chain::Opens { follows },
             ack: parse_riding_ack(input, context)?,
             key: None,
+            waited_min: None,
         })
     }
 
@@ -260,18 +291,39 @@ impl Unacked {
     }
 }
 
-impl Backlog {
-    fn emit(self, out: &mut Writer) {
-        out.number(self.count.into(), 0);
-        if self.count > 0 {
-            out.number(self.waited_s.into(), WAIT_ORDER);
-        }
-    }
+/// Reads these seven bits, if they come next.
+fn take_prefix(input: &mut Reader, prefix: u64) -> bool {
+    input.clone().fixed(7) == Ok(prefix) && input.fixed(7).is_ok()
+}
 
-    fn parse(input: &mut Reader) -> Result<Self, Malformed> {
-        let count = input.small(0)?;
-        Ok(Self { count, waited_s: if count > 0 { input.small(WAIT_ORDER)? } else { 0 } })
+fn emit_tenure(tenure: Tenure, out: &mut Writer) {
+    out.number(tenure.generation.into(), 0);
+    out.number(tenure.takeover.into(), 0);
+}
+
+fn parse_tenure(input: &mut Reader) -> Result<Tenure, Malformed> {
+    Ok(Tenure { generation: input.small(0)?, takeover: input.small(0)? })
+}
+
+/// Its positions count from the `first` that is unacknowledged.
+fn emit_standing(standing: &Standing, first: u64, out: &mut Writer) {
+    emit_tenure(standing.tenure, out);
+    out.number(standing.fresh_from - first, 0);
+    out.number(standing.earlier.len() as u64, 0);
+    for &(end, tenure) in &standing.earlier {
+        out.number(end - first, 0);
+        emit_tenure(tenure, out);
     }
+}
+
+fn parse_standing(input: &mut Reader, first: u64) -> Result<Standing, Malformed> {
+    let position = |input: &mut Reader| input.small::<u32>(0).map(|count| first + u64::from(count));
+    let (tenure, fresh_from, count) = (parse_tenure(input)?, position(input)?, input.small::<usize>(0)?);
+    if count > RUNS_EACH_WAY_MAX {
+        return Err(Malformed);
+    }
+    let earlier = (0..count).map(|_| Ok((position(input)?, parse_tenure(input)?)));
+    Ok(Standing { tenure, earlier: earlier.collect::<Result<_, _>>()?, fresh_from })
 }
 
 /// The first number from `least` on that ends in the next `bits` bits.

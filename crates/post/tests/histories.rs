@@ -1,7 +1,10 @@
-//! A sender's disk has two histories. No text is lost or doubled, and the reader is told of each whose place is unknown.
+//! A sender's disk has two histories. No text is doubled or stored out of order, and its writer is told of each that is not sent.
 
 mod valley;
 
+use harrow_base::RequestId;
+use harrow_charter::{Tenancy, Tenure};
+use harrow_post::{Folder, Text, TextError};
 use valley::{ANN, Ages, BOB, Valley};
 
 const HOUR: u64 = 3600;
@@ -9,7 +12,7 @@ const HOUR: u64 = 3600;
 fn valleys() -> [Valley; 2] {
     [Ages::Unknown, Ages::True].map(|ages| {
         let mut valley = Valley::new(0);
-        (valley.ages, valley.allows_unordered) = (ages, true);
+        valley.ages = ages;
         [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
         valley
     })
@@ -20,36 +23,37 @@ fn send(valley: &mut Valley, body: &str) {
     valley.run(HOUR);
 }
 
-/// Bob's inbox after a restart, with a question mark before each text that is unordered.
+/// Bob's inbox after a restart, once all that Ann lists is delivered.
 fn shown(valley: &mut Valley) -> Vec<String> {
     valley.run(HOUR);
     assert!(valley.post(ANN).outbox().iter().all(|it| it.delivered), "a text was given up");
     valley.restart(BOB);
-    let inbox = valley.post(BOB).inbox().into_iter();
-    inbox.map(|it| format!("{}{}", if it.unordered { "?" } else { "" }, it.text.body)).collect()
+    assert!(valley.post(BOB).inbox().iter().all(|it| !it.unordered), "it is marked");
+    valley.inbox(BOB)
 }
 
 #[test]
-fn every_text_of_a_backup_that_nothing_orders_arrives_once_and_says_so() {
+fn every_text_of_a_backup_that_a_replacement_has_passed_is_given_up_and_later_ones_arrive() {
     for mut valley in valleys() {
-        let old = Vec::from_iter((0..20).map(|number| format!("?{number}")));
+        let old = Vec::from_iter((0..20).map(|number| format!("!{number}")));
         old.iter().for_each(|body| valley.write(ANN, BOB, &body[1..]));
         valley.take_air();
         valley.back_up(ANN);
         valley.go_blank(ANN);
         send(&mut valley, "Blank");
-        let mut expected = [vec!["Blank".into()], old].concat();
+        let mut expected = vec!["Blank"];
         for body in ["After one restore", "After another"] {
             valley.restore(ANN);
             send(&mut valley, body);
-            expected.push(body.into());
-            assert_eq!(shown(&mut valley), expected);
+            expected.push(body);
+            assert_eq!(sent(&mut valley), [&old[..], &[body.into()]].concat());
+            assert_eq!(valley.inbox(BOB), expected);
         }
     }
 }
 
 #[test]
-fn a_text_that_an_old_disk_brings_again_to_a_reader_who_lost_it_says_so() {
+fn an_old_disk_brings_no_text_again_behind_a_later_one_to_a_reader_who_lost_it() {
     for mut valley in valleys() {
         valley.write(ANN, BOB, "Old");
         valley.back_up(ANN);
@@ -58,7 +62,8 @@ fn a_text_that_an_old_disk_brings_again_to_a_reader_who_lost_it_says_so() {
         valley.go_blank(ANN);
         send(&mut valley, "New");
         valley.restore(ANN);
-        assert_eq!(shown(&mut valley), ["New", "?Old"]);
+        assert_eq!(sent(&mut valley), ["!Old"]);
+        assert_eq!(valley.inbox(BOB), ["New"]);
     }
 }
 
@@ -108,7 +113,7 @@ fn a_repeat_overtakes_no_text() {
 }
 
 #[test]
-fn nor_does_one_whose_first_try_never_arrived() {
+fn but_one_whose_first_try_never_arrived_is_a_later_text() {
     for mut valley in valleys() {
         send(&mut valley, "Hello");
         ["Eggs", "Milk"].into_iter().for_each(|body| valley.write_or_repeat(ANN, BOB, body));
@@ -118,7 +123,8 @@ fn nor_does_one_whose_first_try_never_arrived() {
         valley.write_or_repeat(ANN, BOB, "Eggs");
         valley.run(HOUR);
         valley.restore(ANN);
-        assert_eq!(shown(&mut valley), ["Hello", "Eggs", "?Milk"]);
+        assert_eq!(sent(&mut valley), ["Hello", "Eggs", "!Milk"]);
+        assert_eq!(valley.inbox(BOB), ["Hello", "Eggs"]);
     }
 }
 
@@ -164,26 +170,18 @@ fn repeat_a_text_that_bore_no_key(valley: &mut Valley) -> Vec<String> {
     shown(valley)
 }
 
-#[test]
-fn a_repeat_whose_first_try_bore_no_key_says_so() {
-    for mut valley in valleys() {
-        assert_eq!(repeat_a_text_that_bore_no_key(&mut valley), ["Eggs", "One", "Two", "?Eggs"]);
-    }
-}
-
 /// Nothing tells it from a new text with the same words.
 #[test]
 #[should_panic(expected = "it is stored twice")]
-fn and_is_stored_once() {
+fn a_repeat_whose_first_try_bore_no_key_is_stored_once() {
     for mut valley in valleys() {
         assert_eq!(repeat_a_text_that_bore_no_key(&mut valley).len(), 3, "it is stored twice");
     }
 }
 
 #[test]
-fn a_backups_text_says_that_it_is_unordered_though_its_reader_adds_his_own_backup_afterwards() {
+fn a_reader_who_adds_his_backup_turns_down_the_tenures_that_it_had_passed() {
     for mut valley in valleys() {
-        valley.date = Some;
         valley.write(ANN, BOB, "First");
         valley.take_air();
         valley.back_up(ANN);
@@ -191,94 +189,134 @@ fn a_backups_text_says_that_it_is_unordered_though_its_reader_adds_his_own_backu
         send(&mut valley, "Second");
         valley.back_up(BOB);
         valley.go_blank(BOB);
-        valley.forget_what_was_stored();
-        valley.restore(ANN);
-        valley.run(HOUR);
         valley.add_backup(BOB);
-        assert_eq!(shown(&mut valley), ["Second", "?First"]);
+        valley.restore(ANN);
+        assert_eq!(sent(&mut valley), ["!First"]);
+        assert_eq!(valley.inbox(BOB), ["Second"]);
     }
 }
 
-/// Her first handset writes these out of earshot, and comes back once her second has delivered a later text.
-fn write_from_two_handsets(valley: &mut Valley, early: &[String]) -> Vec<String> {
-    early.iter().for_each(|body| valley.write(ANN, BOB, body.trim_start_matches('?')));
+/// Her first handset writes these out of earshot, and comes back, still running, once its replacement has delivered a text.
+fn come_back_after_a_replacement(valley: &mut Valley, count: u64) {
+    valley.answers_for_members = false;
+    (0..count).for_each(|number| valley.write(ANN, BOB, &number.to_string()));
     valley.wait(HOUR);
     valley.take_air();
     valley.swap_with_spare(ANN);
+    valley.take_over(ANN);
     send(valley, "Later");
     valley.swap_with_spare(ANN);
     valley.run(24 * HOUR);
-    send(valley, "Last");
-    shown(valley)
 }
 
 #[test]
-fn texts_that_a_second_handset_has_passed_say_so() {
+fn a_replaced_handset_stands_down_and_holds_its_texts_and_gives_them_up_if_it_takes_the_account_back() {
     for (mut valley, count) in valleys().into_iter().chain(valleys()).zip([1, 20, 20, 1]) {
-        let early = Vec::from_iter((0..count).map(|number| format!("?{number}")));
-        let expected = [&["Later".into()], &early[..], &["Last".into()]].concat();
-        assert_eq!(write_from_two_handsets(&mut valley, &early), expected);
+        come_back_after_a_replacement(&mut valley, count);
+        assert_eq!(Vec::from_iter(valley.post(ANN).held()), Vec::from_iter((0..count).map(RequestId)));
+        let (now, text) = (valley.now, Text { sender: ANN, recipient: BOB, body: "Refused".into() });
+        assert_eq!(valley.post(ANN).write(now, RequestId(99), text), Err(TextError::StoodDown));
+        assert!(valley.run(240 * HOUR).is_empty(), "it goes on asking");
+        valley.take_over(ANN);
+        send(&mut valley, "Last");
+        assert_eq!(valley.inbox(BOB), ["Later", "Last"]);
+        assert_eq!(valley.post(ANN).outbox().iter().filter(|it| it.overtaken).count() as u64, count);
     }
 }
 
 #[test]
-fn two_handsets_that_take_turns_leave_no_text_unordered() {
+fn a_handset_that_has_stood_down_neither_stores_nor_acknowledges() {
     for mut valley in valleys() {
-        let bodies = ["One", "Two", "Three", "Four"];
-        for body in bodies {
-            send(&mut valley, body);
-            valley.swap_with_spare(ANN);
-        }
-        assert_eq!(shown(&mut valley), bodies);
-    }
-}
-
-#[test]
-fn a_passed_text_says_so_though_the_two_handsets_share_a_past() {
-    for mut valley in valleys() {
-        send(&mut valley, "Hello");
-        valley.back_up(ANN);
-        valley.swap_with_spare(ANN);
-        assert_eq!(
-            write_from_two_handsets(&mut valley, &["Early".into()]),
-            ["Hello", "Later", "?Early", "Last"]
-        );
-    }
-}
-
-/// A merge orders whole lives.
-#[test]
-fn two_handsets_texts_say_so_if_they_change_places_when_their_reader_adds_a_backup() {
-    for mut valley in valleys() {
-        valley.date = Some;
-        for body in ["One", "Two"] {
-            send(&mut valley, body);
-            valley.swap_with_spare(ANN);
-        }
-        valley.back_up(BOB);
-        valley.go_blank(BOB);
-        send(&mut valley, "Three");
-        valley.add_backup(BOB);
-        assert_eq!(shown(&mut valley), ["One", "Three", "?Two"]);
-    }
-}
-
-#[test]
-fn a_merge_dates_a_text_by_when_it_was_written() {
-    for mut valley in valleys() {
-        valley.date = Some;
-        valley.write(ANN, BOB, "One");
-        valley.wait(HOUR);
-        valley.take_air();
-        valley.swap_with_spare(ANN);
-        send(&mut valley, "Two");
-        valley.back_up(BOB);
-        valley.go_blank(BOB);
-        valley.forget_what_was_stored();
-        valley.swap_with_spare(ANN);
+        send(&mut valley, "One");
+        valley.write(ANN, BOB, "Two");
+        valley.run(1);
+        valley.set_tenancy(BOB, Tenancy::StoodDown);
+        valley.write(ANN, BOB, "Three");
+        assert!(valley.run(24 * HOUR).iter().all(|it| it.from == 0));
+        assert_eq!(valley.inbox(BOB), ["One", "Two"]);
+        valley.take_over(BOB);
         valley.run(24 * HOUR);
-        valley.add_backup(BOB);
+        assert_eq!(shown(&mut valley), ["One", "Two", "Three"]);
+    }
+}
+
+#[test]
+fn a_text_waits_for_its_handsets_takeover() {
+    for mut valley in valleys() {
+        send(&mut valley, "One");
+        valley.go_blank(ANN);
+        valley.set_tenancy(ANN, Tenancy::TakingOver);
+        valley.write(ANN, BOB, "Two");
+        assert!(valley.run(24 * HOUR).is_empty());
+        assert!(valley.post(ANN).outbox().iter().all(|it| !it.on_its_way && !it.held));
+        valley.take_over(ANN);
         assert_eq!(shown(&mut valley), ["One", "Two"]);
+    }
+}
+
+#[test]
+fn a_text_that_is_written_on_an_old_image_arrives_once_it_is_confirmed_and_an_older_one_does_not() {
+    for (mut valley, restarts) in valleys().into_iter().chain(valleys()).zip([false, true, true, false]) {
+        valley.write(ANN, BOB, "Old");
+        valley.take_air();
+        valley.back_up(ANN);
+        valley.go_blank(ANN);
+        send(&mut valley, "Blank");
+        valley.restore(ANN);
+        valley.write(ANN, BOB, "New");
+        restarts.then(|| valley.restart(ANN));
+        assert_eq!(sent(&mut valley), ["!Old", "New"]);
+        assert_eq!(valley.inbox(BOB), ["Blank", "New"]);
+    }
+}
+
+/// Two copies of one disk share a tenure. Bob sees the same whichever wrote first.
+fn fork_one_tenure(valley: &mut Valley) -> RequestId {
+    valley.answers_for_members = false;
+    valley.back_up(ANN);
+    send(valley, "One copy");
+    valley.restore(ANN);
+    valley.write(ANN, BOB, "Another");
+    valley.take_air();
+    valley.restart(ANN);
+    valley.write(ANN, BOB, "Behind it");
+    valley.run(HOUR);
+    assert_eq!(Vec::from_iter(valley.post(ANN).held()), [RequestId(1), RequestId(2)]);
+    assert!(valley.run(240 * HOUR).is_empty(), "it goes on asking");
+    RequestId(1)
+}
+
+#[test]
+fn a_text_that_nothing_orders_is_held_until_it_is_confirmed() {
+    for mut valley in valleys() {
+        let held = fork_one_tenure(&mut valley);
+        valley.confirm(ANN, held);
+        assert_eq!(shown(&mut valley), ["One copy", "Another", "Behind it"]);
+    }
+}
+
+#[test]
+fn or_until_a_later_one_is_confirmed_or_written() {
+    for mut valley in valleys() {
+        let held = fork_one_tenure(&mut valley);
+        valley.confirm(ANN, RequestId(held.0 + 1));
+        assert_eq!(sent(&mut valley), ["!Another", "Behind it"]);
+        assert_eq!(valley.inbox(BOB), ["One copy", "Behind it"]);
+    }
+    for mut valley in valleys() {
+        fork_one_tenure(&mut valley);
+        send(&mut valley, "New");
+        assert_eq!(sent(&mut valley), ["!Another", "!Behind it", "New"]);
+        assert_eq!(valley.inbox(BOB), ["One copy", "New"]);
+    }
+}
+
+#[test]
+fn a_thief_cannot_claim_the_generation_of_a_key_that_it_lacks() {
+    for mut valley in valleys() {
+        valley.set_tenancy(ANN, Tenancy::Holds(Tenure { generation: 1, takeover: 0 }));
+        send(&mut valley, "From the thief");
+        assert!(valley.inbox(BOB).is_empty());
     }
 }
 
@@ -289,9 +327,9 @@ fn delay_the_challenge(valley: &mut Valley) {
 }
 
 #[test]
-fn a_text_behind_a_repeat_of_all_that_a_lost_disk_wrote_is_in_order_however_slow_the_proof() {
+fn a_text_behind_a_repeat_is_in_order_however_slow_the_proof() {
     for (lost, expected) in
-        [(&["Eggs"][..], &["Eggs", "Milk"][..]), (&["Ham", "Eggs"], &["Ham", "Eggs", "?Milk"])]
+        [(&["Eggs"][..], &["Eggs", "Milk"][..]), (&["Ham", "Eggs"], &["Ham", "Eggs", "Milk"])]
     {
         for mut valley in valleys() {
             valley.back_up(ANN);
@@ -333,9 +371,9 @@ fn sent(valley: &mut Valley) -> Vec<String> {
 }
 
 #[test]
-fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_its_true_end() {
+fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_the_end_that_it_knew() {
     // How far "One" had got when the backup was saved, and when the handset was lost.
-    for (saved_s, lost_s, one) in [(HOUR, 0, "One"), (0, HOUR, "One"), (0, 0, "!One")] {
+    for (saved_s, lost_s, one) in [(HOUR, 0, "One"), (0, HOUR, "!One"), (0, 0, "!One")] {
         for mut valley in valleys() {
             let run = |valley: &mut Valley, seconds| (seconds > 0).then(|| valley.run(seconds));
             send(&mut valley, "Hello");
@@ -352,18 +390,19 @@ fn a_backup_that_is_added_after_a_new_text_brings_each_of_its_own_with_its_true_
                 assert_eq!(sent(&mut valley), ["Hello", one, "Two"]);
             }
             let ids = Vec::from_iter(valley.post(ANN).outbox().iter().map(|it| it.request));
-            valley.move_texts(ANN, harrow_post::Folder::Deleted, &[], &ids);
-            valley.add_backup(ANN);
+            valley.move_texts(ANN, Folder::Deleted, &[], &ids);
             send(&mut valley, "Three");
             assert_eq!(sent(&mut valley), ["Three"]);
-            let arrived = ["Hello", one, "Two", "Three"].into_iter().filter(|it| !it.starts_with('!'));
+            let arrived = ["Hello", "One", "Two", "Three"]
+                .into_iter()
+                .filter(|&it| it != "One" || saved_s + lost_s > 0);
             assert_eq!(valley.inbox(BOB), Vec::from_iter(arrived));
         }
     }
 }
 
 #[test]
-fn and_sends_one_that_nothing_has_overtaken() {
+fn and_sends_none() {
     for mut valley in valleys() {
         valley.write(ANN, BOB, "One");
         valley.take_air();
@@ -371,7 +410,8 @@ fn and_sends_one_that_nothing_has_overtaken() {
         valley.go_blank(ANN);
         send(&mut valley, "Two");
         valley.add_backup(ANN);
-        assert_eq!(shown(&mut valley), ["Two", "?One"]);
+        assert_eq!(sent(&mut valley), ["!One", "Two"]);
+        assert_eq!(valley.inbox(BOB), ["Two"]);
     }
 }
 
@@ -413,9 +453,7 @@ fn and_a_text_stays_delivered_if_either_of_its_tries_was() {
     }
 }
 
-/// A handset that is off has no clock, so it cannot tell that no second handset has written since.
 #[test]
-#[should_panic(expected = "it is marked")]
 fn a_replaced_handsets_text_is_not_marked_though_its_reader_was_off() {
     let [mut valley, _] = valleys();
     send(&mut valley, "One");
@@ -428,9 +466,7 @@ fn a_replaced_handsets_text_is_not_marked_though_its_reader_was_off() {
     assert_eq!(shown(&mut valley), ["One", "Two"], "it is marked");
 }
 
-/// Giving up the backup's text begins a new life, so the next one seems to come from a life that has ended.
 #[test]
-#[should_panic(expected = "it is marked")]
 fn a_text_that_is_written_just_after_adding_a_backup_is_not_marked() {
     for mut valley in valleys() {
         send(&mut valley, "Hello");
@@ -443,5 +479,41 @@ fn a_text_that_is_written_just_after_adding_a_backup_is_not_marked() {
         send(&mut valley, "Newest");
         assert_eq!(valley.inbox(BOB), ["Hello", "New", "Newest"]);
         assert!(valley.post(BOB).inbox().iter().all(|it| !it.unordered), "it is marked");
+    }
+}
+
+#[test]
+fn a_backup_brings_back_both_sides_of_a_conversation_that_was_deleted() {
+    for mut valley in valleys() {
+        for (sender, recipient, body) in [(ANN, BOB, "1"), (BOB, ANN, "2"), (ANN, BOB, "3"), (BOB, ANN, "4")]
+        {
+            valley.write(sender, recipient, body);
+            valley.run(HOUR);
+        }
+        valley.back_up(ANN);
+        valley.move_texts(ANN, Folder::Deleted, &[0, 1], &[RequestId(0), RequestId(2)]);
+        send(&mut valley, "5");
+        valley.add_backup(ANN);
+        assert_eq!(sent(&mut valley), ["1", "3", "5"]);
+        assert_eq!(valley.page(ANN), ["1", "2", "3", "4", "5"]);
+    }
+}
+
+#[test]
+fn a_repeat_that_a_backup_also_holds_is_gone_once_it_is_deleted() {
+    for mut valley in valleys() {
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        [ANN, BOB].into_iter().for_each(|member| valley.back_up(member));
+        [ANN, BOB].into_iter().for_each(|member| valley.go_blank(member));
+        valley.write_or_repeat(ANN, BOB, "Eggs");
+        valley.run(HOUR);
+        [ANN, BOB].into_iter().for_each(|member| valley.add_backup(member));
+        assert_eq!([valley.page(ANN), valley.page(BOB)], [["Eggs"], ["Eggs"]]);
+        let number = valley.post(BOB).inbox()[0].number;
+        valley.move_texts(ANN, Folder::Deleted, &[], &[RequestId(0)]);
+        valley.move_texts(BOB, Folder::Deleted, &[number], &[]);
+        [ANN, BOB].into_iter().for_each(|member| valley.restart(member));
+        assert!(valley.page(ANN).is_empty() && valley.page(BOB).is_empty());
     }
 }

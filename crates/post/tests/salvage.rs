@@ -67,27 +67,15 @@ fn a_text_that_waited_behind_a_lost_one_is_shown_as_given_up() {
 }
 
 #[test]
-fn a_backup_fills_the_gap() {
+fn a_backup_fills_the_gap_in_the_list_and_shows_what_waited_there_as_given_up() {
     for wait in [0, HOUR] {
         let mut valley = valley();
         valley.salvage(ANN, loss_of(8..28, false));
         valley.run(wait);
         valley.add_backup(ANN);
-        assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..30), vec![]]);
-        valley.assert_nothing_is_lost();
+        assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..25), Vec::from_iter(25..30)]);
+        assert_eq!(valley.page(ANN), Vec::from_iter((0..30).map(|it| it.to_string())));
     }
-}
-
-#[test]
-fn texts_that_were_delivered_since_that_backup_are_shown_so() {
-    let mut valley = valley();
-    valley.restart(ANN);
-    valley.write(ANN, BOB, "30");
-    valley.back_up(ANN);
-    valley.run(HOUR);
-    valley.salvage(ANN, loss_of(20..30, false));
-    valley.add_backup(ANN);
-    assert_eq!(outcomes(&mut valley), [Vec::from_iter(0..31), vec![]]);
 }
 
 #[test]

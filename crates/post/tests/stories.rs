@@ -461,9 +461,8 @@ fn a_false_age_does_not_put_a_text_behind_a_later_one_that_the_recipient_has() {
     assert_eq!(valley.inbox(BOB), ["Later"]);
 }
 
-/// Bob has no trace of the later text, so only the age could tell.
+/// Bob has no trace of the later text. But he knows that his handset has replaced another, so he asks for a proof.
 #[test]
-#[should_panic(expected = "texts arrive in the sender's order")]
 fn a_false_age_does_not_put_a_text_behind_a_later_one_after_both_ends_have_lost_their_disks() {
     let mut valley = both_restarted();
     valley.ages = Ages::Forged;
@@ -475,6 +474,8 @@ fn a_false_age_does_not_put_a_text_behind_a_later_one_after_both_ends_have_lost_
     valley.lose(BOB);
     valley.wait(MINUTE);
     valley.deliver(&recording[0]);
+    valley.run(HOUR);
+    assert!(valley.inbox(BOB).is_empty());
 }
 
 #[test]
@@ -591,16 +592,15 @@ fn a_replacements_first_text_arrives_though_the_lost_handsets_is_older_than_it_s
     assert_a_replacements_text_arrives(Ages::Forged, Some);
 }
 
-/// Both disks are just as they would be if the blank handset had come first, and then the text must be delivered.
+/// Only their tenures tell this from a history in which the blank handset came first.
 #[test]
-#[should_panic(expected = "texts arrive in the sender's order")]
 fn an_old_disk_that_comes_back_unannounced_holds_back_a_text_of_a_life_that_the_recipient_never_heard() {
     let mut valley = overtaken_by_a_blank_handset(true);
     valley.restore(ANN);
     assert_it_is_held_back(&mut valley);
 }
 
-/// Both disks are just as they would be if the blank handset had come last.
+/// Only their tenures tell this from a history in which the blank handset came last.
 #[test]
 fn the_latest_text_in_a_backup_is_not_overtaken_by_one_that_its_sender_had_forgotten() {
     let mut valley = Valley::new(0);
@@ -617,7 +617,6 @@ fn the_latest_text_in_a_backup_is_not_overtaken_by_one_that_its_sender_had_forgo
 
 /// Bob has lost the record that he had it, and Ann's backup the record of his ack.
 #[test]
-#[should_panic(expected = "texts arrive in the sender's order")]
 fn a_very_old_backup_does_not_put_its_text_behind_newer_ones_on_a_blank_handset() {
     let mut valley = Valley::new(0);
     valley.write(ANN, BOB, "Pay the vet");
@@ -631,10 +630,11 @@ fn a_very_old_backup_does_not_put_its_text_behind_newer_ones_on_a_blank_handset(
         valley.write(ANN, BOB, &format!("Good morning {day}"));
         valley.run(HOUR);
     }
+    valley.answers_for_members = false;
     valley.restore(ANN);
     valley.run(HOUR);
     assert_eq!(valley.inbox(BOB), ["Good morning 19"]);
-    assert!(valley.is_settled());
+    assert!(valley.post(ANN).outbox()[0].held);
 }
 
 #[test]

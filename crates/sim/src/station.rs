@@ -97,6 +97,8 @@ pub struct Station {
     pub backup: Disk,
     /// What its members will key in once it is back.
     pub waiting: VecDeque<Request>,
+    /// The texts that were keyed in before it was destroyed.
+    pub old_texts: Vec<harrow_base::RequestId>,
     /// When the machine wants waking.
     pub due: Option<Time>,
     /// Its entry among the simulation's alarms, which may be earlier.
@@ -132,6 +134,7 @@ impl Station {
             disk: Disk::new(),
             backup: Disk::new(),
             waiting: VecDeque::new(),
+            old_texts: Vec::new(),
             due: None,
             alarm: None,
             spins: 0,

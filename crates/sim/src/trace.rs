@@ -45,7 +45,9 @@ impl<'a> Trace<'a> {
                 harrow_node::Request::Pay(request, purchase) => {
                     format!("is asked {} {purchase:?}", id(request))
                 }
-                harrow_node::Request::Confirm(request) => format!("is told to go on with {}", id(request)),
+                harrow_node::Request::Confirm(request) | harrow_node::Request::ConfirmText(request) => {
+                    format!("is told to go on with {}", id(request))
+                }
                 harrow_node::Request::Release(request) => format!("is asked to release {}", id(request)),
             },
             Happening::Played(action) => format!("event {action:?}"),

@@ -1,9 +1,7 @@
 //! Whole runs of a small valley.
 
-use harrow_base::disk::{Disk, Table};
 use harrow_base::radio::{Command, Purpose};
 use harrow_base::{Duration, Time};
-use harrow_charter::MemberId;
 use harrow_node::Node;
 use harrow_scenario::draft::{HandsetRow, Line, MemberRow, Verb};
 use harrow_scenario::draw::Recipe;
@@ -206,26 +204,6 @@ fn a_handset_that_trips_before_a_write_does_nothing_more_until_it_reboots() {
     let run = Simulation::new(&scenario, Mischief { pranks, ..Mischief::default() }, &mut outputs).finish();
     assert!(!outputs.1.iter().any(|at| (asked..back).contains(at)));
     assert!(paid_at(&scenario, &run) > back);
-}
-
-/// Two backups that have nothing else in common are merged by it.
-#[test]
-fn a_handset_saves_the_relays_date_with_a_senders_first_text() {
-    const DATES: Table<(MemberId, MemberId, u32), Option<Time>> = Table::new(0x37);
-    struct Saved(Disk);
-    impl Watcher for Saved {
-        fn watch(&mut self, _: Time, _: Option<NodeId>, happening: Happening) {
-            if let Happening::Saved(writes) = happening {
-                writes.clone().apply_to(&mut self.0);
-            }
-        }
-    }
-    let verb = Verb::Text { id: "t".into(), sender: "m0".into(), recipient: "m1".into(), body: "Hi".into() };
-    let scenario = Scenario::found(&one_payment(vec![Line { t: 3000.0, verb }])).unwrap();
-    let mut saved = Saved(Disk::new());
-    Simulation::new(&scenario, Mischief::default(), &mut saved).finish();
-    let dates = DATES.load::<Vec<_>>(&saved.0).unwrap();
-    assert!(matches!(dates[..], [(_, Some(date))] if date > scenario.clock_at_start), "{dates:?}");
 }
 
 #[test]

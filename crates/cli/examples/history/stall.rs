@@ -185,7 +185,15 @@ impl Author<'_> {
     fn post_of(&mut self, member: MemberId) -> Result<Post> {
         let household = [(member, Secret::from_seed(&self.scenario.member_seed(member)))];
         let (charter, dice) = (self.scenario.charter.clone(), Dice::from_rng(&mut self.dice));
-        Ok(Post::new(charter, &household, &Disk::new(), Start::Founding, dice, Time::ZERO)?)
+        Ok(Post::new(
+            charter,
+            &household,
+            |_| harrow_charter::Tenancy::Holds(Default::default()),
+            &Disk::new(),
+            Start::Founding,
+            dice,
+            Time::ZERO,
+        )?)
     }
 
     /// Each text gets an answer, and both are acknowledged.

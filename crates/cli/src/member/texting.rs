@@ -24,6 +24,12 @@ pub enum Command {
     Inbox(Listing),
     /// List the texts that were written here, and how far each has got
     Sent(Listing),
+    /// Send a text that is held, and those behind it. On a handset that was replaced, this takes the account back
+    ConfirmText {
+        id: u64,
+        #[command(flatten)]
+        handset: Handset,
+    },
     /// Move the texts to and from a member into the archive
     Archive {
         with: String,
@@ -107,6 +113,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Inbox(listing) => listing.handset.list(&listing.path("inbox"), incoming).await,
         Command::Sent(listing) => listing.handset.list(&listing.path("texts"), outgoing).await,
+        Command::ConfirmText { id, handset } => {
+            handset.post(&format!("/v1/texts/{id}/confirm"), &(), outgoing).await
+        }
         Command::Archive { with, undo, handset } => {
             let to = if undo { TextFolder::Current } else { TextFolder::Archived };
             Listing { archived: undo, handset }.move_conversation(&with, to).await
@@ -123,12 +132,18 @@ fn recent(Recent { paid, texted, customers }: &Recent) -> String {
     format!("paid: {}\ntexted: {}\ncustomers: {}", paid.join(", "), texted.join(", "), customers.join(", "))
 }
 
-fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .. }: &Outgoing) -> String {
+fn outgoing(
+    Outgoing { id, text, on_its_way, delivered, overtaken, held, recipient_left, .. }: &Outgoing,
+) -> String {
+    let confirm = format!(
+        "held, since they may have a later text: if it still matters, run `harrow confirm-text {id}`"
+    );
     let state = match (delivered, on_its_way) {
         _ if *overtaken => {
             "given up before it was confirmed, since it can no longer arrive in order: write it again if it still matters"
         }
         _ if *recipient_left => "not confirmed, and its recipient has left the exchange",
+        _ if *held => &confirm,
         (true, _) => "delivered",
         (false, true) => "on its way",
         (false, false) => "waiting",
@@ -136,7 +151,10 @@ fn outgoing(Outgoing { text, on_its_way, delivered, overtaken, recipient_left, .
     format!("text to {} ({state}): {}", text.recipient, text.body)
 }
 
-fn incoming(Incoming { text, unordered, .. }: &Incoming) -> String {
+fn incoming(Incoming { text, stored_s, written_s, unordered, .. }: &Incoming) -> String {
     let doubt = if *unordered { " (may be out of order, or a repeat)" } else { "" };
-    format!("{} to {}{doubt}: {}", text.sender, text.recipient, text.body)
+    let hours = written_s.map(|written_s| (stored_s - written_s) / 3600.0);
+    let late =
+        hours.map(|hours| format!(" (written about {hours:.1} hours before it came)")).unwrap_or_default();
+    format!("{} to {}{late}{doubt}: {}", text.sender, text.recipient, text.body)
 }

@@ -99,7 +99,10 @@ pub struct Incoming {
     #[serde(flatten)]
     pub text: Text,
     pub stored_s: f64,
-    /// A disk was lost or put back, and this may have been written before a text that is listed ahead of it.
+    /// About when it was written, if that was an hour or more before and is known.
+    #[serde(default)]
+    pub written_s: Option<f64>,
+    /// An earlier release stored it, though it may have been written before a text that is listed ahead of it.
     #[serde(default)]
     pub unordered: bool,
 }
@@ -110,6 +113,7 @@ impl Incoming {
             number: entry.number,
             text: Text::new(charter, entry.text),
             stored_s: entry.stored_at.as_secs_f64(),
+            written_s: entry.late_by.map(|it| entry.stored_at.as_secs_f64() - it.as_secs_f64()),
             unordered: entry.unordered,
         }
     }
@@ -126,8 +130,11 @@ pub struct Outgoing {
     /// It has been handed to the radio, and has not come back.
     pub on_its_way: bool,
     pub delivered: bool,
-    /// It came back with an old disk, after the recipient had stored a later text. It will not be sent.
+    /// It will not be sent: the recipient has stored a later text, or it waited in a backup that was added late.
     pub overtaken: bool,
+    /// It may be older than a text that the recipient has, so it waits to be confirmed.
+    #[serde(default)]
+    pub held: bool,
     /// Its recipient has left the exchange without acknowledging it.
     #[serde(default)]
     pub recipient_left: bool,
@@ -142,6 +149,7 @@ impl Outgoing {
             written_s,
             written_after: entry.written_after,
             overtaken: entry.overtaken,
+            held: entry.held,
             recipient_left: entry.recipient_left,
             on_its_way: entry.on_its_way,
             delivered: entry.delivered,

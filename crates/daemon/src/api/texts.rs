@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::extract::DefaultBodyLimit;
-use axum::extract::rejection::JsonRejection;
+use axum::extract::rejection::{JsonRejection, PathRejection};
+use axum::extract::{DefaultBodyLimit, Path};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::Novelty;
-use harrow_node::{Handset, Heading, OutboxEntry, RequestError, Text, TextFolder};
+use harrow_node::{Handset, Heading, OutboxEntry, Request, RequestError, Text, TextError, TextFolder};
 use serde::{Deserialize, Serialize};
 
 use super::handset::taken;
@@ -28,6 +28,7 @@ const CANNOT_TELL: &str = "the handset has restarted since this text was first t
 pub fn routes() -> Router<Arc<Household>> {
     Router::new()
         .route("/v1/texts", post(write))
+        .route("/v1/texts/{id}/confirm", post(confirm))
         .route("/v1/texts/move", post(move_texts).layer(DefaultBodyLimit::max(MOVE_BYTES_MAX)))
         .merge(super::text_lists::routes())
         .merge(super::muting::routes())
@@ -73,6 +74,22 @@ async fn write(caller: Caller, form: Result<Json<forms::NewText>, JsonRejection>
     Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
 }
 
+/// A text that is not held is answered as it stands, so this is safe to repeat.
+async fn confirm(caller: Caller, id: Result<Path<u64>, PathRejection>) -> Reply<forms::Outgoing> {
+    let (Path(id), sees) = (id?, caller.sees());
+    let ask = move |turn: Turn<Handset>| {
+        let find = |handset: &Handset| {
+            let post = handset.post()?;
+            post.sent(|it| it.id == id && sees(it.own)).first().map(|heading| post.outbox_entry(heading))
+        };
+        turn.node.handle_request(turn.now, Request::ConfirmText(find(turn.node)?.request)).ok()?;
+        find(turn.node).map(|entry| as_shown(entry, turn.is_radio_answering))
+    };
+    let missing = || Problem(StatusCode::NOT_FOUND, format!("id: this handset has no text {id}"));
+    let entry = caller.handle.ask(ask).await?.ok_or_else(missing)?;
+    Ok(Json(forms::Outgoing::new(&caller.charter(), entry)))
+}
+
 /// The mesh takes a text whether or not there is a modem to send it by.
 pub(super) fn as_shown(entry: OutboxEntry, is_radio_answering: bool) -> OutboxEntry {
     OutboxEntry { on_its_way: entry.on_its_way && is_radio_answering, ..entry }
@@ -97,6 +114,9 @@ pub(super) fn key_in_text(
         )));
     }
     let made = write(turn.node, text.clone());
+    if made == Err(TextError::StoodDown.into()) {
+        return Err(Problem(StatusCode::CONFLICT, TextError::StoodDown.to_string()));
+    }
     let field = if made == Err(RequestError::AdmissionWithheld) { "recipient" } else { "body" };
     made.map_err(|error| Problem::invalid(format!("{field}: {error}")))?;
     turn.node.written(id, &text).ok_or_else(|| taken(id))

@@ -37,7 +37,7 @@ const HANDSET: Table = &[
     (OwnPin, "GET", "inbox inbox/changes texts texts/changes muted recent member feed notices witnesses"),
     (OwnPin, "GET", "backup charter phones upgrade"),
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day"),
-    (OwnPin, "POST", "texts texts/move muted account/check witnesses/call"),
+    (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),
     (StewardsPin, "GET", "steward/readiness steward/audit steward/audits steward/journal succession"),

@@ -25,7 +25,7 @@ async fn the_feed_marks_the_texts_that_the_inbox_does() {
     let valley = unpack("1");
     let (folder, mut writes) = (folder(&valley, "payee"), Writes::default());
     let (pair, origin, at, body) = ((1u32, 0u32), (7u32, 0u64), Time::from_secs(5), String::from("Old"));
-    Table::new(0x32).put(&mut writes, &9u64, &(pair, at, 0u8, body.clone(), Some(origin)));
+    Table::new(0x32).put(&mut writes, &9u64, &(pair, at, 0u8, body.clone(), Some(origin), [0u8; 4]));
     Table::new(0x38).put(&mut writes, &(pair, origin), &());
     let notice = Notice::Stored(Text { sender: MemberId(0), recipient: MemberId(1), body });
     Store::open(&folder.database()).unwrap().save(&writes, at, &[notice]).unwrap();

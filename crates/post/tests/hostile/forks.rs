@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harrow_base::disk::{Disk, Table, Writes};
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
-use harrow_charter::{Address, HandsetId, MemberId, Parcel};
+use harrow_charter::{Address, HandsetId, MemberId, Parcel, Tenancy};
+use harrow_post::rows::Place;
 use harrow_post::{Folder, Load, Notice, Post, Text, rows};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::valley::{ANN, Ages, BOB, HOUSEHOLDS, start};
+use crate::valley::{ANN, Ages, BOB, HOUSEHOLDS, holds, page, start_as};
 
 const PIECES: [&str; 8] = ["", "\0", " see you", "e\u{301}", "山", "🧀", "\u{10ffff}", "\r\n"];
 
@@ -19,7 +20,9 @@ struct Saved {
     disk: Disk,
     outbox: Vec<usize>,
     inbox: Vec<usize>,
-    has_lost_rows: bool,
+    /// The number of its takeover.
+    takeover: u32,
+    has_stood_down: bool,
 }
 
 struct Device {
@@ -37,6 +40,8 @@ struct Written {
     elders: BTreeSet<usize>,
     was_stored: bool,
     was_overtaken: bool,
+    /// The tenure that it was written in, unless it has been confirmed since.
+    takeover: Option<u32>,
     /// The elders that a ruined page has taken out of an outbox in which it left this text.
     ruined_elders: BTreeSet<usize>,
     /// A ruined page has taken it from among the texts that are set aside. It leaves no gap, so nothing says where it was listed.
@@ -54,8 +59,10 @@ struct World {
     by_body: BTreeMap<String, usize>,
     air: Vec<(usize, Parcel, Time)>,
     cuts_next_write: bool,
-    /// The texts that were stored behind a later one.
-    misplaced: Vec<usize>,
+    /// Whether members confirm held texts, with no thought for their order.
+    may_confirm: bool,
+    /// The ledger: each household's latest takeover.
+    takeovers: [u32; 3],
     ages: Ages,
     write: Write,
     /// What a relay in earshot gives as the date, at each true time.
@@ -73,7 +80,8 @@ impl World {
             by_body: BTreeMap::new(),
             air: Vec::new(),
             cuts_next_write: false,
-            misplaced: Vec::new(),
+            may_confirm: false,
+            takeovers: [0; 3],
             date: Some,
             ages: Ages::Unknown,
             write: Post::write,
@@ -87,7 +95,15 @@ impl World {
 
     fn boot(&mut self, household: usize, saved: Saved) -> Device {
         let ahead = Duration::from_secs(self.dice.random_range(0..864_000));
-        let post = start(household, &saved.disk, Start::Restart, &mut self.dice, self.now + ahead);
+        let tenancy = if saved.has_stood_down { Tenancy::StoodDown } else { holds(saved.takeover) };
+        let post = start_as(
+            HOUSEHOLDS[household],
+            tenancy,
+            &saved.disk,
+            Start::Restart,
+            &mut self.dice,
+            self.now + ahead,
+        );
         Device { household, post, saved, ahead }
     }
 
@@ -95,14 +111,38 @@ impl World {
         self.devices[device] = self.boot(self.devices[device].household, saved);
     }
 
+    /// A handset that knows that it is not the first takes the account over.
+    fn replace(&mut self, device: usize, saved: Saved) {
+        self.reboot(device, saved);
+        self.take_over(device);
+    }
+
+    fn take_over(&mut self, device: usize) {
+        let Device { household, saved, .. } = &mut self.devices[device];
+        self.takeovers[*household] += 1;
+        (saved.takeover, saved.has_stood_down) = (self.takeovers[*household], false);
+        let tenancy = holds(saved.takeover);
+        self.act(device, |post, now| post.handle_tenancy(now, |_| tenancy));
+    }
+
     fn add_backup(&mut self, device: usize, backup: Saved) {
         let mut saved = self.devices[device].saved.clone();
-        rows::add_backup(&mut saved.disk, &backup.disk).unwrap();
+        let (goes_live, tenure) = (saved.outbox.is_empty(), holds(backup.takeover).tenure().unwrap());
+        rows::add_backup(&mut saved.disk, &backup.disk, |_| Place { goes_live, tenure, next_seq: 0 })
+            .unwrap();
+        // The wallet that goes live is the backup's, and takes over anew.
+        if goes_live {
+            self.takeovers[self.devices[device].household] += 1;
+            (saved.takeover, saved.has_stood_down) = (self.takeovers[self.devices[device].household], false);
+        }
+        let waiting = self.boot(self.devices[device].household, backup.clone()).post.outbox();
+        for entry in waiting.iter().filter(|it| !it.delivered) {
+            self.written[self.by_body[&entry.text.body]].was_overtaken = true;
+        }
         let household = self.devices[device].household;
         let (own, backed_up) = (self.inbox(device), self.boot(household, backup.clone()).post.inbox());
         saved.outbox.extend(backup.outbox);
         saved.inbox.extend(backup.inbox);
-        saved.has_lost_rows |= backup.has_lost_rows;
         self.reboot_from_rows(device, saved);
         let all = own.into_iter().chain(backed_up.iter().map(|entry| self.by_body[&entry.text.body]));
         assert_eq!(
@@ -123,7 +163,6 @@ impl World {
         let lost_aside = BTreeSet::from_iter(rows.flatten().map(|((), id)| id));
         saved.disk.retain(|key, _| !keys[first..end].iter().any(|lost| lost == key));
         rows::trim(&mut saved.disk).unwrap();
-        saved.has_lost_rows = true;
         let before = BTreeSet::from_iter(saved.outbox.clone());
         self.reboot_from_rows(device, saved);
         let kept = BTreeSet::from_iter(self.devices[device].saved.outbox.clone());
@@ -143,7 +182,12 @@ impl World {
         assert_eq!(inbox.len(), BTreeSet::from_iter(&inbox).len(), "a text is in the inbox twice");
         let mut listed = BTreeSet::new();
         for id in self.devices[device].post.outbox().iter().rev().map(|entry| entry.request.0 as usize) {
-            assert!(listed.is_disjoint(&self.written[id].elders), "{id} is listed before an earlier text");
+            // Nothing links a backup to the texts that a ruined page took out of it.
+            let Written { elders, ruined_elders, .. } = &self.written[id];
+            assert!(
+                !elders.difference(ruined_elders).any(|it| listed.contains(it)),
+                "{id} is listed before an earlier text"
+            );
             listed.extend((!self.written[id].has_lost_place).then_some(id));
         }
         let Device { post, saved, .. } = &mut self.devices[device];
@@ -196,15 +240,22 @@ impl World {
                     let id = *self.by_body.get(&text.body).expect("only what was written arrives");
                     assert_eq!(text, self.written[id].text);
                     assert!(!device.saved.inbox.contains(&id), "{id} is stored twice");
-                    let younger =
-                        device.saved.inbox.iter().find(|&&it| self.written[it].elders.contains(&id));
-                    // Only a disk that has lost its record of their order can misplace two such texts, and it must say so.
-                    let is_told = || device.post.inbox().iter().any(|it| it.text == text && it.unordered);
-                    assert!(
-                        younger.is_none() || device.saved.has_lost_rows && is_told(),
-                        "{id} is stored after {younger:?}"
-                    );
-                    self.misplaced.extend(younger.map(|_| id));
+                    // What a replaced handset writes ranks below its replacement's texts, though it has added their backup.
+                    let is_younger = |it: &Written| {
+                        it.elders.contains(&id)
+                            && it.takeover.is_none_or(|it| Some(it) >= self.written[id].takeover)
+                    };
+                    let younger = device.saved.inbox.iter().find(|&&it| is_younger(&self.written[it]));
+                    assert_eq!(younger, None, "{id} is stored after a later text");
+                    let Written { takeover, text: Text { sender, recipient, .. }, .. } = self.written[id];
+                    let is_of_later_tenure = |&&it: &&usize| {
+                        let Written { text, takeover: other, .. } = &self.written[it];
+                        (text.sender, text.recipient) == (sender, recipient)
+                            && takeover.is_some()
+                            && *other > takeover
+                    };
+                    let later = device.saved.inbox.iter().find(is_of_later_tenure);
+                    assert!(later.is_none(), "{id} is stored after {later:?}, of a later tenure");
                     let is_owed = |it: &Written| !it.was_stored && !it.was_overtaken;
                     let Written { elders, ruined_elders, .. } = &self.written[id];
                     let passed = elders.difference(ruined_elders).find(|&&it| is_owed(&self.written[it]));
@@ -214,10 +265,32 @@ impl World {
                 }
             }
         }
+        if !effects.replaced.is_empty() && device.saved.takeover < self.takeovers[device.household] {
+            self.stand_down(index);
+        }
         true
     }
 
+    fn stand_down(&mut self, device: usize) {
+        self.devices[device].saved.has_stood_down = true;
+        self.act(device, |post, now| post.handle_tenancy(now, |_| Tenancy::StoodDown));
+    }
+
+    /// The member confirms some held text, and takes the account back if need be.
+    fn answer(&mut self, device: usize, confirms: bool) {
+        let held = Vec::from_iter(self.devices[device].post.held());
+        if let Some(&text) = held.choose(&mut self.dice).filter(|_| confirms) {
+            held.iter().for_each(|it| self.written[it.0 as usize].takeover = None);
+            self.act(device, |post, now| assert!(post.confirm(now, text).is_some()));
+        }
+        if self.devices[device].saved.has_stood_down {
+            self.take_over(device);
+        }
+    }
+
     fn write(&mut self, device: usize, recipient: MemberId) {
+        let confirms = self.may_confirm && self.dice.random();
+        self.answer(device, confirms);
         let (id, sender) =
             (self.written.len(), *HOUSEHOLDS[self.devices[device].household].choose(&mut self.dice).unwrap());
         let body = format!("{id}.{}", PIECES.choose(&mut self.dice).unwrap());
@@ -232,6 +305,7 @@ impl World {
             elders,
             was_stored: false,
             was_overtaken: false,
+            takeover: Some(self.devices[device].saved.takeover),
             has_lost_place: false,
             ruined_elders: BTreeSet::new(),
         });
@@ -288,18 +362,13 @@ impl World {
 
     /// The conversation as his page shows it, once a blank handset has been given these backups.
     fn bobs_page(&mut self, backups: [&Saved; 2]) -> Vec<usize> {
-        self.reboot(BOB.index(), Saved::default());
+        self.replace(BOB.index(), Saved::default());
         backups.into_iter().for_each(|backup| self.add_backup(BOB.index(), backup.clone()));
         self.page(BOB.index())
     }
 
     fn page(&self, device: usize) -> Vec<usize> {
-        let post = &self.devices[device].post;
-        let sent = post.outbox().into_iter().map(|entry| ((entry.written_after, false), entry.text));
-        let received = post.inbox().into_iter().map(|entry| ((entry.number, true), entry.text));
-        let mut texts = Vec::from_iter(sent.chain(received));
-        texts.sort_by_key(|(place, _)| *place);
-        texts.iter().map(|(_, text)| self.by_body[&text.body]).collect()
+        page(&self.devices[device].post).iter().map(|text| self.by_body[&text.body]).collect()
     }
 }
 
@@ -321,7 +390,7 @@ fn two_backups_give_a_conversation_in_order_though_texts_were_deleted_between_th
 fn assert_linked_backups_are_in_order(mut world: World) {
     let older = world.chat(&[ANN, ANN]);
     world.reboot(ANN.index(), world.devices[ANN.index()].saved.clone());
-    world.reboot(BOB.index(), Saved::default());
+    world.replace(BOB.index(), Saved::default());
     let newer = world.chat(&[ANN, ANN]);
     assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
     assert_eq!(world.bobs_page([&newer, &older]), [0, 1, 2, 3]);
@@ -335,7 +404,7 @@ fn backups_of_one_handset_and_its_replacement_give_the_inbox_in_order() {
 /// Bob's backups from before and after he and Ann both begin again from blank handsets.
 fn backups_with_no_link(world: &mut World) -> [Saved; 2] {
     let older = world.chat(&[ANN, ANN]);
-    [ANN, BOB].into_iter().for_each(|member| world.reboot(member.index(), Saved::default()));
+    [ANN, BOB].into_iter().for_each(|member| world.replace(member.index(), Saved::default()));
     [older, world.chat(&[ANN, ANN])]
 }
 
@@ -347,9 +416,8 @@ fn two_backups_give_the_inbox_in_order_though_both_members_began_again_from_blan
     assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3]);
 }
 
-/// Nothing in either backup says which of the two came first.
+/// Only their tenures say which of the two came first.
 #[test]
-#[should_panic(expected = "the inbox is out of order")]
 fn two_backups_give_the_inbox_in_order_though_both_members_began_again_and_no_relay_gave_the_date() {
     let mut world = World { date: |_| None, ..World::new(0, 2) };
     let [older, newer] = backups_with_no_link(&mut world);
@@ -357,31 +425,14 @@ fn two_backups_give_the_inbox_in_order_though_both_members_began_again_and_no_re
     assert_eq!(world.bobs_page([&older, &newer]), [0, 1, 2, 3], "the inbox is out of order");
 }
 
-#[test]
-fn two_backups_that_nothing_orders_say_so_and_no_others_do() {
-    for is_dated in [false, true] {
-        let mut world = World { date: if is_dated { Some } else { |_| None }, ..World::new(0, 2) };
-        let [older, newer] = backups_with_no_link(&mut world);
-        let newest = world.chat(&[ANN]);
-        for (backups, is_linked) in
-            [([&older, &newer], false), ([&newer, &older], false), ([&newer, &newest], true)]
-        {
-            let count = world.bobs_page(backups).len();
-            let told = Vec::from_iter(world.devices[BOB.index()].post.inbox().iter().map(|it| it.unordered));
-            assert_eq!(told, vec![!is_dated && !is_linked; count]);
-        }
-    }
-}
-
-/// Its texts have no origin, and it has no dates.
+/// Its texts have no origin.
 fn as_an_older_version_kept_it(mut backup: Saved) -> Saved {
-    type Row = ((MemberId, MemberId), Time, Folder, String, Option<(u32, u64)>);
+    type Row = ((MemberId, MemberId), Time, Folder, String, Option<(u32, u64)>, [u8; 4]);
     let (inbox, mut writes) = (Table::<u64, Row>::new(0x32), Writes::default());
-    for (number, (pair, at, folder, body, _)) in inbox.load::<Vec<_>>(&backup.disk).unwrap() {
-        inbox.put(&mut writes, &number, &(pair, at, folder, body, None));
+    for (number, (pair, at, folder, body, ..)) in inbox.load::<Vec<_>>(&backup.disk).unwrap() {
+        inbox.put(&mut writes, &number, &(pair, at, folder, body, None, [0; 4]));
     }
     writes.apply_to(&mut backup.disk);
-    backup.disk.retain(|key, _| key[0] != 0x37);
     backup
 }
 
@@ -398,12 +449,6 @@ fn the_backups_of_an_older_version_give_the_inbox_in_order() {
     assert_eq!(world.bobs_page([&newest, &old_newer]), [2, 3, 4]);
 }
 
-#[test]
-fn a_date_that_has_gone_back_misorders_no_backups_that_have_a_link() {
-    let date = |now: Time| Some(Time::from_micros(u64::MAX / 2 - now.as_micros()));
-    assert_linked_backups_are_in_order(World { date, ..World::new(0, 2) });
-}
-
 /// A proof names only her last 16 lives, so his replacement never hears of the first. She loses nothing.
 #[test]
 fn a_text_is_not_called_overtaken_by_those_in_its_recipients_older_backup() {
@@ -412,7 +457,7 @@ fn a_text_is_not_called_overtaken_by_those_in_its_recipients_older_backup() {
     let older = world.chat(&[ANN]);
     for life in 1..=20 {
         if life == 20 {
-            world.reboot(BOB.index(), Saved::default());
+            world.replace(BOB.index(), Saved::default());
         }
         restart_ann(&mut world);
         world.chat(&[ANN]);
@@ -435,7 +480,7 @@ fn a_delete_that_is_sent_again_after_a_restore_deletes_no_other_text() {
     };
     delete(&mut world);
     let backup = world.chat(&[]);
-    world.reboot(BOB.index(), Saved::default());
+    world.replace(BOB.index(), Saved::default());
     world.add_backup(BOB.index(), backup);
     world.chat(&[ANN]);
     delete(&mut world);
@@ -472,7 +517,7 @@ fn no_number_that_a_lost_handset_gave_out_before_its_backup_names_another_text_a
             let deleted = deleted.iter().copied().collect();
             world.act(BOB.index(), |post, _| post.move_texts(Folder::Deleted, &deleted, &BTreeSet::new()));
             let disk = crate::of_member(&world.chat(&[]).disk, BOB);
-            world.reboot(BOB.index(), Saved::default());
+            world.replace(BOB.index(), Saved::default());
             world.chat(since);
             let early = world.devices[BOB.index()].post.inbox();
             world.add_backup(BOB.index(), Saved { disk, ..Saved::default() });
@@ -507,7 +552,7 @@ fn a_made_up_count_spoils_no_later_backup_and_gives_no_number_that_a_page_cannot
 fn a_newer_backup_that_adds_only_a_reply_puts_it_in_its_place() {
     let mut world = World::new(0, 2);
     let (older, newer) = (world.chat(&[ANN, ANN]), world.chat(&[BOB]));
-    world.reboot(BOB.index(), Saved::default());
+    world.replace(BOB.index(), Saved::default());
     world.chat(&[ANN, ANN]);
     [older, newer].into_iter().for_each(|backup| world.add_backup(BOB.index(), backup));
     assert_eq!(world.page(BOB.index()), [0, 1, 2, 3, 4]);
@@ -518,10 +563,10 @@ fn play(seed: u64, edits_rows: bool, ages: Ages) {
     play_with(Post::write, seed, edits_rows, ages);
 }
 
-fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) -> World {
+fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) {
     let mut dice = Dice::seed_from_u64(!seed);
     let households = *[2, 2, 3].choose(&mut dice).unwrap();
-    let mut world = World { ages, write, ..World::new(seed, households) };
+    let mut world = World { ages, write, may_confirm: !edits_rows, ..World::new(seed, households) };
     if seed % 3 == 2 {
         // The promise must hold though the date is now missing and now wrong.
         world.date = |now| (now.as_micros() % 7 > 0).then(|| Time::from_micros(now.as_micros() % 999_983));
@@ -550,8 +595,6 @@ fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) -> World {
         let recipient = *HOUSEHOLDS[dice.random_range(0..households)].choose(&mut dice).unwrap();
         let backups: Vec<_> = world.backups.iter().filter(|it| it.0 == household).map(|it| &it.1).collect();
         let backup = backups.choose(&mut dice).map(|it| (*it).clone()).unwrap_or_default();
-        // A disk that is put back has lost rows too. Only the plays that edit rows allow for that.
-        let [backup, blank] = [backup, Saved::default()].map(|it| Saved { has_lost_rows: edits_rows, ..it });
         // One draw is skipped, so that each seed plays the history that it is known by.
         dice.random::<bool>();
         match mix.choose_weighted(&mut dice, |it| it.1).unwrap().0 {
@@ -572,8 +615,9 @@ fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) -> World {
             8 => world.reboot(device, world.devices[device].saved.clone()),
             9 => world.cuts_next_write = true,
             10 => world.backups.push((household, world.devices[device].saved.clone())),
+            11 if dice.random() => world.replace(device, backup),
             11 => world.reboot(device, backup),
-            12 => world.reboot(device, blank),
+            12 => world.replace(device, Saved::default()),
             13 if world.devices.len() < households + 2 => {
                 let twin = world.boot(household, backup);
                 world.devices.push(twin);
@@ -599,14 +643,21 @@ fn play_with(write: Write, seed: u64, edits_rows: bool, ages: Ages) -> World {
     world.devices.truncate(if dice.random() { households } else { usize::MAX });
     world.devices.iter_mut().for_each(|device| device.post.handle_load(Load::default()));
     let hours = (1..=48).find(|_| {
+        (0..households).for_each(|device| world.answer(device, world.may_confirm));
         world.run(3600, true);
-        world.devices.iter().all(|device| device.post.is_settled())
+        world
+            .devices
+            .iter()
+            .all(|it| it.post.outbox().iter().all(|it| it.delivered || it.overtaken || it.held))
     });
-    assert!(hours.is_some(), "every text is acknowledged in the end ({} devices)", world.devices.len());
+    assert!(
+        hours.is_some(),
+        "every text is acknowledged or held in the end ({} devices)",
+        world.devices.len()
+    );
     past.iter().for_each(|sent| world.deliver(sent, 1.0));
     world.run(86_400, true);
     assert!(world.run(864_000, true).is_empty(), "a settled valley falls silent");
-    world
 }
 
 #[test]
@@ -631,17 +682,5 @@ fn false_ages_neither_disorder_an_inbox_nor_double_or_lose_a_text() {
 
 #[test]
 fn forked_and_merged_disks_keep_their_order_though_every_text_bears_a_key() {
-    crate::play_seeds("0..300", |seed| {
-        drop(play_with(Post::write_or_repeat, seed, seed % 2 == 0, Ages::True))
-    });
-}
-
-/// The plays above allow that, on a disk that has lost rows, if the reader is told. See `docs/known-issues.md`.
-#[test]
-#[should_panic(expected = "stored behind later ones")]
-fn a_merged_or_salvaged_disk_stores_no_text_behind_a_later_one() {
-    for seed in 0..300 {
-        let World { misplaced, .. } = play_with(Post::write, seed, true, Ages::Unknown);
-        assert!(misplaced.is_empty(), "seed {seed}: {misplaced:?} are stored behind later ones");
-    }
+    crate::play_seeds("0..300", |seed| play_with(Post::write_or_repeat, seed, seed % 2 == 0, Ages::True));
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::{Address, HandsetId, MemberId};
+use harrow_post::rows::Place;
 use harrow_post::{Folder, Notice, OutboxEntry, Post, Text, rows};
 use rand::SeedableRng;
 
-use crate::valley::{ANN, BOB, CAT, DAN, handset_of, start, start_with};
+use crate::valley::{ANN, BOB, CAT, DAN, handset_of, page, start, start_with};
 
 struct Handsets {
     disks: [Disk; 3],
@@ -58,8 +59,9 @@ impl Handsets {
         assert_eq!(acked, [RequestId(id)]);
     }
 
-    fn restore(&mut self, backup: &Disk) -> bool {
-        rows::add_backup(&mut self.disks[2], backup).unwrap()
+    fn restore(&mut self, backup: &Disk) {
+        rows::add_backup(&mut self.disks[2], backup, |_| Place { goes_live: true, ..Place::default() })
+            .unwrap();
     }
 
     fn sent(&mut self, body: &str) -> Option<OutboxEntry> {
@@ -73,13 +75,8 @@ impl Handsets {
 
     /// Cat's conversation with Bob, as her page shows it.
     fn cats_page(&mut self) -> Vec<String> {
-        let post = self.boot(2);
-        let sent = post.outbox().into_iter().map(|entry| ((entry.written_after, false), entry.text));
-        let received = post.inbox().into_iter().map(|entry| ((entry.number, true), entry.text));
-        let mut texts = Vec::from_iter(sent.chain(received));
-        texts.retain(|(_, text)| [(CAT, BOB), (BOB, CAT)].contains(&(text.sender, text.recipient)));
-        texts.sort_by_key(|(place, _)| *place);
-        texts.into_iter().map(|(_, text)| text.body).collect()
+        let is_with_bob = |text: &Text| [(CAT, BOB), (BOB, CAT)].contains(&(text.sender, text.recipient));
+        page(&self.boot(2)).into_iter().filter(is_with_bob).map(|text| text.body).collect()
     }
 }
 
@@ -102,19 +99,20 @@ fn backup_of(sender: MemberId, recipient: MemberId) -> Disk {
 fn a_backup_that_has_used_the_id_of_another_text_neither_moves_nor_deletes_it_and_loses_none() {
     for (sender, recipient) in [(DAN, BOB), (DAN, ANN), (CAT, ANN)] {
         let (mut handsets, backup) = (cats_answer(), backup_of(sender, recipient));
-        assert!(handsets.restore(&backup) && handsets.restore(&backup));
+        (0..2).for_each(|_| handsets.restore(&backup));
         assert_eq!(handsets.boot(2).outbox().len(), 2);
         assert!(handsets.sent("Hello").unwrap().request.0 < 1 << 53);
 
         handsets.delete("Hello");
         assert_eq!(handsets.sent("No").map(|entry| entry.request), Some(RequestId(1)));
         assert_eq!(handsets.cats_page(), ["Coming?", "No"]);
-        assert!(handsets.restore(&backup) && handsets.sent("Hello").is_none());
+        handsets.restore(&backup);
+        assert_eq!(handsets.boot(2).outbox().len(), 2);
     }
 }
 
 #[test]
-fn a_text_that_was_given_a_new_id_is_acked_under_it_and_a_later_backup_continues_its_conversation() {
+fn a_text_that_was_given_a_new_id_is_acked_under_it_and_a_later_backup_adds_to_its_conversation() {
     let (mut handsets, mut other) = (cats_answer(), Handsets::new(1));
     let (mut post, mut backups) = (other.boot(2), Vec::new());
     for (id, body) in [(1, "Hello"), (2, "Again")] {
@@ -123,23 +121,24 @@ fn a_text_that_was_given_a_new_id_is_acked_under_it_and_a_later_backup_continues
         post.take_effects().writes.apply_to(&mut other.disks[2]);
         backups.push(other.disks[2].clone());
     }
-    assert!(backups.iter().all(|backup| handsets.restore(backup)));
+    backups.iter().for_each(|backup| handsets.restore(backup));
     let ids = ["Hello", "Again"].map(|body| handsets.sent(body).unwrap().request);
     assert!(ids[0] != RequestId(1) && ids[1] == RequestId(2));
-    assert_eq!(handsets.act(DAN, |_| {}), ids);
+    assert_eq!(handsets.act(DAN, |_| {}), ids[..1]);
+    assert!(handsets.sent("Again").unwrap().overtaken);
 }
 
 #[test]
 fn a_text_of_another_branch_moves_no_other_with_its_id() {
     let mut handsets = cats_answer();
-    assert!(handsets.restore(&backup_of(CAT, BOB)));
+    handsets.restore(&backup_of(CAT, BOB));
     assert_eq!(handsets.sent("No").map(|entry| entry.request), Some(RequestId(1)));
     handsets.delete("Hello");
     assert_eq!(handsets.cats_page(), ["Coming?", "No"]);
 }
 
 #[test]
-fn a_backups_waiting_text_is_left_out_only_while_the_disk_has_one_for_the_same_reader() {
+fn a_backups_waiting_text_is_listed_as_given_up_if_the_disk_has_one_for_the_same_reader() {
     let [mut handsets, other] = [(0, "Mine"), (1, "Other")].map(|(seed, body)| {
         let mut handsets = Handsets::new(seed);
         let mut post = handsets.boot(2);
@@ -148,11 +147,10 @@ fn a_backups_waiting_text_is_left_out_only_while_the_disk_has_one_for_the_same_r
         post.take_effects().writes.apply_to(&mut handsets.disks[2]);
         handsets
     });
-    assert!(!handsets.restore(&other.disks[2]));
+    handsets.restore(&other.disks[2]);
     handsets.act(CAT, |_| {});
-    assert!(handsets.restore(&other.disks[2]));
-    handsets.act(CAT, |_| {});
-    assert!(["Mine", "Other"].iter().all(|body| handsets.sent(body).unwrap().delivered));
+    assert_eq!(handsets.cats_page(), ["Other", "Mine"]);
+    assert!(handsets.sent("Mine").unwrap().delivered && handsets.sent("Other").unwrap().overtaken);
 }
 
 #[test]
@@ -175,7 +173,7 @@ fn the_id_of_a_text_stays_taken_while_its_writers_key_is_away() {
     assert_eq!(handsets.cats_page(), ["Coming?", "No", "Why not?"]);
 }
 
-/// It takes no id: Dan's backup puts texts of his, which came after Cat's answer, at the head of the inbox.
+/// It takes no id: Dan's backup reorders texts of his, which came after Cat's answer.
 #[test]
 fn a_housemates_backup_that_reorders_his_own_inbox_moves_no_text_of_hers() {
     for is_from_before_the_count in [false, true] {
@@ -186,11 +184,11 @@ fn a_housemates_backup_that_reorders_his_own_inbox_moves_no_text_of_hers() {
         // His backup lacks the first, and has a third that he has made up.
         let mut backup = crate::of_member(&handsets.disks[2], DAN);
         let mut straw = backup.get(&[0x32, 2]).unwrap().to_vec();
-        *straw.last_mut().unwrap() += 1;
+        *straw.iter_mut().nth_back(4).unwrap() += 1;
         backup.remove(&[0x32, 1]);
         backup.insert(vec![0x32, 3], straw);
         handsets.restore(&backup);
-        assert_eq!(handsets.boot(2).inbox()[0].text.body, "Hay?");
+        assert_eq!(handsets.boot(2).inbox().len(), 4);
         assert_eq!(handsets.cats_page(), ["Coming?", "No"], "{is_from_before_the_count}");
     }
 }

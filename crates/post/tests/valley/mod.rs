@@ -10,8 +10,9 @@ use harrow_base::{Dice, Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::{
     Address, Amount, Charter, Counts, HandsetId, MemberId, MemberRow, Numbering, Parcel, Site, SiteId,
-    Survey, WardId,
+    Survey, Tenancy, Tenure, WardId,
 };
+use harrow_post::rows::Place;
 use harrow_post::{Folder, Notice, Post, Text, TextError};
 use rand::{Rng, SeedableRng};
 
@@ -103,6 +104,8 @@ struct Saved {
     disk: Disk,
     outbox: Vec<usize>,
     inbox: Vec<usize>,
+    /// The number of its takeover.
+    takeover: u32,
 }
 
 struct Handset {
@@ -117,6 +120,7 @@ struct Request {
     was_stored: bool,
     was_acked: bool,
     was_erased: bool,
+    was_given_up: bool,
 }
 
 pub struct Valley {
@@ -127,8 +131,10 @@ pub struct Valley {
     pub date: fn(Time) -> Option<Time>,
     /// The next handset to write to its disk loses power first.
     pub cuts_next_write: bool,
-    /// The story is one in which no handset can know the order, so a text may break it if the inbox says so.
-    pub allows_unordered: bool,
+    /// Whether a member whose handset stands down takes the account back, and confirms each held text that was never erased.
+    pub answers_for_members: bool,
+    /// The ledger: each household's latest takeover.
+    takeovers: [u32; 3],
     handsets: Vec<Handset>,
     /// A second handset of some household, which runs on out of earshot.
     spare: Option<Handset>,
@@ -153,7 +159,8 @@ impl Valley {
             ages: Ages::Unknown,
             date: |_| None,
             cuts_next_write: false,
-            allows_unordered: false,
+            answers_for_members: true,
+            takeovers: [0; 3],
             handsets,
             spare: None,
             requests: Vec::new(),
@@ -194,6 +201,7 @@ impl Valley {
             was_stored: false,
             was_acked: false,
             was_erased: false,
+            was_given_up: false,
         });
         self.handsets[index].saved.outbox.push(request);
         let cuts = std::mem::take(&mut self.cuts_next_write);
@@ -260,8 +268,14 @@ impl Valley {
     fn restart_handset(&mut self, index: usize) {
         let handset = &mut self.handsets[index];
         handset.clock_ahead = Duration::from_secs(self.dice.random_range(0..86_400));
-        handset.post =
-            start(index, &handset.saved.disk, Start::Restart, &mut self.dice, self.now + handset.clock_ahead);
+        handset.post = start_as(
+            HOUSEHOLDS[index],
+            holds(handset.saved.takeover),
+            &handset.saved.disk,
+            Start::Restart,
+            &mut self.dice,
+            self.now + handset.clock_ahead,
+        );
     }
 
     pub fn back_up(&mut self, member: MemberId) {
@@ -269,17 +283,35 @@ impl Valley {
         handset.backup = Some(handset.saved.clone());
     }
 
-    /// Does nothing if there is no backup.
+    pub fn set_tenancy(&mut self, member: MemberId, tenancy: Tenancy) {
+        self.act(handset_of(member), |post, now| post.handle_tenancy(now, |_| tenancy));
+    }
+
+    /// The witnesses certify a takeover by this handset.
+    pub fn take_over(&mut self, member: MemberId) {
+        let index = handset_of(member);
+        self.takeovers[index] += 1;
+        self.handsets[index].saved.takeover = self.takeovers[index];
+        self.set_tenancy(member, holds(self.takeovers[index]));
+    }
+
+    pub fn confirm(&mut self, member: MemberId, request: RequestId) {
+        self.act(handset_of(member), |post, now| _ = post.confirm(now, request));
+    }
+
+    /// The handset is not told. Does nothing if there is no backup.
     pub fn restore(&mut self, member: MemberId) {
         if let Some(backup) = self.handsets[handset_of(member)].backup.clone() {
             self.replace_disk(handset_of(member), backup);
         }
     }
 
-    /// Adds the backup's texts to those on the disk.
+    /// Adds the backup's texts to those on the disk, where they do not go live.
     pub fn add_backup(&mut self, member: MemberId) {
         let Handset { saved, backup, .. } = &mut self.handsets[handset_of(member)];
-        assert_eq!(harrow_post::rows::add_backup(&mut saved.disk, &backup.as_ref().unwrap().disk), Ok(true));
+        let backup = backup.as_ref().unwrap();
+        let place = Place { goes_live: false, tenure: holds(backup.takeover).tenure().unwrap(), next_seq: 0 };
+        harrow_post::rows::add_backup(&mut saved.disk, &backup.disk, |_| place).unwrap();
         self.restart(member);
     }
 
@@ -296,7 +328,14 @@ impl Valley {
         let index = handset_of(member);
         let saved = self.handsets[index].backup.clone().unwrap_or_default();
         let spare = self.spare.take().unwrap_or_else(|| Handset {
-            post: start(index, &saved.disk, Start::Restart, &mut self.dice, self.now),
+            post: start_as(
+                HOUSEHOLDS[index],
+                holds(saved.takeover),
+                &saved.disk,
+                Start::Restart,
+                &mut self.dice,
+                self.now,
+            ),
             saved,
             backup: None,
             clock_ahead: Duration::ZERO,
@@ -307,6 +346,7 @@ impl Valley {
     /// A blank handset takes the place of this one. The backup is kept.
     pub fn go_blank(&mut self, member: MemberId) {
         self.replace_disk(handset_of(member), Saved::default());
+        self.take_over(member);
     }
 
     /// A blank handset takes the place of this one, whose backup goes with it.
@@ -331,6 +371,10 @@ impl Valley {
     pub fn inbox(&mut self, member: MemberId) -> Vec<String> {
         let inbox = self.post(member).inbox().into_iter();
         inbox.filter(|entry| entry.text.recipient == member).map(|entry| entry.text.body).collect()
+    }
+
+    pub fn page(&mut self, member: MemberId) -> Vec<String> {
+        page(self.post(member)).into_iter().map(|text| text.body).collect()
     }
 
     pub fn is_settled(&self) -> bool {
@@ -359,8 +403,15 @@ impl Valley {
         if !effects.writes.is_empty() && std::mem::take(&mut self.cuts_next_write) {
             return self.restart_handset(index);
         }
+        // Only a story in which the member does not answer may give up a text that was never erased.
+        let has_written = !effects.writes.is_empty() && !self.answers_for_members;
         effects.writes.apply_to(&mut handset.saved.disk);
+        let is_replaced = !effects.replaced.is_empty() && handset.saved.takeover < self.takeovers[index];
         self.air.extend(effects.parcels.into_iter().map(|parcel| Sent { from: index, parcel, at: self.now }));
+        let outbox = if has_written { self.handsets[index].post.outbox() } else { Vec::new() };
+        for entry in outbox.iter().filter(|it| it.overtaken) {
+            self.requests[entry.request.0 as usize].was_given_up = true;
+        }
         for notice in effects.notices {
             match notice {
                 Notice::Stored(text) => self.see_stored(index, &text),
@@ -371,6 +422,22 @@ impl Valley {
                 }
             }
         }
+        let member = HOUSEHOLDS[index][0];
+        if is_replaced {
+            self.set_tenancy(member, Tenancy::StoodDown);
+        }
+        if self.answers_for_members {
+            // Once, since a handset that has stood down holds its texts until it takes the account back.
+            self.answers_for_members = false;
+            let held = Vec::from_iter(self.handsets[index].post.held());
+            for id in held {
+                if !self.requests[id.0 as usize].was_erased {
+                    self.confirm(member, id);
+                }
+            }
+            is_replaced.then(|| self.take_over(member));
+            self.answers_for_members = true;
+        }
     }
 
     /// Where a body was written twice, this is taken to be the first copy that has not yet arrived.
@@ -379,8 +446,6 @@ impl Valley {
         let copies = (0..self.requests.len()).filter(|&request| self.requests[request].text == *text);
         let place =
             copies.min_by_key(|&copy| self.requests[copy].was_stored).expect("only what was sent arrives");
-        let is_told = self.allows_unordered
-            && self.handsets[index].post.inbox().iter().any(|it| it.text == *text && it.unordered);
         let inbox = &mut self.handsets[index].saved.inbox;
         assert!(!inbox.contains(&place), "a text arrives at most once: {text:?}");
         for (later, other) in self.requests.iter().enumerate().skip(place + 1) {
@@ -389,7 +454,7 @@ impl Valley {
                 let is_ahead =
                     if self.requests[place].was_stored { inbox.contains(&later) } else { other.was_stored };
                 assert!(
-                    !is_ahead || is_told,
+                    !is_ahead,
                     "texts arrive in the sender's order: {text:?} after {:?}",
                     other.text.body
                 );
@@ -399,7 +464,7 @@ impl Valley {
         for (_, earlier) in self.requests[..place].iter().enumerate().filter(|(it, _)| !is_away(*it)) {
             let is_same_pair = (earlier.text.sender, earlier.text.recipient) == (text.sender, text.recipient);
             assert!(
-                !is_same_pair || earlier.was_stored || earlier.was_erased,
+                !is_same_pair || earlier.was_stored || earlier.was_erased || earlier.was_given_up,
                 "{:?} was passed",
                 earlier.text
             );
@@ -415,6 +480,31 @@ pub fn start(index: usize, disk: &Disk, start: Start, dice: &mut Dice, now: Time
 
 /// A handset that holds only these members' keys.
 pub fn start_with(members: &[MemberId], disk: &Disk, start: Start, dice: &mut Dice, now: Time) -> Post {
+    start_as(members, holds(0), disk, start, dice, now)
+}
+
+/// The texts in and out, as the pages order them.
+pub fn page(post: &Post) -> Vec<Text> {
+    let sent = post.outbox().into_iter().map(|entry| ((entry.written_after, false), entry.text));
+    let received = post.inbox().into_iter().map(|entry| ((entry.number, true), entry.text));
+    let mut texts = Vec::from_iter(sent.chain(received));
+    texts.sort_by_key(|(place, _)| *place);
+    texts.into_iter().map(|(_, text)| text).collect()
+}
+
+pub fn holds(takeover: u32) -> Tenancy {
+    Tenancy::Holds(Tenure { generation: 0, takeover })
+}
+
+pub fn start_as(
+    members: &[MemberId],
+    tenancy: Tenancy,
+    disk: &Disk,
+    start: Start,
+    dice: &mut Dice,
+    now: Time,
+) -> Post {
     let keys = members.iter().map(|&member| (member, SECRETS[member.index()].clone()));
-    Post::new(CHARTER.clone(), &keys.collect::<Vec<_>>(), disk, start, Dice::from_rng(dice), now).unwrap()
+    Post::new(CHARTER.clone(), &keys.collect::<Vec<_>>(), |_| tenancy, disk, start, Dice::from_rng(dice), now)
+        .unwrap()
 }

@@ -160,7 +160,21 @@ impl<W: Watcher> Simulation<'_, W> {
             self.trouble(id, "a node keeps asking to be woken in the past".into());
         }
         self.set_alarm(id);
+        self.confirm_held_text(id);
         self.answer_held(id);
+    }
+
+    /// The member still means a text that is held, unless they wrote it on a handset that they have since lost.
+    fn confirm_held_text(&mut self, id: NodeId) {
+        let station = &mut self.stations[id.index()];
+        let Some(Machine::Handset(handset)) = &station.machine else { return };
+        let held = handset.post().and_then(|post| post.held().find(|it| !station.old_texts.contains(it)));
+        let (Some(held), clock) = (held, station.clock(self.now)) else { return };
+        let Some(Machine::Handset(handset)) = station.running() else { return };
+        let request = Request::ConfirmText(held);
+        handset.handle_request(clock, request.clone()).expect("any text can be confirmed");
+        station.record(clock, |_| Entry::Request { request, waited: None });
+        self.drive(id);
     }
 
     /// No payment of a scenario is a second try at another, so the member confirms each that is held. They release only a

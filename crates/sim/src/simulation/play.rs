@@ -48,7 +48,18 @@ impl<W: Watcher> Simulation<'_, W> {
             Action::Restore(id) => self.stations[id.index()].disk = self.stations[id.index()].backup.clone(),
             Action::Wipe(id) | Action::Destroy(id) => {
                 self.switch_off(id);
-                self.stations[id.index()].disk.clear();
+                let station = &mut self.stations[id.index()];
+                station.disk.clear();
+                let texts =
+                    self.scenario.events[..self.events_played].iter().filter_map(|it| match &it.action {
+                        Action::Request(node, request @ harrow_node::Request::Text(text, _))
+                            if *node == id =>
+                        {
+                            (!station.waiting.contains(request)).then_some(*text)
+                        }
+                        _ => None,
+                    });
+                station.old_texts = texts.collect();
             }
             Action::Lie(id) => {
                 self.stations[id.index()].start_lying();

@@ -1,0 +1,55 @@
+//! Texts are ordered by the tenure of the handset that wrote them, which the ledger gives. So only the handset that holds
+//! an account writes or reads for it.
+
+use harrow_base::{RequestId, Time};
+use harrow_charter::{MemberId, Tenancy};
+
+use super::Post;
+use crate::lineage::Life;
+
+impl Post {
+    /// Whether [`Self::handle_tenancy`] has news for it.
+    pub fn knows_tenancies(&self, tenancy: impl Fn(MemberId) -> Tenancy) -> bool {
+        self.tenancies.iter().all(|(&member, &known)| known == tenancy(member))
+    }
+
+    pub fn handle_tenancy(&mut self, now: Time, tenancy: impl Fn(MemberId) -> Tenancy) {
+        for (&member, known) in &mut self.tenancies {
+            let new = tenancy(member);
+            let old = core::mem::replace(known, new);
+            if old == new {
+                continue;
+            }
+            for (_, conversation) in self.conversations.iter_mut().filter(|(pair, _)| pair.own == member) {
+                conversation.incoming.handle_tenancy(now, new);
+                conversation.outgoing.handle_tenancy(new, &mut self.effects.writes);
+                if old.tenure().is_some() {
+                    conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), &mut self.effects);
+                }
+            }
+        }
+        self.handle_timeout(now);
+    }
+
+    /// The texts that wait to be confirmed, each conversation's in order.
+    pub fn held(&self) -> impl Iterator<Item = RequestId> {
+        self.has_held
+            .then(|| self.conversations.values())
+            .into_iter()
+            .flatten()
+            .flat_map(|it| it.outgoing.held())
+    }
+
+    /// Its member says that a held text is still meant. It then counts as written now, as do the waiting texts that were
+    /// written after it or since the same start. Returns that member, unless no such text is held.
+    pub fn confirm(&mut self, now: Time, request: RequestId) -> Option<MemberId> {
+        let effects = &mut self.effects;
+        let (pair, conversation) = self
+            .conversations
+            .iter_mut()
+            .find_map(|(&pair, it)| it.outgoing.confirm(now, request, effects).then_some((pair, it)))?;
+        conversation.outgoing.begin_life(now, Life::draw(&mut self.dice), effects);
+        self.handle_timeout(now);
+        Some(pair.own)
+    }
+}
