@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::map::Disk;
-pub use self::shelf::{Rank, Shelf};
+pub use self::shelf::Shelf;
 
 /// A row on the disk cannot be read, or names a member whom the charter lacks. No machine can start from that disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

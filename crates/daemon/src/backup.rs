@@ -1,8 +1,8 @@
 //! A handset's rows in a sealed file, which opens only in its own exchange.
 //!
-//! Each member's texts, and the steward's keys, are sealed with that member's seed, and the rest with all the seeds together.
+//! Each member's texts, wallet and shelves, and the steward's keys, are sealed with that member's seed, and the rest with all the seeds together.
 //! So one member can keep the file for all and cannot read the others' part of it,
-//! and nobody's texts depend on a housemate's words.
+//! and nobody's own part depends on a housemate's words.
 //! A checksum ends the file, so that a damaged part is not taken for that of a housemate who is away.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,7 +86,8 @@ pub struct Opened {
     pub rows: Disk,
     /// Those whose seeds opened it. Any one of them could have made up the rows of a member who is not among them.
     pub makers: BTreeSet<MemberId>,
-    /// If not, a housemate's seed was missing, and these are only the texts of those whose seeds were given.
+    /// If not, a housemate's seed was missing, and these are only the parts of those whose seeds were given. Up to
+    /// format 15, those have no wallet.
     pub is_whole: bool,
     /// If not, it is an earlier version's, and may be from any exchange.
     pub names_exchange: bool,

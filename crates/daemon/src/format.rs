@@ -9,7 +9,7 @@ mod to_14;
 mod to_15;
 mod to_16;
 
-use harrow_base::disk::{Damaged, Disk};
+use harrow_base::disk::{Damaged, Disk, Shelf};
 
 /// Brings some tables up to date. It has its own copy of each row's type, since the live ones go on changing.
 /// Only plain numbers, such as ids, times and amounts, are shared.
@@ -70,6 +70,12 @@ pub fn upgrade(mut rows: Disk, from: u32, steps: &[Step]) -> Result<Disk, Format
         return Err(FormatError::Newer(from));
     } else if from < latest(steps) && !steps.iter().any(|step| step.from == from) {
         return Err(FormatError::Unreleased(from));
+    }
+    // A shelf is another disk's rows, so it takes the same steps.
+    for shelf in Shelf::all(&rows).map_err(FormatError::Damaged)?.into_iter().filter(|_| from < latest(steps))
+    {
+        let upgraded = upgrade(shelf.rows(&rows), from, steps)?;
+        shelf.put(&mut rows, &upgraded);
     }
     let mut left = steps.iter().filter(|step| step.from >= from).flat_map(|step| step.rewrites);
     left.try_for_each(|rewrite| rewrite(&mut rows)).map_err(FormatError::Damaged)?;

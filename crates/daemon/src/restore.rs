@@ -1,4 +1,4 @@
-//! Restoring a backup adds to a handset's database, and never takes from it.
+//! Restoring a backup. It becomes live for each member who has keyed nothing in, and whatever is not live stays readable.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,6 +9,7 @@ use harrow_base::{Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_charter::{Charter, MemberId};
+use harrow_node::rows::Placed;
 use harrow_node::{Atlas, Handset, Owner, latest_charter, rows};
 
 use crate::api::Problem;
@@ -16,10 +17,10 @@ use crate::backup::{BackupError, Opened};
 use crate::desk_files::DeskFiles;
 use crate::{Folder, Store, StoreError, run};
 
-const ONLY_TEXTS: &str = "The backup's payments, receipts and sales were left out, and so were your housemates' texts and a steward's audits. \
-    Restore it again once everyone who shared the handset has entered their recovery words.";
-const HAS_OWN_PAYMENTS: &str = "This handset has payments or sales of its own, so the backup's list of payments that you made was left out. It has added the backup's takings, sales and days.";
-const HAS_OWN_TEXTS: &str = "This handset and the backup both have texts waiting for one member, so the backup's were left out: add it again once this handset's are delivered.";
+const NOT_WHOLE: &str = "Part of the backup is sealed for others who shared the handset, and was left out. \
+    Restore it again once they have all entered their recovery words.";
+const NAMES_NO_EXCHANGE: &str =
+    "The backup is from a release that did not record its exchange, so it can only be read.";
 const UNVOUCHED_DESK: &str = "A steward's key in the backup was left out, since no member who has held this handset's desk sealed it. \
     If they have been appointed since, give the handset today's charter, and restore the backup again.";
 
@@ -28,6 +29,8 @@ pub struct Restored {
     desk: BTreeMap<MemberId, DeskFiles>,
     /// What the backup could not bring back, in sentences.
     pub left_out: Option<String>,
+    /// The ids of the shelves that it has filled.
+    pub shelves: Vec<u64>,
 }
 
 /// These rows with those of the backup, for a handset that holds these seeds. A backup speaks only for its
@@ -51,14 +54,7 @@ pub fn restore(
             return Err(BackupError::Foreign);
         }
     }
-    let has_sales = rows.keys().any(|key| key.starts_with(&[harrow_node::pairing::TABLE]));
-    let has_own_past = has_sales || rows::has_own_past(&rows).unwrap_or(true);
-
     let Opened { rows: mut backed_up, mut makers, is_whole, names_exchange } = backup;
-    // Only a certificate shows that such a backup is of this exchange.
-    if !names_exchange && try_out(&backed_up).is_none_or(|trial| !trial.has_certificates()) {
-        rows::hold_requests(&mut backed_up).map_err(|_| BackupError::NotOurs)?;
-    }
     let latest = latest_charter(charter, &Pairings, [&backed_up]);
     let latest = latest.as_ref().unwrap_or(charter);
     let &any = seeds.keys().next().ok_or(BackupError::NotOurs)?;
@@ -72,19 +68,29 @@ pub fn restore(
     let absent = rows::keep_vouched(&mut backed_up, &makers, holder, latest, &Pairings);
     let absent = absent.map_err(|_| BackupError::NotOurs)?;
 
-    let has_all_texts = rows::add_backup(&mut rows, backed_up, is_whole && !has_own_past);
-    let has_all_texts = has_all_texts.map_err(|_| BackupError::NotOurs)?;
+    let placed = rows::add_backup(&mut rows, backed_up, names_exchange).map_err(|_| BackupError::NotOurs)?;
     try_out(&rows).ok_or(BackupError::Unplaced)?;
     let reasons = [
-        (!is_whole, ONLY_TEXTS),
-        (is_whole && has_own_past, HAS_OWN_PAYMENTS),
-        (!has_all_texts, HAS_OWN_TEXTS),
+        (!is_whole, NOT_WHOLE),
+        (!names_exchange, NAMES_NO_EXCHANGE),
         (!unvouched.is_empty(), UNVOUCHED_DESK),
     ];
     let reasons = reasons.into_iter().filter(|&(is_so, _)| is_so).map(|(_, words)| words.to_owned());
-    let absent = household.iter().filter(|own| absent.contains(own));
-    let reasons = Vec::from_iter(reasons.chain(absent.map(|&own| did_not_seal(own, latest))));
-    Ok(Restored { rows, desk, left_out: Some(reasons.join(" ")).filter(|words| !words.is_empty()) })
+    let shelved = placed.iter().filter(|(_, placed)| matches!(placed, Placed::Shelved(Some(_))));
+    let absent = household.iter().filter(|own| absent.contains(own)).map(|&own| did_not_seal(own, latest));
+    let reasons =
+        Vec::from_iter(reasons.chain(shelved.map(|&(own, _)| is_shelved(own, latest))).chain(absent));
+    let left_out = Some(reasons.join(" ")).filter(|words| !words.is_empty());
+    let shelves = placed.iter().filter_map(|(_, placed)| placed.shelf()).map(|shelf| shelf.id).collect();
+    Ok(Restored { rows, desk, left_out, shelves })
+}
+
+fn is_shelved(member: MemberId, charter: &Charter) -> String {
+    format!(
+        "The backup's payments, sales and days of {} are on the shelf, apart from this handset's own: see them under More, \
+         or with `harrow shelf`. A payment that was waiting in it is made only if you ask for that there.",
+        charter.member(member).name
+    )
 }
 
 fn did_not_seal(member: MemberId, charter: &Charter) -> String {
@@ -93,7 +99,7 @@ fn did_not_seal(member: MemberId, charter: &Charter) -> String {
         format!("{name} had left and did not seal the backup, so their own texts and payments were left out.")
     } else {
         format!(
-            "The backup has texts, payments or audits of {name}, who did not seal it. Those were left out, and so were any payments and sales with them: have {name} restore it."
+            "The backup has texts, payments or audits of {name}, who did not seal it. Those were left out: have {name} restore it."
         )
     }
 }
@@ -104,13 +110,22 @@ pub fn trial(
     charter: &Arc<Charter>,
     seeds: &BTreeMap<MemberId, [u8; 32]>,
 ) -> Result<Handset, Damaged> {
+    trial_at(rows, charter, seeds, Time::ZERO)
+}
+
+pub fn trial_at(
+    rows: &Disk,
+    charter: &Arc<Charter>,
+    seeds: &BTreeMap<MemberId, [u8; 32]>,
+    now: Time,
+) -> Result<Handset, Damaged> {
     let members = seeds.iter().map(|(&member, seed)| (member, Secret::from_seed(seed))).collect();
-    let boot = run::boot(&Arc::new(Atlas::new(charter.clone())), rows, Start::Restart, Time::ZERO);
+    let boot = run::boot(&Arc::new(Atlas::new(charter.clone())), rows, Start::Restart, now);
     Handset::new(boot, Owner::Household { members, forwards: false })
 }
 
 /// A machine starts though an absent housemate's texts name a vacancy, but would not once that housemate is back.
-fn knows_everyone(handset: &Handset) -> bool {
+pub fn knows_everyone(handset: &Handset) -> bool {
     handset.counterparts().into_iter().all(|member| handset.charter().is_member(member))
 }
 

@@ -3,30 +3,34 @@
 //! A handset is safe on any disk that it once had, since it cannot tell an old one from the latest. It is not safe
 //! on a mixture. So the rows that rest on each other form a unit, which is taken whole from one disk or not at all.
 
-use alloc::collections::BTreeSet;
+mod wallets;
+
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use harrow_base::disk::{Damaged, Disk, try_retain};
+use harrow_base::disk::{Damaged, Disk, Shelf, try_retain};
 use harrow_charter::signature::Verifier;
 use harrow_charter::{Charter, MemberId};
-pub use harrow_ledger::wallet::restoring::hold_requests;
-pub use harrow_payments::wallet::has_own_past;
-use harrow_payments::wallet::{self, add_tills};
+use harrow_ledger::wallet::crossing::next_number;
+use harrow_payments::wallet::restoring as wallet;
+pub use harrow_payments::wallet::restoring::Placed;
 use harrow_post::rows as post;
 
+use self::wallets::Owners;
 use crate::{latest_charter, mark_as_restored};
 
 /// The tables of `steward/src/gossip.rs`.
 pub const AMENDMENTS: u8 = 0x70;
 const WITHHELD: u8 = 0x77;
-/// Those of `payments/src/wallet/payments.rs`. Both go by request, and only a payment names its owner.
-const PAYMENTS: u8 = 0x20;
-const OVERTAKEN: u8 = 0x2b;
+/// That of `post/src/store.rs`, whose keys begin with the writer.
+const OUTBOX: u8 = 0x30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Unit {
     /// The wallet, and the till's sales.
     Money,
+    /// Other disks' wallets and tills. Nothing is run on them, so each row stands alone.
+    Shelves,
     /// What a desk has heard from the relays, and can hear again.
     Desk,
     /// A desk's audits, and its members' last trades. Each row stands alone.
@@ -45,7 +49,8 @@ impl Unit {
             0x30..=0x3f => Self::Texts,
             AMENDMENTS | 0x71 | WITHHELD => Self::Signed,
             0x72 | 0x7c => Self::Issued,
-            0x85 | 0x86 => Self::Audits,
+            0x85 | 0x86 | 0x8d => Self::Audits,
+            _ if Shelf::TABLES.contains(&table) => Self::Shelves,
             0x73.. => Self::Desk,
             _ => Self::Money,
         }
@@ -60,13 +65,9 @@ impl Unit {
 pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -> Result<(), Damaged> {
     let is_broken = |unit| broken.iter().any(|&table| Unit::of(table) == unit);
     if is_broken(Unit::Money) {
-        // A certificate rests on nothing else, and a blank wallet could have been shown any of them.
-        let mut blank = Disk::new();
-        // A sale would seem unpaid if its taking is among the lost rows.
-        disk.take_table(wallet::pairing::TABLE);
-        add_tills(&mut blank, disk).ok();
+        let kept = wallet::salvage(disk.iter().filter(|(key, _)| Unit::Money.holds(key)).collect());
         disk.retain(|key, _| !Unit::Money.holds(key));
-        disk.extend(blank);
+        disk.extend(kept.unwrap_or_default());
     }
     for unit in [Unit::Desk, Unit::Issued].into_iter().filter(|&unit| is_broken(unit)) {
         disk.retain(|key, _| !unit.holds(key));
@@ -80,17 +81,18 @@ pub(crate) fn salvage(disk: &mut Disk, broken: &BTreeSet<u8>, is_latest: bool) -
     mark_as_restored(disk)
 }
 
-/// Picks the rows that a member can have without their housemates: their own texts, and what the steward has signed.
-/// It must be shown a disk's rows in their order.
-pub struct Sieve(post::Sieve);
+/// Picks the rows that a member can have without their housemates: their own texts, wallet and shelves, and what the
+/// steward has signed. It must be shown a disk's rows in their order.
+pub struct Sieve(MemberId, post::Sieve, Owners);
 
 impl Sieve {
     pub fn new(member: MemberId) -> Self {
-        Self(post::Sieve::new(member))
+        Self(member, post::Sieve::new(member), Owners::default())
     }
 
     pub fn picks(&mut self, key: &[u8], value: &[u8]) -> Result<bool, Damaged> {
-        Ok(Unit::Signed.holds(key) || self.0.picks(key, value)?)
+        // A row that cannot be read must not keep the rest out of a backup.
+        Ok(Unit::Signed.holds(key) || self.1.picks(key, value)? || self.2.of(key, value) == Ok(Some(self.0)))
     }
 }
 
@@ -100,14 +102,10 @@ pub fn are_anothers(disk: &Disk, household: &[MemberId]) -> bool {
     !owners.is_empty() && !household.iter().any(|own| owners.contains(own))
 }
 
-/// The members whose wallets and tills these rows hold. An upgrade gives every disk one row of a witness's, below 0x20.
+/// The members whose wallets, tills or shelves these rows hold.
 fn payers(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
-    disk.iter().try_fold(BTreeSet::new(), |all, (key, value)| Ok(&all | &payers_in_row(key, value)?))
-}
-
-fn payers_in_row(key: &[u8], value: &[u8]) -> Result<BTreeSet<MemberId>, Damaged> {
-    let is_wallets = Unit::Money.holds(key) && key[0] >= 0x20;
-    wallet::owners(&is_wallets.then_some((key, value)).into_iter().collect())
+    let mut owners = Owners::default();
+    disk.iter().filter_map(|(key, value)| owners.of(key, value).transpose()).collect()
 }
 
 /// Takes out of a backup all that its makers could have made up in another's name, given the members for whom it
@@ -121,10 +119,11 @@ pub fn keep_vouched(
 ) -> Result<BTreeSet<MemberId>, Damaged> {
     let (mut writers, others) = (&post::owners(backup)? - speaks, &payers(backup)? - speaks);
     let mut sieves = Vec::from_iter(speaks.iter().map(|&own| post::Sieve::new(own)));
-    // A housemate can restore the whole wallet for themselves, but only while the handset has no payments.
-    let waits = charter.residents(charter.member(holder).handset).any(|own| others.contains(&own));
+    let mut owners = Owners::default();
     try_retain(backup, |key, value| match key.first().map(|&table| Unit::of(table)) {
-        Some(Unit::Money) => Ok(!waits && payers_in_row(key, value).is_ok_and(|it| it.is_subset(speaks))),
+        Some(Unit::Money | Unit::Shelves) => {
+            Ok(owners.of(key, value)?.is_some_and(|it| speaks.contains(&it)))
+        }
         Some(Unit::Desk) => Ok(speaks.contains(&holder)),
         Some(Unit::Audits | Unit::Issued) => {
             writers.extend(Some(holder).filter(|it| !speaks.contains(it)));
@@ -136,11 +135,6 @@ pub fn keep_vouched(
         }
         None => Ok(false),
     })?;
-    for (key, value) in backup.take_table(OVERTAKEN) {
-        if backup.contains_key(&[&[PAYMENTS], &key[1..]].concat()) {
-            backup.insert(key, value);
-        }
-    }
     if !speaks.contains(&holder) {
         harrow_steward::drop_withheld(backup)?;
     }
@@ -162,21 +156,28 @@ pub fn are_foreign(
         || harrow_steward::has_foreign_amendments(charter, disk, verifier)?)
 }
 
-/// Adds a backup to a disk, which may be empty. With `takes_money`, the backup's wallet replaces the disk's.
-/// The two tills are merged either way.
-/// Returns whether there was a place for all the backup's texts.
-pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Result<bool, Damaged> {
-    mark_as_restored(&mut backup)?;
-    post::add_backup(disk, &backup, |_| post::Place { goes_live: true, ..Default::default() })?;
-    let has_all_texts = true;
-    let has = |rows: &Disk, unit: Unit| rows.keys().any(|key| unit.holds(key));
-    let (takes_money, takes_desk) = (takes_money && has(&backup, Unit::Money), !has(disk, Unit::Desk));
-    if takes_money {
-        add_tills(&mut backup, disk)?;
-        disk.retain(|key, _| !Unit::Money.holds(key));
-    } else {
-        add_tills(disk, &backup)?;
+/// Adds a backup to a disk, which may be empty, and says where each member's wallet has gone. One that `may_be_live` becomes
+/// so for each member who has keyed nothing in on the disk. Only what is signed crosses between the two.
+pub fn add_backup(
+    disk: &mut Disk,
+    mut backup: Disk,
+    may_be_live: bool,
+) -> Result<Vec<(MemberId, Placed)>, Damaged> {
+    // A text that the backup has too came with an earlier try at restoring it.
+    let written = disk.iter_from(&[OUTBOX]).take_while(|(key, _)| key[0] == OUTBOX);
+    let writers = post::owners(&written.filter(|&(key, value)| backup.get(key) != Some(value)).collect())?;
+    let may_be_live = |member| may_be_live && !writers.contains(&member);
+    let place = |member| {
+        let next_seq = next_number(member, &backup)?;
+        Ok((member, post::Place { goes_live: may_be_live(member), next_seq, ..post::Place::default() }))
+    };
+    let mut places = post::owners(&backup)?.into_iter().map(place).collect::<Result<BTreeMap<_, _>, _>>()?;
+    let placed = wallets::add(disk, &mut backup, may_be_live)?;
+    for (member, _) in placed.iter().filter(|(_, placed)| matches!(placed, Placed::Shelved(_))) {
+        places.entry(*member).or_default().goes_live = false;
     }
+    post::add_backup(disk, &backup, |member| places.get(&member).copied().unwrap_or_default())?;
+    let takes_desk = !disk.keys().any(|key| Unit::Desk.holds(key));
     harrow_steward::desk::add_records(disk, &backup)?;
     harrow_steward::drop_rivals(&mut backup, disk)?;
     // A disk that has every amendment of the backup knows better which of them are still withheld.
@@ -184,10 +185,8 @@ pub fn add_backup(disk: &mut Disk, mut backup: Disk, takes_money: bool) -> Resul
         backup.retain(|key, _| key.first() != Some(&WITHHELD));
     }
     backup.retain(|key, _| {
-        Unit::Signed.holds(key)
-            || takes_money && Unit::Money.holds(key)
-            || takes_desk && Unit::Desk.holds(key)
+        Unit::Signed.holds(key) || Unit::Shelves.holds(key) || takes_desk && Unit::Desk.holds(key)
     });
     disk.fill_from(backup);
-    Ok(has_all_texts)
+    Ok(placed)
 }

@@ -16,6 +16,7 @@ use harrow_node::pairing::{Booking, Entry, Source};
 use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
+use super::backups::shelves;
 use super::forms::{State, made_s};
 use super::till::{Listing, Period, load_till};
 use super::{Caller, Household, Problem, Reply};
@@ -171,7 +172,7 @@ async fn statement(
 ) -> Result<Statement, Problem> {
     let Query(listing) = listing?;
     let (own, span_s) = (caller.own("member", listing.member.as_deref())?, listing.span_s(&caller.clock)?);
-    caller.handle.ask(move |mut turn| draw_up(&mut turn, own, &listing, span_s)).await?
+    shelves::ask(caller, own, listing.shelf, move |mut turn| draw_up(&mut turn, own, &listing, span_s)).await
 }
 
 fn draw_up(
@@ -184,8 +185,7 @@ fn draw_up(
     let (tills_span_s, span_s) = if is_tills && !listing.today { (span_s, None) } else { (None, span_s) };
     let period =
         is_tills.then(|| Period::new(turn, own, listing, tills_span_s.as_ref(), false)).transpose()?;
-    let refunds =
-        BTreeMap::from_iter(turn.node.given_back(own).into_iter().filter_map(|it| Some((it.source?, it))));
+    let refunds = BTreeMap::from_iter(turn.node.given_back(own).into_iter().map(|it| (it.source, it)));
     let (charter, mut takings) = (turn.node.charter(), turn.node.held_takings());
     let (mut payments, mut past) = (payments_of(turn.node, own), past_lines(turn, own));
     takings.retain(|held| held.taking.payee == own);

@@ -1,5 +1,7 @@
 //! Saving a backup, and restoring one on a handset that is in use.
 
+pub mod shelves;
+
 use std::sync::Arc;
 
 use axum::routing::{get, post};
@@ -20,10 +22,16 @@ use crate::{Folder, Store, StoreError, backup, hold};
 pub struct Loss {
     /// What a damaged disk has lost, or a backup could not bring back.
     pub loss: Option<String>,
+    /// The ids of the shelves that a backup has been put on, or has put this handset's wallets on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shelves: Vec<u64>,
 }
 
 pub fn routes() -> Router<Arc<Household>> {
-    Router::new().route("/v1/backup", get(back_up).post(take_backup)).route("/v1/loss/dismiss", post(dismiss))
+    Router::new()
+        .route("/v1/backup", get(back_up).post(take_backup))
+        .route("/v1/loss/dismiss", post(dismiss))
+        .merge(shelves::routes())
 }
 
 async fn back_up(caller: Caller) -> Result<Vec<u8>, Problem> {
@@ -61,12 +69,12 @@ async fn take_backup(caller: Caller, Upload(file): Upload) -> Reply<Loss> {
     let add = move |store: &Store, folder: &Folder| {
         let restored = restore(store.disk()?, opened, &charter, &seeds, sees)?;
         restored.save(store, folder)?;
-        Ok(Json(Loss { loss: restored.left_out }))
+        Ok(Json(Loss { loss: restored.left_out, shelves: restored.shelves }))
     };
     caller.handle.restart_after(add).await?
 }
 
 async fn dismiss(caller: Caller) -> Reply<Loss> {
     caller.folder.forget_loss().map_err(StoreError::from)?;
-    Ok(Json(Loss { loss: None }))
+    Ok(Json(Loss { loss: None, shelves: Vec::new() }))
 }

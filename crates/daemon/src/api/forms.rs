@@ -8,7 +8,9 @@ use harrow_charter::{Charter, MemberId};
 use harrow_node::{InboxEntry, Obstacle, OutboxEntry, Outcome, PaidFor, Waiting};
 use serde::{Deserialize, Serialize};
 pub(crate) use till::made_s;
-pub use till::{Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till};
+pub use till::{
+    Code, NewRefund, NewSale, Receipt, Refund, Sale, SaleForms, SaleState, ServerTotal, Till, TillDay,
+};
 
 use crate::{Dated, Lag};
 

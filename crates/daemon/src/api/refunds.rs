@@ -96,7 +96,7 @@ fn plan(
 fn rest_before(void: &Order, taking: &Taking, left: Amount, handset: &Handset) -> Option<Amount> {
     let is_earlier = |GivenBack { source, entry, .. }: &GivenBack| {
         (entry.customer, entry.seq) == (taking.payer, taking.seq)
-            && matches!(*source, Some(Source::Past(seq)) if seq < void.seq)
+            && matches!(*source, Source::Past(seq) if seq < void.seq)
     };
     let earlier = handset.given_back(taking.payee).into_iter().filter(is_earlier);
     let rest = left.hundredths().checked_sub(earlier.map(|it| it.entry.amount.hundredths()).sum())?;

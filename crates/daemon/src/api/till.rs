@@ -21,8 +21,9 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 
-pub(super) use self::period::Period;
-use self::period::{reading_s, refund_times};
+use self::period::refund_times;
+pub(super) use self::period::{Period, reading_s};
+use super::backups::shelves;
 use super::forms::{self, SaleForms, ServerTotal};
 use super::{Caller, Household, Problem, Reply};
 use crate::Clock;
@@ -43,6 +44,8 @@ pub(super) struct Listing {
     pub today: bool,
     /// The id of one of the till's days.
     pub day: Option<u64>,
+    /// The id of a shelf, whose lines to list in place of the live ones.
+    pub shelf: Option<u64>,
     /// Only the lines of this calendar day.
     pub date: Option<String>,
     /// The name of the time zone for that, and for an export's local times.
@@ -151,20 +154,26 @@ async fn till(
     let Query(listing) = listing?;
     let (own, sells_only) = (caller.own("member", listing.member.as_deref())?, sells_only(&caller));
     let span_s = listing.span_s(&caller.clock)?;
-    if sells_only && (listing.date.is_some() || listing.day.is_some()) {
+    if sells_only && (listing.date.is_some() || listing.day.is_some() || listing.shelf.is_some()) {
         let sentence = "this phone may only sell: ask the stallholder about other days";
         return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
+    }
+    let shelf = listing.shelf;
+    if ends_day && shelf.is_some() {
+        return Err(Problem::invalid("shelf: its days stay as they were saved: leave it out"));
     }
     let ask = move |mut turn: Turn<Handset>| {
         let period = Period::new(&mut turn, own, &listing, span_s.as_ref(), sells_only)?;
         let mut trade = list_trade(&turn, own, &listing, &period, sells_only)?;
-        if ends_day && (listing.day.is_none() || period.has_open_day()) {
+        if ends_day && (listing.day.is_none() || period.has_open_day) {
             turn.node.end_day(own, turn.now);
             trade.days.iter_mut().for_each(|day| day.ended = true);
         }
+        // Whatever happened after a shelf was saved, it does not know.
+        trade.waiting.iter_mut().for_each(|sale| sale.may_be_paid |= shelf.is_some());
         Ok(trade)
     };
-    caller.handle.ask(ask).await?.map(Json)
+    shelves::ask(&caller, own, shelf, ask).await.map(Json)
 }
 
 /// Such a caller sees only the open day, and no payer's note.

@@ -1,7 +1,8 @@
 //! The step from format 15 to format 16. Each rewrite has its own file in `to_16/`.
 
+mod merges;
 mod text_tenures;
 
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[text_tenures::give_first_tenure];
+pub const REWRITES: &[Rewrite] = &[text_tenures::give_first_tenure, merges::end_merges];

@@ -127,6 +127,6 @@ async fn a_backup_brings_its_days_though_the_handset_has_rung_up_a_sale() {
     add(&idle, "Bruno", &rows).await;
     assert_eq!(get(&idle, &day).await["days"][0]["ended"], true);
     busy.post::<Value>("/v1/sales", &serde_json::json!({ "id": 9, "amount": 2000 })).await.unwrap();
-    add(&busy, "Bruno", &rows).await;
+    let day = format!("{day}&shelf={}", add(&busy, "Bruno", &rows).await["shelves"][0]);
     assert_eq!(get(&busy, &day).await["days"][0]["ended"], true, "the backup's day is left out");
 }

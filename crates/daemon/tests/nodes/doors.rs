@@ -35,7 +35,7 @@ const HANDSET: Table = &[
     (Till, "POST", "sales sales/{id}/cancel directory/refresh"),
     (OwnPin, "GET", "account balances statement statement.csv payments payments/{id} takings receipt"),
     (OwnPin, "GET", "inbox inbox/changes texts texts/changes muted recent member feed notices witnesses"),
-    (OwnPin, "GET", "backup charter phones upgrade"),
+    (OwnPin, "GET", "backup shelves charter phones upgrade"),
     (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day"),
     (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),

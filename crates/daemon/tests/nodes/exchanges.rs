@@ -19,13 +19,15 @@ pub struct Exchange {
     files: TempDir,
     /// The archive's `shown.json`.
     pub shown: Value,
+    /// Its tills and statements are to be found on shelves.
+    is_read_only: bool,
 }
 
 impl Exchange {
     pub fn unpack(name: &str) -> Self {
         let files = unpack(name);
         let shown = serde_json::from_slice(&fs::read(files.path().join("shown.json")).unwrap()).unwrap();
-        Self { files, shown }
+        Self { files, shown, is_read_only: false }
     }
 
     /// With no radio, and its clock where the exchange stopped.
@@ -50,12 +52,18 @@ impl Exchange {
     }
 
     /// Where the handset's answers to the wanted requests fall short of the release's.
-    async fn losses(&self, name: &str, handset: &Client, is_wanted: fn(&str) -> bool) -> Vec<String> {
+    async fn losses(&self, name: &str, handset: &Client, is_wanted: impl Fn(&str) -> bool) -> Vec<String> {
         let mut found = Vec::new();
         for (member, answers) in self.shown["handsets"][name].as_object().unwrap() {
             let visit = self.unlock(handset, member).await;
             for (path, then) in answers.as_object().unwrap().iter().filter(|(path, _)| is_wanted(path)) {
-                let now = visit.get(&format!("/v1/{path}")).await.unwrap();
+                let mut query = String::new();
+                if self.is_read_only && ["till?since_s=0", "statement"].contains(&path.as_str()) {
+                    let shelves: Value = visit.get("/v1/shelves").await.unwrap();
+                    query =
+                        format!("{}shelf={}", if path.contains('?') { '&' } else { '?' }, shelves[0]["id"]);
+                }
+                let now = visit.get(&format!("/v1/{path}{query}")).await.unwrap();
                 found.extend(differences(&format!("{member}: {path}"), then, &now));
             }
         }
@@ -91,6 +99,8 @@ async fn assert_it_opens_whole(archive: &str) {
         let handset = start(exchange.folder(name), run_handset).await;
         losses.extend(exchange.losses(name, &handset, |_| true).await);
     }
+    // 0.5.0 listed Eve's recovered payment in the open day. It has a day of its own date now.
+    losses.retain(|it| archive != "15-closings" || !it.starts_with("eve: till?since_s=0.days was"));
     assert!(losses.is_empty(), "{losses:#?}");
 
     let (charter, mut disks) = (exchange.folder("r0").charter().unwrap(), Vec::new());
@@ -143,7 +153,12 @@ async fn a_market_and_closed_books_of_format_15_open_whole() {
 #[tokio::test]
 async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
     let mut losses = Vec::new();
-    for exchange in ["2-market", "12-market", "13-market", "14-market", "15-market"].map(Exchange::unpack) {
+    for archive in ["2-market", "12-market", "13-market", "14-market", "15-market"] {
+        // Its backups name no exchange. The statement has each of the payments.
+        let exchange = Exchange { is_read_only: archive == "2-market", ..Exchange::unpack(archive) };
+        let is_wanted = |path: &str| {
+            !(["feed", "account"].contains(&path) || exchange.is_read_only && path == "payments")
+        };
         for (name, member) in [("bob", "bob"), ("farm", "eve")] {
             let folder = exchange.folder(name);
             let file = fs::read(folder.path().join("backup.harrow")).unwrap();
@@ -151,8 +166,8 @@ async fn backups_of_a_till_and_a_household_from_each_release_restore_whole() {
             let handset = start(folder, run_handset).await;
             let answer: Value =
                 exchange.unlock(&handset, member).await.upload("/v1/backup", file).await.unwrap();
-            assert_eq!(answer["loss"], Value::Null);
-            losses.extend(exchange.losses(name, &handset, |path| !["feed", "account"].contains(&path)).await);
+            assert_eq!(answer["loss"].is_string(), exchange.is_read_only, "{answer}");
+            losses.extend(exchange.losses(name, &handset, is_wanted).await);
         }
     }
     let doubts = ["may_be_paid", "may_be_incomplete"].map(|field| format!("{field} was false, and is true"));

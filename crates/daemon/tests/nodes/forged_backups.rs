@@ -21,15 +21,15 @@ async fn a_housemate_cannot_pay_or_write_for_another_by_a_backup_that_she_has_se
     let valley = unpack("1");
     let (ada, ann, charter, rows) = shared_with_ann(&valley, &[]).await;
 
-    // Ada's texts are in Ann's own part of the first, and among the rest in the second.
+    // Ada's rows are in Ann's own part of the first, and among the rest in the second.
     let files = ["Ada", "Ann"].map(|name| {
         backup::seal(&rows, charter.id, &[(charter.named(name).unwrap(), Words([7; 32]).seed(0))].into())
             .unwrap()
     });
-    for file in files.clone() {
+    for (file, is_among_the_rest) in files.clone().into_iter().zip([false, true]) {
         let answer: Value = ann.upload("/v1/backup", file).await.unwrap();
         assert_eq!([get(&ada, "/v1/payments").await, get(&ada, "/v1/texts").await], [json!([]), json!([])]);
-        assert!(answer["loss"].as_str().unwrap().contains("Ada"), "{answer}");
+        assert!(!is_among_the_rest || answer["loss"].as_str().unwrap().contains("Ada"), "{answer}");
     }
     // Such a backup is honest if it was made while Ada had left, so she can restore it herself.
     ada.visit().upload::<Value>("/v1/backup", files[1].clone()).await.unwrap();

@@ -7,7 +7,7 @@ use harrow_charter::MemberId;
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Pairings;
 use harrow_daemon::{Client, ClientError, Folder, run_handset, write_charter};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::{AMENDMENTS, FORMATS, folder, freeze, get, start, unpack, with_steward};
@@ -22,13 +22,16 @@ async fn restore_old_backup(folder: Folder, name: &str) -> (Client, Result<Value
 }
 
 #[tokio::test]
-async fn a_backup_of_one_part_still_opens() {
+async fn a_backup_of_one_part_opens_read_only() {
     let valley = unpack("1");
     let (payee, answer) = restore_old_backup(folder(&valley, "payee"), "payee").await;
-    assert!(answer.unwrap()["loss"].is_null());
+    let answer = answer.unwrap();
+    assert!(answer["loss"].as_str().unwrap().contains("can only be read"), "{answer}");
     assert_eq!(get(&payee, "/v1/inbox").await[0]["body"], "Any cheddar left?");
     assert_eq!(get(&payee, "/v1/takings").await[0]["amount"], 320);
-    assert_eq!(get(&payee, "/v1/till").await["waiting"][0]["note"], "a whole cheese");
+    let shelved = get(&payee, &format!("/v1/till?shelf={}", answer["shelves"][0])).await;
+    assert_eq!(shelved["waiting"][0]["note"], "a whole cheese");
+    assert_eq!(get(&payee, "/v1/till").await["waiting"], json!([]));
 }
 
 /// The same members, with other relays' keys, and an id as this version or an earlier one would give it.

@@ -6,6 +6,7 @@
 //! how often. `docs/safety.md` lists the invariants.
 
 mod checks;
+pub mod crossing;
 mod deliveries;
 mod epoch;
 mod history;

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::MemberId;
-use harrow_payments::wallet::midnight_before;
+use harrow_payments::wallet::Calendar;
 
 use super::Handset;
 use crate::SaleNumber;
@@ -13,6 +13,10 @@ use crate::pairing::{DayBook, GivenBack, Run, SALES, Sale};
 impl Handset {
     pub fn day_book(&mut self, member: MemberId, now: Time) -> Option<DayBook> {
         self.chassis.with_turn(now, |turn| self.wallet.day_book(turn, member))
+    }
+
+    pub fn keep_calendar(&mut self, calendar: &Calendar) {
+        self.wallet.keep_calendar(calendar);
     }
 
     pub fn end_day(&mut self, member: MemberId, now: Time) {
@@ -57,7 +61,7 @@ impl Handset {
     }
 
     pub(super) fn heed_day(&mut self, now: Time) {
-        let midnight = self.known_date(now).map(midnight_before);
+        let midnight = self.known_date(now).and_then(|date| self.wallet.midnight_before(date));
         if core::mem::replace(&mut self.midnight, midnight) != midnight {
             self.chassis.with_turn(now, |turn| self.wallet.handle_new_day(turn));
         }

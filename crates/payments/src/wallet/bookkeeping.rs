@@ -6,7 +6,7 @@ use harrow_base::Time;
 use harrow_charter::{Charter, MemberId};
 
 use super::pairing::{DayBook, GivenBack, Run, sale_number_key};
-use super::{Purse, Wallet};
+use super::{Calendar, Purse, Wallet};
 use crate::papers::SaleNumber;
 use crate::turn::Turn;
 
@@ -26,6 +26,16 @@ impl Wallet {
 
     pub fn end_day(&mut self, turn: &mut Turn, member: MemberId) {
         self.purse_of_mut(member).into_iter().for_each(|purse| purse.end_day(turn));
+    }
+
+    /// Says when the valley's dates begin, from now on.
+    pub fn keep_calendar(&mut self, calendar: &Calendar) {
+        self.purses.iter_mut().for_each(|purse| purse.calendar().clone_from(calendar));
+    }
+
+    /// By that calendar.
+    pub fn midnight_before(&mut self, date: Time) -> Option<Time> {
+        Some(self.purses.first_mut()?.calendar().midnight_before(date))
     }
 
     /// The date by radio has become another day's.

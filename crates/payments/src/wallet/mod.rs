@@ -45,7 +45,6 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::wallet::Held;
 use harrow_ledger::wallet::Stage;
-pub use harrow_ledger::wallet::restoring::has_own_past;
 pub use harrow_ledger::wallet::{Memory, SaleOpening, Tick, open_account};
 
 use self::bustle::Bustle;
@@ -55,9 +54,9 @@ pub use self::client::{
 };
 use self::gossip::Gossip;
 pub use self::links::LinkedOrder;
-pub use self::purse::day::{Day, midnight_before};
+pub use self::purse::day::{Calendar, Day, midnight_before};
 pub use self::purse::refunds::Refunds;
-pub use self::purse::restoring::{add_tills, mark_as_restored, owners};
+pub use self::purse::restoring::{self, mark_as_restored};
 use self::purse::{Hearing, Purse};
 pub use self::sales::SALES_KEPT;
 use self::strangers::Strangers;

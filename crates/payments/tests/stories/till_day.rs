@@ -3,12 +3,14 @@
 mod backups;
 mod books;
 mod cursors;
+mod recovered;
+mod shelves;
 
 use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_charter::MemberId;
 use harrow_payments::wallet::pairing::DayBook;
-use harrow_payments::wallet::{PaidFor, add_tills, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, mark_as_restored};
 
 use crate::exchange::*;
 
@@ -85,11 +87,10 @@ fn a_restored_till_that_lacks_a_taking_says_that_the_day_may_be_short_until_the_
 fn a_backup_from_last_week_does_not_empty_the_day_of_the_till_that_it_is_added_to() {
     let mut exchange = stall();
     take(&mut exchange, ANN, 100);
-    let mut backup = exchange.copy_disk(BEN);
+    let backup = exchange.copy_disk(BEN);
     exchange.wait_s(7 * DAY_S);
     take(&mut exchange, CAT, 700);
-    add_tills(&mut backup, &exchange.disks[&handset(BEN)]).unwrap();
-    exchange.restart_from(handset(BEN), backup);
+    shelves::add_backup(&mut exchange, backup);
     assert_eq!(today(&mut exchange).0, 700);
 }
 

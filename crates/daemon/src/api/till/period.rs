@@ -24,6 +24,7 @@ pub struct Period {
     pub first_tick: Tick,
     pub next_tick: Tick,
     pub may_be_incomplete: bool,
+    pub has_open_day: bool,
 }
 
 impl Period {
@@ -37,7 +38,8 @@ impl Period {
         let book = turn.node.day_book(own, turn.now).ok_or_else(|| key_is_gone("member"))?;
         let mut cursors =
             Cursors::load(own, &book, &turn.store.table(CURSORS.prefix)?).map_err(anyhow::Error::from)?;
-        let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick } = book;
+        let DayBook { ended: mut days, open, whole_from, may_lack_any_day, first_tick, .. } = book;
+        let open_id = open.began_on;
         // A date that has a day may have had another, whose takings a later day lists as earlier ones, or lacks.
         let last_date = |day: &Day| day.lines.iter().map(|line| line.date).fold(day.dated_on, Time::max);
         let is_later = |day: &&Day| span_s.is_some_and(|it| last_date(day).as_secs_f64() >= it.start);
@@ -63,7 +65,7 @@ impl Period {
             days.retain_mut(|day| {
                 day.lines.retain(is_wanted);
                 day.dropped.clear();
-                !day.lines.is_empty() || day.ended_on.is_none()
+                !day.lines.is_empty() || day.began_on == open_id
             });
             days
         };
@@ -97,6 +99,7 @@ impl Period {
                 || may_lack_days && (days.is_empty() || has_unplaced)
                 || may_lack_any_day && days.is_empty()
                 || days.iter().any(|it| it.may_be_incomplete),
+            has_open_day: days.iter().any(|day| day.began_on == open_id),
             first_tick,
             next_tick,
             days,
@@ -105,10 +108,6 @@ impl Period {
 
     pub fn sums(&self) -> Sums {
         self.days.iter().map(Day::sums).sum()
-    }
-
-    pub fn has_open_day(&self) -> bool {
-        self.days.last().is_some_and(|day| day.ended_on.is_none())
     }
 }
 
@@ -127,6 +126,6 @@ pub fn refund_times(turn: &Turn<Handset>, own: MemberId) -> BTreeMap<Entry, f64>
         .into_iter()
         .map(|(it, date)| (Source::Past(it.seq), reading_s(turn, date)));
     let times = BTreeMap::from_iter(keyed.chain(past));
-    let timed = |GivenBack { source, entry, .. }| Some((entry, *times.get(&source?)?));
+    let timed = |GivenBack { source, entry, .. }| Some((entry, *times.get(&source)?));
     turn.node.given_back(own).into_iter().filter_map(timed).collect()
 }

@@ -1,30 +1,33 @@
 //! A till's days. One begins when the relays give another date, or when the stallholder ends the last by hand.
 //!
-//! A taking or a refund belongs to the day that was open when the till learned that its money had moved. It is counted
-//! there unless a lost day may have had it. A date only labels a day, so no wrong clock can have anything counted twice.
+//! A taking or a refund belongs to the day that was open when the till learned that its money had moved. But one that was made
+//! before the handset was recovered belongs to its own date. It is counted unless a lost day may have had it. A date only labels
+//! a day, so no wrong clock can have anything counted twice.
 
 mod book;
+mod calendar;
 pub(in crate::wallet) mod cursors;
 mod lines;
-pub(super) mod merging;
-mod timeline;
+pub(super) mod restoring;
+mod shown;
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
+use harrow_base::Time;
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
 use self::book::Book;
 pub use self::book::{Booking, Day, DayLine, Entry, Sums};
-pub(super) use self::lines::keep_bookings;
+pub use self::calendar::{Calendar, midnight_before};
 pub use self::lines::{GivenBack, RefundTicks, Source};
-use self::lines::{KEPT_BOOKINGS, Refunds, rows_of};
+use self::lines::{KEPT_BOOKINGS, Place, Refunds, rows_of};
+use self::shown::Shown;
 use super::Purse;
-use crate::papers::{DAY, SaleNumber};
+use crate::papers::SaleNumber;
 use crate::turn::Turn;
 use crate::wallet::drawer::Drawer;
 use crate::wallet::pairing::SALES;
@@ -39,7 +42,7 @@ const FIRST_TICKS: Table<MemberId, Tick> = Table::new(0x64);
 
 /// All of a till's days.
 pub struct DayBook {
-    /// Oldest first.
+    /// Oldest first. One has no end yet if a recovered till is still fetching its lines.
     pub ended: Vec<Day>,
     pub open: Day,
     /// Days before this date may be missing.
@@ -48,6 +51,8 @@ pub struct DayBook {
     pub may_lack_any_day: bool,
     /// What has come since the disk was blank or restored has this tick or a later one. If it never was, since the start.
     pub first_tick: Tick,
+    /// The cursors since the start that still hold, though their lines have new ticks.
+    vacated: Vec<Tick>,
 }
 
 /// Where a day begins. It runs up to the present.
@@ -64,6 +69,7 @@ struct DayStart {
 }
 
 pub(super) struct Days {
+    calendar: Calendar,
     recent: Vec<DayStart>,
     /// The handset's clock and the date by radio, when the date was last known.
     last_dated: Option<(Time, Time)>,
@@ -73,7 +79,10 @@ pub(super) struct Days {
     has_started_behind: bool,
     /// Whether the disk was known to be behind the account, when the date was last known.
     was_behind: bool,
+    /// Whether lines from before a recovery were still coming, when the date was last known.
+    was_fetching: bool,
     first_tick: Option<Tick>,
+    shown: Shown,
     refunds: Refunds,
     kept_bookings: BTreeMap<Entry, Booking>,
     /// How many payments there were when they were last searched for refunds.
@@ -86,6 +95,9 @@ impl Days {
     pub fn load(member: MemberId, disk: &Disk, has_started_behind: bool) -> Result<Self, Damaged> {
         let sales = SALES.load::<Vec<_>>(disk)?.into_iter().filter(|(_, sale)| sale.seller == member);
         Ok(Self {
+            calendar: Calendar::default(),
+            was_fetching: false,
+            shown: Shown::load(member, disk)?,
             recent: load_recent(member, disk)?,
             last_dated: None,
             book: Book::load(member, disk)?,
@@ -109,32 +121,39 @@ fn load_recent(member: MemberId, disk: &Disk) -> Result<Vec<DayStart>, Damaged> 
     Ok(DAYS.load::<BTreeMap<_, _>>(disk)?.remove(&member).unwrap_or_default())
 }
 
-pub fn midnight_before(date: Time) -> Time {
-    date - Duration::from_micros(date.as_micros() % DAY.as_micros() as u64)
-}
-
 impl Purse {
     pub(in crate::wallet) fn day_book(&mut self, turn: &mut Turn) -> DayBook {
         self.tend_day(turn);
         let start = self.current_day(turn);
         let (whole_from, may_lack_any_day) = (self.days.whole_from, self.may_lack_any_day());
-        let open = self.day_of(start, self.open_lines(turn.charter, |tick, date| !start.follows(tick, date)));
-        // These are saved once a relay has given the date.
-        let unsaved = self
-            .days_by_dates(turn, start)
-            .into_iter()
-            .map(|day| Day { ended_on: Some(start.began_on), ..day });
+        let lines = self.list_lines(turn, |place| !start.follows(place));
+        let open = self.day_of(start, lines);
+        // These are saved once a relay has given the date, and no more are being fetched.
+        let ended_on = (!self.is_fetching()).then_some(start.began_on);
+        let unsaved = self.days_by_dates(turn, |place| start.follows(place));
+        let unsaved = unsaved.into_iter().map(|day| Day { ended_on, ..day });
         let mut ended = Vec::from_iter(self.days.book.days().cloned().chain(unsaved));
         ended.sort_by_key(|day| day.began_on);
         let first_tick = self.days.first_tick.unwrap_or(self.till.first_tick());
-        DayBook { ended, open, whole_from, may_lack_any_day, first_tick }
+        DayBook {
+            ended,
+            open,
+            whole_from,
+            may_lack_any_day,
+            first_tick,
+            vacated: self.days.shown.vacated().into(),
+        }
     }
 
     pub(in crate::wallet) fn end_day(&mut self, turn: &mut Turn) {
         let open = self.day_book(turn).open;
         self.file_day(turn, open);
         self.days.recent.clear();
-        self.begin_day(turn, self.day_from_now(turn.date()));
+        self.begin_day(turn, self.day_from_now(calendar::name_by_hand(turn.date())));
+    }
+
+    pub(in crate::wallet) fn calendar(&mut self) -> &mut Calendar {
+        &mut self.days.calendar
     }
 
     pub(in crate::wallet) fn whole_from(&self) -> Option<Time> {
@@ -171,10 +190,13 @@ impl Purse {
         if has_just_lost_days || self.days.whole_from.is_none() && self.may_lack_days() {
             WHOLE_FROM.put(turn.writes(), &self.member, self.days.whole_from.insert(date));
         }
-        if let Some(&current) = self.days.recent.last().filter(|_| expected.is_none()) {
+        let is_fetching = self.is_fetching();
+        let has_fetched = core::mem::replace(&mut self.days.was_fetching, is_fetching) && !is_fetching;
+        if let Some(&current) = self.days.recent.last().filter(|_| expected.is_none() || has_fetched) {
             self.file_by_dates(turn, current);
         }
-        let is_of_date = |day: &DayStart| midnight_before(day.began_on) == midnight_before(date);
+        let (calendar, today) = (self.days.calendar.clone(), self.days.calendar.midnight_before(date));
+        let is_of_date = |day: &DayStart| calendar.date_of_day(day.began_on) == today;
         let current = match self.days.recent.last() {
             None => return self.begin_day(turn, self.day_by_dates(turn)),
             Some(current) if is_of_date(current) => return,
@@ -186,7 +208,7 @@ impl Purse {
         if !is_corrected {
             self.days.recent = [current].into();
         }
-        let new = self.day_from_now(midnight_before(date));
+        let new = self.day_from_now(today);
         let is_taken_up = self.days.recent.iter().any(is_of_date);
         let day = match self.days.recent.iter().position(is_of_date) {
             Some(place) => self.days.recent.remove(place),
@@ -201,7 +223,11 @@ impl Purse {
         };
         let undone = self.days.recent.iter().filter(|it| is_taken_up && it.first_tick >= day.first_tick);
         undone.chain([&day]).for_each(|it| self.days.book.reopen(turn.writes(), it.began_on));
-        let lines = self.open_lines(turn.charter, |tick, date| day.follows(tick, date));
+        let ended_date = calendar.date_of_day(current.began_on);
+        let lines = self.list_lines(turn, |place| match place {
+            Place::Recovered(date) => day.follows(place) && calendar.midnight_before(date) == ended_date,
+            _ => day.follows(place),
+        });
         if !lines.is_empty() {
             self.file_day(turn, self.day_of(current, lines));
         }
@@ -224,9 +250,10 @@ impl Purse {
     }
 
     fn day_of(&self, start: DayStart, mut lines: Vec<DayLine>) -> Day {
-        let is_of_day = |line: &DayLine| midnight_before(line.date) == midnight_before(start.began_on);
+        let (calendar, date) = (&self.days.calendar, self.days.calendar.date_of_day(start.began_on));
+        let is_of_day = |line: &DayLine| calendar.midnight_before(line.date) == date;
         let trade = lines.iter().filter(|line| line.booking != Booking::NotTrade && is_of_day(line));
-        let dated_on = trade.map(|line| line.date).min().unwrap_or(start.began_on);
+        let dated_on = trade.map(|line| line.date).min().unwrap_or(start.began_on.max(date));
         lines.iter_mut().filter(|line| !is_of_day(line)).for_each(|line| line.date = dated_on);
         Day {
             began_on: start.began_on,
@@ -240,24 +267,33 @@ impl Purse {
 
     fn file_day(&mut self, turn: &mut Turn, day: Day) {
         let ended_on = Some(turn.date());
+        self.days.shown.forget(turn.writes(), &day.lines);
         self.days.book.add(turn.writes(), Day { ended_on, ..day });
     }
 
     fn file_by_dates(&mut self, turn: &mut Turn, current: DayStart) {
-        self.days_by_dates(turn, current).into_iter().for_each(|day| self.file_day(turn, day));
+        let is_fetching = self.is_fetching();
+        let is_due = |place| current.follows(place) && !(is_fetching && matches!(place, Place::Recovered(_)));
+        self.days_by_dates(turn, is_due).into_iter().for_each(|day| self.file_day(turn, day));
     }
 
-    /// A day for each date of what came before this one and is in none, as after an upgrade or in a backup's open day.
-    fn days_by_dates(&self, turn: &Turn, current: DayStart) -> Vec<Day> {
-        let mut by_date = BTreeMap::<_, Vec<_>>::new();
-        for line in self.open_lines(turn.charter, |tick, date| current.follows(tick, date)) {
-            by_date.entry(midnight_before(line.date)).or_default().push(line);
+    /// A day for each date of these lines, which came before the open day and are in no other.
+    fn days_by_dates(&mut self, turn: &mut Turn, is_wanted: impl Fn(Place) -> bool) -> Vec<Day> {
+        let (mut by_date, current) = (BTreeMap::<_, Vec<_>>::new(), self.current_day(turn));
+        for line in self.list_lines(turn, is_wanted) {
+            by_date.entry(self.days.calendar.midnight_before(line.date)).or_default().push(line);
         }
         let day = |(midnight, lines)| {
             let start = DayStart { began_on: self.days.free_name(midnight), unaccounted: 0, ..current };
             self.day_of(start, lines)
         };
         by_date.into_iter().map(day).collect()
+    }
+
+    /// Whether a till that may lack days has yet to settle what it was paid before, and how that is booked.
+    fn is_fetching(&self) -> bool {
+        let is_backfilling = self.till.drawers.iter().any(|drawer| drawer.backfill.is_running());
+        self.may_lack_days() && (self.may_lack_any_day() || self.doubts().may_lack_refunds || is_backfilling)
     }
 
     fn day_from_now(&self, date: Time) -> DayStart {
@@ -280,6 +316,7 @@ impl Purse {
 
     /// For a disk with no saved day: it is new, or upgraded.
     fn day_by_dates(&self, turn: &Turn) -> DayStart {
+        let midnight_before = |date| self.days.calendar.midnight_before(date);
         let began_on = midnight_before(turn.date());
         let takings = self.till.drawers.iter().flat_map(|drawer| drawer.held.values());
         let todays = takings.filter(|held| midnight_before(held.received_on) == began_on);
@@ -303,9 +340,12 @@ impl Purse {
 }
 
 impl DayStart {
-    /// Whether it began after a line with this tick and date. One that has no place among the ticks goes by its date.
-    fn follows(self, tick: Tick, date: Time) -> bool {
-        if tick == Tick::default() { date < self.began_on } else { tick < self.first_tick }
+    /// Whether it began after a line with this place.
+    fn follows(self, place: Place) -> bool {
+        match place {
+            Place::Tick(tick) => tick < self.first_tick,
+            Place::Unticked(date) | Place::Recovered(date) => date < self.began_on,
+        }
     }
 
     /// The day before may have been begun by hand since the start.

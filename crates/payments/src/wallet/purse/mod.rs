@@ -11,7 +11,7 @@ mod history;
 mod ordering;
 pub(super) mod refunds;
 pub(super) mod refusals;
-pub(super) mod restoring;
+pub mod restoring;
 mod resync;
 mod rivals;
 mod settling;

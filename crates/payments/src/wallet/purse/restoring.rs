@@ -1,17 +1,43 @@
+//! A wallet's rows while it is not running. No two wallets are ever merged: one is live, and only certificates cross to it.
+//!
 //! A handset cannot tell that its disk is old, unless whoever puts a backup back says so.
 
-use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::vec::Vec;
+use alloc::collections::BTreeMap;
 
-use harrow_base::disk::{Damaged, Disk, Table, Writes};
+use harrow_base::disk::{Damaged, Disk, Shelf, Table, Writes};
 use harrow_charter::MemberId;
-use harrow_ledger::wallet::restoring::{self, TABLES_BY_REQUEST};
+use harrow_ledger::wallet::crossing::{self, TAKINGS_TABLE};
+use harrow_ledger::wallet::{Payer, restoring};
 
-pub use super::day::merging::add_tills;
-use super::day::{cursors, keep_bookings};
+use super::day::restoring::{self as days, Later};
+use crate::wallet::links::LINKS;
 use crate::wallet::pairing::SALES;
-use crate::wallet::sales::TICKS;
 use crate::wallet::suspicion::Suspicion;
+
+/// The id of the backup's wallet that a member's live one began as.
+const RESTORED_FROM: Table<MemberId, u64> = Table::new(0x6a);
+/// So that an id fits in the integers that JSON keeps exact.
+const ID_BITS: u32 = 53;
+
+/// What has become of one member's wallet in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placed {
+    /// The one that it has replaced is on this shelf, if it had anything to read.
+    Live(Option<Shelf>),
+    /// It is on this one, if it has anything to read.
+    Shelved(Option<Shelf>),
+    /// The live one began as this very wallet, or has every row of it.
+    Needless,
+}
+
+impl Placed {
+    pub fn shelf(self) -> Option<Shelf> {
+        match self {
+            Self::Live(shelf) | Self::Shelved(shelf) => shelf,
+            Self::Needless => None,
+        }
+    }
+}
 
 /// Marks a backup that is being restored, so that its accounts read before they write and its tills are in doubt.
 pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
@@ -19,25 +45,105 @@ pub fn mark_as_restored(disk: &mut Disk) -> Result<(), Damaged> {
     for member in restoring::mark_accounts(disk, &mut writes)? {
         Suspicion::of_anyone().save(member, &mut writes);
     }
-    for (member, next) in TICKS.load::<Vec<_>>(disk)? {
-        cursors::begin_again(member, next, disk, &mut writes);
-        // A damaged disk is worth keeping without them.
-        keep_bookings(member, disk, &mut writes).ok();
-    }
+    days::begin_again(disk, &mut writes)?;
     writes.apply_to(disk);
     Ok(())
 }
 
-/// The members to whom these rows belong, which must all be the wallet's or the till's. But for the tables that go by
-/// request, every key begins with its owner, so a table that is added later needs no mention here.
-pub fn owners(rows: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
-    let mut owners = BTreeSet::new();
-    owners.extend(restoring::payers(rows)?);
-    owners.extend(SALES.load::<Vec<_>>(rows)?.iter().map(|(_, sale)| sale.seller));
-    owners.extend(restoring::takings(rows)?.values().map(|held| held.taking.payee));
-    let tables = BTreeSet::from_iter(rows.keys().filter_map(|key| key.first().copied()));
-    for table in &tables - &TABLES_BY_REQUEST.into_iter().chain([SALES.prefix]).collect() {
-        owners.extend(Table::<MemberId, ()>::new(table).load::<BTreeMap<_, _>>(rows)?.into_keys());
+/// The member to whom a row of the wallet's or the till's belongs. But for requests and sales, every key begins with its
+/// owner, so a table that is added later needs no mention here.
+pub fn owner_of(key: &[u8], value: &[u8]) -> Result<MemberId, Damaged> {
+    if let Some(owner) = crossing::owner_of(key, value)? {
+        return Ok(owner);
+    } else if let Some((_, sale)) = SALES.read(key, value)? {
+        return Ok(sale.seller);
     }
-    Ok(owners)
+    let table = Table::<MemberId, ()>::new(key.first().copied().unwrap_or_default());
+    table.read(key, value)?.map(|(owner, ())| owner).ok_or(table.damaged())
+}
+
+/// Decides between a member's `live` wallet and the one that a backup has `saved`, each given as that member's rows alone. The
+/// first backup that `may_be_live` becomes so, unless the live one is in use. The other goes on the `shelves`.
+pub fn place(
+    member: MemberId,
+    live: &mut Disk,
+    mut saved: Disk,
+    may_be_live: bool,
+    shelves: &mut Disk,
+) -> Result<Placed, Damaged> {
+    let (id, restored_from) = (id_of(&saved), RESTORED_FROM.load::<BTreeMap<_, _>>(live)?.remove(&member));
+    if restored_from == Some(id) {
+        return Ok(Placed::Needless);
+    } else if may_be_live && restored_from.is_none() && !is_in_use(member, live)? {
+        mark_as_restored(&mut saved)?;
+        RESTORED_FROM.insert(&mut saved, &member, &id);
+        let replaced = core::mem::replace(live, saved);
+        days::disown_cursors(member, live, &replaced)?;
+        return shelve(member, replaced, live, Later::Other, shelves).map(Placed::Live);
+    } else if saved.iter().all(|(key, value)| live.get(key) == Some(value)) {
+        return Ok(Placed::Needless);
+    }
+    shelve(member, saved, live, Later::Live, shelves).map(Placed::Shelved)
+}
+
+/// Keeps a wallet as it is, unless it has nothing to read, and gives its certificates to the live one.
+fn shelve(
+    member: MemberId,
+    mut rows: Disk,
+    live: &mut Disk,
+    later: Later,
+    shelves: &mut Disk,
+) -> Result<Option<Shelf>, Damaged> {
+    if !has_records(member, &rows)? {
+        return Ok(None);
+    }
+    let shelf = Shelf { rank: crossing::next_number(member, &rows)?, owner: member.0, id: id_of(&rows) };
+    shelf.put(shelves, &rows);
+    // That marks the takings which it may have refunded with no record.
+    mark_as_restored(&mut rows)?;
+    days::carry_takings(member, live, &rows, later)?;
+    Ok(Some(shelf))
+}
+
+/// The same rows have the same id on every handset, so a backup that comes twice is kept once.
+fn id_of(rows: &Disk) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for bytes in rows.iter().flat_map(|(key, value)| [key, value]) {
+        hasher.update(&(bytes.len() as u64).to_le_bytes()).update(bytes);
+    }
+    let mut bytes = [0; 8];
+    hasher.finalize_xof().fill(&mut bytes);
+    u64::from_le_bytes(bytes) >> (u64::BITS - ID_BITS)
+}
+
+/// Whether no backup may take the place of these rows, which are all the member's: they have keyed in a payment or a sale,
+/// or cashed up, or the disk has run for so long that it has archived takings.
+fn is_in_use(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
+    Ok(has_requests(rows)? || crossing::has_archived_any(rows) || days::has_cashed_up(member, rows)?)
+}
+
+/// Whether such rows have a line of a statement or a till.
+fn has_records(member: MemberId, rows: &Disk) -> Result<bool, Damaged> {
+    let has_paid = Payer::past_orders_on(member, rows)?.iter().any(|order| order.payment().is_some());
+    Ok(has_paid || rows.keys().any(|key| key.starts_with(&[TAKINGS_TABLE])) || is_in_use(member, rows)?)
+}
+
+fn has_requests(rows: &Disk) -> Result<bool, Damaged> {
+    Ok(!restoring::requests(rows)?.is_empty() || SALES.rows(rows).next().is_some())
+}
+
+/// What is safe to keep of wallets that may lack any row: the takings, with their links and days. A certificate rests on
+/// nothing else, and a blank wallet could have been shown any of them. A sale would seem unpaid if its taking is lost.
+pub fn salvage(mut rows: Disk) -> Result<Disk, Damaged> {
+    let mut writes = Writes::default();
+    days::settle_bookings(&rows, &mut writes);
+    writes.apply_to(&mut rows);
+    let mut kept = rows.take_table(TAKINGS_TABLE);
+    // No receipt has covered a link that has no taking, so its payer sends it again.
+    let mut links = rows.take_table(LINKS.prefix);
+    links.retain(|key, _| kept.contains_key(&[&[TAKINGS_TABLE], &key[1..]].concat()));
+    kept.extend(links);
+    days::TABLES.into_iter().for_each(|table| kept.extend(rows.take_table(table)));
+    days::mend(&mut kept)?;
+    Ok(kept)
 }

@@ -399,20 +399,6 @@ fn a_payment_that_is_confirmed_behind_a_signed_one_is_not_taken_for_it_after_a_r
 }
 
 #[test]
-fn what_is_pending_in_a_backup_that_names_no_exchange_is_held_though_it_was_signed() {
-    let mut exchange = Exchange::new();
-    exchange.mute(handset(ANN));
-    let requests = [BEN, CAT].map(|payee| exchange.pay(ANN, payee, 800));
-    exchange.wait_s(1);
-    let mut backup = exchange.copy_disk(ANN);
-    harrow_ledger::wallet::restoring::hold_requests(&mut backup).unwrap();
-    mark_as_restored(&mut backup).unwrap();
-    exchange.settle_from(ANN, backup);
-    exchange.answer(handset(ANN), &requests[1..], &requests[..1]);
-    assert_eq!([BEN, CAT].map(|it| exchange.balance(it)), [0, 800]);
-}
-
-#[test]
 fn a_lost_handset_pays_nothing_unasked_once_its_replacement_has_called_the_balance_checked() {
     for (lost_s, is_fence_lost) in [(3600, true), (30, false)] {
         let mut exchange = Exchange::in_use();

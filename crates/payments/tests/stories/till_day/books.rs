@@ -6,12 +6,14 @@ use std::panic::catch_unwind;
 use harrow_base::disk::Disk;
 use harrow_base::{Dice, RequestId};
 use harrow_charter::Address;
-use harrow_payments::wallet::pairing::{Booking, SALES, Sums};
-use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, add_tills, has_own_past, midnight_before};
+use harrow_payments::wallet::pairing::{Booking, Sums};
+use harrow_payments::wallet::restoring::Placed;
+use harrow_payments::wallet::{Day, Novelty, PaidFor, Terms, midnight_before};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
+use super::shelves::add_backup;
 use super::{DAY_S, day_book, take, today};
 use crate::exchange::*;
 
@@ -32,17 +34,6 @@ pub fn nets(exchange: &mut Exchange) -> Vec<i128> {
     book.ended.iter().chain([&book.open]).map(Day::sums).map(|it| it.total - it.refunded).collect()
 }
 
-pub fn add_backup(exchange: &mut Exchange, backup: Disk) {
-    let (mut backup, mut disk) = (noticed(backup), exchange.copy_disk(BEN));
-    if has_own_past(&disk).unwrap() || SALES.rows(&disk).next().is_some() {
-        add_tills(&mut disk, &backup).unwrap();
-        exchange.restart_from(handset(BEN), disk);
-    } else {
-        add_tills(&mut backup, &disk).unwrap();
-        exchange.restart_from(handset(BEN), backup);
-    }
-}
-
 #[test]
 fn a_refund_that_is_pending_as_the_day_ends_is_in_the_next() {
     let mut exchange = stall();
@@ -51,41 +42,6 @@ fn a_refund_that_is_pending_as_the_day_ends_is_in_the_next() {
     end_day(&mut exchange);
     exchange.settle();
     assert_eq!(nets(&mut exchange), [1000, -400]);
-}
-
-#[test]
-fn a_backup_that_is_added_late_reopens_no_day() {
-    let mut exchange = stall();
-    take(&mut exchange, ANN, 1000);
-    end_day(&mut exchange);
-    let backup = exchange.copy_disk(BEN);
-    exchange.settle_from(BEN, Disk::new());
-    take(&mut exchange, CAT, 7);
-    end_day(&mut exchange);
-    take(&mut exchange, ANN, 30);
-    add_backup(&mut exchange, backup);
-    exchange.settle();
-    assert_eq!(nets(&mut exchange), [1000, 7, 30]);
-}
-
-#[test]
-fn what_a_backup_has_cashed_up_leaves_the_open_day_of_a_replacement_that_has_paid() {
-    for has_them_again in [false, true] {
-        let mut exchange = stall();
-        take(&mut exchange, ANN, 1300);
-        end_day(&mut exchange);
-        let backup = exchange.copy_disk(BEN);
-        exchange.restart_from(handset(BEN), Disk::new());
-        exchange.wait_s(if has_them_again { 3600 } else { 0 });
-        exchange.pay(BEN, CAT, 1);
-        for _ in 0..2 {
-            add_backup(&mut exchange, backup.clone());
-        }
-        take(&mut exchange, CAT, 7);
-        end_day(&mut exchange);
-        exchange.settle();
-        assert_eq!(nets(&mut exchange), [1300, 7, 0]);
-    }
 }
 
 #[test]
@@ -143,7 +99,8 @@ fn a_refund_that_a_lost_day_has_counted_is_not_taken_off_today() {
         exchange.wait_s(2 * DAY_S);
         assert_eq!(nets(&mut exchange), [4000, -1500, 0]);
         exchange.settle_from(BEN, noticed(backup));
-        let Sums { refunded, earlier, .. } = day_book(&mut exchange).open.sums();
+        let book = day_book(&mut exchange);
+        let Sums { refunded, earlier, .. } = book.ended.iter().chain([&book.open]).map(Day::sums).sum();
         assert_eq!((refunded, earlier), (0, -1500), "pending in the backup: {is_pending_in_backup}");
     }
 }
@@ -283,16 +240,10 @@ fn play(seed: u64, kinds: i32) {
                 exchange.restart_from(handset(BEN), restored.0);
                 (ended, has_lost_days) = (restored.1, true);
             }
-            kind @ (14 | 20)
-                if kind == 20 || has_lost_days && has_own_past(&exchange.copy_disk(BEN)) == Ok(false) =>
-            {
-                add_backup(&mut exchange, backup.0.clone());
-                // What both disks have counted goes back to the day that had it first.
-                let listed =
-                    BTreeSet::from_iter(backup.1.iter().flat_map(|day| &day.lines).map(|it| it.entry));
-                ended.iter_mut().for_each(|day| day.lines.retain(|line| !listed.contains(&line.entry)));
-                ended.retain(|day| !day.lines.is_empty());
-                ended.extend(backup.1.clone());
+            kind @ (14 | 20) if kind == 20 || has_lost_days => {
+                if let Placed::Live(_) = add_backup(&mut exchange, backup.0.clone()) {
+                    (ended, has_lost_days) = (backup.1.clone(), true);
+                }
             }
             16..19 => {
                 let taking = exchange.wallet(BEN).takings().pop();
@@ -331,7 +282,7 @@ fn play(seed: u64, kinds: i32) {
                 );
             }
         }
-        ended = book.ended;
+        ended = book.ended.into_iter().filter(|day| day.ended_on.is_some()).collect();
     }
     exchange.settle();
     exchange.wait_s(DAY_S);
@@ -360,32 +311,4 @@ fn every_payment_and_refund_is_in_one_day_and_an_ended_day_never_changes() {
     let fails = |&seed: &u64| catch_unwind(|| play(seed, kinds(seed))).is_err();
     let failed: Vec<_> = (0..112).into_par_iter().filter(fails).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
-}
-
-#[test]
-#[should_panic = "after the repeat"]
-fn a_backups_refund_of_an_earlier_taking_stays_counted_when_it_is_repeated() {
-    let refund = |exchange: &mut Exchange| {
-        let refund = purchase(BEN, ANN, 400, PaidFor::Refund(0));
-        exchange
-            .with_wallet(BEN, |it, turn| {
-                it.pay_as(turn, RequestId(4242), refund, Terms::MayBeOld, Novelty::MayBeRepeat)
-            })
-            .unwrap();
-        exchange.wait_s(600);
-    };
-    let mut exchange = stall();
-    take(&mut exchange, ANN, 1000);
-    exchange.wait_s(DAY_S);
-    exchange.settle_from(BEN, Disk::new());
-    let before = exchange.copy_disk(BEN);
-    refund(&mut exchange);
-    let after = exchange.copy_disk(BEN);
-    exchange.settle_from(BEN, noticed(before));
-    exchange.pay(BEN, CAT, 1);
-    add_backup(&mut exchange, after);
-    exchange.settle();
-    assert_eq!(nets(&mut exchange).iter().sum::<i128>(), -400);
-    refund(&mut exchange);
-    assert_eq!(nets(&mut exchange).iter().sum::<i128>(), -400, "after the repeat");
 }

@@ -2,19 +2,20 @@
 
 use harrow_base::disk::Disk;
 use harrow_payments::wallet::pairing::Cursors;
-use harrow_payments::wallet::{Tick, add_tills};
+use harrow_payments::wallet::{Tick, restoring};
 
 use super::backups::{lines, refund_first, replace_handset};
-use super::books::{add_backup, stall};
+use super::books::stall;
+use super::shelves::add_backup;
 use super::{DAY_S, day_book, take};
 use crate::exchange::*;
 
-fn cursors(exchange: &mut Exchange) -> Cursors {
+pub fn cursors(exchange: &mut Exchange) -> Cursors {
     Cursors::load(BEN, &day_book(exchange), &exchange.disks[&handset(BEN)]).unwrap()
 }
 
 /// The sums of the lines.
-fn since(exchange: &mut Exchange, cursor: Tick) -> Option<Vec<u64>> {
+pub fn since(exchange: &mut Exchange, cursor: Tick) -> Option<Vec<u64>> {
     let news = lines(exchange).into_iter().filter(|line| line.tick >= cursor);
     let mut cursors = cursors(exchange);
     cursors.recall(BEN, cursor, &exchange.disks[&handset(BEN)]).unwrap();
@@ -23,11 +24,7 @@ fn since(exchange: &mut Exchange, cursor: Tick) -> Option<Vec<u64>> {
 
 #[test]
 fn a_second_restore_keeps_the_disks_own_cursors_and_trusts_no_lost_disks() {
-    let salvaged = |disk| {
-        let mut blank = Disk::new();
-        add_tills(&mut blank, &disk).unwrap();
-        noticed(blank)
-    };
+    let salvaged = |disk| noticed(restoring::salvage(disk).unwrap());
     for restored in [noticed, salvaged] {
         let mut exchange = stall();
         take(&mut exchange, ANN, 1);
@@ -46,8 +43,8 @@ fn a_second_restore_keeps_the_disks_own_cursors_and_trusts_no_lost_disks() {
 }
 
 #[test]
-fn a_cursor_that_follows_a_refund_outlasts_an_added_backup() {
-    for has_own_past in [false, true] {
+fn a_cursor_that_follows_a_refund_outlasts_a_shelved_backup_and_is_disowned_by_a_live_one() {
+    for (has_own_past, due) in [(false, None), (true, Some(vec![5]))] {
         let mut exchange = stall();
         take(&mut exchange, ANN, 1000);
         refund_first(&mut exchange, 300);
@@ -61,7 +58,7 @@ fn a_cursor_that_follows_a_refund_outlasts_an_added_backup() {
         add_backup(&mut exchange, backup);
         exchange.settle();
         take(&mut exchange, CAT, 5);
-        given.into_iter().for_each(|it| assert_eq!(since(&mut exchange, it), Some(vec![5])));
+        given.into_iter().for_each(|it| assert_eq!(since(&mut exchange, it), due));
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A day is saved with its lines as it ends, and the open day has all that no ended one lists. So each is in exactly one day.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -11,19 +11,12 @@ use harrow_charter::{Amount, MemberId};
 use harrow_ledger::wallet::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::{cursors, midnight_before};
+use super::calendar::{ZONE_STEP_S, is_by_hand};
+use super::cursors;
 use crate::rules::Seq;
 
-/// Any two time zones are a whole number of these apart.
-const ZONE_STEP_S: u64 = 900;
-
 /// By member, and [`Day::began_on`].
-const ENDED_DAYS: Table<(MemberId, Time), Day> = Table::new(0x61);
-/// The takings in [`Day::dropped`], by member, day, and the first of those that were dropped together. Only a merge reads
-/// them, since another handset may have counted the same ones at other times.
-const DROPPED_LINES: Table<(MemberId, Time, Entry), Quarters> = Table::new(0x68);
-
-type Quarters = BTreeMap<Time, Vec<(Entry, Booking)>>;
+pub(super) const ENDED_DAYS: Table<(MemberId, Time), Day> = Table::new(0x61);
 
 /// Names a taking or a refund alike on every disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,9 +41,9 @@ pub enum Booking {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DayLine {
     pub entry: Entry,
-    /// When its money moved.
+    /// When the till learned that its money had moved, or last changed its booking.
     pub tick: Tick,
-    /// The date by radio then. A false one is replaced by its day's.
+    /// The date by radio when it came, or that of its stamp if it was made before a recovery. A false one is replaced by its day's.
     pub date: Time,
     pub booking: Booking,
 }
@@ -63,20 +56,6 @@ pub struct Sums {
     /// The earlier takings, less the earlier refunds.
     pub earlier: i128,
     pub not_trade: usize,
-}
-
-impl Sums {
-    /// `None` if they cannot have counted that taking.
-    fn without(self, taking: Self) -> Option<Self> {
-        let less = |sum: i128, part| (part == 0 || part <= sum).then(|| sum - part);
-        Some(Self {
-            count: self.count.checked_sub(taking.count)?,
-            total: less(self.total, taking.total)?,
-            earlier: less(self.earlier, taking.earlier)?,
-            not_trade: self.not_trade.checked_sub(taking.not_trade)?,
-            ..self
-        })
-    }
 }
 
 impl DayLine {
@@ -135,9 +114,9 @@ impl Day {
         (is_wanted(self.dated_on) || !self.lines.is_empty() || !self.dropped.is_empty()).then_some(self)
     }
 
-    /// Whether the stallholder ended the day before it. Otherwise it began at midnight, but for what makes its name unique.
+    /// Whether the stallholder ended the day before it.
     pub fn was_begun_by_hand(&self) -> bool {
-        self.began_on.since(midnight_before(self.began_on)).as_secs() > 0
+        is_by_hand(self.began_on)
     }
 }
 
@@ -189,101 +168,15 @@ impl Book {
     /// Leaves only the sums of these lines in their days.
     pub fn drop_lines(&mut self, writes: &mut Writes, is_dropped: impl Fn(&DayLine) -> bool) {
         for day in self.days.values_mut().filter(|day| day.lines.iter().any(&is_dropped)) {
-            let (mut quarters, mut ticks) = (Quarters::new(), Vec::new());
+            let mut ticks = Vec::new();
             for line in day.lines.extract_if(.., |line| is_dropped(line)) {
                 ticks.push(line.tick);
-                quarters.entry(line.quarter()).or_default().push((line.entry, line.booking));
                 self.bookings.remove(&line.entry);
                 let sums = day.dropped.entry(line.quarter()).or_default();
                 *sums = [*sums, line.sums()].into_iter().sum();
             }
             cursors::keep_old(self.member, &ticks, writes);
-            if let Some(&(first, _)) = quarters.values().flatten().next() {
-                DROPPED_LINES.put(writes, &(self.member, day.began_on, first), &quarters);
-            }
             ENDED_DAYS.put(writes, &(self.member, day.began_on), day);
-        }
-    }
-
-    pub fn lines(&self) -> impl Iterator<Item = &DayLine> {
-        self.days().flat_map(|day| &day.lines)
-    }
-
-    /// This and the next two ready a book for [`Self::merge`], which saves it.
-    pub fn ticks_mut(&mut self) -> impl Iterator<Item = &mut Tick> {
-        self.days.values_mut().flat_map(|day| &mut day.lines).map(|line| &mut line.tick)
-    }
-
-    /// Takes the dropped lines back out of their sums, and returns them. No day's figures change. `held_elsewhere` gives the
-    /// tick and date of one that the other disk holds.
-    pub fn list_again(
-        &mut self,
-        disk: &Disk,
-        held_elsewhere: impl Fn(Entry) -> Option<(Tick, Time)>,
-    ) -> BTreeSet<Entry> {
-        let mut listed = BTreeSet::new();
-        for ((member, began_on, _), quarters) in DROPPED_LINES.rows(disk).flatten() {
-            let Some(day) = self.days.get_mut(&began_on).filter(|_| member == self.member) else { continue };
-            for (quarter, takings) in quarters {
-                let Some(sums) = day.dropped.get_mut(&quarter) else { continue };
-                for (entry, booking) in takings {
-                    let (tick, date) = held_elsewhere(entry).unwrap_or_default();
-                    let line = DayLine { entry, tick, date, booking };
-                    let Some(rest) = sums.without(line.sums()) else { continue };
-                    *sums = rest;
-                    day.lines.push(if line.quarter() == quarter {
-                        line
-                    } else {
-                        DayLine { date: quarter, ..line }
-                    });
-                    self.bookings.insert(entry, booking);
-                    listed.insert(entry);
-                }
-            }
-        }
-        listed
-    }
-
-    pub fn give_up(&mut self, entries: &BTreeSet<Entry>) {
-        self.days.values_mut().for_each(|day| day.lines.retain(|line| !entries.contains(&line.entry)));
-        self.bookings.retain(|entry, _| !entries.contains(entry));
-    }
-
-    /// Adds the days that another disk has ended. A line that several list stays in the first that counts it.
-    pub fn merge(&mut self, disk: &Disk, writes: &mut Writes, other: Self) {
-        let listed_again = DROPPED_LINES.rows(disk).flatten().filter(|((of, ..), _)| *of == self.member);
-        listed_again.for_each(|(key, _)| DROPPED_LINES.remove(writes, &key));
-        let bookings = core::mem::take(&mut self.bookings).into_iter().chain(other.bookings);
-        let counted = BTreeSet::from_iter(bookings.filter(|it| it.1 != Booking::Earlier).map(|it| it.0));
-        let mut days = Vec::from_iter(core::mem::take(&mut self.days).into_values());
-        let mut others = Vec::from_iter(other.days.into_values());
-        for day in &mut days {
-            ENDED_DAYS.remove(writes, &(self.member, day.began_on));
-            // An upgrade ends several days at one moment.
-            let is_same = |it: &Day| (it.ended_on, it.dated_on) == (day.ended_on, day.dated_on);
-            if let Some(place) = others.iter().position(is_same) {
-                let Day { mut lines, dropped, .. } = others.remove(place);
-                // Otherwise its lines may be among this disk's sums.
-                if dropped.into_values().sum::<Sums>() == day.dropped.values().copied().sum() {
-                    day.lines.append(&mut lines);
-                }
-            }
-        }
-        days.append(&mut others);
-        days.sort_by_key(|day| (day.ended_on, day.began_on));
-        for mut day in days {
-            let (had_lines, mut listed) = (!day.lines.is_empty(), BTreeSet::new());
-            day.lines.retain(|line| {
-                (line.booking != Booking::Earlier || !counted.contains(&line.entry))
-                    && self.booking(line.entry).is_none()
-                    && listed.insert(line.entry)
-            });
-            day.lines.sort_by_key(|line| (line.tick, line.date));
-            day.dropped.retain(|_, sums| *sums != Sums::default());
-            if !had_lines || !day.lines.is_empty() || !day.dropped.is_empty() {
-                day.began_on = self.free_name(day.began_on, &[]);
-                self.add(writes, day);
-            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a till's takings and refunds are to its days.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use harrow_base::disk::{Damaged, Disk, Table, Writes};
@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::book::{Booking, DayLine, Entry};
-use super::{Days, Purse, midnight_before};
+use super::{Days, Purse};
 use crate::papers::{DAY, Order};
 use crate::rules::Seq;
 use crate::turn::Turn;
@@ -21,7 +21,6 @@ use crate::wallet::sales::Ticker;
 use crate::wallet::today::STAMP_LEAD_MAX;
 
 const REFUND_TICKS: Table<(MemberId, Source), RefundTicks> = Table::new(0x62);
-pub(super) const CARRIED_REFUNDS: Table<(MemberId, Entry), RefundTicks> = Table::new(0x65);
 /// See [`keep_bookings`].
 pub(super) const KEPT_BOOKINGS: Table<(MemberId, Entry), Booking> = Table::new(0x66);
 
@@ -46,10 +45,19 @@ pub struct RefundTicks {
 /// A refund that has moved money, or still may.
 #[derive(Clone, Copy, Debug)]
 pub struct GivenBack {
-    /// `None` while only an added backup knows of it.
-    pub source: Option<Source>,
+    pub source: Source,
     pub entry: Entry,
     pub ticks: RefundTicks,
+}
+
+/// What decides which day a line is in.
+#[derive(Clone, Copy)]
+pub(super) enum Place {
+    Tick(Tick),
+    /// It is older than the day book, and came on this date.
+    Unticked(Time),
+    /// It was made on this date, before the handset was recovered, and has come back since.
+    Recovered(Time),
 }
 
 impl Entry {
@@ -69,11 +77,7 @@ pub(super) fn rows_of<K: Ord + Serialize + DeserializeOwned, V: Serialize + Dese
 
 /// For a backup that is being restored. What came late to its open day stays counted or uncounted, whatever the restored
 /// disk comes to doubt.
-pub(in crate::wallet) fn keep_bookings(
-    member: MemberId,
-    disk: &Disk,
-    writes: &mut Writes,
-) -> Result<(), Damaged> {
+pub(super) fn keep_bookings(member: MemberId, disk: &Disk, writes: &mut Writes) -> Result<(), Damaged> {
     let Some(bookings) = late_bookings(member, disk)? else { return Ok(()) };
     for entry in rows_of(member, &KEPT_BOOKINGS, disk)?.into_keys() {
         KEPT_BOOKINGS.remove(writes, &(member, entry));
@@ -83,10 +87,7 @@ pub(in crate::wallet) fn keep_bookings(
 }
 
 /// How a disk books what came late to its open day. One that has not caught up with its account cannot say.
-pub(super) fn late_bookings(
-    member: MemberId,
-    disk: &Disk,
-) -> Result<Option<BTreeMap<Entry, Booking>>, Damaged> {
+fn late_bookings(member: MemberId, disk: &Disk) -> Result<Option<BTreeMap<Entry, Booking>>, Damaged> {
     if !restoring::has_caught_up(member, disk)? {
         return Ok(None);
     }
@@ -107,9 +108,9 @@ pub(super) fn late_bookings(
 
 /// What a till suspects, beyond what its days say.
 #[derive(Clone, Copy)]
-struct Doubts {
+pub(super) struct Doubts {
     may_lack_days: bool,
-    may_lack_refunds: bool,
+    pub may_lack_refunds: bool,
 }
 
 impl Days {
@@ -124,9 +125,26 @@ impl Days {
         let is_doubted = held.may_be_refunded
             || doubts.may_lack_refunds
             || self.may_be_in_lost_day(held.stamp.time(), held.received_on, doubts);
-        let sale = linked.and_then(LinkedOrder::sale);
-        let is_for_sale = sale.is_some_and(|it| self.sales.contains(&it)) && held.arrived > Tick::default();
-        self.booking_or(Entry::of(&held.taking), !held.is_recovered || is_for_sale || !is_doubted)
+        self.booking_or(
+            Entry::of(&held.taking),
+            !held.is_recovered || self.is_for_sale(held, linked) || !is_doubted,
+        )
+    }
+
+    fn is_for_sale(&self, held: &Held, linked: Option<&LinkedOrder>) -> bool {
+        linked.and_then(LinkedOrder::sale).is_some_and(|it| self.sales.contains(&it))
+            && held.arrived > Tick::default()
+    }
+
+    /// For a line that came at this tick and date. `made_on` is its stamp's, if a lost disk may have had it.
+    fn place(&self, tick: Tick, came_on: Time, made_on: Option<Time>) -> Place {
+        let is_unticked = tick == Tick::default();
+        let has_come_back = self.first_tick.is_some_and(|first| first <= tick || is_unticked);
+        match made_on.filter(|&it| has_come_back && it <= came_on && Some(it) < self.whole_from) {
+            Some(date) => Place::Recovered(date),
+            None if is_unticked => Place::Unticked(came_on),
+            None => Place::Tick(tick),
+        }
     }
 
     fn booking_of_refund(&self, entry: Entry, ticks: RefundTicks, is_trade: bool, doubts: Doubts) -> Booking {
@@ -138,24 +156,20 @@ impl Days {
     /// later date than that on which the till learned of it is false, and may hide any date.
     fn may_be_in_lost_day(&self, made_on: Time, learned_on: Time, doubts: Doubts) -> bool {
         let whole_from = self.whole_from.or(doubts.may_lack_days.then_some(learned_on));
-        let end = midnight_before(learned_on + STAMP_LEAD_MAX) + DAY;
-        whole_from.is_some_and(|from| !(midnight_before(from.min(learned_on))..end).contains(&made_on))
+        let date = |time| self.calendar.midnight_before(time);
+        let last = date(learned_on + STAMP_LEAD_MAX);
+        whole_from.is_some_and(|from| !(date(from.min(learned_on))..=last).contains(&date(made_on)))
     }
 }
 
 /// The places of one member's refunds.
 pub(super) struct Refunds {
     noted: BTreeMap<Source, RefundTicks>,
-    /// What a backup noted before this disk did. It holds once this wallet too knows that the refund has moved.
-    carried: BTreeMap<Entry, RefundTicks>,
 }
 
 impl Refunds {
     pub fn load(member: MemberId, disk: &Disk) -> Result<Self, Damaged> {
-        Ok(Self {
-            noted: rows_of(member, &REFUND_TICKS, disk)?,
-            carried: rows_of(member, &CARRIED_REFUNDS, disk)?,
-        })
+        Ok(Self { noted: rows_of(member, &REFUND_TICKS, disk)? })
     }
 
     fn describe<'a>(
@@ -179,15 +193,9 @@ impl Refunds {
             let key @ ((customer, amount), seq) = terms(source)?;
             let refund = Some(*alike.entry(key).and_modify(|count| *count += 1).or_insert(0));
             let entry = Entry { customer, seq, amount, refund };
-            let ticks = *ticks.moved.and(self.carried.get(&entry)).unwrap_or(ticks);
-            Some(GivenBack { source: Some(source), entry, ticks })
+            Some(GivenBack { source, entry, ticks: *ticks })
         };
-        let mut all = Vec::from_iter(noted.into_iter().filter_map(describe));
-        let known = BTreeSet::from_iter(all.iter().map(|it| it.entry));
-        let carried = self.carried.iter().filter(|(entry, _)| !known.contains(entry));
-        all.extend(carried.map(|(&entry, &ticks)| GivenBack { source: None, entry, ticks }));
-        all.sort_by_key(|it| (it.ticks.moved.is_none(), it.ticks.moved));
-        all
+        noted.into_iter().filter_map(describe).collect()
     }
 }
 
@@ -200,8 +208,7 @@ pub(super) fn moved_refunds(member: MemberId, disk: &Disk) -> Result<BTreeMap<En
         refunds.noted.entry(Source::Request(request)).or_insert(RefundTicks { asked, moved, made_on: None });
     }
     let known = refunds.describe(|it| requests.get(&it), Payer::past_orders_on(member, disk)?.iter());
-    let moved = known.into_iter().filter(|it| it.ticks.moved.is_some()).map(|it| (it.entry, it.ticks));
-    Ok(moved.chain(refunds.carried).collect())
+    Ok(known.into_iter().filter(|it| it.ticks.moved.is_some()).map(|it| (it.entry, it.ticks)).collect())
 }
 
 impl Purse {
@@ -210,7 +217,11 @@ impl Purse {
         self.note_new_refunds(turn);
         let pending = self.days.refunds.noted.iter().filter(|(_, ticks)| ticks.moved.is_none());
         for (source, mut ticks) in Vec::from_iter(pending.map(|(&source, &ticks)| (source, ticks))) {
-            if let Source::Request(request) = source {
+            if let Source::Past(seq) = source
+                && self.awaits_taking_of(seq, turn.charter)
+            {
+                continue;
+            } else if let Source::Request(request) = source {
                 let Some(keyed) = self.payer.payments().get(request).filter(|it| it.is_paid()) else {
                     continue;
                 };
@@ -222,6 +233,19 @@ impl Purse {
             ticks.moved.get_or_insert_with(|| (self.till.tick(turn), turn.date()));
             self.save_refund(turn, source, ticks);
         }
+    }
+
+    /// Another device's refund counts if its taking does, so it is in no day until the till holds that, or never will.
+    fn awaits_taking_of(&self, refund: Seq, charter: &Charter) -> bool {
+        let order = self.payer.past_payments().map(|(order, _)| order).find(|order| order.seq == refund);
+        let taking = order.and_then(|it| Some((it.payment()?.0, it.paid_for.refund_of()?)));
+        taking.filter(|&(customer, _)| charter.is_member(customer) && !self.is_guest).is_some_and(
+            |(customer, seq)| {
+                let drawer = &self.till.drawers[charter.member(customer).ward.index()];
+                let is_ruled_out = drawer.unseen() == Some(0) || drawer.held.is_in_base(customer, seq);
+                !is_ruled_out && !drawer.held.contains_key(&(customer, seq))
+            },
+        )
     }
 
     fn note_new_refunds(&mut self, turn: &mut Turn) {
@@ -253,7 +277,7 @@ impl Purse {
         let date = keyed.keyed_on.unwrap_or_else(|| turn.carrier.date(keyed.keyed_at));
         let began_on =
             self.days.recent.last().filter(|it| keyed.place >= it.payments_before).map(|it| it.began_on);
-        began_on.filter(|&it| !(it..midnight_before(it) + DAY).contains(&date)).unwrap_or(date)
+        began_on.filter(|&it| !(it..self.days.calendar.date_of_day(it) + DAY).contains(&date)).unwrap_or(date)
     }
 
     /// A request has turned out to repeat an order of this date, and has taken its place in the wallet. So it does here.
@@ -286,36 +310,51 @@ impl Purse {
         self.days.refunds.describe(|request| self.payer.payments().get(request), past)
     }
 
-    /// The lines that no ended day lists and that are wanted for their tick and date, oldest first.
-    pub(super) fn open_lines(
-        &self,
-        charter: &Charter,
-        is_wanted: impl Fn(Tick, Time) -> bool,
-    ) -> Vec<DayLine> {
-        let is_open = |entry, tick, date| is_wanted(tick, date) && self.days.book.booking(entry).is_none();
+    /// The lines that no ended day lists and that are wanted for their places, oldest first.
+    pub(super) fn list_lines(&mut self, turn: &mut Turn, is_wanted: impl Fn(Place) -> bool) -> Vec<DayLine> {
+        let mut lines = Vec::new();
+        for (mut line, is_in_doubt) in self.open_lines(turn.charter, is_wanted) {
+            if is_in_doubt {
+                line.tick = self.days.shown.tick_of(turn, &line, |turn| self.till.tick(turn));
+            }
+            lines.push(line);
+        }
+        lines.sort_by_key(|line| (line.tick, line.date));
+        lines
+    }
+
+    /// Each says whether its booking can still change.
+    fn open_lines(&self, charter: &Charter, is_wanted: impl Fn(Place) -> bool) -> Vec<(DayLine, bool)> {
+        let date_if_open = |entry, tick, came_on, made_on| {
+            let place = self.days.place(tick, came_on, made_on);
+            let date = if let Place::Recovered(date) = place { date } else { came_on };
+            (is_wanted(place) && self.days.book.booking(entry).is_none()).then_some(date)
+        };
         let mut lines = Vec::new();
         for held in self.till.drawers.iter().flat_map(|drawer| drawer.held.values()) {
-            let (entry, tick, date) = (Entry::of(&held.taking), held.arrived, held.received_on);
-            if is_open(entry, tick, date) {
-                lines.push(DayLine { entry, tick, date, booking: self.booking_of(held, charter) });
+            let (entry, tick) = (Entry::of(&held.taking), held.arrived);
+            let is_for_sale = || self.days.is_for_sale(held, self.till.links.get(entry.customer, entry.seq));
+            let made_on = (held.is_recovered && !is_for_sale()).then(|| held.stamp.time());
+            if let Some(date) = date_if_open(entry, tick, held.received_on, made_on) {
+                let line = DayLine { entry, tick, date, booking: self.booking_of(held, charter) };
+                lines.push((line, held.is_recovered || self.days.shown.has(entry)));
             }
         }
         for GivenBack { source, entry, ticks } in self.given_back() {
-            let Some((tick, date)) = ticks.moved.filter(|&(tick, date)| is_open(entry, tick, date)) else {
-                continue;
-            };
+            let dated = |(tick, came_on)| Some((tick, date_if_open(entry, tick, came_on, ticks.made_on)?));
+            let Some((tick, date)) = ticks.moved.and_then(dated) else { continue };
             // Another device's refund counts if its taking does.
             let is_own = |request| {
                 self.payer.payments().get(request).is_some_and(|it| it.binding != Binding::FirstTry)
             };
-            let is_trade = matches!(source, Some(Source::Request(it)) if is_own(it))
-                || matches!((source, ticks.made_on), (Some(Source::Past(_)) | None, None))
+            let is_trade = matches!(source, Source::Request(it) if is_own(it))
+                || matches!((source, ticks.made_on), (Source::Past(_), None))
                 || (self.till.held(entry.customer, entry.seq))
                     .is_some_and(|it| self.booking_of(it, charter) == Booking::Counted);
             let booking = self.days.booking_of_refund(entry, ticks, is_trade, self.doubts());
-            lines.extend(charter.is_member(entry.customer).then_some(DayLine { entry, tick, date, booking }));
+            let line = (DayLine { entry, tick, date, booking }, ticks.made_on.is_some());
+            lines.extend(charter.is_member(entry.customer).then_some(line));
         }
-        lines.sort_by_key(|line| (line.tick, line.date));
         lines
     }
 
@@ -334,7 +373,7 @@ impl Purse {
         })
     }
 
-    fn doubts(&self) -> Doubts {
+    pub(super) fn doubts(&self) -> Doubts {
         let may_lack_refunds = self.days.has_started_behind && self.payer.is_unfenced();
         Doubts { may_lack_days: self.may_lack_days(), may_lack_refunds }
     }
