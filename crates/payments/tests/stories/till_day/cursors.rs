@@ -44,7 +44,7 @@ fn a_second_restore_keeps_the_disks_own_cursors_and_trusts_no_lost_disks() {
 
 #[test]
 fn a_cursor_that_follows_a_refund_outlasts_a_shelved_backup_and_is_disowned_by_a_live_one() {
-    for (has_own_past, due) in [(false, None), (true, Some(vec![5]))] {
+    for (has_own_past, due) in [(false, [None, None]), (true, [Some(vec![300, 5]), Some(vec![5])])] {
         let mut exchange = stall();
         take(&mut exchange, ANN, 1000);
         refund_first(&mut exchange, 300);
@@ -58,7 +58,7 @@ fn a_cursor_that_follows_a_refund_outlasts_a_shelved_backup_and_is_disowned_by_a
         add_backup(&mut exchange, backup);
         exchange.settle();
         take(&mut exchange, CAT, 5);
-        given.into_iter().for_each(|it| assert_eq!(since(&mut exchange, it), due));
+        assert_eq!(Vec::from_iter(given.into_iter().map(|it| since(&mut exchange, it))), due);
     }
 }
 
@@ -78,6 +78,7 @@ fn an_added_backup_lists_nothing_again_though_the_clock_is_a_day_behind() {
         let cursor = cursors(&mut exchange).latest();
         add_backup(&mut exchange, backup);
         assert_eq!(since(&mut exchange, cursor), due);
+        exchange.settle();
         let cursor = cursors(&mut exchange).latest();
         take(&mut exchange, CAT, 7);
         assert_eq!(since(&mut exchange, cursor), Some(vec![7]));
