@@ -255,8 +255,7 @@ def texts_arrive_in_order(history):
     first, last = ({words(request.sent): getattr(request, it) for request in history.texts.values()} for it in ("began", "last_began"))
     for row, text, held in inboxes(history):
         ahead = [it[2][:40] for it, number in held.items() if it[:2] == words(text)[:2] and number < text["number"] and first.get(it, 0) > last.get(words(text), 0)]
-        told = ", marked as unordered," if text.get("unordered") else ""
-        yield not ahead, ahead and f"{row['node']} stored {text['body'][:40]!r}{told} after {ahead}, which was written later ({disks(history, text['sender'])})"
+        yield not ahead, ahead and f"{row['node']} stored {text['body'][:40]!r} after {ahead}, which was written later ({disks(history, text['sender'])})"
 
 
 def is_rightly_overtaken(history, text, at):

@@ -114,9 +114,8 @@ def writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image):
     copy = ann.copy_disk()
     overtakes(valley, ann, bob, "second: not at noon after all", arrived=1)
     puts_back(ann, copy, as_image)
-    valley.wait_for(lambda: len(bob.listed("inbox")) == 2, hours=6)
-    shown = [(text["body"], text.get("unordered")) for text in bob.listed("inbox")]
-    valley.expect("T4", "the old text arrives, and says so", shown, [("second: not at noon after all", False), ("first: meet me at noon", True)])
+    valley.wait_for(lambda: ann.find("texts", overtaken=True), hours=6)
+    valley.expect("T3", "the old text stays with its writer", [text["body"] for text in bob.listed("inbox")], ["second: not at noon after all"])
 
 
 @story
@@ -126,7 +125,6 @@ def texts_from_a_blank_handset_and_then_an_old_disk(valley, ann, bob):
 
 @story
 def texts_from_a_blank_handset_and_then_an_old_image(valley, ann, bob):
-    """This is what is left of bug 38."""
     writes_from_a_blank_handset_and_goes_back(valley, ann, bob, as_image=True)
 
 

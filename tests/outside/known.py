@@ -6,14 +6,7 @@ Each is tied to the plays that stage it, and to the very case, so that it excuse
 import re
 
 # Patterns for the whole of the play's name, the promise, and the breach's text.
-KNOWN = [
-    # Bug 38.
-    (
-        "texts_from_a_blank_handset_and_then_an_old_(disk|image)",
-        "T3",
-        r"bob stored 'first: meet me at noon', marked as unordered, after \['second: not at noon after all'\], which was written later \([^()]*\)",
-    ),
-]
+KNOWN: list[tuple[str, str, str]] = []
 
 
 def is_known(play, promise, breach):

@@ -56,6 +56,8 @@ class Valley:
         self.is_over, self.ids, self.date_shift_s, self.air = threading.Event(), itertools.count(1000), 0, None
         # The ids of the payments that their members have made again on another handset.
         self.made_again = set()
+        # By sender and recipient, in order.
+        self.texts_written = {}
         self.words, self.founded, self.untaps = {}, root / "plan" / "founded", []
         self.found(places, members, room)
         homes = {member.name: member.household or member.name for member in members}
@@ -534,6 +536,7 @@ class Handset(Node):
         """The member confirms each held payment, but for one that they have made again or a refund that the till may have made."""
         with self.talking:
             for member in self.members:
+                self.confirm_held_texts(member)
                 for held in [it for it in self.shown.get((member, "/v1/payments"), []) if it["waiting"] == "confirmation"]:
                     path = f"/v1/payments/{held['id']}"
                     if (self.ask("GET", path, member=member, quietly=True) or {}).get("waiting") != "confirmation":
@@ -541,6 +544,15 @@ class Handset(Node):
                     self.status = None
                     if held["id"] in self.valley.made_again or (not self.ask("POST", f"{path}/confirm", {}, member) and self.status == 422):
                         self.ask("POST", f"{path}/release", {}, member)
+
+    def confirm_held_texts(self, member):
+        """The member still means a held text, unless they have since written to its reader from a disk that lacked it."""
+        texts = self.shown.get((member, "/v1/texts"), [])
+        for held in [it for it in texts if it.get("held")]:
+            written = self.valley.texts_written.get((member, held["recipient"]), [])
+            later = written[written.index(held["id"]) :] if held["id"] in written else []
+            if set(later) <= {it["id"] for it in texts}:
+                self.ask("POST", f"/v1/texts/{held['id']}/confirm", {}, member)
 
     def look(self, fully=False):
         """Reads the account, and the lists and the feed if there may be news. Returns whether it answered."""
@@ -588,7 +600,9 @@ class Handset(Node):
 
     def text(self, recipient, body, member=None):
         member = member or self.members[0]
-        return self.key_in("/v1/texts", member, sender=member, recipient=recipient, body=body)
+        id = self.key_in("/v1/texts", member, sender=member, recipient=recipient, body=body)
+        self.valley.texts_written.setdefault((member, recipient), []).append(id)
+        return id
 
     def sell(self, amount, member=None, **more):
         member = member or self.members[0]

@@ -97,7 +97,7 @@ pub struct Station {
     pub backup: Disk,
     /// What its members will key in once it is back.
     pub waiting: VecDeque<Request>,
-    /// The texts that were keyed in before it was destroyed.
+    /// The texts that its members leave held, such as those that were keyed in before it was destroyed.
     pub old_texts: Vec<harrow_base::RequestId>,
     /// When the machine wants waking.
     pub due: Option<Time>,

@@ -173,6 +173,9 @@ impl<W: Watcher> Simulation<'_, W> {
         let Some(Machine::Handset(handset)) = station.running() else { return };
         let request = Request::ConfirmText(held);
         handset.handle_request(clock, request.clone()).expect("any text can be confirmed");
+        // No word of the member's frees the texts of a key that has been retired.
+        let is_still_held = handset.post().is_some_and(|post| post.held().any(|it| it == held));
+        station.old_texts.extend(is_still_held.then_some(held));
         station.record(clock, |_| Entry::Request { request, waited: None });
         self.drive(id);
     }
