@@ -1,3 +1,5 @@
+pub(crate) mod zone;
+
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 

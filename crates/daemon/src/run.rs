@@ -18,6 +18,7 @@ use harrow_radio::kiss::{Modem, Port};
 use harrow_radio::semtech::Concentrator;
 use tokio::sync::Notify;
 
+use crate::clock::zone;
 use crate::driver::{Driver, Handle, say};
 use crate::folder::entropy;
 use crate::pins::Pins;
@@ -119,7 +120,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
             first.clone()
         })
     };
-    let holdings_then = holdings.clone();
+    let (holdings_then, home, clock) = (holdings.clone(), folder.clone(), settings.clock);
     let fetcher = move |disk: &Disk, now| {
         let Holdings { charter, owner, .. } = holdings_then();
         Fetcher::new(boot(&Arc::new(Atlas::new(charter)), disk, Start::Restart, now), owner)
@@ -132,6 +133,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
         move |disk, start, now| {
             let Holdings { charter, owner, steward } = holdings();
             let mut handset = Handset::new(boot(&Arc::new(Atlas::new(charter)), disk, start, now), owner)?;
+            handset.keep_calendar(&zone::calendar(&home, &clock));
             handset.keep_amendments(now, disk)?;
             steward.into_iter().try_for_each(|secret| handset.open_desk(now, secret, disk, start))?;
             Ok(handset)
@@ -145,7 +147,7 @@ pub fn run_handset(folder: &Folder) -> Result<()> {
     );
     crate::radio_watch::start(handle.clone(), cure)?;
     crate::retired_keys::watch(folder.clone(), handle.clone())?;
-    let (clock, pins) = (settings.clock, Pins::load(folder)?.into());
+    let pins = Pins::load(folder)?.into();
     let household = api::Household {
         handle,
         charter: charter.into(),

@@ -22,8 +22,6 @@ use crate::{latest_charter, mark_as_restored};
 /// The tables of `steward/src/gossip.rs`.
 pub const AMENDMENTS: u8 = 0x70;
 const WITHHELD: u8 = 0x77;
-/// That of `post/src/store.rs`, whose keys begin with the writer.
-const OUTBOX: u8 = 0x30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Unit {
@@ -163,9 +161,7 @@ pub fn add_backup(
     mut backup: Disk,
     may_be_live: bool,
 ) -> Result<Vec<(MemberId, Placed)>, Damaged> {
-    // A text that the backup has too came with an earlier try at restoring it.
-    let written = disk.iter_from(&[OUTBOX]).take_while(|(key, _)| key[0] == OUTBOX);
-    let writers = post::owners(&written.filter(|&(key, value)| backup.get(key) != Some(value)).collect())?;
+    let writers = post::writers_beside(disk, &backup)?;
     let may_be_live = |member| may_be_live && !writers.contains(&member);
     let place = |member| {
         let next_seq = next_number(member, &backup)?;

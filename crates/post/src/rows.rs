@@ -57,6 +57,17 @@ pub fn owners(disk: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
     writers.chain(INBOX.rows(disk).map(|row| row.map(|(_, stored)| stored.pair.own))).collect()
 }
 
+/// The members who have written a text on this disk that neither this backup has, nor an earlier one has brought.
+pub fn writers_beside(disk: &Disk, backup: &Disk) -> Result<BTreeSet<MemberId>, Damaged> {
+    let is_new = |&(key, value): &(&[u8], &[u8])| backup.get(key) != Some(value);
+    let rows = disk
+        .iter_from(&[OUTBOX.prefix])
+        .filter(is_new)
+        .map_while(|(key, it)| OUTBOX.read(key, it).transpose());
+    let own = rows.filter(|row| !row.as_ref().is_ok_and(|(_, written)| written.block.is_some()));
+    own.map(|row| row.map(|((pair, _), _)| pair.own)).collect()
+}
+
 /// Those of all the sent texts.
 fn ids(disk: &Disk) -> Result<BTreeSet<RequestId>, Damaged> {
     let aside = SET_ASIDE.rows(disk).map(|row| Ok(row?.1.written.request));

@@ -12,13 +12,14 @@ use harrow_base::{Duration, Time};
 use harrow_charter::MemberId;
 use harrow_charter::stewardship::Membership;
 use harrow_ledger::papers::Order;
+use harrow_ledger::wallet::Held;
 use harrow_node::pairing::{Booking, Entry, Source};
 use harrow_node::{Handset, Notice, Outcome, Payment, Taking, Waiting};
 use serde::{Deserialize, Serialize};
 
 use super::backups::shelves;
 use super::forms::{State, made_s};
-use super::till::{Listing, Period, load_till};
+use super::till::{Listing, Period, load_till, times_made};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
 use crate::statement::{Kind, Line, Statement, newest_first};
@@ -171,7 +172,7 @@ async fn statement(
     listing: Result<Query<Listing>, QueryRejection>,
 ) -> Result<Statement, Problem> {
     let Query(listing) = listing?;
-    let (own, span_s) = (caller.own("member", listing.member.as_deref())?, listing.span_s(&caller.clock)?);
+    let (own, span_s) = (caller.own("member", listing.member.as_deref())?, listing.span_s(caller)?);
     shelves::ask(caller, own, listing.shelf, move |mut turn| draw_up(&mut turn, own, &listing, span_s)).await
 }
 
@@ -216,7 +217,12 @@ fn draw_up(
             && (finds(with) || of_sale.contains(&(with, seq)))
     };
     let refunded_by = |source| refunds.get(&source).map(|it| it.entry.seq);
-    takings.retain(|it| is_wanted(it.taking.payer, Some(it.taking.seq), it.taking.received_at.as_secs_f64()));
+    // A date has the lines that bear it. `since_s` goes by arrival, so that whoever follows by it misses none.
+    let made = if listing.date.is_some() { times_made(turn, own)? } else { BTreeMap::new() };
+    takings.retain(|Held { taking: it, .. }| {
+        let at_s = made.get(&(it.payer, it.seq)).copied().unwrap_or(it.received_at.as_secs_f64());
+        is_wanted(it.payer, Some(it.seq), at_s)
+    });
     payments.retain(|it| {
         is_wanted(it.purchase.payee, refunded_by(Source::Request(it.request)), it.keyed_at.as_secs_f64())
     });
@@ -291,7 +297,7 @@ fn draw_up(
 
 async fn csv(caller: Caller, listing: Result<Query<Listing>, QueryRejection>) -> Result<String, Problem> {
     let listing = listing?;
-    let (zone, is_tills) = (listing.zone()?, listing.is_tills());
+    let (zone, is_tills) = (listing.zone(&caller)?, listing.is_tills());
     Ok(statement(&caller, Ok(listing)).await?.to_csv(&caller.clock, &zone, is_tills))
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::Query;
-use axum::extract::rejection::QueryRejection;
+use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -19,14 +19,14 @@ use harrow_node::pairing::{Booking, DayLine, SALES, Sale, Sums, TABLE, Till};
 use harrow_node::{Handset, SaleNumber};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use self::period::refund_times;
 pub(super) use self::period::{Period, reading_s};
 use super::backups::shelves;
 use super::forms::{self, SaleForms, ServerTotal};
 use super::{Caller, Household, Problem, Reply};
-use crate::Clock;
+use crate::clock::zone;
 use crate::driver::Turn;
 use crate::names::folded;
 
@@ -59,17 +59,17 @@ impl Listing {
         self.till || self.today || self.day.is_some()
     }
 
-    pub fn zone(&self) -> Result<TimeZone, Problem> {
-        zone_named(self.zone.as_deref())
+    pub fn zone(&self, caller: &Caller) -> Result<TimeZone, Problem> {
+        zone_named(caller, self.zone.as_deref())
     }
 
     /// The readings of the handset's clock that `date` or `since_s` asks for.
-    pub fn span_s(&self, clock: &Clock) -> Result<Option<Range<f64>>, Problem> {
+    pub fn span_s(&self, caller: &Caller) -> Result<Option<Range<f64>>, Problem> {
         if self.since_s.is_some_and(|since_s| !since_s.is_finite()) {
             return Err(Problem::invalid("since_s: give a number of seconds"));
         }
         let Some(date) = &self.date else { return Ok(self.since_s.map(|since_s| since_s..f64::INFINITY)) };
-        let zone = self.zone()?;
+        let (zone, clock) = (self.zone(caller)?, caller.clock);
         let start_s = |date: Date| {
             let unix = zone.to_timestamp(date.into())?.as_duration();
             Ok::<_, jiff::Error>(clock.at(unix.try_into().unwrap_or_default()).as_secs_f64())
@@ -97,6 +97,7 @@ pub fn routes() -> Router<Arc<Household>> {
     Router::new()
         .route("/v1/till", get(async |caller, listing| till(caller, listing, false).await))
         .route("/v1/till/end-day", post(async |caller, listing| till(caller, listing, true).await))
+        .route("/v1/zone", post(set_zone))
         .merge(super::sales::routes())
         .merge(super::refunds::routes())
 }
@@ -153,7 +154,7 @@ async fn till(
 ) -> Reply<forms::Till> {
     let Query(listing) = listing?;
     let (own, sells_only) = (caller.own("member", listing.member.as_deref())?, sells_only(&caller));
-    let span_s = listing.span_s(&caller.clock)?;
+    let span_s = listing.span_s(&caller)?;
     if sells_only && (listing.date.is_some() || listing.day.is_some() || listing.shelf.is_some()) {
         let sentence = "this phone may only sell: ask the stallholder about other days";
         return Err(Problem(StatusCode::FORBIDDEN, sentence.into()));
@@ -232,8 +233,37 @@ fn list_trade(
     })
 }
 
-/// The handset's own, unless a request names another.
-pub(super) fn zone_named(name: Option<&str>) -> Result<TimeZone, Problem> {
-    let zone = name.map_or_else(|| Ok(TimeZone::system()), TimeZone::get);
+/// The valley's, unless a request names another.
+pub(super) fn zone_named(caller: &Caller, name: Option<&str>) -> Result<TimeZone, Problem> {
+    let zone = name.map_or_else(|| Ok(zone::of(&caller.folder)), TimeZone::get);
     zone.map_err(|_| Problem::invalid("zone: there is no such time zone: give a name like Europe/London"))
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct Zone {
+    zone: String,
+}
+
+/// The answer is the zone that is kept, which may be an earlier one.
+async fn set_zone(caller: Caller, form: Result<Json<Zone>, JsonRejection>) -> Reply<Zone> {
+    let (given, clock) = (zone_named(&caller, Some(&form?.zone))?, caller.clock);
+    // On the node's thread, so that two phones take turns.
+    let keep = move |turn: Turn<Handset>| {
+        zone::keep(turn.folder, &clock, &given)?;
+        turn.node.keep_calendar(&zone::calendar(turn.folder, &clock));
+        Ok(Json(Zone { zone: zone::of(turn.folder).iana_name().unwrap_or_default().into() }))
+    };
+    caller.handle.ask(keep).await?
+}
+
+/// When each of the member's takings that reached the handset late was made, as the statement shows it.
+pub(super) fn times_made(
+    turn: &Turn<Handset>,
+    own: MemberId,
+) -> Result<BTreeMap<(MemberId, u32), f64>, Problem> {
+    let late = load_till(turn, own, |held| held.is_recovered)?.paid.into_iter();
+    Ok(late
+        .filter_map(|it| Some(((it.taking.payer, it.taking.seq), forms::made_s(turn.node, &it)?)))
+        .collect())
 }

@@ -36,7 +36,7 @@ const HANDSET: Table = &[
     (OwnPin, "GET", "account balances statement statement.csv payments payments/{id} takings receipt"),
     (OwnPin, "GET", "inbox inbox/changes texts texts/changes muted recent member feed notices witnesses"),
     (OwnPin, "GET", "backup shelves charter phones upgrade"),
-    (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day"),
+    (OwnPin, "POST", "payments payments/{id}/release payments/{id}/confirm refunds till/end-day zone"),
     (OwnPin, "POST", "texts texts/{id}/confirm texts/move muted account/check witnesses/call"),
     (OwnPin, "POST", "backup loss/dismiss phones/invitation phones/{number}/unpair upgrade"),
     (StewardsPin, "GET", "steward steward/members steward/members.csv steward/expected steward/relays"),

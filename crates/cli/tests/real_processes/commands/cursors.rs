@@ -62,7 +62,7 @@ fn a_till_lists_nothing_since_a_tick_of_a_lost_disk_and_shows_that() {
 }
 
 #[test]
-fn a_recovered_tills_own_tick_outlasts_an_added_backup() {
+fn a_recovered_tills_own_tick_lists_nothing_again_once_a_backup_has_become_live() {
     let valley = Valley::start();
     valley.pay_m2("10");
     let backup = valley.folder("backup");
@@ -74,7 +74,9 @@ fn a_recovered_tills_own_tick_outlasts_an_added_backup() {
     let _: Value = block_on(client.visit().upload("/v1/backup", fs::read(backup).unwrap())).unwrap();
     let since = || valley.get("old", &format!("/v1/till?since_tick={tick}"));
     eventually("it answers", || !since().is_null());
-    assert_eq!((&since()["next_tick"], &since()["total"]), (&tick, &0.into()));
+    assert!(since()["next_tick"].as_u64() < tick.as_u64(), "it is not said to be a replaced disk's");
+    let gained = valley.get("old", &format!("/v1/till?since_tick={}", since()["first_tick"]));
+    assert_eq!((&since()["total"], &gained["total"]), (&0.into(), &0.into()));
 }
 
 #[test]

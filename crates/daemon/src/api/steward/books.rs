@@ -14,12 +14,12 @@ use harrow_node::Handset;
 use harrow_steward::Desk;
 use harrow_steward::desk::{AUDITS, Audit, Books, PERIODS, RECORD_TABLES, TaskError};
 use jiff::civil::Date;
-use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::{Steward, check_is, problem};
 use crate::api::till::zone_named;
 use crate::api::{Caller, Household, Problem, Reply};
+use crate::clock::zone;
 use crate::driver::Turn;
 use crate::journal::{Dates, journal};
 use crate::statement::{inert, local_time, sheet};
@@ -75,7 +75,7 @@ async fn list(caller: Caller) -> Reply<Vec<Kept>> {
     let summary = |(number, audit): (u32, Audit)| Kept {
         number,
         as_of_s: audit.as_of.as_secs_f64(),
-        as_of: local_time(&caller.clock, &TimeZone::system(), audit.as_of.as_secs_f64()),
+        as_of: local_time(&caller.clock, &zone::of(&caller.folder), audit.as_of.as_secs_f64()),
         payments: audit.payments.len(),
         complete: audit.is_complete,
         in_order: audit.is_in_order(),
@@ -87,7 +87,7 @@ async fn export(caller: Caller, choice: Result<Query<Choice>, QueryRejection>) -
     let mut audits = kept(&caller).await?;
     let Query(Choice { number, zone, from, to }) = choice?;
     let dates = Dates { from: date("from", from)?, to: date("to", to)? };
-    let zone = zone_named(zone.as_deref())?;
+    let zone = zone_named(&caller, zone.as_deref())?;
     let audit = match number {
         Some(number) => audits.remove(&number).ok_or(Problem(
             StatusCode::NOT_FOUND,
@@ -114,8 +114,8 @@ fn date(field: &str, typed: Option<String>) -> Result<Option<Date>, Problem> {
 /// Balances are those of the last complete audit. A cell is empty where no audit has shown its value.
 async fn members(steward: Steward) -> Result<String, Problem> {
     let (audit, clock) = (kept(&steward.0).await?.into_values().rfind(|it| it.is_complete), steward.0.clock);
+    let zone = zone::of(&steward.0.folder);
     let write = move |desk: &Desk, charter: &Charter, _| {
-        let zone = TimeZone::system();
         // Without the balances that wait for their members, the rest would not sum to zero.
         let audited = audit.iter().flat_map(|it| &it.balances).filter(|it| *it.1 != 0).map(|it| *it.0);
         let waiting = audited
