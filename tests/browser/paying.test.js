@@ -11,7 +11,7 @@ test("a member picks a name, mends a slip, and pays once however often they tap"
   await ada.getByLabel("Amount").fill("12.505");
   await ada.getByLabel("Note").fill("cheddar");
   await press(ada, "Continue");
-  await expect(problem(ada)).toHaveText("Write the amount in digits, with at most two after the point, like 12.50.");
+  await expect(problem(ada)).toHaveText("Write the amount in digits, with at most two after the point and no mark between the thousands, like 1250.50.");
   await expect(ada.getByLabel("Note")).toHaveValue("cheddar");
   await inspect(ada, "amount");
   await ada.getByLabel("Amount").fill("12,5");

@@ -1,8 +1,6 @@
 // A page that has missed an answer, or has stood open, goes by what the handset holds now.
 
-import { expect, heading, press, problem, test } from "./valley.js";
-
-const loseAnswer = (page, path) => page.route(`**${path}`, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+import { expect, heading, loseAnswer, press, problem, test } from "./valley.js";
 
 test("the same words are a new text once the conversation has shown the try whose answer was lost", async ({ valley }) => {
   const ada = await valley.open("Ada", "chat?name=Bruno");
@@ -14,7 +12,7 @@ test("the same words are a new text once the conversation has shown the try whos
   await ada.getByLabel("Message").fill("Yes");
   await press(ada, "Send");
   await expect(ada.getByLabel("Message")).toHaveValue("");
-  expect((await valley.api("Ada", "/v1/texts")).body).toHaveLength(2);
+  await expect.poll(async () => (await valley.api("Ada", "/v1/texts")).body).toHaveLength(2);
 });
 
 test("a tab that stands open warns of a payment that was made since, and a tap before that pays nothing", async ({ valley }) => {

@@ -20,7 +20,7 @@ test("a sale shows its tip, its second payment and its part refunds", async ({ v
     await expect(heading(bruno, "Paid")).toBeVisible();
     await tab(bruno, "Till");
   };
-  await refund("3.20", "0.20");
+  await refund("0.20", "0.20");
   await expect(today(bruno).getByRole("list", { name: "Paid" }).getByRole("listitem")).toContainText("0.20 refunded");
   await refund("3.00", "0.20");
   await expect(today(bruno)).toContainText("less 0.40 refunded2.80");

@@ -98,6 +98,16 @@ export const tab = (page, name) => page.getByRole("navigation").getByRole("link"
 export const heading = (page, name) => page.getByRole("heading", { name, exact: true });
 export const problem = (page) => page.locator(".problem:not(:empty)");
 
+/** The next POST to that path is done, and its answer never comes. */
+export async function loseAnswer(page, path) {
+  let isLost = false;
+  await page.route(`**${path}`, (route) => {
+    if (isLost || route.request().method() !== "POST") return route.fallback();
+    isLost = true;
+    return route.fetch().then(() => route.abort());
+  });
+}
+
 /** From any page, up to the step that asks whether the member is sure. */
 export async function preparePayment(page, payee, amount, note = "") {
   await tab(page, "Pay");

@@ -54,17 +54,43 @@ pub fn spelling(name: &str) -> String {
     Vec::from_iter(name.split_whitespace()).join(" ").nfd().collect::<String>().to_lowercase()
 }
 
-/// As it is compared in a search: without capitals, accents or extra spaces.
-pub fn folded(name: &str) -> String {
-    let words = Vec::from_iter(name.split_whitespace()).join(" ");
-    words.nfd().filter(|&it| !is_combining_mark(it)).flat_map(char::to_lowercase).collect()
-}
-
 /// As it is compared to find what someone may have meant: its letters and digits, without capitals or accents.
 pub fn letters(name: &str) -> String {
     // Unicode counts some apostrophes, such as “ʼ”, as letters.
-    let is_letter = |it: &char| it.is_alphanumeric() && !('\u{2b0}'..='\u{2ff}').contains(it);
-    folded(name).chars().filter(is_letter).collect()
+    let is_letter =
+        |&it: &char| it.is_alphanumeric() && !is_combining_mark(it) && !('\u{2b0}'..='\u{2ff}').contains(&it);
+    name.nfd().filter(is_letter).flat_map(char::to_lowercase).collect()
+}
+
+pub use self::letters as folded;
+
+/// How well a name fits what was typed, best first. The pages go by the same rule, in `names.js`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fit {
+    Exact,
+    /// But for its capitals and gaps.
+    Spelling,
+    /// But for its accents and punctuation too.
+    Letters,
+    Beginning,
+    Part,
+}
+
+/// Those whose name has what was typed. If any name was typed whole, only the best of those.
+pub fn search<'a, T>(all: impl Iterator<Item = (T, &'a str)>, typed: &str) -> Vec<(Fit, T, &'a str)> {
+    let (spelt, wanted) = (spelling(typed), letters(typed));
+    let fit = |name: &str| match letters(name) {
+        _ if name == typed.trim() => Some(Fit::Exact),
+        own if own == wanted => Some(if spelling(name) == spelt { Fit::Spelling } else { Fit::Letters }),
+        own if own.starts_with(&wanted) => Some(Fit::Beginning),
+        own => own.contains(&wanted).then_some(Fit::Part),
+    };
+    let mut found = Vec::from_iter(all.filter_map(|(one, name)| Some((fit(name)?, one, name))));
+    found.sort_by_key(|&(fit, _, name)| (fit, name.len()));
+    if let Some(&(best, ..)) = found.first().filter(|it| it.0 <= Fit::Letters) {
+        found.retain(|it| it.0 == best);
+    }
+    found
 }
 
 /// Two names that have one of these in common may be one person's, typed in two ways.
@@ -85,4 +111,21 @@ fn readings(name: &str) -> [String; 2] {
 
 fn sets_direction(letter: char) -> bool {
     matches!(letter, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+#[test]
+fn the_exact_name_wins() {
+    let names = ["Joanna", "Anna Lee", "Anna", "Ánna", "Åsa", "Asab", "Niall O'Dwyer"];
+    for (typed, expected) in [
+        ("Ánna", &["Ánna"][..]),
+        (" anna ", &["Anna"]),
+        ("A\u{301}nna", &["Ánna"]),
+        ("asa", &["Åsa"]),
+        ("ann", &["Anna", "Ánna", "Anna Lee", "Joanna"]),
+        ("O’Dw", &["Niall O'Dwyer"]),
+        ("Zed", &[]),
+    ] {
+        let found = search(names.into_iter().map(|name| ((), name)), typed);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.2)), expected, "{typed}");
+    }
 }

@@ -41,7 +41,8 @@ impl Server {
 
     /// Serves until `until` is done.
     pub fn serve(&self, routes: Router, until: impl Future<Output = ()>) -> Result<()> {
-        let local = api::guarded(routes.clone(), self.local.local_addr()?, &self.pairing.folder.token()?);
+        let folder = &self.pairing.folder;
+        let local = api::guarded(routes.clone(), self.local.local_addr()?, &folder.token()?, folder.path());
         let mut doors = vec![(&self.local, local, None)];
         if let Some(wifi::Sockets { pages, identity, plain }) = &self.wifi {
             let (tls, host) =

@@ -6,7 +6,8 @@ async fn the_api_admits_only_its_own_machine_and_site_with_the_token() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let own = listener.local_addr().unwrap();
     let routes = axum::Router::new().route("/v1/secret", axum::routing::get(async || "yes"));
-    let routes = harrow_daemon::api::guarded(routes, own, "sesame");
+    let folder = tempfile::tempdir().unwrap();
+    let routes = harrow_daemon::api::guarded(routes, own, "sesame", folder.path());
     tokio::spawn(async { axum::serve(listener, routes).await });
 
     let (token, port) = ("Authorization: Bearer sesame", own.port());

@@ -6,7 +6,7 @@ mod trade;
 mod valley;
 
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -27,6 +27,7 @@ pub struct Options {
 /// Dropping it, and the runtime, kills every process that it started.
 pub struct Demo {
     live: Arc<Live>,
+    folder: PathBuf,
     listener: TcpListener,
     token: String,
     link: String,
@@ -53,7 +54,7 @@ impl Demo {
         }
         let token = format!("{:032x}", rand::random::<u128>());
         let link = format!("http://{}/#token={token}", listener.local_addr()?);
-        Ok(Self { live, listener, token, link, is_quiet: options.is_quiet })
+        Ok(Self { live, folder: folder.into(), listener, token, link, is_quiet: options.is_quiet })
     }
 
     pub fn link(&self) -> &str {
@@ -66,8 +67,12 @@ impl Demo {
 
     /// Returns only if something has failed.
     pub async fn run(self) -> Result<()> {
-        let routes =
-            api::guarded(controls::routes(self.live.clone()), self.listener.local_addr()?, &self.token);
+        let routes = api::guarded(
+            controls::routes(self.live.clone()),
+            self.listener.local_addr()?,
+            &self.token,
+            &self.folder,
+        );
         tokio::select! {
             served = axum::serve(self.listener, routes).into_future() => Ok(served?),
             death = self.live.death() => Err(death),

@@ -50,13 +50,13 @@ pub async fn serve(folder: PathBuf, speed: f64, ready: impl FnOnce(&str)) -> Res
         .with_state(folder.clone())
         .merge(harrow_pages::routes("founding"));
     #[cfg(feature = "rehearsal")]
-    let routes = routes.merge(rehearsing::routes(folder, speed));
+    let routes = routes.merge(rehearsing::routes(folder.clone(), speed));
 
     let (listener, token) =
         (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, hex::encode(&entropy()[..16]));
     let address = listener.local_addr()?;
     ready(&format!("http://{address}/#token={token}"));
-    Ok(axum::serve(listener, api::guarded(routes, address, &token)).await?)
+    Ok(axum::serve(listener, api::guarded(routes, address, &token, &folder)).await?)
 }
 
 /// For work that takes seconds in a large valley.

@@ -2,6 +2,7 @@
 //! one, and the `Host` and `Origin` checks other web sites, even one whose name resolves to 127.0.0.1.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
@@ -11,6 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 
 use super::Problem;
+use super::idempotency::idempotent;
 
 /// Room for the longest text with every byte escaped.
 const BODY_BYTES_MAX: usize = 16 << 10;
@@ -21,18 +23,17 @@ struct Guard {
     token: blake3::Hash,
 }
 
-pub fn guarded(routes: Router, address: SocketAddr, token: &str) -> Router {
+/// `folder` keeps what makes a request safe to repeat.
+pub fn guarded(routes: Router, address: SocketAddr, token: &str, folder: &Path) -> Router {
     let hosts = [address.to_string(), format!("localhost:{}", address.port())];
     let guard = Arc::new(Guard { hosts, token: blake3::hash(token.as_bytes()) });
-    complete(routes).layer(from_fn_with_state(guard, admit))
+    complete(routes, folder).layer(from_fn_with_state(guard, admit))
 }
 
-/// Adds the answers to an unknown path and to a body that is too long.
-pub(super) fn complete(routes: Router) -> Router {
-    routes
-        .fallback(unknown)
-        .method_not_allowed_fallback(wrong_method)
-        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+/// Adds the answers to an unknown path and to a body that is too long, and makes each route safe to repeat.
+pub(super) fn complete(routes: Router, folder: &Path) -> Router {
+    let routes = routes.fallback(unknown).method_not_allowed_fallback(wrong_method);
+    idempotent(routes, folder).layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
 
 /// Turns down a request that is for some other host than these, or comes from some other site's page.

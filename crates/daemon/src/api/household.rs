@@ -14,7 +14,7 @@ use super::Problem;
 use super::phone_guard::is_selling;
 use super::phones::{Actor, Asker};
 use crate::driver::Handle;
-use crate::names::letters;
+use crate::names::{Fit, search};
 use crate::pins::Pins;
 use crate::{Clock, Folder, hold};
 
@@ -73,16 +73,13 @@ impl Household {
     pub(super) fn anyone(&self, field: &str, name: &str) -> Result<MemberId, Problem> {
         let charter = self.charter();
         charter.named(name).ok_or_else(|| {
-            let typed = letters(name);
-            let names = charter.directory().map(|(_, member)| member.name);
-            let mut alike: Vec<_> = names.filter(|it| letters(it).contains(&typed)).collect();
-            alike.sort_by_key(|it| it.len());
+            let alike = search(charter.directory().map(|(id, member)| (id, member.name)), name);
             let if_new =
                 "If they have just joined, press “Ask the network for new members” or run `harrow refresh`";
             let cure = match alike.as_slice() {
-                [same, ..] if letters(same) == typed => format!("write it as {same:?}"),
+                [(fit, _, same), ..] if *fit <= Fit::Letters => format!("write it as {same:?}"),
                 [] => format!("check the spelling. {if_new}"),
-                [nearest, ..] => format!("give the whole name, such as {nearest:?}. {if_new}"),
+                [(.., nearest), ..] => format!("give the whole name, such as {nearest:?}. {if_new}"),
             };
             Problem::invalid(format!("{field}: no member is called {name:?}: {cure}"))
         })

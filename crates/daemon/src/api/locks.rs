@@ -77,6 +77,9 @@ pub struct NewPin {
 pub struct Session {
     pub member: String,
     pub session: String,
+    /// The same for each of this member's sessions. Their pages seal with it what they leave in the browser.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft_key: Option<String>,
 }
 
 /// The household, with today's names.
@@ -164,7 +167,10 @@ fn open_session(home: &Household, member: MemberId, headers: &HeaderMap) -> Json
     let uptime_s = home.pins().uptime_s();
     let session = home.pins().open_session(member, uptime_s);
     home.pins().note_idleness(session.as_bytes(), idle_s(headers), uptime_s);
-    Json(Session { member: home.name(member), session })
+    // The door opens even if the keys cannot be read.
+    let seed = home.folder.keys().ok().and_then(|keys| keys.by_member(&home.charter()).remove(&member));
+    let draft_key = seed.map(|seed| hex::encode(blake3::derive_key("harrow 2027 drafts", &seed)));
+    Json(Session { member: home.name(member), session, draft_key })
 }
 
 pub(super) fn read_words(typed: &str) -> Result<Words, Problem> {

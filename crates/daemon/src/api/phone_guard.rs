@@ -46,7 +46,7 @@ struct NewPhone {
 
 pub fn for_phones(routes: Router, pairing: Arc<Pairing>) -> Router {
     let routes = routes.route(PAIR_PATH, post(pair).with_state(pairing.clone()));
-    complete(routes).layer(from_fn_with_state(pairing, admit))
+    complete(routes, pairing.folder.path()).layer(from_fn_with_state(pairing, admit))
 }
 
 async fn admit(
@@ -83,7 +83,7 @@ async fn admit(
 /// All that a sell-only phone may ask, or a page that has been left.
 pub(super) fn is_selling(path: &str, is_reading: bool) -> bool {
     match path {
-        "/v1/household" | "/v1/till" | "/v1/code" | "/v1/directory" => is_reading,
+        "/v1/household" | "/v1/status" | "/v1/till" | "/v1/code" | "/v1/directory" => is_reading,
         "/v1/sales" | "/v1/directory/refresh" => true,
         _ => path.starts_with("/v1/sales/"),
     }

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 use self::Needs::*;
 use crate::browser::{Browser, give_wifi};
+use crate::routes::routes_under;
 use crate::support::{blank_payee, claim, folder, join, start, unlock, unpack, with_steward};
 
 /// What a caller must have shown, beyond the token or a phone's cookie. Each includes those before it.
@@ -81,7 +82,9 @@ impl Rights {
         match self {
             Self::None(status) => Some(status),
             Self::UpTo(shown) => (needs > shown).then_some(423),
-            Self::SellOnly => (needs != Till && path != "/v1/household").then_some(403),
+            Self::SellOnly => {
+                (needs != Till && !["/v1/household", "/v1/status"].contains(&path)).then_some(403)
+            }
         }
     }
 }
@@ -205,17 +208,6 @@ async fn a_blank_handset_and_a_relay_keep_strangers_out() {
         hold_strangers_to(&[(NoPin, "POST", "pair faults/lie anything")], &node, &[&program]);
         hold_to(table, "the token", &program, Rights::UpTo(NoPin));
     }
-}
-
-/// A router cannot list its routes, so they are read from its source.
-fn routes_under(place: &Path) -> Vec<String> {
-    if place.is_dir() {
-        return fs::read_dir(place).unwrap().flat_map(|it| routes_under(&it.unwrap().path())).collect();
-    }
-    let source = fs::read_to_string(place).unwrap().replace("PAIR_PATH", "\"/v1/pair\"");
-    assert!(!source.contains(".nest") && !source.contains(".route_service("), "{place:?} hides routes");
-    let path = |rest: &str| Some(rest.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned());
-    source.split(".route(").skip(1).map(|rest| path(rest).expect("a route's path is written out")).collect()
 }
 
 #[test]

@@ -14,6 +14,8 @@ mod recovery;
 mod relays;
 mod releases;
 mod repairs;
+mod repeats;
+mod routes;
 mod shelves;
 mod statements;
 mod support;

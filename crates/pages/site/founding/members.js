@@ -2,7 +2,9 @@
 
 import { post, withQuery } from "../shared/api.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { folded, money, plural, readMoney } from "../shared/format.js";
+import { withDraft } from "../shared/drafts.js";
+import { money, plural, readMoney } from "../shared/format.js";
+import { search } from "../shared/names.js";
 import { go, link, wake } from "../shared/shell.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { change, foundedNote, next, ofKind, plan } from "./plan.js";
@@ -38,29 +40,33 @@ const row = ({ name, village, limit, balance, isSteward }) =>
 export function members() {
   if (!ofKind("village").length) return { title: "Members", body: [h("p.note", {}, "Members live in villages. Put one on the map first."), next("map", "the map")] };
   const [heading, list, count] = [h("h2"), h("ul.rows", { "data-empty": "Nobody is listed." }), h("small")];
-  const search = field("Find a member", { type: "search", oninput: () => refresh() });
+  const finder = field("Find a member", { type: "search", oninput: () => refresh() });
   async function add(typed, element) {
     await change((proposal) => {
       if (!hasSteward(proposal)) proposal.terms.steward = read(typed).name;
       proposal.members.push(read(typed));
     });
     announce(`${typed.name} is listed.`);
-    element.elements.name.value = "";
-    element.elements.name.focus();
+    // The next member is likely to have the same village and limit, and never the same name or balance.
+    const { name, village, limit } = element.elements;
+    const typedSince = name.value === typed.name ? "" : name.value;
+    element.reset();
+    [name.value, village.value, limit.value] = [typedSince, typed.village, typed.limit];
+    name.focus();
   }
   function refresh() {
-    const [{ members, terms }, wanted] = [plan.proposal, folded(search.querySelector("input").value)];
-    const found = members.filter(({ name }) => folded(name).includes(wanted));
+    const { members, terms } = plan.proposal;
+    const found = search(members, finder.querySelector("input").value, ({ name }) => name);
     const first = members.length ? "Add yourself, the steward, or pick yourself below" : "First add yourself, the steward";
     show(heading, hasSteward(plan.proposal) ? "Add a member" : first, (words) => words);
     showEach(list, found.slice(0, LISTED_MAX).map((member) => ({ ...member, isSteward: member.name === terms.steward })), row);
-    search.hidden = members.length <= LISTED_MAX;
+    finder.hidden = members.length <= LISTED_MAX;
     count.textContent = `${plural(members.length, "member")} listed. Only the steward has to be. Listing the others sizes the wards for them, and each still joins later by showing you a code.`;
   }
-  const adding = h("div.card", {}, heading, form(add, fields(), h("button", {}, "Add")));
+  const adding = h("div.card", {}, heading, withDraft("new member", form(add, fields(), h("button", {}, "Add"))));
   const importing = importer("Import members from a spreadsheet", "Columns: name, village, limit and balance. They are added to the list.", previewMembers,
     choice("If someone is listed already", "update", [["false", "Stop, as they may be two people"], ["true", "Update those who are listed"]]));
-  return { title: "Members", refresh, body: [foundedNote(), adding, importing, search, list, count, next("check", "check the plan")] };
+  return { title: "Members", refresh, body: [foundedNote(), adding, importing, finder, list, count, next("check", "check the plan")] };
 }
 
 export function member({ name }) {

@@ -9,11 +9,33 @@ export const plan = {};
 
 export const refreshPlan = async () => Object.assign(plan, await get("/v1/proposal"));
 
+/** The plan before and after the last change, while that has had no answer. */
+let unanswered = null;
+
+function edited(proposal, edit) {
+  const copy = structuredClone(proposal);
+  edit(copy);
+  return copy;
+}
+
+/** Whether this is that change again. It may have been saved, so it must not be made to a fresh copy. */
+function isRepeat(edit) {
+  try {
+    return JSON.stringify(edited(unanswered.before, edit)) === JSON.stringify(unanswered.after);
+  } catch {
+    return false;
+  }
+}
+
 /** `edit(proposal)` changes a fresh copy, so that what was saved meanwhile in another tab or by hand is kept. */
 export async function change(edit) {
-  const { proposal } = await get("/v1/proposal");
-  edit(proposal);
-  Object.assign(plan, await post("/v1/proposal", proposal));
+  const before = unanswered && isRepeat(edit) ? unanswered.before : (await get("/v1/proposal")).proposal;
+  const after = edited(before, edit);
+  unanswered = null;
+  Object.assign(plan, await post("/v1/proposal", after).catch((refusal) => {
+    if (refusal.status === 0) unanswered = { before, after };
+    throw refusal;
+  }));
   wake();
 }
 

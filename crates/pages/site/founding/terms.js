@@ -1,7 +1,7 @@
 // What the exchange and its money are called.
 
 import { choice, field, form, h } from "../shared/dom.js";
-import { dropDraft, withDraft } from "../shared/drafts.js";
+import { keepDraft, withDraft } from "../shared/drafts.js";
 import { go } from "../shared/shell.js";
 import { change, foundedNote, plan } from "./plan.js";
 
@@ -18,7 +18,7 @@ export function terms() {
       Object.assign(proposal.terms, terms);
       if (typed.firmware) proposal.terms.radio.preamble_symbols = typed.firmware.split(",").map(Number);
     });
-    dropDraft("terms");
+    keepDraft("terms");
     go("map");
   }
   return {

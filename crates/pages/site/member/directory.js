@@ -2,7 +2,8 @@
 
 import { get, post } from "../shared/api.js";
 import { action, field, h, show, showEach } from "../shared/dom.js";
-import { folded, plural } from "../shared/format.js";
+import { plural } from "../shared/format.js";
+import { isCalled, search } from "../shared/names.js";
 import { wasLeft } from "./door.js";
 import { me, personRow } from "./me.js";
 
@@ -16,25 +17,29 @@ export function directory(label, dealings, linkTo) {
   const rows = h("ul.rows", { "data-empty": "No member has that name." });
   const tally = h("small", { role: "status" });
   const asked = h("p.note", { role: "status" });
-  let [names, recent, wanted] = [[], new Set(), ""];
+  let [names, recent, typed] = [[], new Set(), ""];
 
   const ask = async () => {
     await post("/v1/directory/refresh");
     asked.textContent = "Any new members will appear here within a few minutes.";
   };
   const newcomers = action("Ask the network for new members", ask, ".plain");
-  function search() {
-    const found = names.filter((name) => folded(name).includes(wanted));
-    found.sort((one, other) => folded(other).startsWith(wanted) - folded(one).startsWith(wanted));
+  function find() {
+    const found = search(names, typed);
     showEach(rows, found.slice(0, NAMES_SHOWN_MAX), (name) => personRow(linkTo(name), name, recent.has(name) && "Recent"));
     show(tally, found.length, (count) => [plural(count, "member"), count > NAMES_SHOWN_MAX && ". Type more of the name to see the rest."]);
-    newcomers.hidden = found.length > 0;
+    // A near match may hide that the member who is meant has only just joined.
+    newcomers.hidden = found.length > 0 && (!typed.trim() || isCalled(found[0], typed));
   }
   const oninput = (event) => {
-    wanted = folded(event.target.value);
-    search();
+    typed = event.target.value;
+    find();
   };
-  const onkeydown = (event) => event.key === "Enter" && rows.querySelector("a")?.click();
+  function onkeydown({ key }) {
+    // The member's own name is not listed, and must not pick the nearest that is.
+    const isOwn = isCalled(me.name, typed) && search([...names, me.name], typed)[0] === me.name;
+    if (key === "Enter" && !isOwn) rows.querySelector("a")?.click();
+  }
   const box = field(label, { type: "search", placeholder: "Search by name", autofocus: true, oninput, onkeydown });
   return {
     body: [box, rows, tally, newcomers, asked],
@@ -44,7 +49,7 @@ export function directory(label, dealings, linkTo) {
         recent = new Set(dealings.flatMap((kind) => lately[kind] ?? []));
         names = [...recent, ...all.filter((name) => name !== me.name && !recent.has(name)).sort(new Intl.Collator().compare)];
       }
-      search();
+      find();
     },
   };
 }

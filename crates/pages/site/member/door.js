@@ -2,6 +2,7 @@
 
 import { post } from "../shared/api.js";
 import { field, form, h, theirs } from "../shared/dom.js";
+import { draftsSealed } from "../shared/drafts.js";
 import { link, wake } from "../shared/shell.js";
 import { wordsField } from "../shared/words.js";
 import { avatar } from "./me.js";
@@ -35,7 +36,7 @@ export async function lock() {
   const ended = post("/v1/lock").catch(() => {});
   sessionStorage.clear();
   document.body.replaceChildren();
-  await ended;
+  await Promise.all([ended, draftsSealed()]);
   history.replaceState(null, "", "/");
   location.reload();
 }

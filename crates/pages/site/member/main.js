@@ -3,6 +3,7 @@
 
 import { LOCKED, UNPAIRED, get, post } from "../shared/api.js";
 import { h, sentence, theirs } from "../shared/dom.js";
+import { unsealDrafts } from "../shared/drafts.js";
 import { rest, run, wake } from "../shared/shell.js";
 import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
@@ -88,8 +89,9 @@ async function start() {
     Object.assign(me, { name: household.sells_for, sellsOnly: true, clock: household.clock });
     delete sessionStorage.session;
     delete sessionStorage.member;
+    delete sessionStorage.draft_key;
     sessionStorage.seller = sessionStorage.shown = me.name;
-    return run({ views: { till, ask, sale, code }, corner: h("span", {}, "For ", theirs(me.name)), onRefusal });
+    return run({ views: { till, ask, sale, code }, corner: h("span", {}, "For ", theirs(me.name)), refresh: fetchTakings, onRefusal });
   }
   if (reached) Object.assign(sessionStorage, await post("/v1/unlock"));
   const own = household.members.find(({ member }) => member === sessionStorage.member);
@@ -98,6 +100,7 @@ async function start() {
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
   sessionStorage.seller = sessionStorage.shown = me.name;
   if (own.has_pin && lockWhenIdle({ hasTill: true })) return;
+  await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
   return run({ views: { ...views, ...householdViews, more, pin, admit, phones, invite, unpair, upgrade, lost, recovering }, tabs: TABS, corner, refresh, pause, onRefusal });

@@ -6,7 +6,10 @@ import { when } from "../shared/format.js";
 
 const AVATAR_HUES = [210, 265, 330, 20, 190, 300];
 
-/** `account` and `inbox` are the API's answers, kept fresh. */
+/**
+ * `account` and `inbox` are the API's answers, kept fresh.
+ * @type {Record<string, any>}
+ */
 export const me = { name: null, hasPin: false, sellsOnly: false, muted: [], clock: null, account: null, inbox: [] };
 
 export const time = (seconds) => when(seconds, me.clock);

@@ -99,7 +99,8 @@ export async function confirm(values) {
     tab: "pay",
     refresh,
     body: [
-      h("div.card.centred", {}, h("span.soft", {}, "You are paying"), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note))),
+      h("div.card.centred", {}, h("span.soft", {}, "You are paying"), h("p.figure", {}, money(amount)), greet(payee), note && h("p", {}, theirs(note)),
+        sale != null && h("small", {}, `Sale ${sale}`)),
       warning,
       frozen && h("p.note.bad", {}, "The steward has frozen your key, so this will probably be refused. Ask them to thaw it, or to move your account to a new one."),
       checked && !frozen && amount > room && h("p.note.waiting", {}, `That is more than the ${money(room)} that you have left, so it will probably be refused.`),

@@ -4,10 +4,24 @@ import { download, freshId, get, post } from "../shared/api.js";
 import { action, field, form, h, show, theirs } from "../shared/dom.js";
 import { money, readMoney } from "../shared/format.js";
 import { go, link } from "../shared/shell.js";
-import { me, stateBadge, time, verdict } from "./me.js";
-import { sumOf } from "./sale.js";
+import { me, personRow, stateBadge, time, verdict } from "./me.js";
+import { receiptLink, sumOf } from "./sale.js";
 
 const MAY_BE_REFUNDED = "This may have been refunded already: the handset has lost the record of some of your payments. Ask the customer, and pay them by name if it is still owed.";
+
+/** The till's line for a payment, which says what else has come for its sale. It is empty if the till has none. */
+async function tillLine({ payer, seq }) {
+  const { paid } = await get("/v1/till", { since_s: 0, search: payer });
+  return paid.find((line) => line.customer === payer && line.seq === seq) ?? {};
+}
+
+const aboutSale = ({ for_sale, payments, over, was_cancelled, refundable }) => for_sale != null && [
+  h("p", {}, payments.length > 1 ? `It is one of ${payments.length} payments for sale ${for_sale}, which come to ${money(sumOf(payments))}.` : `It is for sale ${for_sale}.`),
+  payments.length > 1 && h("ul.rows", { "aria-label": "Payments for this sale" },
+    payments.map((made) => personRow(receiptLink(made.customer, made.seq), made.customer, null, h("span.sum", {}, money(made.amount))))),
+  over > 0 && h("p.note", {}, `You hold ${money(over)} more than that sale’s price.`),
+  was_cancelled && refundable > 0 && h("p.note.waiting", {}, "That sale had been cancelled, or had lapsed. If they did not get the goods, refund it."),
+];
 
 export async function receipt(which) {
   const { payer, seq, amount, signers, received_s, made_s, recovered, refund_of, note } = await get("/v1/receipt", which);
@@ -26,6 +40,7 @@ export async function receipt(which) {
       verdict(...(recovered ? ["quiet", "An earlier payment"] : ["good", refund_of == null ? "Paid to you" : "Refunded to you"]), h("p.figure", {}, money(amount)),
         h("p", {}, "by ", h("strong", {}, theirs(payer)), recovered ? ", from before this handset started. It is not in the day’s total." : ` · ${time(made_s ?? received_s)}`)),
       note && h("p.note.wraps", {}, theirs(note)),
+      aboutSale(await tillLine({ payer, seq })),
       h("p.soft", {}, `It is final. The witnesses at ${new Intl.ListFormat("en").format(signers)} signed it.`),
       action("Save the receipt", () => download(`receipt-${payer}-${seq}.json`, "/v1/receipt", which), ".plain"),
       h("small", {}, "Anyone can check the saved file with “harrow verify”, without a radio."),
@@ -41,6 +56,7 @@ export async function refund({ id: given, ...which }) {
   if (!given) go("refund", { ...which, id }, { replace: true });
   const { payer, seq, amount, refunds, refundable } = await get("/v1/receipt", which);
   if (refunds.some((made) => made.id === id)) go("payment", { id }, { replace: true });
+  const { over = 0 } = await tillLine({ payer, seq });
   const submit = async (typed) => {
     await post("/v1/refunds", { id, payer, seq, amount: readMoney(typed.amount) });
     go("payment", { id }, { replace: true });
@@ -52,7 +68,8 @@ export async function refund({ id: given, ...which }) {
     body: given && form(submit,
       h("p", {}, h("strong", {}, theirs(payer)), ` paid you ${money(amount)}`, refundable < amount && `, of which ${money(refundable)} is left to refund`,
         ". A refund is a payment back to them, and cannot be undone."),
-      field("Amount to refund", { name: "amount", class: "figure", inputmode: "decimal", value: money(refundable) }),
+      field("Amount to refund", { name: "amount", class: "figure", inputmode: "decimal", value: money(Math.min(over || refundable, refundable)) },
+        over > 0 && over < refundable && "This is what came over the sale’s price."),
       h("button.large", {}, "Pay the refund")),
   };
 }

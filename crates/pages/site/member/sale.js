@@ -71,7 +71,7 @@ export async function ask({ id, amount, customer }) {
 }
 
 /** Whatever makes a sale other than one payment of its price. */
-function remarks({ amount, state, customer, payments, refunded, owed, over, was_cancelled }) {
+function remarks({ amount, state, customer, payments, refunded, owed, over, was_cancelled, order_from }) {
   const [come, isSettled] = [sumOf(payments), SETTLED.includes(state)];
   const line = (made) => personRow(receiptLink(made.customer, made.seq), made.customer,
     made.refunded > 0 && `${money(made.refunded)} refunded`, h("span.sum", {}, money(made.amount)));
@@ -80,8 +80,10 @@ function remarks({ amount, state, customer, payments, refunded, owed, over, was_
     owed > 0 && owed < amount && h("p.note.waiting", {}, `Only ${money(amount - owed)} has come, so ${money(owed)} is not paid.`),
     (payments.length > 1 || (come > 0 && come !== amount)) && h("ul.rows", { "aria-label": "Payments for this sale" }, payments.map(line)),
     refunded > 0 && h("p.note", {}, `${money(refunded)} refunded to `, theirs(customer), "."),
-    isSettled && was_cancelled && h("p.note.waiting", {}, "The payment came after the sale was cancelled or had lapsed."),
-    state === "cancelled" && customer && h("p.note", {}, theirs(customer), " can still pay until their handset hears of a cancellation. If they do, it shows among today’s payments."),
+    isSettled && was_cancelled && h("p.note.waiting", {}, "The payment came after the sale was cancelled or had lapsed. If they did not get the goods, refund it from its receipt."),
+    state === "cancelled" && !order_from && h("p.note", {},
+      customer ? [theirs(customer), " can still pay until their handset hears of a cancellation."] : "Someone who has scanned its code can still pay.",
+      " If they do, it shows among today’s payments."),
   ];
 }
 
@@ -90,7 +92,7 @@ export async function sale({ id }) {
   let [picture, asked] = [null, null];
   const [sign, notes, choices] = [h("div", { role: "status" }), h("div.stack"), h("div.stack")];
   const figure = () => h("p.figure", {}, money(amount));
-  const draw = ({ state, customer, order_from, may_be_paid, payments }) => {
+  const draw = ({ state, customer, order_from, may_be_paid, payments, owed }) => {
     const kept = payments.filter((made) => made.refunded < made.amount);
     const payers = new Set((kept.length ? kept : payments).map((made) => made.customer));
     const who = (word) => h("p", {}, `${word} `, [...payers].map((payer, place) => [place > 0 && " and ", h("strong", {}, theirs(payer))]));
@@ -105,26 +107,31 @@ export async function sale({ id }) {
         state === "cancelled" && h("p", {}, h("strong", {}, "This sale is cancelled.")),
         h("p", {}, "Before you ask again, look for this customer among today’s payments, or ask to see the payment on their handset."));
     }
+    if (state === "cancelled" && order_from) {
+      return verdict("waiting", "Cancelled, but it may still be paid", figure(),
+        h("p", {}, h("strong", {}, theirs(order_from)), " had signed an order. Only they can try to stop it. If it is paid, it shows among today’s payments, where you can refund it."));
+    }
     if (state === "cancelled") return verdict("quiet", "Cancelled, not paid", figure());
     if (order_from) {
       return verdict("waiting", "Order in hand, not\u00a0yet\u00a0paid", figure(), h("p", {}, "from ", h("strong", {}, theirs(order_from))),
         h("p", {}, "It is paid only if the witnesses sign. Until then it can still be refused or cancelled."));
     }
-    return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), figure(), picture,
+    return h("div.verdict.waiting", {}, h("h2", {}, "Not paid yet"), h("p.figure", {}, money(owed), owed < amount && h("small", {}, ` left of ${money(amount)}`)), picture,
       h("p", {}, customer ? ["Asked of ", theirs(customer), " by radio."] : "Scan this to pay."));
   };
   const cancel = () => post(`/v1/sales/${id}/cancel`).then(wake);
-  const drawChoices = ({ state, customer, seq, order_from }) => [
+  const drawChoices = ({ state, payments, order_from }) => [
     state === "waiting" && order_from && h("details.centred", {}, h("summary", {}, "Show the code again"), picture),
     state === "waiting" && action("Cancel this sale", cancel, ".danger"),
-    SETTLED.includes(state) && !me.sellsOnly && h("a.button.plain", { href: receiptLink(customer, seq) }, "Receipt"),
+    SETTLED.includes(state) && !me.sellsOnly && payments.map((made) =>
+      h("a.button.plain", { href: receiptLink(made.customer, made.seq) }, "Receipt", payments.length > 1 && ` for ${money(made.amount)}`)),
   ];
   return {
     title: "Sale",
     back: link("till"),
     tab: "till",
-    body: [sign, notes, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"), choices,
-      h("small.centred", {}, `Sale ${number}`, server && [", rung up on ", theirs(server)])],
+    body: [sign, notes, h("small.centred", {}, `Sale ${number}`, server && [", rung up on ", theirs(server)]), choices,
+      h("div.footer", {}, h("a.button.large", { href: link("till"), autofocus: true }, "Next customer"))],
     async refresh() {
       const now = await get(`/v1/sales/${id}`);
       if (now.owed !== asked) [picture, asked] = [await drawCode({ amount: now.owed, note, sale: number }), now.owed];

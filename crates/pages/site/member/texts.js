@@ -1,22 +1,19 @@
-// Conversations. A stall's request for payment is a text too, which gets a button.
+// Conversations.
 
-import { follower, freshId, get, post } from "../shared/api.js";
-import { withCounter } from "../shared/counter.js";
-import { action, form, h, icon, showEach, theirs } from "../shared/dom.js";
-import { dropDraft, withDraft } from "../shared/drafts.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { follower, get, post } from "../shared/api.js";
+import { action, h, showEach, theirs } from "../shared/dom.js";
+import { plural } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
+import { composer } from "./composer.js";
 import { directory } from "./directory.js";
-import { me, nameToday, personRow, stateBadge, time } from "./me.js";
+import { me, nameToday, personRow, time } from "./me.js";
 import { paymentsTo } from "./paid.js";
+import { answer, isRequest, standingOf } from "./requests.js";
 import { unreadTexts } from "./unread.js";
 
-const REQUEST = /^Please pay (\d{1,13}\.\d\d)(?: for (.*?))? \(sale (\d{1,5})\)$/s;
 const TEXTS_SHOWN = 200;
 /** A text counts as read once so many have come after it. */
 const UNREAD_AMONG = 2000;
-const TEXT_BYTES_MAX = 1000;
-const SEND = "M4 12l16-8-6 16-3-7z";
 
 const currentInbox = follower("/v1/inbox", { last: UNREAD_AMONG });
 export const fetchInbox = async () => ([{ items: me.inbox }, me.muted] = await Promise.all([currentInbox(), get("/v1/muted")]));
@@ -97,90 +94,13 @@ export const write = () => ({
   ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
 });
 
-/** How long a sale waits to be paid. */
-const SALE_LIFE_S = 12 * 3600;
-
-const isRequest = ({ progress, body }) => !progress && REQUEST.test(body);
-
-/**
- * Gives each request a payment that names its sale and is of its amount. The oldest request has first call.
- * A till may draw a number again, so a payment from before the request may be another sale's.
- * One from just before is far likelier to have been made by this sale's code, while the request was on its way.
- */
-function markRequests(conversation, payments, otherFolder) {
-  const unclaimed = payments.filter(({ state }) => ["pending", "completed", "unreceipted"].includes(state));
-  const heard = new Set([...conversation, ...otherFolder].filter(({ progress }) => !progress).map(({ body }) => body));
-  for (const text of conversation.filter(isRequest)) {
-    const [, price, note, sale] = text.body.match(REQUEST);
-    const amount = readMoney(price);
-    const answers = (made) => made.amount === amount && made.sale === Number(sale);
-    const isEarlier = (made) => made.keyed_s < text.at_s && text.at_s <= me.account.now_s;
-    const place = unclaimed.findIndex((made) => answers(made) && !isEarlier(made));
-    const earlier_s = unclaimed.findLast(answers)?.keyed_s;
-    const isCancelled = heard.has(`Cancelled: do not pay ${price} (sale ${sale})`);
-    const parts = unclaimed.filter((made) => made.sale === Number(sale) && !isEarlier(made));
-    const given = parts.reduce((sum, made) => sum + made.amount, 0);
-    const isDue = !isCancelled && given < amount && (earlier_s == null || earlier_s < text.at_s - SALE_LIFE_S);
-    text.request = { amount, note, sale, isDue, given, earlier_s, state: place < 0 ? null : unclaimed.splice(place, 1)[0].state };
-  }
-}
-
 function bubble({ name, body, at_s, progress, request, unordered }) {
-  const answer = ({ amount, note, sale, isDue, given, earlier_s, state }) =>
-    state ? stateBadge(state) : [
-      earlier_s != null && h("small", {}, `You paid a sale with this number and sum before this request came (${time(earlier_s)}).`),
-      given > 0 && h("small", {}, `Your payments for this sale come to ${money(given)}.`),
-      isDue && h("a.button", { href: link("pay", { payee: name, amount: money(amount), note, sale }) }, `Pay ${money(amount)}`)];
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
-    request && answer(request),
+    request && answer(name, request),
     unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, "May be out of order, or a repeat: a handset was replaced or restored, or two are in use."))),
     h("small", {}, time(at_s), progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]));
-}
-
-/** The status with which a handset says that it may have forgotten the first try. */
-const CANNOT_TELL = 409;
-
-/** Gives the form, and a function to call with the conversation. */
-function composer(name) {
-  const key = JSON.stringify(["text", me.name, name]);
-  // A try that went unanswered may have been taken, so the same words go again under the same id, even after a reload.
-  const tryKey = `try of ${key}`;
-  const lastTry = () => JSON.parse(sessionStorage.getItem(tryKey));
-  const finish = ({ body }) => {
-    sessionStorage.removeItem(tryKey);
-    if (element.elements.body.value !== body) return;
-    element.reset();
-    element.querySelector(".problem").textContent = "";
-    dropDraft(key);
-  };
-  const see = (texts) => {
-    const last = lastTry();
-    if (last && !element.ariaBusy && texts.some(({ id }) => id === last.id)) finish(last);
-  };
-  const send = async ({ body }) => {
-    if (!body.trim()) return;
-    const last = lastTry();
-    const text = last?.body === body ? last : { id: freshId(), recipient: name, body, start: (await get("/v1/status")).start };
-    sessionStorage.setItem(tryKey, JSON.stringify(text));
-    await post("/v1/texts", text).catch((refusal) => {
-      // The member has been told, so another tap is a new text.
-      if (refusal.status === CANNOT_TELL) sessionStorage.removeItem(tryKey);
-      throw refusal;
-    });
-    finish(text);
-    wake();
-  };
-  const onkeydown = (event) => {
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    event.target.form.requestSubmit();
-  };
-  const element = withDraft(key, withCounter(TEXT_BYTES_MAX, form(send, h("div.composer", {},
-    h("textarea", { name: "body", rows: 1, "aria-label": "Message", placeholder: "Message", autofocus: true, dir: "auto", onkeydown }),
-    h("button", { "aria-label": "Send" }, icon(SEND))))));
-  return { element, see };
 }
 
 export function chat({ name = "", archived }) {
@@ -206,7 +126,11 @@ export function chat({ name = "", archived }) {
       const { all, hasOlder } = await next();
       if (!archived) showUnread(all[0]?.name);
       writing.see(all);
-      if (all.some(isRequest)) markRequests(all, await paymentsTo(name), (await otherFolder()).items);
+      if (all.some(isRequest)) {
+        const [payments, { items }] = [await paymentsTo(name), await otherFolder()];
+        const heard = [...items, ...all].filter(({ progress }) => !progress).map(({ body }) => body);
+        for (const text of all.filter(isRequest)) text.request = standingOf(text, heard, payments);
+      }
       showEach(log, all.slice(-last), bubble);
       older.hidden = !hasOlder;
     },

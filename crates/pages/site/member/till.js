@@ -2,7 +2,7 @@
 
 import { freshId, get, post } from "../shared/api.js";
 import { action, announce, badge, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { money, plural, readMoney } from "../shared/format.js";
+import { dateOf, money, plural, readMoney } from "../shared/format.js";
 import { go, link, wake } from "../shared/shell.js";
 import { unlessLeft, wasLeft } from "./door.js";
 import { ZONE, exportStatement, me, personRow, time } from "./me.js";
@@ -10,6 +10,7 @@ import { receiptLink, sumOf } from "./sale.js";
 
 /** The page stays this size however long the day has been. The search finds the rest. */
 const PAID_SHOWN = 20;
+const JUST_PAID_SHOWN = 3;
 const KEYS = ["1", "2", "3", "4", "5", "6", "7", "8", "9", ".", "0", "⌫"];
 const KEY_NAMES = { ".": "Point", "⌫": "Delete", "+": "Add an item" };
 
@@ -25,7 +26,7 @@ function sumSoFar(typed) {
 
 function keypad() {
   const price = h("input.figure", { name: "amount", "aria-label": "Price", inputmode: "none", placeholder: "0.00", autocomplete: "off", autofocus: true });
-  const sum = h("small", { role: "status" });
+  const sum = h("small.subtotal", { role: "status" });
   // A try that had no answer is made again under its id, until another price is keyed in.
   let sale = null;
   price.oninput = () => {
@@ -69,19 +70,20 @@ function waitingSale({ id, number, server, amount, customer, order_from, may_be_
     owed < amount && h("small.ordered", {}, `Only ${money(amount - owed)} paid`)));
 }
 
-function standing({ amount, state, refunds, refunded, recovered, made_s }) {
+function standing({ amount, state, refunds, refunded, recovered, made_s, was_cancelled }) {
   if (refunds.some((made) => made.state === "lapsed")) return ["quiet", "Refund too old to trace"];
   if (sumOf(refunds) > refunded) return ["waiting", `Refund of ${money(sumOf(refunds) - refunded)} pending`];
   if (refunded > 0) return ["quiet", refunded === amount ? "Refunded" : `${money(refunded)} refunded`];
   if (recovered) return ["quiet", "Earlier payment"];
+  if (was_cancelled) return ["waiting", "Paid late: refund?"];
   if (state === "received") return ["quiet", "Received"];
   return made_s == null ? ["good", "Paid"] : ["quiet", "Paid earlier"];
 }
 
-function purpose({ id, for_sale, payments, over }) {
+function purpose({ id, for_sale, payments, over, was_cancelled }) {
   if (for_sale == null) return " · no sale";
   const share = payments.length > 1 ? `one of ${payments.length} payments for ` : id == null ? "part of " : "";
-  return [` · ${share}sale ${for_sale}`, over > 0 && [" · ", h("strong", {}, `${money(over)} over the price`)]];
+  return [` · ${share}${was_cancelled ? "cancelled " : ""}sale ${for_sale}`, over > 0 && [" · ", h("strong", {}, `${money(over)} over the price`)]];
 }
 
 function paidSale(paid) {
@@ -90,6 +92,9 @@ function paidSale(paid) {
     h("span.sum", {}, money(amount)), badge(...standing(paid)));
 }
 
+/** In a rush the list of payments is below the screen, so the latest are also over the keypad. */
+const justPaid = ({ customer, amount }) => h("li", {}, h("span.sum", {}, `✓ ${money(amount)}`), theirs(customer));
+
 const givenBack = ({ customer, seq, amount, for_sale, at_s, recovered }) =>
   personRow(receiptLink(customer, seq), customer, [at_s != null && time(at_s), for_sale != null && ` · sale ${for_sale}`],
     h("span.sum", {}, money(-amount)), badge("quiet", recovered ? "Given back earlier" : "Given back"));
@@ -97,10 +102,10 @@ const givenBack = ({ customer, seq, amount, for_sale, at_s, recovered }) =>
 const tally = ({ count, refunded }) => [` · ${plural(count, "payment")}`, refunded > 0 && `, less ${money(refunded)} refunded`];
 
 const drawServers = (totals) => totals.some(({ server }) => server) && totals.map((sums) =>
-  h("p.spread", {}, h("small", {}, theirs(sums.server ?? "Other"), tally(sums)), h("small", {}, money(sums.total - sums.refunded))));
+  h("p.spread", {}, h("small", {}, theirs(sums.server ?? "Other"), tally(sums)), h("small.sum", {}, money(sums.total - sums.refunded))));
 
 const drawDays = (days) => days.length > 1 && days.map((day) =>
-  h("a.card.row", { href: link("till", { day: day.id }) }, h("span.grow", {}, `The day from ${day.began}`, tally(day)), money(day.total - day.refunded)));
+  h("a.card.row", { href: link("till", { day: day.id }) }, h("span.grow", {}, `The day from ${day.began}`, tally(day)), h("span.sum", {}, money(day.total - day.refunded))));
 
 /** With a `date`, or the id of a `day`, it shows that trade and sells nothing. */
 export function till({ date, day: dayId }) {
@@ -111,6 +116,7 @@ export function till({ date, day: dayId }) {
   const waiting = h("ul.tickets", { "aria-label": "Not paid yet" });
   const unpaid = h("section.stack", {}, waitingHeading, waiting);
   const paid = h("ul.rows.paid", { "aria-label": "Paid" });
+  const latest = h("ul.just-paid", { "aria-hidden": "true" });
   let search = "";
   let last = null;
   // It is kept after a try that had no answer, so that the next cannot end the day after.
@@ -125,7 +131,7 @@ export function till({ date, day: dayId }) {
     h("span.sum.total", {}, money(sum - refunded)),
   ];
   const chores = h("div.pair", {},
-    !me.sellsOnly && action("Export", unlessLeft(() => exportStatement("takings.csv", { ...period, till: true })), ".plain"),
+    !me.sellsOnly && action("Export", unlessLeft(() => exportStatement(`takings-${date ?? dateOf(last.since_s, me.clock)}.csv`, { ...period, till: true })), ".plain"),
     h("a.button.plain", { href: link("code") }, "My stall’s code"));
   const [doubt, since] = [h("p.note.waiting"), h("p")];
   const endDay = async () => {
@@ -143,7 +149,7 @@ export function till({ date, day: dayId }) {
   return {
     title: "Till",
     back: period && link("till"),
-    body: period ? trade : h("div.columns", {}, h("div.stack", {}, keypad(), unpaid), trade),
+    body: period ? trade : h("div.columns", {}, h("div.stack", {}, latest, keypad(), unpaid), trade),
     async refresh() {
       const day = await get("/v1/till", { limit: PAID_SHOWN, search, ...period });
       const newest = day.paid.find(({ recovered }) => !recovered);
@@ -161,6 +167,7 @@ export function till({ date, day: dayId }) {
       [parts.hidden, uncounted.hidden, refunds.hidden] = [day.days.length < 2, !day.earlier, !day.refunds.length];
       paid.dataset.empty = search ? "No payment has that customer or sale." : period ? "No payments that day." : "No payments today.";
       showEach(refunds, day.refunds, givenBack);
+      if (!search) showEach(latest, day.paid.filter((it) => standing(it)[0] === "good").slice(0, JUST_PAID_SHOWN), justPaid);
       showEach(waiting, day.waiting, waitingSale);
       showEach(paid, wasLeft() ? day.paid.map((it) => ({ ...it, note: "" })) : day.paid, paidSale);
     },

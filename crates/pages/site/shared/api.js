@@ -10,6 +10,8 @@ if (token) {
 
 const IS_LOCAL = ["127.0.0.1", "localhost"].includes(location.hostname);
 const IF_SILENT = IS_LOCAL ? "check that its program is still running at this address" : "check that the handset is on and that this phone is on its Wi-Fi";
+/** A page cannot tell a certificate that the browser no longer accepts from a handset that is off. */
+const IF_DISTRUSTED = location.protocol === "https:" ? ". If both are so, reload this page: the browser may want you to check the handset’s certificate again" : "";
 const FRONT = document.querySelector("script[type=module]").src.split("/").at(-2);
 const LINKED_BY = { founding: "“harrow found”", demo: "“harrow demo”" }[FRONT] ?? "“harrow open”";
 
@@ -22,6 +24,12 @@ export const UNPAIRED = 401;
 /** The status of an answer about a sale or a payment that the node does not have. */
 const UNKNOWN = 404;
 
+/** That of a request that must wait, or whose last try may or may not have been done. */
+const CONFLICT = 409;
+
+/** That of a request whose idempotency key was another's. */
+const KEY_TAKEN = 412;
+
 /** `status` is 0 if the node did not answer. */
 export class Refusal extends Error {
   constructor(status, words) {
@@ -30,15 +38,17 @@ export class Refusal extends Error {
   }
 }
 
-async function call(method, path, body, signal) {
-  const headers = { Authorization: `Bearer ${localStorage.token}`, "Content-Type": "application/json" };
+function unheard() {
+  throw new Refusal(0, `this device is not answering: ${IF_SILENT}, and then it is safe to try again${IF_DISTRUSTED}`);
+}
+
+async function call(method, path, body, signal, more = {}) {
+  const headers = { Authorization: `Bearer ${localStorage.token}`, "Content-Type": "application/json", ...more };
   if (sessionStorage.session) headers["Harrow-Session"] = sessionStorage.session;
   if (sessionStorage.seller) headers["Harrow-Seller"] = encodeURIComponent(sessionStorage.seller);
   // By this the handset takes a session's rights away once its page has been left.
   headers["Harrow-Idle"] = Math.ceil(Math.abs(Date.now() - (sessionStorage.touchedAt ?? Date.now())) / 1000);
-  const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(() => {
-    throw new Refusal(0, `this device is not answering: ${IF_SILENT}, and then it is safe to try again`);
-  });
+  const answer = await fetch(path, { method, headers, body, signal, cache: "no-store" }).catch(unheard);
   if (answer.headers.get("WWW-Authenticate") === "Bearer") {
     throw new Refusal(403, `this browser is not linked to the device: follow the whole link that ${LINKED_BY} prints`);
   }
@@ -48,8 +58,8 @@ async function call(method, path, body, signal) {
 
 /** Leaves out the values that are missing or empty. */
 export function withQuery(path, values = {}) {
-  const query = new URLSearchParams(Object.entries(values).filter(([, value]) => value != null && value !== ""));
-  return query.size ? `${path}?${query}` : path;
+  const query = new URLSearchParams(Object.entries(values).filter(([, value]) => value != null && value !== "")).toString();
+  return query ? `${path}?${query}` : path;
 }
 
 export const get = async (path, query, signal) => (await call("GET", withQuery(path, query), null, signal)).json();
@@ -76,12 +86,37 @@ const posts = new Set();
 /** What this page has posted there, and has had no answer to yet. */
 export const unanswered = (path) => [...posts].filter((it) => it.path === path).map((it) => it.body);
 
+/**
+ * Has the node do a request once, however often its answer is lost. Until an answer comes the browser keeps the key for
+ * that path, through a reload or a lock, and the node tells a repeat from a new request.
+ */
+async function postOnce(path, body) {
+  const place = `key of ${sessionStorage.member} for ${path.split("?")[0]}`;
+  async function send(key) {
+    const earlier = localStorage.getItem(place);
+    localStorage.setItem(place, key);
+    try {
+      const answer = await call("POST", path, body, null, { "Idempotency-Key": key });
+      const value = await answer.json().catch(unheard);
+      localStorage.removeItem(place);
+      if (answer.headers.has("Idempotent-Replayed")) dispatchEvent(new Event("replayed"));
+      return value;
+    } catch (refusal) {
+      const hasDoneNothing = refusal.status >= 400 && refusal.status < 500;
+      if (hasDoneNothing && earlier && !(refusal.status === CONFLICT && earlier === key)) localStorage.setItem(place, earlier);
+      else if (hasDoneNothing) localStorage.removeItem(place);
+      throw refusal;
+    }
+  }
+  const fresh = () => `${freshId()}-${freshId()}-${freshId()}`;
+  return send(localStorage.getItem(place) ?? fresh()).catch((refusal) => (refusal.status === KEY_TAKEN ? send(fresh()) : Promise.reject(refusal)));
+}
+
 /** A file is sent as it is, and anything else as JSON. */
-export async function post(path, body = {}) {
+export function post(path, body = {}) {
   const request = { path, body };
   posts.add(request);
-  const sent = call("POST", path, body instanceof Blob ? body : JSON.stringify(body));
-  return (await sent.finally(() => posts.delete(request))).json();
+  return postOnce(path, body instanceof Blob ? body : JSON.stringify(body)).finally(() => posts.delete(request));
 }
 
 export const download = async (name, path, query) => save(name, await (await call("GET", withQuery(path, query))).blob());

@@ -1,5 +1,7 @@
 // Elements are built from values and never from markup, so no name or message can become part of the page.
 
+import { plainDigits } from "./format.js";
+
 const SVG = "http://www.w3.org/2000/svg";
 
 function fill(element, attributes, children) {
@@ -88,6 +90,23 @@ export function sentence(error) {
   return words[0].toUpperCase() + words.slice(1) + (/[.?]$/.test(words) ? "" : ".");
 }
 
+/** What is in the form's fields, and the name and value of the button that was pressed. */
+function valuesOf(element, button) {
+  const values = Object.fromEntries(new FormData(element));
+  for (const { name, value } of element.querySelectorAll("[inputmode=numeric]")) values[name] = plainDigits(value);
+  return button?.name ? { ...values, [button.name]: button.value } : values;
+}
+
+/** The code of a key that an input method has taken. Safari marks the Enter that picks a word in no other way. */
+const INPUT_METHODS_KEY = 229;
+
+// That Enter reaches no field and no form.
+addEventListener("keydown", (event) => {
+  if (event.key !== "Enter" || !(event.isComposing || event.keyCode === INPUT_METHODS_KEY)) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
+
 /**
  * Calls `submit(values, form)`, and ignores taps until it is done. Whatever it throws is shown as a
  * sentence above the last child, and what was typed stays.
@@ -100,7 +119,7 @@ export function form(submit, ...children) {
     element.ariaBusy = "true";
     problem.textContent = "";
     try {
-      await submit(Object.fromEntries(new FormData(element, event.submitter)), element);
+      await submit(valuesOf(element, event.submitter), element);
     } catch (error) {
       problem.textContent = sentence(error);
       element.elements[error.message.split(":")[0]]?.focus?.();

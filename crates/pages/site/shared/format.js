@@ -7,16 +7,29 @@ export function money(hundredths) {
   return `${hundredths < 0 ? "−" : ""}${units}.${digits.slice(-2)}`;
 }
 
-/** Hundredths from what was typed, with a point or a comma. `name` is the input's. */
-export function readMoney(typed, name = "amount") {
-  if (/^\s*[-−]/.test(typed)) throw new Error(`${name}: amounts and limits are never negative: leave out the minus sign`);
-  const [, units, cents = ""] = typed.replace(/\u202f/g, "").trim().match(/^(\d{0,13})(?:[.,](\d{0,2}))?$/) ?? [];
-  if (!units && !cents) throw new Error(`${name}: write the amount in digits, with at most two after the point, like 12.50`);
-  return Number(units + cents.padEnd(2, "0"));
+const isDigit = (code) => /\p{Nd}/u.test(String.fromCodePoint(code));
+
+/** Unicode has each script's digits in a row, from its zero. */
+function valueOfDigit(digit) {
+  let first = digit.codePointAt(0);
+  while (isDigit(first - 1)) first--;
+  return (digit.codePointAt(0) - first) % 10;
 }
 
-/** A name as it is compared in a search: without capitals, accents or spaces at its ends. */
-export const folded = (name) => name.trim().normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+/** A number from any keyboard, in the digits 0 to 9 and without the unseen marks that set its direction. */
+export const plainDigits = (typed) =>
+  typed.replace(/\p{Nd}/gu, valueOfDigit).replace(/\p{Cf}/gu, "").replace(/[\u066b．]/g, ".").replace(/，/g, ",").replace(/\u066c/g, " ").trim();
+
+/** Hundredths from what was typed, with a point or a comma, and maybe spaces between its thousands. `name` is the input's. */
+export function readMoney(typed, name = "amount") {
+  const text = plainDigits(typed).replace(/^\d{1,3}(\s\d{3})+(?!\d)/, (groups) => groups.replace(/\s/g, ""));
+  if (/^[-−]/.test(text)) throw new Error(`${name}: amounts and limits are never negative: leave out the minus sign`);
+  const [odd] = text.match(/[^\d.,\s]+/u) ?? text.match(/\s/) ?? [];
+  if (odd) throw new Error(`${name}: leave out the ${odd.trim() ? `“${odd}”` : "space"}: write the amount in digits, like 12.50`);
+  const [, units, cents = ""] = text.match(/^(\d{0,13})(?:[.,](\d{0,2}))?$/) ?? [];
+  if (!units && !cents) throw new Error(`${name}: write the amount in digits, with at most two after the point and no mark between the thousands, like 1250.50`);
+  return Number(units + cents.padEnd(2, "0"));
+}
 
 export const plural = (count, thing) => `${count.toLocaleString("en")} ${thing}${count === 1 ? "" : "s"}`;
 
@@ -29,8 +42,13 @@ export function duration(seconds) {
 const TIME = new Intl.DateTimeFormat([], { timeStyle: "short" });
 const DATE = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
 
+const momentOf = (seconds, clock) => new Date(1000 * (clock.start_unix_s + (seconds - clock.start_reading_s) / clock.speed));
+
+/** The phone's date at one of the API's times, as 2027-03-21. */
+export const dateOf = (seconds, clock) => momentOf(seconds, clock).toLocaleDateString("sv");
+
 /** One of the API's times, by the node's `clock`. Today's need no date. */
 export function when(seconds, clock) {
-  const date = new Date(1000 * (clock.start_unix_s + (seconds - clock.start_reading_s) / clock.speed));
+  const date = momentOf(seconds, clock);
   return (date.toDateString() === new Date().toDateString() ? TIME : DATE).format(date);
 }

@@ -2,8 +2,11 @@
 
 import { withQuery } from "./api.js";
 import { h, icon, sentence } from "./dom.js";
+import { steadily } from "./steady.js";
 
 const REST_MS = 1000;
+const REPLAYED = "The first try had gone through, so that was not done again.";
+const REPLAYED_MS = 10_000;
 const BACK = "M15 5l-7 7 7 7";
 
 export const link = (view, values) => withQuery(`#/${view}`, values);
@@ -32,10 +35,14 @@ export const rest = (signal, ms = REST_MS) =>
 export async function run({ views, tabs = [], corner, refresh, pause = rest, onRefusal }) {
   const header = h("header");
   const trouble = h("p.trouble", { role: "alert" });
-  const main = h("main");
+  const [main, replayed] = [h("main"), h("p.note.replayed", { "aria-live": "polite" })];
   const links = tabs.map((tab) => h("a", { href: link(tab.view), "data-view": tab.view }, icon(tab.icon), tab.label));
   const nav = tabs.length ? h("nav", { "aria-label": "Sections" }, links) : null;
-  document.body.prepend(h("div.shell", {}, nav, h("div.sheet", {}, header, trouble, main)));
+  document.body.prepend(h("div.shell", {}, nav, h("div.sheet", {}, header, trouble, main, replayed)));
+  addEventListener("replayed", () => {
+    replayed.textContent = REPLAYED;
+    setTimeout(() => (replayed.textContent = ""), REPLAYED_MS);
+  });
   addEventListener("hashchange", () => (location.hash.startsWith("#token=") ? location.reload() : wake()));
 
   async function open(address) {
@@ -58,16 +65,16 @@ export async function run({ views, tabs = [], corner, refresh, pause = rest, onR
     const address = location.hash;
     try {
       await refresh?.();
-      if (address === opened) await view.refresh?.();
+      if (address === opened) await steadily(() => view.refresh?.());
       else [view, opened] = [await open(address), address];
       const unread = links.reduce((sum, tab) => sum + Number(tab.dataset.count ?? 0), 0);
       document.title = `${unread ? `(${unread}) ` : ""}${header.querySelector("h1").textContent} · Harrow`;
-      trouble.textContent = "";
+      if (trouble.textContent) await steadily(() => (trouble.textContent = ""));
       await pause(woken.signal);
     } catch (error) {
       if (woken.signal.aborted) continue;
       onRefusal?.(error);
-      trouble.textContent = sentence(error);
+      await steadily(() => (trouble.textContent = sentence(error)));
       await rest(woken.signal);
     }
   }

@@ -4,6 +4,7 @@ import { get, post } from "../shared/api.js";
 import { largeCode, valuesIn } from "../shared/code.js";
 import { choice, field, form, h, sentence, show, theirs } from "../shared/dom.js";
 import { money, plural, readMoney } from "../shared/format.js";
+import { spelling } from "../shared/names.js";
 import { go, link } from "../shared/shell.js";
 import { SLIP, STARTING, desk, onceReleased, savingCharter, state } from "./desk.js";
 
@@ -24,8 +25,6 @@ function askCode() {
       h("button", {}, "Continue")),
   ];
 }
-
-const spelling = (name) => name.trim().split(/\s+/).join(" ").normalize("NFD").toLowerCase();
 
 /** Makes a newcomer's form follow the founding's list. What it fills in for a listed name goes again when that name does. */
 export function followList(element, expected) {
@@ -99,7 +98,7 @@ const asFile = () => [
 
 export function welcome(shown) {
   const progress = h("p.spread", { role: "status" });
-  const note = h("p.note.waiting", { role: "status" }, "Their code will show here once four relays have noted the admission.");
+  const note = h("p.note.waiting", { role: "status" }, "Their code will show here once five relays have noted the admission.");
   const step = h("div.stack", {}, note);
   const after = [
     h("small", {}, "It is in force once five of their seven witnesses have confirmed it. That can take some minutes, and neither of you need wait."),

@@ -4,6 +4,7 @@ import { lockWhenIdle } from "../member/door.js";
 import { LOCKED, post } from "../shared/api.js";
 import { withCounter } from "../shared/counter.js";
 import { action, announce, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
+import { withDraft } from "../shared/drafts.js";
 import { when } from "../shared/format.js";
 import { link, run } from "../shared/shell.js";
 import { admit, welcome } from "./admit.js";
@@ -38,7 +39,7 @@ function notices() {
     choice("To", "village", [["", "Everyone"], ...desk.villages.map((village) => [village, village])]),
     withCounter(110, field("Notice", { name: "body", rows: 3 }, "Up to 110 plain letters. A handset that is off gets it if it is back within a week.")),
     h("button", {}, "Broadcast"));
-  return { title: "Notices", body: [writing, list], refresh };
+  return { title: "Notices", body: [withDraft("notice", writing), list], refresh };
 }
 
 const deputyState = (name) => (name
@@ -48,7 +49,7 @@ const deputyState = (name) => (name
 function log() {
   const [state, deputy, list] = [h("div"), h("div.card"), h("ul.rows", { "data-empty": "Nothing has been amended yet." })];
   function refresh() {
-    show(state, [desk.ready, desk.radio_answering], ([ready]) => radioWarning() || !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that can take half an hour, and it needs four relays of every ward."));
+    show(state, [desk.ready, desk.radio_answering, desk.missing, desk.dropped], ([ready]) => radioWarning() || !ready && h("p.note.waiting", {}, "The desk is checking with the relays that it has missed nothing. After a start that takes a few minutes, and it needs five relays of your own ward."));
     show(deputy, desk.deputy, deputyState);
     showEach(list, desk.amendments.toReversed(), amendmentRow);
   }

@@ -2,7 +2,8 @@
 
 import { get, post, withQuery } from "../shared/api.js";
 import { action, badge, choice, field, form, h, show, showEach, theirs } from "../shared/dom.js";
-import { folded, money, plural, readMoney } from "../shared/format.js";
+import { money, plural, readMoney } from "../shared/format.js";
+import { search } from "../shared/names.js";
 import { importer, summaryOf } from "../shared/sheets.js";
 import { link } from "../shared/shell.js";
 import { SLIP, amend, amendmentRow, desk, onceReady, radioWarning } from "./desk.js";
@@ -38,8 +39,7 @@ export function members() {
       h("div.end", {}, left ? badge("quiet", "Left") : leaving ? badge("waiting", "Leaving")
         : !in_force ? badge("waiting", "Not yet in force") : frozen ? badge("bad", "Frozen") : h("span", {}, `Limit ${money(limit)}`))));
   function find() {
-    const typed = search.querySelector("input").value;
-    const found = all.filter(({ member }) => folded(member).includes(folded(typed)));
+    const found = search(all, finder.querySelector("input").value, ({ member }) => member);
     showEach(list, found.slice(0, LISTED_MAX), row);
     count.textContent = found.length > LISTED_MAX ? `The first ${LISTED_MAX} of ${found.length}. Type more to narrow it.` : plural(found.length, "member");
   }
@@ -47,9 +47,9 @@ export function members() {
     all = await latest();
     find();
   }
-  const search = field("Find a member", { type: "search", oninput: find });
+  const finder = field("Find a member", { type: "search", oninput: find });
   const importing = importer("Admit many, or change their limits, from a spreadsheet", "Columns: name and limit, and for newcomers village and application.", previewSheet);
-  return { title: "Members", refresh, body: [h("a.button", { href: link("admit") }, "Admit a member"), importing, search, list, count, h("a", { href: link("room") }, "Make room for more members")] };
+  return { title: "Members", refresh, body: [h("a.button", { href: link("admit") }, "Admit a member"), importing, finder, list, count, h("a", { href: link("room") }, "Make room for more members")] };
 }
 
 function aboutFreezing(freeze) {

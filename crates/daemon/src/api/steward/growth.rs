@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::admitting::Register;
 use super::{Form, Steward, amount, forms, problem, slip};
 use crate::api::{Household, Problem, Reply};
-use crate::names::folded;
+use crate::names::{Fit, search};
 
 /// A position further out than this is a slip of the hand, and would not fit the amendment.
 const MAP_KM_MAX: f64 = 100_000.0;
@@ -65,8 +65,7 @@ pub(super) fn homes(charter: &Charter) -> impl Iterator<Item = (SiteId, &str)> {
 }
 
 pub(super) fn home_named(charter: &Charter, name: &str) -> Result<SiteId, Problem> {
-    let alike = homes(charter).filter(|it| folded(it.1) == folded(name));
-    let found = alike.min_by_key(|it| it.1 != name).map(|(site, _)| site);
+    let found = search(homes(charter), name).first().filter(|it| it.0 <= Fit::Letters).map(|it| it.1);
     found.ok_or_else(|| super::none_called("home", name, homes(charter).map(|(_, spot)| spot)))
 }
 
