@@ -137,6 +137,7 @@ test.describe("names", () => {
     await ada.getByRole("searchbox").fill("Ada");
     await ada.getByRole("searchbox").press("Enter");
     expect.soft(new URL(ada.url()).hash, "her own name does not pick Adam").toBe("#/pay");
+    expect.soft((await valley.api("Ada", "/v1/statement?search=ed")).body.lines).toMatchObject([{ with: "Ed" }]);
     await expect(valley.cli("Ada", ["pay", "niall o’dwyer", "1"])).rejects.toThrow(`write it as "Niall O'Dwyer"`);
     await expect(valley.cli("Ada", ["pay", "asa", "1"])).rejects.toThrow(`write it as "Åsa"`);
   });

@@ -62,8 +62,6 @@ pub fn letters(name: &str) -> String {
     name.nfd().filter(is_letter).flat_map(char::to_lowercase).collect()
 }
 
-pub use self::letters as folded;
-
 /// How well a name fits what was typed, best first. The pages go by the same rule, in `names.js`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fit {

@@ -28,7 +28,7 @@ use super::forms::{self, SaleForms, ServerTotal};
 use super::{Caller, Household, Problem, Reply};
 use crate::clock::zone;
 use crate::driver::Turn;
-use crate::names::folded;
+use crate::names::search;
 
 /// Whose lines to list, and which of them.
 #[derive(Default, Deserialize)]
@@ -83,13 +83,11 @@ impl Listing {
         self.search.trim().parse().ok()
     }
 
-    /// Whether the search finds a member. Folding a name is slow, and a long list has the same few again and again.
+    /// Whether the search finds a member.
     pub fn finder(&self, charter: &Charter) -> impl FnMut(MemberId) -> bool {
-        let (wanted, mut known) = (folded(&self.search), BTreeMap::new());
-        move |member| {
-            let finds = || folded(charter.member(member).name).contains(&wanted);
-            wanted.is_empty() || *known.entry(member).or_insert_with(finds)
-        }
+        let find = || BTreeSet::from_iter(search(charter.names(), &self.search).into_iter().map(|it| it.1));
+        let found = (!self.search.is_empty()).then(find);
+        move |member| found.as_ref().is_none_or(|found| found.contains(&member))
     }
 }
 

@@ -26,8 +26,7 @@ const KEY: &str = "0123456789abcdef";
 const BY_ID: &str =
     "payments payments/{id}/confirm payments/{id}/release refunds sales sales/{id}/cancel texts pair";
 /// They write nothing that a second doing would add to.
-const HARMLESS: &str =
-    "unlock lock recovery/words joining/pin household/application recovery/application recovery/move words";
+const HARMLESS: &str = "zone unlock lock recovery/words joining/pin household/application recovery/application recovery/move words";
 
 /// Dropping the runtime stops the server as a power cut would, with its handlers half done.
 fn serve(routes: Router, folder: &Path) -> (Runtime, Browser) {

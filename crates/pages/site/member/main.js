@@ -9,7 +9,7 @@ import { blank } from "./blank.js";
 import { door, lock, lockWhenIdle, wasLeft } from "./door.js";
 import { home, statement } from "./home.js";
 import { householdViews } from "./household.js";
-import { me, nameToday } from "./me.js";
+import { ZONE, me, nameToday } from "./me.js";
 import { admit, more, pin } from "./more.js";
 import { fetchNews, fetchTakings, showNews } from "./news.js";
 import { notices } from "./notices.js";
@@ -100,6 +100,8 @@ async function start() {
   Object.assign(me, { name: own.member, hasPin: own.has_pin, isSharing: household.members.length > 1, clock: household.clock });
   sessionStorage.seller = sessionStorage.shown = me.name;
   if (own.has_pin && lockWhenIdle({ hasTill: true })) return;
+  // The till’s day ends at this phone’s midnight. If the handset cannot note that now, the next page will tell it.
+  post("/v1/zone", { zone: ZONE }).catch(() => {});
   await unsealDrafts();
   const corner = own.has_pin && h("button.small.lock", { onclick: lock }, "Lock");
   const views = { home, notices, statement, texts, write, chat, tidy, pay, confirm, payment, till, ask, sale, code, receipt, refund };
