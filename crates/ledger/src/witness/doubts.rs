@@ -87,6 +87,8 @@ pub struct Doubts {
     /// The peers' denials of the votes that doubted ones hang on, at numbers that are still open.
     conditions: BTreeMap<Order, Denials>,
     reservations: BTreeSet<Pledge>,
+    /// Doubted votes that it has since been free to cast, but for its promises.
+    castable: BTreeSet<Order>,
 }
 
 impl Doubts {
@@ -96,7 +98,7 @@ impl Doubts {
         let denials = rows.map(|((_, pledge), seats)| (pledge, Denials::own(seat, memory(seats)))).collect();
         let rows = RESERVATIONS.load::<Vec<_>>(disk)?.into_iter();
         let reservations = rows.filter_map(|((of, pledge), ())| (of == ward).then_some(pledge)).collect();
-        Ok(Self { ward, seat, denials, conditions: BTreeMap::new(), reservations })
+        Ok(Self { ward, seat, denials, conditions: BTreeMap::new(), reservations, castable: BTreeSet::new() })
     }
 
     pub fn reservations(&self) -> impl Iterator<Item = &Pledge> {
@@ -137,19 +139,44 @@ impl Doubts {
         if is_forbidden { Err(Objection::Locked) } else { Ok(()) }
     }
 
-    /// What to report at this number, given what its lock says. `None` if it cannot say what it has voted for.
-    /// It owns to a single doubted vote that four peers bear out, since no three are then left to end that doubt.
-    pub fn amend(&self, payer: MemberId, seq: Seq, report: Report<Order>) -> Option<Report<Order>> {
-        let votes = self.pledges().filter(|it| it.vote().is_some() && it.number() == (payer, seq));
-        let votes = Vec::from_iter(votes);
-        let is_vouched = votes.iter().any(|it| self.denials[it].bearers.count() >= QUORUM - 1);
-        match Vec::from_iter(BTreeSet::from_iter(votes.into_iter().map(Pledge::unchained)))[..] {
-            [] => Some(report),
-            [Pledge::DirectVote(order)] if report.vote.is_none() && is_vouched => {
-                Some(Report { vote: Some((0, order)), ..report })
-            }
+    /// The votes that it doubts at this number, and the peers that bear them out.
+    fn votes_at(&self, number: (MemberId, Seq)) -> BTreeMap<Pledge, Seats> {
+        let mut votes = BTreeMap::<_, Seats>::new();
+        for (pledge, denials) in
+            self.denials.iter().filter(|(it, _)| it.vote().is_some() && it.number() == number)
+        {
+            let bearers = votes.entry(pledge.unchained()).or_default();
+            *bearers = core::cmp::max_by_key(*bearers, denials.bearers, |it| it.count());
+        }
+        votes
+    }
+
+    /// The only vote that it doubts at this number, if that is a direct one.
+    pub fn sole_vote(&self, number: (MemberId, Seq)) -> Option<(Order, Seats)> {
+        match Vec::from_iter(self.votes_at(number))[..] {
+            [(Pledge::DirectVote(order), bearers)] => Some((order, bearers)),
             _ => None,
         }
+    }
+
+    /// Whether it reports that vote as its own. It does if four peers bear it out, since no three are then left to end
+    /// the doubt, or if it could have cast it just now. A report signs no vote, and rules no certified order out.
+    pub fn owns_to(&self, (order, bearers): &(Order, Seats)) -> bool {
+        bearers.count() >= QUORUM - 1 || self.castable.contains(order)
+    }
+
+    pub fn note_castable(&mut self, order: Order) {
+        self.castable.insert(order);
+    }
+
+    /// What to report at this number, given what its lock says. `None` if it cannot say what it has voted for.
+    pub fn amend(&self, payer: MemberId, seq: Seq, report: Report<Order>) -> Option<Report<Order>> {
+        if self.votes_at((payer, seq)).is_empty() {
+            return Some(report);
+        }
+        let (order, _) =
+            self.sole_vote((payer, seq)).filter(|it| report.vote.is_none() && self.owns_to(it))?;
+        Some(Report { vote: Some((order.round, order)), ..report })
     }
 
     /// As it wakes. A doubt from a loss of memory stays one.
@@ -184,6 +211,7 @@ impl Doubts {
             self.denials.extract_if(.., |it, denials| denials.rule_out_a_quorum() || is_moot(it))
         {
             DOUBTS.remove(writes, &(self.ward, pledge));
+            pledge.vote().map(|order| self.castable.remove(order));
         }
     }
 }

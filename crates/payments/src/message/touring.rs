@@ -74,6 +74,8 @@ pub enum Want {
     /// What settles this payer's numbers from this one on, or else what proves their latest takings, but
     /// for the records that the asker holds already, given by a byte of each one's hash.
     Account(MemberId, Seq, Reference),
+    /// Word that the peer is in reach, and awake.
+    Word,
 }
 
 impl Wire for Want {
@@ -87,6 +89,7 @@ impl Wire for Want {
                 next.emit(to, charter);
                 return held.emit(to, charter);
             }
+            Self::Word => return to.fixed(3, 2),
         };
         to.fixed(kind, 2);
         reference.emit(to, charter);
@@ -101,7 +104,7 @@ impl Wire for Want {
                 Wire::parse(from, charter)?,
                 Wire::parse(from, charter)?,
             ),
-            _ => return Err(Malformed),
+            _ => Self::Word,
         })
     }
 }

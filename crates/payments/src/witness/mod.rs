@@ -20,7 +20,7 @@ use harrow_ledger::witness::{Paper, Sources, WitnessCore};
 use self::allowance::{Allowances, signer_of};
 use self::anti_entropy::AntiEntropy;
 use self::replica::Replica;
-use self::votes::{Votes, hear_shown_again, pass_inquiry};
+use self::votes::{Votes, hear_shown_again, pass_inquiry, show_paper};
 use crate::message::{Asker, Message, Request, Route, is_device};
 use crate::papers::{Certificate, Record, Seat, Seats, Submission};
 use crate::turn::{Turn, earliest};
@@ -147,7 +147,7 @@ impl Witness {
                 self.learn(turn, record);
             }
         } else if let Some(peer) = self.me.seat_of(from) {
-            self.votes.hear_peer(message);
+            self.votes.hear_peer(turn.now, message);
             self.handle_peer(turn, peer, message.clone());
         }
     }
@@ -192,11 +192,7 @@ impl Witness {
                 votes.tell(turn, me, from, key.filter(|_| seq < me.core.books().account(payer).next));
             }
             Message::Open { opening } => events = votes.begin_inquiry(turn, me, opening, from),
-            Message::WantPaper { payer, seq, round } => {
-                if let Some(submission) = me.core.locks().paper_behind(payer, seq, round).cloned() {
-                    turn.send(from, Urgency::Payment, &Message::Paper { submission });
-                }
-            }
+            Message::WantPaper { payer, seq, round } => show_paper(turn, me, from, (payer, seq), round),
             Message::Ask { request, attempt, .. } => {
                 events = anti_entropy.hear_request(turn, me, from, request, attempt)
             }
@@ -223,7 +219,7 @@ impl Witness {
 
     fn handle_peer(&mut self, turn: &mut Turn, peer: Seat, message: Message) {
         let Self { me, votes, anti_entropy, .. } = self;
-        me.note_life(peer);
+        me.note_life(turn.now, peer);
         let events = match message {
             Message::Call { submission, clerk } => votes.hear_call(turn, me, submission, clerk),
             Message::Tour { step, .. } => votes.hear_step(turn, me, peer, step, true),
@@ -235,6 +231,12 @@ impl Witness {
             Message::Show { record } => {
                 self.learn(turn, &record);
                 return;
+            }
+            Message::WantPaper { payer, seq, round } => {
+                return show_paper(turn, me, me.address_of(peer), (payer, seq), round);
+            }
+            Message::Paper { submission } => {
+                return me.core.own_to_doubted_votes(&mut turn.context(), &submission);
             }
             Message::Submit { submission } => return self.hear_paper(turn, Paper::Submission(submission)),
             Message::Open { opening } => return self.hear_paper(turn, Paper::Opening(opening)),
@@ -249,7 +251,7 @@ impl Witness {
             return;
         }
         let Self { me, votes, .. } = self;
-        let peer = me.seat_of(from).inspect(|&peer| me.note_life(peer));
+        let peer = me.seat_of(from).inspect(|&peer| me.note_life(turn.now, peer));
         let events = match (message.clone(), peer) {
             (Message::Submit { submission }, _) if is_device(from) => {
                 votes.hear_batch(turn, me, submission, turn.carrier.locate(from)).unwrap_or_default()
@@ -373,9 +375,10 @@ impl Witness {
         let core = &mut self.me.core;
         let verified = core.lacks(record).then(|| record.verify(turn.charter, turn.verifier)).flatten();
         let Some(givers) = verified.and_then(|it| core.learn(&mut turn.context(), it)) else { return false };
-        if let Record::Certificate(Certificate { batch, .. }) = record
+        if let Record::Certificate(Certificate { batch, tally }) = record
             && batch.ward == self.me.ward
         {
+            tally.votes.keys().for_each(|&voter| self.me.note_word(turn.now, voter));
             self.votes.note_sealed(turn.now, batch.reference(), record.key());
         }
         self.anti_entropy.note_record(turn, &mut self.me, record);
@@ -399,7 +402,9 @@ impl Witness {
 
     fn is_for_this_ward(&self, turn: &Turn, message: &Message) -> bool {
         let ward = match message {
-            Message::Submit { submission } | Message::Call { submission, .. } => submission.batch.ward,
+            Message::Submit { submission }
+            | Message::Call { submission, .. }
+            | Message::Paper { submission } => submission.batch.ward,
             Message::Tour { ward, .. }
             | Message::Seal { ward, .. }
             | Message::Ask { ward, .. }

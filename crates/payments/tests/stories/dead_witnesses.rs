@@ -19,6 +19,7 @@ use crate::bypasses::inquire;
 use crate::cheats::{order, submission};
 use crate::exchange::*;
 use crate::forged_papers::{prevotes_of, take_step};
+use crate::short_wards::is_word;
 use crate::stewards_word::{amend, exchange, freeze};
 
 const HOUR_S: u64 = 3600;
@@ -49,7 +50,7 @@ fn offer_only_to(exchange: &mut Exchange, submission: &Submission, seats: &[usiz
     let vote = (submission.batch.round_of(&order), order);
     let cast = if submission.batch.has_two_phases() { open_prevotes } else { open_votes };
     for witness in seats.iter().map(|&seat| witnesses[seat]) {
-        exchange.lose(move |from, to, _| from != handset(DAN) || to != witness);
+        exchange.lose(move |from, to, it| (from != handset(DAN) || to != witness) && !is_word(it));
         exchange.insist(handset(DAN), witness, submission.clone());
         exchange.wait_s(1);
         have_voted &= order.is_claim() || cast(&exchange.disks[&witness]).unwrap().contains(&vote);

@@ -3,6 +3,7 @@
 mod chains;
 mod exclusions;
 mod old_images;
+mod thaws;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ use crate::clogging::{move_key, split};
 use crate::dead_witnesses::{certify_claim_among, half_pay, kill, replace, submit_only_to};
 use crate::exchange::*;
 use crate::forged_papers::prevotes_of;
+use crate::short_wards::is_word;
 use crate::stewards_word::{self, amend, freeze};
 use crate::witness_core::{Scratch, context, first_witness};
 
@@ -254,7 +256,7 @@ fn a_wiped_witness_doubts_more_pledges_than_one_answer_can_state() {
     let mut exchange = Exchange::with_neighbours(60);
     let (witnesses, charter) = (exchange.witnesses(ANN), exchange.charter.clone());
     let submit = |exchange: &mut Exchange, payee, seats: &[Address]| {
-        exchange.lose(|from, _, _| from != GUEST);
+        exchange.lose(|from, _, it| from != GUEST && !is_word(it));
         for payer in (1..=60).map(|number| MemberId(VENDOR.0 + number)) {
             let orders = [0, 1, 2, 3].map(|seq| order(payer, seq, payee, 1));
             let signed = [orders[0].sign_with(&orders[1..], &secret(payer), &exchange.charter)];

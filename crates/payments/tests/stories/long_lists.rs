@@ -7,6 +7,7 @@ use harrow_payments::message::Message;
 
 use crate::cheats::order;
 use crate::exchange::*;
+use crate::short_wards::is_word;
 
 const HOUR: u64 = 3600;
 
@@ -14,7 +15,7 @@ const HOUR: u64 = 3600;
 fn ward_with_open_votes() -> (Exchange, [Address; 7]) {
     let mut exchange = Exchange::with_neighbours(500);
     let seats = exchange.witnesses(ANN);
-    exchange.lose(|from, _, _| matches!(from, Address::Relay(_)));
+    exchange.lose(|from, _, it| matches!(from, Address::Relay(_)) && !is_word(it));
     for payers in Vec::from_iter((5..505).map(MemberId)).chunks(20) {
         let sign = |&payer: &MemberId| order(payer, 0, VENDOR, 100).sign(&secret(payer), &exchange.charter);
         let orders = Vec::from_iter(payers.iter().map(sign));

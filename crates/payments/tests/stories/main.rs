@@ -42,6 +42,7 @@ mod restarting_handsets;
 mod restarting_relays;
 mod sale_links;
 mod sale_payments;
+mod short_wards;
 mod slow_totals;
 mod spending_takings;
 mod stewards_word;

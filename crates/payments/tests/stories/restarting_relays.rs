@@ -8,6 +8,7 @@ use harrow_payments::wallet::Outcome::Completed;
 
 use crate::cheats::{chain, order, submission};
 use crate::exchange::*;
+use crate::short_wards::is_word;
 
 /// Ann's payment has four votes, one of them this witness's, and she has gone.
 pub fn with_an_open_vote() -> (Exchange, Address) {
@@ -65,7 +66,7 @@ fn an_emptied_witness_takes_up_the_lock_that_it_had_forgotten() {
 fn an_emptied_witness_takes_up_more_locks_than_one_answer_can_name() {
     let mut exchange = Exchange::with_neighbours(80);
     let [first, .., last] = exchange.witnesses(ANN);
-    exchange.lose(|from, _, _| from != GUEST);
+    exchange.lose(|from, _, it| from != GUEST && !is_word(it));
     for payer in (1..=80).map(|number| MemberId(VENDOR.0 + number)) {
         let orders = [0, 1, 2, 3].map(|seq| order(payer, seq, BEN, 1));
         let signed = [orders[0].sign_with(&orders[1..], &secret(payer), &exchange.charter)];

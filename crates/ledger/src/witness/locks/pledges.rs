@@ -4,9 +4,10 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use harrow_base::disk::Writes;
+use harrow_charter::MemberId;
 
 use super::Locks;
-use crate::papers::Pledge;
+use crate::papers::{Order, Pledge, Seats};
 use crate::witness::Memory;
 use crate::witness::books::Books;
 use crate::witness::doubts::Testimony;
@@ -30,6 +31,18 @@ impl Locks {
 
     pub(in crate::witness) fn reserve(&mut self, pledges: Vec<Pledge>, writes: &mut Writes) {
         self.doubts.reserve(pledges, writes);
+    }
+
+    /// The doubted vote that alone keeps it from reporting at the account's next number, and the peers that bear it out.
+    pub(in crate::witness) fn unowned_vote(&self, payer: MemberId, books: &Books) -> Option<(Order, Seats)> {
+        let open = self.opened(payer, books);
+        self.doubts
+            .sole_vote((payer, open.seq))
+            .filter(|it| open.lock.votes.is_empty() && !self.doubts.owns_to(it))
+    }
+
+    pub(in crate::witness) fn note_castable(&mut self, order: Order) {
+        self.doubts.note_castable(order);
     }
 
     pub fn has_doubts(&self) -> bool {

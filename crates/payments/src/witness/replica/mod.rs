@@ -1,5 +1,6 @@
 //! What votes and anti-entropy share: the seat's [`WitnessCore`], and what it knows of its peers and the ways to them.
 
+mod reach;
 mod topology;
 mod trips;
 
@@ -8,6 +9,7 @@ use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Address, MemberId, RelayId, SEATS, Urgency, WardId};
 use harrow_ledger::witness::WitnessCore;
 
+pub use self::reach::TOUR_TIME;
 use self::topology::Topology;
 pub use self::trips::Aside;
 use crate::message::{Message, Want};
@@ -28,6 +30,8 @@ pub struct Replica {
     pub agreement: AgreementKey,
     pub topology: Topology,
     peers: [Peer; SEATS],
+    /// When it cast the first vote since it last heard of a quorum.
+    voted_at: Option<Time>,
     /// When a trip last set out though the ward seemed short of a quorum.
     probed_at: Time,
     /// When each kind of aside was last heard to set out.
@@ -40,6 +44,8 @@ struct Peer {
     /// Nothing is sent to find out: a seat that lets a step drop is absent, and is called on last until it is heard again.
     absent_until: Time,
     waking_until: Time,
+    /// When it, or a new signature of its, was last heard.
+    heard_at: Option<Time>,
     /// The records that it has asked for since it was last heard to be awake.
     supplied: usize,
 }
@@ -54,6 +60,7 @@ impl Replica {
             agreement,
             topology: Topology::new(turn, ward),
             peers: Default::default(),
+            voted_at: None,
             probed_at: Time::ZERO,
             asides_at: Default::default(),
             market_until: Time::ZERO,
@@ -68,7 +75,8 @@ impl Replica {
         self.peers[peer].absent_until = now + ABSENCE;
     }
 
-    pub fn note_life(&mut self, peer: Seat) {
+    pub fn note_life(&mut self, now: Time, peer: Seat) {
+        self.note_word(now, peer);
         self.peers[peer].absent_until = Time::ZERO;
     }
 

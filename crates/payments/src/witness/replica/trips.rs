@@ -54,10 +54,7 @@ impl Replica {
 
     /// A trip that starts here, unless it would most likely be wasted.
     pub fn begin_trip(&mut self, turn: &mut Turn, aside: Option<Aside>) -> Option<Trip> {
-        let is_ready = |&seat: &Seat| {
-            if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
-        };
-        if (0..SEATS).filter(is_ready).count() < QUORUM {
+        if self.seems_short(turn) {
             let gap = if turn.is_queueing() && !self.is_awake() { WAKING_PROBE_GAP } else { PROBE_GAP };
             if turn.now.since(self.probed_at) < gap {
                 return None;
@@ -70,6 +67,14 @@ impl Replica {
             return None;
         }
         Some(Trip { visited: Seats::default(), lap: turn.dice.random_range(0..Trip::LAPS) })
+    }
+
+    /// Whether too many seats are down or waking for a quorum.
+    pub(super) fn seems_short(&self, turn: &Turn) -> bool {
+        let is_ready = |&seat: &Seat| {
+            if seat == self.seat { self.is_awake() } else { self.price_of(turn, seat) < LAST_RESORT }
+        };
+        (0..SEATS).filter(is_ready).count() < QUORUM
     }
 
     fn price_of(&self, turn: &Turn, seat: Seat) -> f32 {

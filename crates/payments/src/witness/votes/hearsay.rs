@@ -207,7 +207,7 @@ impl Votes {
         tally: Tally,
     ) -> Events {
         self.guests.forget(batch);
-        tally.votes.keys().for_each(|&voter| me.note_life(voter));
+        tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
         self.lobby.hear_end(batch);
         let rumour = self.hearsay.rumour(turn.now, batch);
         if tally.votes.len() < QUORUM {

@@ -4,14 +4,15 @@
 use alloc::vec::Vec;
 
 use harrow_base::Duration;
-use harrow_charter::{Address, QUORUM, SEATS, Urgency};
+use harrow_charter::{Address, MemberId, QUORUM, SEATS, Urgency};
 use harrow_ledger::witness::Paper;
 use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Votes;
 use crate::message::{Message, Trip};
 use crate::papers::{Opening, Reference, Reports, Seats};
+use crate::rules::{Round, Seq};
 use crate::turn::Turn;
 use crate::witness::replica::{Aside, Replica};
 use crate::witness::{Event, Events};
@@ -67,6 +68,11 @@ impl Votes {
         let has_reported = me.core.promise(&mut turn.context(), verified, &mut reports);
         // Its peers may be able to fill a gap, or to end a doubt.
         let gap = (seq > next || !has_reported && me.is_awake()).then_some(Event::Gap);
+        if let Some((round, bearers)) = me.core.doubted_vote_to_own(payer, turn.charter)
+            && let Some(peer) = bearers.iter().choose(turn.dice)
+        {
+            turn.send(me.address_of(peer), Urgency::Payment, &Message::WantPaper { payer, seq: next, round });
+        }
         if let Some(reports) = reports.as_ref().filter(|_| has_reported) {
             spread_claim(turn, me, reports);
         }
@@ -132,5 +138,12 @@ pub fn pass_inquiry(
     }
     if let Some(next) = next {
         turn.send(me.address_of(next), Urgency::Payment, &Message::Inquiry { opening, asker, trip, reports });
+    }
+}
+
+/// The paper behind this seat's vote in that round.
+pub fn show_paper(turn: &mut Turn, me: &Replica, to: Address, (payer, seq): (MemberId, Seq), round: Round) {
+    if let Some(submission) = me.core.locks().paper_behind(payer, seq, round).cloned() {
+        turn.send(to, Urgency::Payment, &Message::Paper { submission });
     }
 }

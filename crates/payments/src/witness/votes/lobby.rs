@@ -12,7 +12,7 @@ use super::Votes;
 use crate::papers::{Order, Reference};
 use crate::turn::Turn;
 use crate::witness::Events;
-use crate::witness::replica::Replica;
+use crate::witness::replica::{Replica, TOUR_TIME};
 
 const WAITING_MAX: usize = 64;
 const LOOK: Duration = Duration::from_secs(4);
@@ -25,8 +25,6 @@ const REST: Duration = Duration::from_secs(45);
 /// every lobby would empty at once.
 const CAREFUL_SPELL: Duration = Duration::from_secs(300);
 const SHORT_REST: Duration = Duration::from_secs(20);
-/// Seats that have airtime finish a tour within this.
-const SHORT_SILENCE: Duration = Duration::from_secs(30);
 /// A tour that has not been heard of for this long is lost.
 const TOUR_SILENCE: Duration = Duration::from_secs(300);
 /// Where a market's worth of orders is waiting behind it, it is more likely that its seal went unheard.
@@ -53,6 +51,8 @@ pub struct Lobby {
     stirred_at: Time,
     began_at: Time,
     careful_until: Time,
+    /// When the peers were asked whether they are in reach, for the sake of those that wait.
+    asked_at: Option<Time>,
 }
 
 impl Lobby {
@@ -76,8 +76,37 @@ impl Lobby {
         }
     }
 
+    /// A peer has said that it is in reach, which may make five.
+    pub fn hear_word(&mut self, now: Time) {
+        if self.asked_at.is_some() {
+            self.look_at = now;
+        }
+    }
+
     pub fn hear_end(&mut self, batch: Reference) {
         self.under_way.remove(&batch);
+    }
+
+    /// Whether too few seats may be in reach for any tour. If they stay silent, the batches are dropped: their payers may
+    /// cancel before the cut heals.
+    fn awaits_quorum(&mut self, turn: &mut Turn, me: &Replica) -> bool {
+        let since = me.doubts_reach(turn);
+        match (since, self.asked_at) {
+            (None, _) => self.asked_at = None,
+            (Some(since), None) => {
+                me.ask_for_word(turn, since);
+                self.asked_at = Some(turn.now);
+            }
+            (Some(_), Some(at)) if turn.now.since(at) >= TOUR_TIME => {
+                tracing::debug!(
+                    batches = self.waiting.len(),
+                    "casting no vote: fewer than five witnesses answer"
+                );
+                (self.waiting, self.asked_at) = (BTreeMap::new(), None);
+            }
+            _ => {}
+        }
+        since.is_some()
     }
 
     fn is_careful(&self, now: Time) -> bool {
@@ -86,7 +115,7 @@ impl Lobby {
 
     fn has_rested(&self, now: Time, is_dry: bool, orders_waiting: usize) -> bool {
         let (rest, silence) = match is_dry {
-            false => (SHORT_REST, SHORT_SILENCE),
+            false => (SHORT_REST, TOUR_TIME),
             true if orders_waiting >= CROWDED_ORDERS => (REST, CROWDED_SILENCE),
             true => (REST, TOUR_SILENCE),
         };
@@ -108,7 +137,7 @@ impl Votes {
         }
         let batches = self.lobby.waiting.keys().filter_map(|&batch| self.hearsay.submission(batch));
         let orders = batches.map(|(it, _)| it.batch.orders.len()).sum();
-        if turn.is_dry() {
+        if turn.is_dry() || self.lobby.awaits_quorum(turn, me) {
             return Vec::new();
         }
         let is_resting = self.lobby.is_careful(turn.now) && !self.lobby.has_rested(turn.now, is_dry, orders);

@@ -15,7 +15,7 @@ use harrow_charter::Charter;
 
 use self::guests::Guests;
 use self::hearsay::Hearsay;
-pub use self::inquiry::pass_inquiry;
+pub use self::inquiry::{pass_inquiry, show_paper};
 use self::laps::Laps;
 use self::lobby::Lobby;
 use self::means::Means;
@@ -59,8 +59,11 @@ impl Votes {
         self.hearsay.note_sealed(now, batch, key);
     }
 
-    /// What a peer has said, this seat need not.
-    pub fn hear_peer(&mut self, said: &Message) {
+    pub fn hear_peer(&mut self, now: Time, said: &Message) {
+        if let Message::Awake { .. } = said {
+            self.lobby.hear_word(now);
+        }
+        // What a peer has said, this seat need not.
         self.supplies.hear_peer(said);
     }
 }

@@ -53,7 +53,7 @@ impl Votes {
         if !asked.contains(me.seat) {
             return;
         }
-        let is_aloud = me.aloud_to(peer) == Address::Nearby;
+        let is_aloud = me.aloud_to(peer) == Address::Nearby && want != Want::Word;
         let place = me.topology.place_among(first.iter().fold(asked, Seats::without), me.seat, peer);
         let slots = if first.contains(me.seat) { 0 } else { first.count() as u32 * FIRSTS_SLOTS + place };
         for answer in self.answers(turn, me, want) {
@@ -82,6 +82,7 @@ impl Votes {
     fn answers(&self, turn: &Turn, me: &Replica, want: Want) -> Vec<Message> {
         let batch = match want {
             Want::Account(payer, next, held) => return account_answers(me, payer, next, held),
+            Want::Word => return Vec::from_iter(me.is_awake().then_some(Message::Awake { ward: me.ward })),
             Want::Seal(batch) | Want::Batch(batch) => batch,
         };
         let answer = match (want, self.hearsay.certificate(batch, me.core.books())) {

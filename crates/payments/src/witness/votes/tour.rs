@@ -161,7 +161,7 @@ impl Votes {
         if step.is_from_waking || me.is_waking(turn.now, from) {
             me.note_waking(turn, from, step.is_from_waking);
         }
-        step.tally.votes.keys().for_each(|&voter| me.note_life(voter));
+        step.tally.votes.keys().for_each(|&voter| me.note_life(turn.now, voter));
         self.guests.hear_step(&step);
         self.note_means(turn, me, &step);
         if self.hearsay.certificate(batch, me.core.books()).is_none() {
@@ -256,6 +256,7 @@ impl Votes {
             step.trip.visited = from.into_iter().collect();
         }
         if let Some(objections) = &cast.objections {
+            me.note_vote(turn.now);
             let orders = &submission.batch.orders;
             events.extend(orders.iter().map(|order| Event::Locked(order.payer)));
             for (&place, _) in objections.iter().filter(|(_, it)| **it == Objection::Funds) {

@@ -7,7 +7,10 @@ use super::*;
 const FIVE: &[usize] = &[2, 3, 4, 5, 6];
 
 /// Ann is frozen with a payment half done. These seats are off as that happens, and then start on their own disks.
-fn frozen_with_votes_of(voters: &[usize], off: &[usize]) -> (Exchange, RequestId, BTreeMap<Address, Disk>) {
+pub fn frozen_with_votes_of(
+    voters: &[usize],
+    off: &[usize],
+) -> (Exchange, RequestId, BTreeMap<Address, Disk>) {
     let mut exchange = stewards_word::exchange();
     let images = exchange.disks.clone();
     let request = half_pay(&mut exchange, voters);
@@ -19,7 +22,7 @@ fn frozen_with_votes_of(voters: &[usize], off: &[usize]) -> (Exchange, RequestId
     (exchange, request, images)
 }
 
-fn restart(exchange: &mut Exchange, seats: &[usize]) {
+pub fn restart(exchange: &mut Exchange, seats: &[usize]) {
     seats.iter().for_each(|&seat| exchange.switch_on(exchange.witnesses(ANN)[seat]));
     exchange.wait_s(600);
 }
