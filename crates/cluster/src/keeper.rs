@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use harrow_base::{Start, Time};
+use harrow_base::{RequestId, Start, Time};
 use harrow_daemon::{Client, ClientError, Dated, Lag, Snapshot, Store, sync_parent, write_durably};
+use harrow_node::{PaidFor, Purchase, Request};
 use harrow_scenario::{NodeId, Part};
 use nix::sys::signal::Signal;
 use tokio::sync::watch;
@@ -24,6 +25,8 @@ use crate::translate;
 /// Between tries to reach a node that is still starting, and for how long in all.
 const KNOCK_WAIT: Duration = Duration::from_millis(5);
 const START_WAIT_MAX: Duration = Duration::from_secs(120);
+/// For a till that is frozen just as a sale is rung up.
+const TILL_WAIT_MAX: Duration = Duration::from_secs(2);
 const FEED_WAIT_S: u64 = 300;
 /// How often a member looks whether a pending payment is held, in the scenario's time.
 const HELD_LOOK_GAP: Duration = Duration::from_secs(120);
@@ -227,7 +230,12 @@ impl Keeper {
                 self.cursor = 0;
             }
             Step::Lie => self.lie().await?,
-            Step::Request(request) => {
+            Step::Request(mut request) => {
+                if let Request::Pay(id, purchase @ Purchase { paid_for: PaidFor::Anything, .. }) =
+                    &mut request
+                {
+                    purchase.paid_for = self.ring_up(at, *id, purchase).await.unwrap_or(PaidFor::Anything);
+                }
                 self.look_for_held_soon();
                 // A new text would give up any that is held. If the handset is still starting, none is.
                 self.confirm_held_texts().await.ok();
@@ -240,6 +248,18 @@ impl Keeper {
             }
         }
         Ok(())
+    }
+
+    /// Opens a sale at the payee's till. A payee whose handset is off, or on another machine, is paid by name.
+    async fn ring_up(&self, at: Time, id: RequestId, purchase: &Purchase) -> Option<PaidFor> {
+        let scenario = &self.stage.scenario;
+        let till = scenario.handset_of(purchase.payee);
+        if purchase.payer == purchase.payee || Script::of(scenario, till).power_at(at) != Power::On {
+            return None;
+        }
+        let client = Client(self.stage.folder(till));
+        let sale = translate::ring_up(&client, &scenario.charter, id, purchase);
+        tokio::time::timeout(TILL_WAIT_MAX, sale).await.ok()?
     }
 
     /// Thaws the node, or starts it if there is no process to thaw.

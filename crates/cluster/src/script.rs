@@ -104,6 +104,10 @@ impl Script {
         Self { first_power, first_clock, steps }
     }
 
+    pub fn power_at(&self, time: Time) -> Power {
+        self.power(self.steps.partition_point(|(at, _)| *at <= time))
+    }
+
     /// The node's state once this many steps have been played.
     pub fn power(&self, played: usize) -> Power {
         self.steps[..played].iter().fold(self.first_power, |power, (_, step)| power.after(step))

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result, bail};
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Charter, MemberId, RelayId};
-use harrow_daemon::api::forms::{self, NewPayment, NewText, State};
+use harrow_daemon::api::forms::{self, NewPayment, NewSale, NewText, State};
 use harrow_daemon::{Client, ClientError, Dated};
-use harrow_node::{Notice, Outcome, Request, Taking, Text, Waiting};
+use harrow_node::{Notice, Outcome, PaidFor, Purchase, Request, SaleNumber, Taking, Text, Waiting};
 
 const NOT_FOUND: u16 = 404;
 
@@ -35,6 +35,19 @@ pub async fn key_in(client: &Client, charter: &Charter, request: &Request) -> Re
             released => released.map(drop),
         },
     }
+}
+
+/// Does what the payee would do. The sale has the payment's id.
+pub async fn ring_up(
+    till: &Client,
+    charter: &Charter,
+    id: RequestId,
+    purchase: &Purchase,
+) -> Option<PaidFor> {
+    let (seller, amount) = (Some(charter.member(purchase.payee).name.into()), purchase.amount.hundredths());
+    let form = NewSale { id: id.0, seller, amount, customer: None, note: String::new(), start: None };
+    let sale: forms::Sale = till.post("/v1/sales", &form).await.ok()?;
+    Some(PaidFor::Sale(SaleNumber(sale.number?)))
 }
 
 /// No payment of a scenario is a second try at another, so the member confirms each that is held. Says whether any is pending.

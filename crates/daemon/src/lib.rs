@@ -27,7 +27,6 @@ pub mod release;
 mod restore;
 mod retired_keys;
 mod run;
-mod sale_keys;
 mod server;
 pub mod settings;
 mod small_files;

@@ -49,7 +49,7 @@ pub struct Line {
     pub moved: bool,
     pub kind: Kind,
     /// The number of the sale that it was made for.
-    pub sale: Option<u16>,
+    pub sale: Option<u64>,
     /// The phone that rang that sale up.
     pub server: Option<String>,
     pub note: String,

@@ -8,9 +8,9 @@ use harrow_charter::MemberId;
 use harrow_daemon::format::{STEPS, upgrade};
 use harrow_ledger::papers::{Deed, Mark, Order};
 use harrow_ledger::wallet::Held;
-use harrow_node::pairing::{Run, SALES, Sale, Till, draws_for_request, free_number};
+use harrow_node::pairing::{Run, SALES, Sale, Till};
 use harrow_node::{
-    LinkedOrder, Memo, Memory, Outcome, PaidFor, Payment, Purchase, Refunds, SALES_KEPT, SaleNumber,
+    LinkedOrder, Memo, Origin, Outcome, PaidFor, Payment, Purchase, Refunds, SALES_KEPT, SaleNumber,
     SaleOpening, Taking, Tick,
 };
 
@@ -22,12 +22,15 @@ const BEN: MemberId = MemberId(2);
 fn sale(at_s: u64) -> Sale {
     Sale {
         id: RequestId(at_s),
-        number: SaleNumber(at_s as u16),
+        number: SaleNumber(at_s),
         seller: STALL,
         amount: 450.try_into().unwrap(),
         customer: None,
         note: String::new(),
-        opening: SaleOpening { tick: Tick(at_s), memory: Memory::Whole },
+        opening: SaleOpening {
+            tick: Tick(at_s),
+            origin: Origin::Untagged { proven_until: Tick(u64::MAX), may_be_paid: false },
+        },
         opened_at: Time::from_secs(at_s),
         cancelled_at: None,
         opened_on: None,
@@ -62,7 +65,7 @@ fn pair(sales: Vec<Sale>, takings: Vec<Taking>, links: Vec<LinkedOrder>) -> Till
 }
 
 /// It comes with the certificate.
-fn link(Taking { payer, seq, payee, amount, received_at, .. }: &Taking, sale: u16) -> LinkedOrder {
+fn link(Taking { payer, seq, payee, amount, received_at, .. }: &Taking, sale: u64) -> LinkedOrder {
     let deed = Deed::Pay { payee: *payee, amount: *amount };
     LinkedOrder {
         order: Order::plain(*payer, *seq, deed),
@@ -102,19 +105,23 @@ fn a_sale_is_paid_only_by_a_new_certificate_that_its_payer_tied_to_it() {
         ),
         ("not with too little", vec![&short], vec![link(&short, 20)], vec![None]),
         ("not with an earlier payment", vec![&early], vec![late(link(&early, 20))], vec![None]),
-        ("not with one that may be recovered", vec![&adas], vec![link(&adas, 23)], vec![None]),
-        ("nor by any other mark", vec![&adas], vec![marked(link(&adas, 23), 0x5_0018)], vec![None]),
+        ("not with one that may be recovered", vec![&adas], vec![link(&adas, 0x8017)], vec![None]),
+        ("nor by any other mark", vec![&adas], vec![marked(link(&adas, 0x8017), 0x5_8018)], vec![None]),
         (
             "but by one that bears its number",
             vec![&adas],
-            vec![marked(link(&adas, 23), 0x5_0017)],
+            vec![marked(link(&adas, 0x8017), 0x5_8017)],
             vec![Some(23)],
         ),
         ("even after a long outage", vec![&overdue], vec![link(&overdue, 20)], vec![Some(20)]),
         ("even after it was cancelled", vec![&adas], vec![link(&adas, 22)], vec![Some(22)]),
     ] {
         let cancelled = Sale { cancelled_at: Some(Time::from_secs(23)), ..sale(22) };
-        let unsure = Sale { opening: SaleOpening { tick: Tick(23), memory: Memory::InDoubt }, ..sale(23) };
+        let unsure = Sale {
+            number: SaleNumber(0x8017),
+            opening: SaleOpening { tick: Tick(23), origin: Origin::MayBeRepeat },
+            ..sale(23)
+        };
         // Its clock was far ahead.
         let sales =
             vec![Sale { opened_at: Time::from_secs(99_999), ..sale(20) }, sale(21), cancelled, unsure];
@@ -205,12 +212,6 @@ fn no_date_lapses_a_sale_that_was_opened_since_the_start() {
 }
 
 #[test]
-fn no_two_sales_on_the_disk_have_one_number() {
-    let mut draws = [20, 21, 5].into_iter().map(SaleNumber);
-    assert_eq!(free_number([sale(20), sale(21)].iter(), || draws.next().unwrap()), SaleNumber(5));
-}
-
-#[test]
 fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     let paid = taking(1, 450, ADA);
     let left_after = |payer, seq, outcome| {
@@ -232,29 +233,4 @@ fn a_refund_can_be_tried_again_only_once_the_last_try_has_failed() {
     assert_eq!(outcomes.map(|outcome| left_after(STALL, 1, outcome)), [450, 450, 0, 0]);
     assert_eq!(left_after(STALL, 2, None), 450, "another taking's refund is counted");
     assert_eq!(left_after(MemberId(99), 1, None), 450, "a housemate's payment is taken for the refund");
-}
-
-#[test]
-#[should_panic(expected = "the repeat has another number")]
-fn a_repeated_request_has_its_number_though_a_forgotten_sale_had_its_first_draw() {
-    let number_beside = |others: &[Sale]| {
-        let mut draw = draws_for_request(&[1; 32], RequestId(4242), ADA, sale(1).amount, "cheese");
-        free_number(others.iter(), || SaleNumber::new(draw(), true))
-    };
-    let forgotten = Sale { number: number_beside(&[]), ..sale(1) };
-    assert_eq!(number_beside(&[sale(1)]), number_beside(&[]));
-    assert_eq!(number_beside(&[forgotten]), number_beside(&[]), "the repeat has another number");
-}
-
-#[test]
-fn a_repeat_knows_every_number_that_its_first_try_may_have_had_beside_other_sales() {
-    let opening = SaleOpening { tick: Tick(1), memory: Memory::InDoubt };
-    let (repeat, mut others) = (Sale { customer: Some(ADA), opening, ..sale(1) }, Vec::new());
-    for _ in 0..8 {
-        let mut draw = draws_for_request(&[1; 32], repeat.id, ADA, repeat.amount, &repeat.note);
-        let number = free_number(others.iter(), || opening.number(draw()));
-        assert!(repeat.possible_numbers(&[1; 32]).contains(&number));
-        assert!(!repeat.possible_numbers(&[2; 32]).contains(&number));
-        others.push(Sale { number, ..sale(2) });
-    }
 }

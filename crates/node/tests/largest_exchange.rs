@@ -159,8 +159,10 @@ fn messages(charter: &Charter) -> Vec<Message> {
         tally: tally.clone(),
         prevotes: Some(tally.clone()),
     };
-    let memo =
-        Memo { paid_for: harrow_node::PaidFor::Sale(SaleNumber(u16::MAX)), note: "x".repeat(NOTE_BYTES_MAX) };
+    let memo = Memo {
+        paid_for: harrow_node::PaidFor::Sale(SaleNumber(u16::MAX.into())),
+        note: "x".repeat(NOTE_BYTES_MAX),
+    };
     let link = SaleLink::make(&order.order, &memo, &Secret::from_seed(&[1; 32]), charter).unwrap();
     let asker = Address::Guest { near: SPOT, number: u16::MAX };
     vec![
@@ -179,7 +181,7 @@ fn messages(charter: &Charter) -> Vec<Message> {
                 all_until: u32::MAX,
                 ids: vec![tag],
                 alike: vec![(member, 500)],
-                sales: vec![(member, u16::MAX)],
+                sales: vec![(member, SaleNumber::drawn(0))],
                 payees: vec![member],
             },
             attempt,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use harrow_base::{RequestId, Time};
 use harrow_charter::{Amount, RelayId, SEATS, SiteId};
-use harrow_node::{PaidFor, Purchase, Request, SaleNumber, Text};
+use harrow_node::{PaidFor, Purchase, Request, Text};
 
 use crate::draft::{EVENTS, Line, Verb};
 use crate::error::{Placed, ScenarioError, demand};
@@ -199,8 +199,8 @@ impl Resolver<'_> {
         demand(has_key, "that handset lacks the payer's key: name their own, or a clone of theirs")?;
         let request = self.number(id)?;
         self.payments.add(id, (node, request))?;
-        // Every payment is taken to be for a sale at a till, so that its tag and its link are paid for in airtime.
-        let paid_for = PaidFor::Sale(SaleNumber::new(request.0 as u16, true));
+        // Whoever plays it first rings up a sale at the payee's till, and names that.
+        let paid_for = PaidFor::Anything;
         Ok(Action::Request(
             node,
             Request::Pay(request, Purchase { payer, payee, amount, note: String::new(), paid_for }),

@@ -11,11 +11,11 @@ use alloc::vec::Vec;
 
 use harrow_base::disk::Disk;
 use harrow_base::radio::{Answer, Command, Heard, Tuning};
-use harrow_base::{Duration, Start, Time};
-use harrow_charter::MemberId;
+use harrow_base::{Duration, RequestId, Start, Time};
 use harrow_charter::keys::Secret;
 use harrow_charter::signature::Verifier;
-use harrow_node::{Atlas, Boot, Handset, Node, Notice, Outcome, Output, Owner, Request};
+use harrow_charter::{Amount, MemberId};
+use harrow_node::{Atlas, Boot, Handset, Node, Notice, Outcome, Output, Owner, Request, SaleTerms};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +42,11 @@ pub enum Entry {
     Sent {
         tuning: Tuning,
         bytes: Vec<u8>,
+    },
+    Sale {
+        id: RequestId,
+        seller: MemberId,
+        amount: Amount,
     },
 }
 
@@ -123,6 +128,11 @@ impl Player {
                 }
             }
             (Entry::Request { request, .. }, Some(handset)) => _ = handset.handle_request(now, request),
+            (Entry::Sale { id, seller, amount }, Some(handset)) => {
+                if let Some(sale) = handset.open_sale(now, SaleTerms::new(id, seller, amount)) {
+                    handset.save_sale(now, &sale, None);
+                }
+            }
             (Entry::Poll, Some(_)) => self.poll(now),
             (Entry::Sent { .. }, Some(_)) => self.counts.sent += 1,
         }

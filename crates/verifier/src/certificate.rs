@@ -11,8 +11,12 @@ use crate::directory::{Directory, SEATS};
 const ORDERS_MAX: u64 = 64;
 const CHAIN_MAX: usize = 4;
 pub const CLAIM: u8 = 5;
+const LEASE: u8 = 6;
+/// The subject whose number has eight bytes.
+pub const LONG_SALE: u8 = 3;
 pub const EXTENDED: u8 = 4;
 const DERIVED: u8 = 8;
+const PAYING_FORMS: [u64; 4] = [0, 1, 3, 6];
 const SUM_BOUND: u64 = 1 << 53;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -39,7 +43,7 @@ pub struct Order {
     /// These three are signed only if `marking` is 4 or more.
     pub round: u16,
     pub subject: u8,
-    pub reference: u32,
+    pub reference: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -93,6 +97,8 @@ fn orders(bits: &mut Bits, payers: &[u32], directory: &Directory) -> Result<Vec<
             };
             order.sum = bits.ladder(digits, SUM_BOUND)? * scale;
             ensure!(order.sum < SUM_BOUND, "an amount is too large");
+        } else if order.kind == LEASE {
+            (order.target, order.sum) = (bits.number(20, 1 << 32)? as u32, bits.number(0, 1 << 32)?);
         } else if order.kind != CLAIM {
             order.kind = 1 + bits.fixed(2)? as u8;
             if order.kind == 4 {
@@ -118,22 +124,33 @@ fn options(bits: &mut Bits, order: &mut Order) -> Result<bool> {
     }
     order.round = bits.number(0, 1 << 16)? as u16;
     mark(bits, order)?;
-    let mut form = bits.number(0, 6)?;
+    let mut form = bits.number(0, 8)?;
     if form == 5 {
-        form = bits.number(0, 4)?;
-        ensure!(order.marking > 0 && form != 2, "only a marked payment has a derived mark");
+        form = bits.number(0, 7)?;
+        ensure!(
+            order.marking > 0 && PAYING_FORMS.contains(&form),
+            "only a marked payment has a derived mark"
+        );
         order.marking += DERIVED;
     }
     match form {
-        1 => (order.subject, order.reference) = (1, bits.fixed(16)? as u32),
+        1 => (order.subject, order.reference) = (1, bits.fixed(16)?),
         2 => order.kind = CLAIM,
-        3 => (order.subject, order.reference) = (2, bits.number(5, 1 << 32)? as u32),
+        3 => (order.subject, order.reference) = (2, bits.number(5, 1 << 32)?),
+        6 => (order.subject, order.reference) = (LONG_SALE, long_sale(bits)?),
+        7 => order.kind = LEASE,
         _ => {}
     }
-    if order.round > 0 || order.marking > 0 || (1..=3).contains(&form) {
+    if order.round > 0 || order.marking > 0 || !matches!(form, 0 | 4) {
         order.marking += EXTENDED;
     }
-    Ok(matches!(form, 0 | 1 | 3))
+    Ok(PAYING_FORMS.contains(&form))
+}
+
+fn long_sale(bits: &mut Bits) -> Result<u64> {
+    let sale = if bits.flag()? { (1 << 49) + bits.fixed(48)? } else { bits.number(27, 1 << 49)? };
+    ensure!(sale >= 1 << 16, "a sale's number is too small for its form");
+    Ok(sale)
 }
 
 fn mark(bits: &mut Bits, order: &mut Order) -> Result<()> {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};
 use bls12_381::{G1Affine, G1Projective, G2Affine, G2Prepared, Gt, multi_miller_loop};
 
-use crate::certificate::EXTENDED;
+use crate::certificate::{EXTENDED, LONG_SALE};
 use crate::directory::{Directory, Key};
 use crate::{Certificate, Order};
 
@@ -58,8 +58,8 @@ impl Certificate {
 
 impl Order {
     fn canonical(&self) -> Vec<u8> {
-        let extension =
-            [&self.round.to_be_bytes()[..], &[self.subject], &self.reference.to_be_bytes()].concat();
+        let reference = &self.reference.to_be_bytes()[if self.subject == LONG_SALE { 0 } else { 4 }..];
+        let extension = [&self.round.to_be_bytes()[..], &[self.subject], reference].concat();
         [
             &self.payer.to_be_bytes()[..],
             &self.seq.to_be_bytes(),

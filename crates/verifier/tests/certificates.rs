@@ -204,7 +204,7 @@ fn a_certificate_reads_the_same_after_room_is_made_and_an_earlier_directory_misr
 }
 
 #[test]
-fn claims_rounds_ids_tags_and_refunds_give_the_digest_that_the_ledger_signs() {
+fn claims_rounds_ids_sales_leases_and_refunds_give_the_digest_that_the_ledger_signs() {
     use papers::{Deed, Mark, PaidFor, Reason, SaleNumber};
     let charter = Scenario::found(&Recipe::HAMLET.draw(1)).unwrap().charter;
     let (ward, directory) = (charter.member(MemberId(0)).ward, exported(&charter));
@@ -212,6 +212,10 @@ fn claims_rounds_ids_tags_and_refunds_give_the_digest_that_the_ledger_signs() {
     let forms = [
         (pay, PaidFor::Anything),
         (pay, PaidFor::Sale(SaleNumber(0xbeef))),
+        (pay, PaidFor::Sale(SaleNumber(1 << 16))),
+        (pay, PaidFor::Sale(SaleNumber((1 << 49) - 1))),
+        (pay, PaidFor::Sale(SaleNumber::drawn(0xfeed_dead_beef))),
+        (Deed::Lease(papers::Lease { from: 500_000, lane: 3 }), PaidFor::Anything),
         (pay, PaidFor::Refund(77)),
         (Deed::Claim, PaidFor::Anything),
         (Deed::Void(Reason::Released), PaidFor::Anything),

@@ -17,7 +17,7 @@ use harrow_ledger::papers::{Deed, Order, Stamp};
 use harrow_ledger::wallet::{Binding, Held, Keyed, Stage};
 use harrow_node::pairing::{SALES, Sale};
 use harrow_node::{
-    LinkedOrder, Memo, Memory, Outcome, PaidFor, Purchase, SALES_KEPT, SaleNumber, SaleOpening, Taking, Text,
+    LinkedOrder, Memo, Origin, Outcome, PaidFor, Purchase, SALES_KEPT, SaleNumber, SaleOpening, Taking, Text,
     Tick,
 };
 use harrow_post::Post;
@@ -131,7 +131,7 @@ impl Author<'_> {
             let (customer, at) = (self.pick(CUSTOMERS), time_of(place, count));
             let (payer, seq, tick) = (self.others[customer], seqs[customer], Tick(at.as_micros()));
             let (amount, number) =
-                (Amount::try_from(self.dice.random_range(50..2000))?, SaleNumber::new(place as u16, false));
+                (Amount::try_from(self.dice.random_range(50..2000))?, SaleNumber::drawn(place));
             (seqs[customer], taken) = (seq + 1, taken + amount.hundredths());
             let signers = self.scenario.charter.witnesses(payer)[..5].into();
             let certificate = Vec::from_iter((0..CERTIFICATE_BYTES).map(|_| self.dice.random()));
@@ -145,7 +145,10 @@ impl Author<'_> {
             };
             TAKINGS.put(&mut self.writes, &(payee, payer, seq), &held);
             let link = LinkedOrder {
-                order: Order::plain(payer, seq, Deed::Pay { payee, amount }),
+                order: Order {
+                    paid_for: PaidFor::Sale(number),
+                    ..Order::plain(payer, seq, Deed::Pay { payee, amount })
+                },
                 memo: Memo { paid_for: PaidFor::Sale(number), note: String::new() },
                 heard: tick,
                 certified: Some(tick),
@@ -153,7 +156,7 @@ impl Author<'_> {
             LINKS.put(&mut self.writes, &(payee, payer, seq), &link);
             TICKS.put(&mut self.writes, &payee, &Tick(tick.0 + 1));
             if count - place <= SALES_KEPT as u64 {
-                let opening = SaleOpening { tick, memory: Memory::Whole };
+                let opening = SaleOpening { tick, origin: Origin::New };
                 let sale = Sale::new(RequestId(place + 1), number, payee, amount, opening, at);
                 let server = Some(["Front", "Back"][place as usize % 2].into());
                 SALES.put(&mut self.writes, &sale.id, &Sale { server, ..sale.clone() });

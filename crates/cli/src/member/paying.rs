@@ -36,7 +36,7 @@ pub enum Command {
         note: String,
         /// The number of the sale that it pays, as the payee's till gives it
         #[arg(long, value_name = "NUMBER")]
-        sale: Option<u16>,
+        sale: Option<u64>,
         /// Wait until it has ended or is held. The exit status is 0 only if it was paid, and 3 if it was refused or released
         #[arg(long)]
         wait: bool,

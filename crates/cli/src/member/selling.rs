@@ -38,7 +38,7 @@ pub enum Command {
         amount: Option<u64>,
         /// The number of the sale that it is for, as `harrow sell` prints it
         #[arg(long, value_name = "NUMBER", requires = "amount")]
-        sale: Option<u16>,
+        sale: Option<u64>,
         #[command(flatten)]
         handset: Handset,
     },

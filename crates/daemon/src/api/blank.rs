@@ -237,7 +237,6 @@ async fn finish(
         store.keep(&accounts)?;
     }
     blank.steward_seed.map(|seed| blank.folder.add_steward_key(seed, None)).transpose()?;
-    blank.past_seeds.values().try_for_each(|seeds| crate::sale_keys::keep(&blank.folder, seeds))?;
     blank.folder.recover(&blank.keys())?;
     joining::forget_applicant(&blank.folder);
     blank.finished.notify_one();

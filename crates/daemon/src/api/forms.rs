@@ -58,7 +58,7 @@ pub struct NewPayment {
     #[serde(default)]
     pub note: String,
     /// The number of the sale at the payee's till that it pays.
-    pub sale: Option<u16>,
+    pub sale: Option<u64>,
     /// The status's `start` from before the first try. Without it the order must bear the id, which takes more airtime.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start: Option<u64>,
@@ -205,7 +205,7 @@ pub struct Payment {
     pub payee: String,
     pub amount: u64,
     pub note: String,
-    pub sale: Option<u16>,
+    pub sale: Option<u64>,
     /// The payee's number for the payment that it gives back.
     pub refund_of: Option<u32>,
     pub keyed_s: f64,

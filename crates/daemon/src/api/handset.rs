@@ -135,7 +135,10 @@ async fn pay(caller: Caller, form: Result<Json<forms::NewPayment>, JsonRejection
     let Json(form) = form?;
     let (id, payer) = (RequestId(form.id), caller.own("payer", form.payer.as_deref())?);
     let (payee, amount) = (caller.anyone("payee", &form.payee)?, amount(form.amount)?);
-    let paid_for = form.sale.map_or(PaidFor::Anything, |sale| PaidFor::Sale(SaleNumber(sale)));
+    let paid_for = match form.sale.map(SaleNumber::try_from).transpose() {
+        Ok(sale) => sale.map_or(PaidFor::Anything, PaidFor::Sale),
+        Err(error) => return Err(Problem::invalid(format!("sale: {error}: copy it from the till again"))),
+    };
     let purchase = Purchase { payer, payee, amount, note: form.note, paid_for };
     steward::await_admission(&caller, payee).await?;
     let check = move |turn: &Turn<Handset>| {

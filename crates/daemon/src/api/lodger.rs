@@ -93,7 +93,6 @@ async fn enter(
             news.try_fold(filed, |filed, it| filed.amended(it, &Pairings)).map_err(anyhow::Error::msg)?;
         // The charter goes first, so that a power cut leaves no key in the folder that it does not list.
         home.folder.keep_charter(home.folder.charter_with(&listed.to_file())?)?;
-        crate::sale_keys::keep(&home.folder, &words::seeds(&words, member, &charter))?;
         home.folder.add_key(member, seed, &charter)?;
         home.handle.restart_after(|_, _| ()).await?;
     }

@@ -9,8 +9,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use harrow_base::RequestId;
 use harrow_charter::Amount;
-use harrow_node::pairing::{Sale, draws_for_request, free_number, tag_of};
-use harrow_node::{Handset, NOTE_BYTES_MAX, SALES_KEPT, Text};
+use harrow_node::pairing::Sale;
+use harrow_node::{Handset, NOTE_BYTES_MAX, Novelty, SALES_KEPT, SaleTerms, Text};
 use serde::Deserialize;
 
 use super::forms::{self, NewSale, SaleForms};
@@ -19,7 +19,7 @@ use super::texts::key_in_text;
 use super::till::{key_is_gone, load_sales, repeats, sells_only, till_of};
 use super::{Caller, Household, Problem, Reply};
 use crate::driver::Turn;
-use crate::{Client, money, sale_keys};
+use crate::money;
 
 /// The text that withdraws a request has the sale's id with these bits flipped, so that it is sent only once.
 const WITHDRAWAL_BITS: u64 = 0x000a_5a5a_5a5a_5a5a;
@@ -55,26 +55,12 @@ async fn sell(caller: Caller, form: Result<Json<NewSale>, JsonRejection>) -> Rep
             let is_same = (it.seller, it.amount, it.customer, &it.note) == (seller, amount, customer, &note);
             return if is_same { Ok(()) } else { Err(taken(id)) };
         }
-        let opening = turn.node.open_sale(seller, turn.now).ok_or_else(|| key_is_gone("seller"))?;
-        let opening = if form.start == Some(turn.start) { opening.for_first_try() } else { opening };
-        let key = turn.node.sale_number_key(seller).ok_or_else(|| key_is_gone("seller"))?;
-        let mut draws = customer.map(|customer| {
-            let draws_under = |key: &[u8; 32]| draws_for_request(key, id, customer, amount, &note);
-            let is_paid = |key: &[u8; 32]| {
-                let tag = Some(opening.number(draws_under(key)()));
-                turn.node.held_takings().iter().map(|held| &held.taking).any(|it| {
-                    (it.payee, it.payer) == (seller, customer) && tag_of(it, turn.node.charter()) == tag
-                })
-            };
-            draws_under(&sale_keys::choose(turn.folder, key, is_paid))
-        });
-        let mut draw = || draws.as_mut().map_or_else(|| Client::fresh_id() as u16, |next| next());
-        let number = free_number(sales.iter(), || opening.number(draw()));
-        let opened_on = turn.node.known_date(turn.now);
-        let sale = Sale::new(id, number, seller, amount, opening, turn.now);
+        let novelty = if form.start == Some(turn.start) { Novelty::New } else { Novelty::MayBeRepeat };
+        let terms = SaleTerms { id, seller, amount, customer: customer.map(|it| (it, novelty)), note };
+        let sale = turn.node.open_sale(turn.now, terms).ok_or_else(|| key_is_gone("seller"))?;
         // Forgetting the oldest loses its note, and never its payment.
         let oldest = sales.iter().min_by_key(|sale| sale.age()).filter(|_| sales.len() >= SALES_KEPT);
-        save(turn, &Sale { customer, note, opened_on, server, ..sale }, oldest.map(|it| it.id))
+        save(turn, &Sale { server, ..sale }, oldest.map(|it| it.id))
     };
     caller.handle.ask(ask).await??;
     look_up(caller, Ok(Path(id.0)), false).await
@@ -150,7 +136,7 @@ struct Price {
     member: Option<String>,
     amount: Option<u64>,
     note: Option<String>,
-    sale: Option<u16>,
+    sale: Option<u64>,
 }
 
 /// The link opens the payer's own pages, since every handset has the same address on its own Wi-Fi.

@@ -79,7 +79,7 @@ impl Listing {
     }
 
     /// A search of the till's lines also finds those of this sale.
-    pub fn sale_number(&self) -> Option<u16> {
+    pub fn sale_number(&self) -> Option<u64> {
         self.search.trim().parse().ok()
     }
 
@@ -121,8 +121,7 @@ pub(super) fn till_of(
     sales: Vec<Sale>,
     is_wanted: impl Fn(&Held, Option<SaleNumber>) -> bool,
 ) -> Result<Till, Problem> {
-    let own = sales.iter().filter(|sale| sale.seller == seller);
-    let opened = own.map(|sale| (sale.number, sale.opening.tick)).collect();
+    let known = sales.iter().filter(|sale| sale.seller == seller).map(|sale| sale.number).collect();
     let mut till = turn.node.till(seller, sales, is_wanted);
     let (run, date, mut writes) = (turn.node.run(seller), turn.node.known_date(turn.now), Writes::default());
     for sale in till.unpaid.iter_mut().map(|unpaid| &mut unpaid.sale) {
@@ -132,7 +131,7 @@ pub(super) fn till_of(
             SALES.put(&mut writes, &sale.id, sale);
         }
     }
-    repeats::doubt_other_numbers(turn, &mut till.unpaid, opened);
+    repeats::doubt_tagged_tries(turn.node, &mut till.unpaid, known);
     if !writes.is_empty() {
         turn.store.keep(&writes)?;
     }

@@ -2,7 +2,8 @@
 
 mod merges;
 mod text_tenures;
+mod verdicts;
 
 use super::Rewrite;
 
-pub const REWRITES: &[Rewrite] = &[text_tenures::give_first_tenure, merges::end_merges];
+pub const REWRITES: &[Rewrite] = &[text_tenures::give_first_tenure, merges::end_merges, verdicts::save];

@@ -1,17 +1,17 @@
 //! A batch on the air. A frame holds one batch, so each bit saved on an order is 2% more payments that a market can carry.
 //!
-//! It has the stored form's heading and columns, with a short form for each common kind of entry. The sales' tags follow in
-//! a column of their own.
+//! It has the stored form's heading and columns, with a short form for each common kind of entry. The sales' numbers follow:
+//! see `sales_wire.rs`.
 
 use alloc::vec::Vec;
 
 use harrow_base::bits::{Malformed, Reader, Writer};
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::{Amount, Charter, MemberId};
 
 use super::stored::{self, Columns};
-use super::{Batch, Deed, Mark, Order, PaidFor, SaleNumber, Wire};
+use super::{Batch, Deed, Mark, Order, PaidFor, Wire, sales_wire};
 
-/// How an entry is written, once it is without its tag.
+/// How an entry is written, once it is without its sale's number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Form {
     /// A payment with no optional field.
@@ -98,10 +98,10 @@ fn parse_order(
 impl Wire for Batch {
     fn emit(&self, to: &mut Writer, charter: &Charter) {
         let mut bare = self.clone();
-        let tags = Vec::from_iter(bare.orders.iter_mut().filter_map(|order| {
-            let tag = order.paid_for.sale().filter(|sale| sale.is_challenge());
-            order.paid_for = tag.map_or(order.paid_for, |_| PaidFor::Anything);
-            can_be_tagged(order).then_some(tag)
+        let sales = Vec::from_iter(bare.orders.iter_mut().filter_map(|order| {
+            let sale = order.paid_for.sale().filter(|sale| sale.is_unique());
+            order.paid_for = sale.map_or(order.paid_for, |_| PaidFor::Anything);
+            Some((unnamed_sum(order)?, sale))
         }));
         let forms = bare.orders.iter().enumerate().map(|(place, order)| Form::of(order, bare.before(place)));
         let entries = Vec::from_iter(forms.zip(stored::gaps(&bare, charter)));
@@ -112,40 +112,23 @@ impl Wire for Batch {
         for (order, (form, gap)) in bare.orders.iter().zip(entries) {
             form.emit(order, gap, columns, to, charter);
         }
-        emit_tags(&tags, to);
+        sales_wire::emit(&sales, self.stamp, to);
     }
 
     fn parse(from: &mut Reader, charter: &Charter) -> Result<Self, Malformed> {
         let mut batch = stored::parse_batch_with(from, charter, |from, members, columns, before| {
             parse_order(from, members, columns, before, charter)
         })?;
-        if from.flag()? {
-            let are_all_tagged = from.flag()?;
-            for order in batch.orders.iter_mut().filter(|order| can_be_tagged(order)) {
-                if are_all_tagged || from.flag()? {
-                    let random = from.fixed(SaleNumber::RANDOM_BITS)? as u16;
-                    order.paid_for = PaidFor::Sale(SaleNumber::new(random, true));
-                }
-            }
+        let unnamed = batch.orders.iter_mut().filter_map(|order| Some((unnamed_sum(order)?, order)));
+        let (sums, orders): (Vec<_>, Vec<_>) = unnamed.unzip();
+        for (order, sale) in orders.into_iter().zip(sales_wire::parse(&sums, batch.stamp, from)?) {
+            order.paid_for = sale.map_or(PaidFor::Anything, PaidFor::Sale);
         }
         Ok(batch)
     }
 }
 
-fn emit_tags(tags: &[Option<SaleNumber>], to: &mut Writer) {
-    let tagged = tags.iter().flatten().count();
-    to.flag(tagged > 0);
-    if tagged > 0 {
-        to.flag(tagged == tags.len());
-        for tag in tags {
-            if tagged < tags.len() {
-                to.flag(tag.is_some());
-            }
-            tag.inspect(|tag| to.fixed(tag.random().into(), SaleNumber::RANDOM_BITS));
-        }
-    }
-}
-
-fn can_be_tagged(order: &Order) -> bool {
-    order.payment().is_some() && order.paid_for == PaidFor::Anything
+/// That of a payment which does not say what it is for.
+fn unnamed_sum(order: &Order) -> Option<Amount> {
+    order.payment().filter(|_| order.paid_for == PaidFor::Anything).map(|(_, sum)| sum)
 }

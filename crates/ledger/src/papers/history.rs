@@ -25,7 +25,7 @@ pub struct HistoryQuery {
     /// Payments of these sums to these payees are wanted, unless they [name their requests](Order::names_its_request).
     pub alike: Vec<(MemberId, i128)>,
     /// So are all payments to these payees for the sales with these numbers.
-    pub sales: Vec<(MemberId, u16)>,
+    pub sales: Vec<(MemberId, SaleNumber)>,
     /// The last payment to each of these is wanted.
     pub payees: Vec<MemberId>,
 }
@@ -46,15 +46,17 @@ impl HistoryQuery {
         }
     }
 
-    /// Whether the device must see this order: it may end or repeat one of its requests, or it is a refund, which must not be repeated.
+    /// Whether the device must see this order: it may end or repeat one of its requests, or it is a refund or a lease, which
+    /// must not be repeated.
     pub fn seeks(&self, order: &Order) -> bool {
         order.seq < self.all_until
             || order.paid_for.refund_of().is_some()
+            || order.lease().is_some()
             || order.mark.is_some_and(|mark| self.ids.iter().any(|id| mark.names(id.0)))
             || self
                 .sales
                 .iter()
-                .any(|&(payee, sale)| order.pays(payee) && order.paid_for.sale() == Some(SaleNumber(sale)))
+                .any(|&(payee, sale)| order.pays(payee) && order.paid_for.sale() == Some(sale))
             || order.payment().is_some_and(|(payee, sum)| self.alike.contains(&(payee, sum.into())))
                 && !order.names_its_request()
     }

@@ -9,7 +9,7 @@ use harrow_charter::{Amount, Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::stored::{Columns, OrderRow};
-use super::{PaidFor, Wire, heading};
+use super::{Lease, PaidFor, Wire, heading};
 use crate::rules::{Opener, Round, Seq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Order {
     pub all_receipted: bool,
     /// The direct round that it was signed for. Only a claim and the first order of an epoch have any but 0.
     pub round: Round,
-    /// The sale whose till asked for a tag, or the payment that it refunds.
+    /// The sale that it pays, or the payment that it refunds.
     pub paid_for: PaidFor,
 }
 
@@ -43,6 +43,8 @@ pub enum Deed {
     },
     /// Asks that the order's round become the direct one, for the device with this nonce. It does not use up the number.
     Claim,
+    /// Gives these sales' numbers to the life of a till that drew the order's mark. It moves no money.
+    Lease(Lease),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -111,7 +113,7 @@ impl Order {
     /// Whether it has any field that a release from before claims could not write.
     pub(crate) fn is_extended(&self) -> bool {
         self.round > 0
-            || self.is_claim()
+            || matches!(self.deed, Deed::Claim | Deed::Lease(_))
             || self.paid_for != PaidFor::Anything
             || self.mark.is_some_and(|mark| !mark.is_legacy)
     }
@@ -119,7 +121,7 @@ impl Order {
     pub fn payment(&self) -> Option<(MemberId, Amount)> {
         match self.deed {
             Deed::Pay { payee, amount } => Some((payee, amount)),
-            Deed::Void(_) | Deed::Heed { .. } | Deed::Claim => None,
+            Deed::Void(_) | Deed::Heed { .. } | Deed::Claim | Deed::Lease(_) => None,
         }
     }
 
@@ -130,6 +132,10 @@ impl Order {
     /// The amendment that it heeds, and that amendment's limit.
     pub fn heeded(&self) -> Option<(u32, Amount)> {
         if let Deed::Heed { amendment, limit } = self.deed { Some((amendment, limit)) } else { None }
+    }
+
+    pub fn lease(&self) -> Option<Lease> {
+        if let Deed::Lease(lease) = self.deed { Some(lease) } else { None }
     }
 
     /// Whether it ends a request that was keyed in: it is the payment, or its refusal or release.
@@ -166,13 +172,14 @@ impl Order {
         self.payment().is_some_and(|(payee, _)| payee == member)
     }
 
-    /// The bytes that stand for the order in every signed message: 27, or 34 if it is extended.
+    /// The bytes that stand for the order in every signed message: 27, or 34 if it is extended, or 38 with a unique sale number.
     pub fn canonical(&self) -> Vec<u8> {
         let (kind, payee, amount) = match self.deed {
             Deed::Pay { payee, amount } => (0, payee.0, amount.hundredths()),
             Deed::Void(reason) => (1 + reason as u8, 0, 0),
             Deed::Heed { amendment, limit } => (4, amendment, limit.hundredths()),
             Deed::Claim => (5, 0, 0),
+            Deed::Lease(Lease { from, lane }) => (6, from, lane.into()),
         };
         let (marked, random) = self.mark.map_or((0, 0), |mark| (1 + u8::from(mark.is_guest), mark.random));
         let marking = marked | u8::from(self.is_extended()) << 2 | u8::from(self.names_its_request()) << 3;
@@ -187,12 +194,15 @@ impl Order {
         ];
         let mut bytes = fields.concat();
         if self.is_extended() {
-            let (subject, number) = match self.paid_for {
-                PaidFor::Anything => (0, 0),
-                PaidFor::Sale(sale) => (1, sale.0.into()),
-                PaidFor::Refund(seq) => (2, seq),
+            let (subject, number, width) = match self.paid_for {
+                PaidFor::Anything => (0, 0, 4),
+                PaidFor::Sale(sale) if sale.is_unique() => (3, sale.0, 8),
+                PaidFor::Sale(sale) => (1, sale.0, 4),
+                PaidFor::Refund(seq) => (2, seq.into(), 4),
             };
-            bytes.extend([&self.round.to_be_bytes()[..], &[subject], &u32::to_be_bytes(number)].concat());
+            bytes.extend(
+                [&self.round.to_be_bytes()[..], &[subject], &number.to_be_bytes()[8 - width..]].concat(),
+            );
         }
         bytes
     }

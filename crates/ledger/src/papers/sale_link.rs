@@ -1,4 +1,4 @@
-//! A sale link: a payer's private word to the payee that this very order is for that very sale, with their note.
+//! A sale link: a payer's private word to the payee that they have signed this very order, with their note.
 //!
 //! The link goes from handset to handset, since relays carry an order's bytes on every hop. It does not repeat the order, so it
 //! is made and checked beside one.
@@ -15,50 +15,10 @@ use harrow_charter::keys::AgreementKey;
 use harrow_charter::{Charter, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, SignedOrder, Wire};
+use super::{Order, SaleNumber, SignedOrder, Wire};
 use crate::rules::Seq;
 
 pub const NOTE_BYTES_MAX: usize = 200;
-
-/// What a till calls one of its sales, in the code or the request that it gives the customer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SaleNumber(pub u16);
-
-impl SaleNumber {
-    /// Set in a number that is a challenge: the till will take only an order that bears it. Only the sales of
-    /// earlier releases lack it.
-    const CHALLENGE: u16 = 1 << Self::RANDOM_BITS;
-    pub(super) const RANDOM_BITS: u32 = 15;
-
-    pub fn new(random: u16, is_challenge: bool) -> Self {
-        Self(if is_challenge { random | Self::CHALLENGE } else { random & !Self::CHALLENGE })
-    }
-
-    pub(super) fn random(self) -> u16 {
-        self.0 & !Self::CHALLENGE
-    }
-
-    pub fn is_challenge(self) -> bool {
-        self.0 & Self::CHALLENGE != 0
-    }
-
-    /// Whether the order was signed for some till's challenge.
-    pub fn is_any_borne_by(order: &Order) -> bool {
-        Self::tag_of(order).is_some_and(Self::is_challenge)
-    }
-
-    pub fn is_borne_by(self, order: &Order) -> bool {
-        Self::tag_of(order) == Some(self)
-    }
-
-    /// A release from before claims put the tag in the lower half of the mark.
-    pub fn tag_of(order: &Order) -> Option<Self> {
-        order
-            .paid_for
-            .sale()
-            .or(order.mark.filter(|mark| mark.is_legacy).map(|mark| Self(mark.random as u16)))
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PaidFor {
@@ -79,11 +39,13 @@ impl PaidFor {
         if let Self::Refund(seq) = self { Some(seq) } else { None }
     }
 
-    fn encode(self) -> (Subject, Vec<u8>) {
+    /// What an order says is not repeated. So only orders and sales of earlier releases need a number here.
+    fn encode(self, order: &Order) -> (Subject, Vec<u8>) {
         match self {
-            Self::Anything => (Subject::Nothing, Vec::new()),
-            Self::Sale(sale) => (Subject::Sale, sale.0.to_be_bytes().into()),
+            _ if order.paid_for != Self::Anything => (Subject::Nothing, Vec::new()),
+            Self::Sale(sale) if !sale.is_unique() => (Subject::Sale, (sale.0 as u16).to_be_bytes().into()),
             Self::Refund(seq) => (Subject::Refund, seq.to_be_bytes().into()),
+            Self::Anything | Self::Sale(_) => (Subject::Nothing, Vec::new()),
         }
     }
 }
@@ -100,7 +62,7 @@ impl Subject {
     fn number_bytes(self) -> usize {
         match self {
             Self::Nothing => 0,
-            Self::Sale => size_of::<SaleNumber>(),
+            Self::Sale => size_of::<u16>(),
             Self::Refund => size_of::<Seq>(),
         }
     }
@@ -108,7 +70,7 @@ impl Subject {
     fn decode(self, number: &[u8]) -> Option<PaidFor> {
         Some(match self {
             Self::Nothing => PaidFor::Anything,
-            Self::Sale => PaidFor::Sale(SaleNumber(u16::from_be_bytes(number.try_into().ok()?))),
+            Self::Sale => PaidFor::Sale(SaleNumber(u16::from_be_bytes(number.try_into().ok()?).into())),
             Self::Refund => PaidFor::Refund(Seq::from_be_bytes(number.try_into().ok()?)),
         })
     }
@@ -122,7 +84,7 @@ pub struct Memo {
     pub note: String,
 }
 
-/// With a sale and no note it is 50 bits on the air.
+/// With no note it is 35 bits on the air.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SaleLink {
     subject: Subject,
@@ -148,7 +110,7 @@ impl SaleLink {
         charter: &Charter,
     ) -> Option<Self> {
         let (payee, _) = order.payment()?;
-        let (subject, mut plaintext) = memo.paid_for.encode();
+        let (subject, mut plaintext) = memo.paid_for.encode(order);
         let head = if order.may_have_twin() { head } else { order.seq };
         let cipher = Cipher::new(order, head, subject, &shared_key(payers_secret, payee, charter), charter);
         plaintext.extend(memo.note.bytes());
@@ -172,7 +134,10 @@ impl SaleLink {
             (cipher.tag(&plaintext) == self.tag).then_some((plaintext, head))
         })?;
         let (number, note) = plaintext.split_at(self.subject.number_bytes());
-        Some((Memo { paid_for: self.subject.decode(number)?, note: str::from_utf8(note).ok()?.into() }, head))
+        // What the order says stands, whatever its payer tells this till.
+        let paid_for =
+            if order.paid_for == PaidFor::Anything { self.subject.decode(number)? } else { order.paid_for };
+        Some((Memo { paid_for, note: str::from_utf8(note).ok()?.into() }, head))
     }
 }
 

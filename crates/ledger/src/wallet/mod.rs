@@ -10,6 +10,7 @@ pub mod crossing;
 mod deliveries;
 mod epoch;
 mod history;
+mod leases;
 mod payer;
 mod payments;
 mod proposer;
@@ -26,6 +27,7 @@ pub use self::checks::{Doubt, Finding, Views};
 pub use self::deliveries::{Deliveries, Delivery, Receipted};
 pub use self::epoch::{Binding, Epoch};
 pub use self::history::HistoryReader;
+pub use self::leases::Leases;
 pub use self::payer::{
     Account, CaughtUp, Inquiry, Need, Payer, Settled, TakingsBounds, Verdict, open_account,
 };
@@ -33,7 +35,7 @@ pub use self::payments::{Keyed, Payments, Stage};
 pub use self::proposer::{Proposer, Step};
 pub use self::purchase::{Novelty, Outcome, Purchase};
 pub use self::receipts::Counted;
-pub use self::sales::{Memory, SaleOpening, Tender};
+pub use self::sales::{Origin, SaleOpening, Tender};
 pub use self::subsets::Subsets;
 pub use self::takings::{Arrival, FLOORS, Held, Labels, NewTaking, Taking, Takings, Tick};
 use crate::Context;

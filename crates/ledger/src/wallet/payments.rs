@@ -104,9 +104,10 @@ impl Keyed {
             _ if self.is_lapsed_by(order) => Stage::Lapsed,
             Deed::Pay { .. } => Stage::Certified,
             Deed::Void(Reason::Refused) => Stage::Done(Outcome::Refused),
-            Deed::Void(Reason::Released | Reason::Fence) | Deed::Heed { .. } | Deed::Claim => {
-                Stage::Done(Outcome::Released)
-            }
+            Deed::Void(Reason::Released | Reason::Fence)
+            | Deed::Heed { .. }
+            | Deed::Claim
+            | Deed::Lease(_) => Stage::Done(Outcome::Released),
         }
     }
 }

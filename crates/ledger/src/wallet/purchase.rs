@@ -52,7 +52,7 @@ impl Purchase {
 
     /// The sale that its order will name.
     pub(super) fn tag(&self) -> Option<SaleNumber> {
-        self.sale().filter(|it| it.is_challenge())
+        self.sale().filter(|it| it.is_borne())
     }
 
     pub fn sale(&self) -> Option<SaleNumber> {

@@ -1,8 +1,8 @@
 //! Which payments count towards a sale, and when they have paid it.
 //!
-//! A payer with altered firmware can link any order of theirs to any sale, and no till can know that it is the only one
-//! with its key. Only the certified order is unique. So every sale has a random number, and is paid only by orders that
-//! bear that number as their *tag*.
+//! A payer with altered firmware can say anything to a till, and only the certified order is the same for all who see it.
+//! So a sale is paid only by orders that bear its number, which [no other sale has](super::Leases). Any disk that holds
+//! the sale can tell that from the certificate alone.
 
 use alloc::vec::Vec;
 
@@ -13,30 +13,18 @@ use serde::{Deserialize, Serialize};
 use super::Tick;
 use crate::papers::{Order, SaleNumber, Stamp};
 
-/// What a till knew of its own disk as it opened a sale. New sales are `Alone`, `InDoubt` or `FirstTry`. The others asked for
-/// no tag: earlier releases saved them, and they keep the rule under which they were opened.
+/// Where a sale came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Memory {
-    /// It held every taking that it ever had.
-    Whole,
-    /// A forgotten life, or another handset, may have given out the same number.
-    InDoubt,
-    /// This and the next are [`Self::ByStamps`] as formats 2 and 12 saved it. Those called such a sale paid, and it stays so.
-    Unchecked(Time),
-    Lacking {
-        started_on: Time,
-        until: Stamp,
-    },
-    /// It started at this date by radio. Nothing suggested that it had forgotten any taking, but for those that statements
-    /// had counted, none of which is stamped after `until`.
-    ByStamps {
-        started_on: Time,
-        until: Option<Stamp>,
-    },
-    /// It held every taking, and knew of no other handset with its key.
+pub enum Origin {
+    /// No other disk had it when it was opened.
+    New,
+    /// A lost disk may have sent its customer the same request.
+    MayBeRepeat,
+    /// An earlier release opened it with a tag, at a till that held every taking and knew of no other handset.
     Alone,
-    /// As [`Self::InDoubt`], but no other disk has had this request.
-    FirstTry,
+    /// An earlier release opened it with a number that no order bears. This is its verdict at the upgrade: it is paid by
+    /// what was linked to it before that tick. Whatever is linked later is only received.
+    Untagged { proven_until: Tick, may_be_paid: bool },
 }
 
 /// How the till stood when a sale was opened. It is kept with the sale.
@@ -44,7 +32,7 @@ pub enum Memory {
 pub struct SaleOpening {
     /// What the till hears afterwards has this tick or a later one.
     pub tick: Tick,
-    pub memory: Memory,
+    pub origin: Origin,
 }
 
 /// A taking that is put forward for a sale.
@@ -52,9 +40,8 @@ pub struct Tender<'a> {
     pub order: &'a Order,
     /// When the till stored its certificate.
     pub certified: Tick,
-    pub stamp: Stamp,
-    /// Its date, if it may be an old one that the handset had forgotten.
-    pub recovered_from: Option<Time>,
+    /// Its stamp, if it may be an old one that the handset had forgotten.
+    pub recovered_from: Option<Stamp>,
     /// Those that have moved money or still may, each with the tick at which it was asked for.
     pub refunds: Vec<(Tick, Amount)>,
 }
@@ -70,45 +57,34 @@ impl Tender<'_> {
 }
 
 impl SaleOpening {
-    /// `random` must be one that no payer can foresee.
-    pub fn number(self, random: u16) -> SaleNumber {
-        SaleNumber::new(random, self.asks_for_tag())
+    /// From this tick on, what the till hears can be for the sale. A repeat has the number of its first try, so it is paid by
+    /// a payment of that too.
+    pub fn first_tick(self, number: SaleNumber) -> Tick {
+        if self.origin == Origin::MayBeRepeat && number.is_unique() { Tick::default() } else { self.tick }
     }
 
-    /// For a request that was first tried since the till's start.
-    pub fn for_first_try(self) -> Self {
-        if self.memory == Memory::InDoubt { Self { memory: Memory::FirstTry, ..self } } else { self }
+    /// Whether a taking that is linked to the sale counts towards it, or `None` if the till cannot tell.
+    ///
+    /// A leased number can be foreseen. A payment that bore it before the sale was opened has paid no other sale, but the
+    /// stall has had that money already. Where the till may have forgotten it, only its stamp can say that it is newer.
+    pub fn accepts(self, number: SaleNumber, opened_on: Option<Time>, tender: &Tender) -> Option<bool> {
+        let is_for_it = matches!(self.origin, Origin::Untagged { .. })
+            || SaleNumber::borne_by(tender.order) == Some(number);
+        if !is_for_it || tender.certified < self.first_tick(number) {
+            return Some(false);
+        }
+        let dates = tender.recovered_from.zip(opened_on).filter(|_| number.leased().is_some());
+        dates.is_none_or(|(stamp, opened_on)| Stamp::at(opened_on) <= stamp).then_some(true)
     }
 
-    fn asks_for_tag(self) -> bool {
-        matches!(self.memory, Memory::Alone | Memory::InDoubt | Memory::FirstTry)
+    /// For an order that bears the number, and pays the price or does not. Other sales may have had an earlier release's tag,
+    /// so a taking that bears one mostly needs its link as well.
+    pub fn needs_no_link(self, number: SaleNumber, pays_price: bool) -> bool {
+        number.is_unique() || self.origin == Origin::Alone && pays_price
     }
 
-    /// Whether the taking was made for the sale with this number, and is no earlier payment.
-    pub fn accepts(self, number: SaleNumber, tender: &Tender) -> bool {
-        let is_since = |started_on| tender.recovered_from.is_none_or(|date| started_on <= date);
-        let is_unseen = match self.memory {
-            Memory::Alone | Memory::InDoubt | Memory::FirstTry => number.is_borne_by(tender.order),
-            Memory::Whole => true,
-            Memory::Unchecked(started_on) => is_since(started_on),
-            Memory::Lacking { started_on, until } => is_since(started_on) && until < tender.stamp,
-            Memory::ByStamps { started_on, until } => is_since(started_on) && until < Some(tender.stamp),
-        };
-        is_unseen && self.tick <= tender.certified
-    }
-
-    /// For a taking that it does not accept: whether only the stamp speaks against it, which its clerk chose.
-    pub fn may_accept(self, tender: &Tender) -> bool {
-        !self.asks_for_tag() && self.memory != Memory::Whole && self.tick <= tender.certified
-    }
-
-    /// If so, a taking that bears the tag needs no link. Otherwise it may be an honest payment of another sale with that number.
-    pub fn goes_by_tag_alone(self) -> bool {
-        self.memory == Memory::Alone
-    }
-
-    /// If so, the till cannot prove that a payment is new to the account, and must not call the sale paid.
-    pub fn goes_by_stamps(self) -> bool {
-        matches!(self.memory, Memory::ByStamps { .. })
+    /// Whether the till cannot prove that a taking which it tied to the sale at this tick is new to the account.
+    pub fn is_only_received(self, tied: Tick) -> bool {
+        matches!(self.origin, Origin::Untagged { proven_until, .. } if proven_until <= tied)
     }
 }

@@ -89,7 +89,7 @@ impl Books {
             }
             Deed::Pay { .. } => standing_under(binding.min(charter.credit_limit(payer))),
             // Several bypasses can hold back more than the account has, and it must still be able to refuse a request.
-            Deed::Void(_) => {
+            Deed::Void(_) | Deed::Lease(_) => {
                 let (standing, held) = (standing_under(binding), self.bypassed(payer).map(|(_, it)| it.held));
                 Standing { room: standing.room + held.sum::<i128>(), ..standing }
             }

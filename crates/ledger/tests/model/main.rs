@@ -7,12 +7,14 @@
 //! - `payer`: two liars cannot talk an honest payer into anything.
 //! - `claims`: all that still holds when rounds are claimed, and each request ends once.
 //! - `checkpoints`: of any two that a sound witness signs, one follows the other, and none changes a sum.
+//! - `leases`: no two lives of a till give out one number.
 //!
 //! `payments/tests/chains.rs` extends this to chains of orders.
 //! With `HARROW_LONG_MODEL=1` the searches go on for one round more, which takes minutes.
 
 mod checkpoints;
 mod claims;
+mod leases;
 mod liveness;
 mod locks;
 mod payer;

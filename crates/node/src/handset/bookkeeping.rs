@@ -7,7 +7,7 @@ use harrow_charter::MemberId;
 use harrow_payments::wallet::Calendar;
 
 use super::Handset;
-use crate::SaleNumber;
+use crate::SaleTerms;
 use crate::pairing::{DayBook, GivenBack, Run, SALES, Sale};
 
 impl Handset {
@@ -23,8 +23,8 @@ impl Handset {
         self.chassis.with_turn(now, |turn| self.wallet.end_day(turn, member));
     }
 
-    pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
-        self.wallet.note_sale(seller, number);
+    pub fn open_sale(&mut self, now: Time, terms: SaleTerms) -> Option<Sale> {
+        self.chassis.with_turn(now, |turn| self.wallet.open_sale(turn, terms))
     }
 
     /// Saves a sale, and forgets another, in one transaction with any text that has just been written about it.
@@ -34,10 +34,6 @@ impl Handset {
             SALES.put(turn.writes(), &sale.id, sale);
             dropped.iter().for_each(|id| SALES.remove(turn.writes(), id));
         });
-    }
-
-    pub fn sale_number_key(&self, seller: MemberId) -> Option<[u8; 32]> {
-        self.wallet.sale_number_key(seller, self.charter())
     }
 
     pub fn given_back(&self, member: MemberId) -> Vec<GivenBack> {

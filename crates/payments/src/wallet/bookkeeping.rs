@@ -3,9 +3,9 @@
 use alloc::vec::Vec;
 
 use harrow_base::Time;
-use harrow_charter::{Charter, MemberId};
+use harrow_charter::MemberId;
 
-use super::pairing::{DayBook, GivenBack, Run, sale_number_key};
+use super::pairing::{DayBook, GivenBack, Run};
 use super::{Calendar, Purse, Wallet};
 use crate::papers::SaleNumber;
 use crate::turn::Turn;
@@ -15,7 +15,7 @@ impl Wallet {
         self.purses.iter().find(|purse| purse.member == member)
     }
 
-    fn purse_of_mut(&mut self, member: MemberId) -> Option<&mut Purse> {
+    pub(super) fn purse_of_mut(&mut self, member: MemberId) -> Option<&mut Purse> {
         self.purses.iter_mut().find(|purse| purse.member == member)
     }
 
@@ -46,12 +46,6 @@ impl Wallet {
     /// A sale with this number has been saved, so a payment for it counts in the day whatever its stamp says.
     pub fn note_sale(&mut self, seller: MemberId, number: SaleNumber) {
         self.purse_of_mut(seller).into_iter().for_each(|purse| purse.note_sale(number));
-    }
-
-    /// For [`super::pairing::draws_for_request`].
-    pub fn sale_number_key(&self, seller: MemberId, charter: &Charter) -> Option<[u8; 32]> {
-        let secret = self.purse_of(seller)?.payer.key();
-        Some(sale_number_key(secret, charter.member(seller).key))
     }
 
     /// The member's refunds, whichever device made them.

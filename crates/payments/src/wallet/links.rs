@@ -17,7 +17,7 @@ use harrow_charter::{Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::pairing::tag_of;
+use super::pairing::number_borne_by;
 use super::sales::SALES_KEPT;
 use crate::papers::{Certificate, Memo, Order, PaidFor, SaleNumber};
 use crate::rules::Seq;
@@ -102,14 +102,14 @@ impl Links {
                 .is_some_and(|it| it.certified.is_none() && it.order != *order)
     }
 
-    /// Tells whether a taking may be all that shows a sale as paid, or puts it in doubt. It names that by its link or its tag.
+    /// Tells whether a taking may be all that shows a sale as paid, or puts it in doubt. It names that by its link or its order.
     pub fn of_sales(&self, charter: &Charter) -> impl Fn(&Held) -> bool {
         // No sale from before this is listed as unpaid.
         let from = LinkedOrder::latest_for_sales(self.iter()).get(SALES_KEPT - 1).and_then(|it| it.certified);
         move |Held { taking, arrived, .. }| {
             from <= Some(*arrived)
                 && (self.get(taking.payer, taking.seq).is_some_and(|it| it.sale().is_some())
-                    || tag_of(taking, charter).is_some_and(SaleNumber::is_challenge))
+                    || number_borne_by(taking, charter).is_some())
         }
     }
 

@@ -45,7 +45,7 @@ use harrow_charter::keys::Secret;
 use harrow_charter::{Address, MemberId, WardId};
 use harrow_ledger::wallet::Held;
 use harrow_ledger::wallet::Stage;
-pub use harrow_ledger::wallet::{Memory, SaleOpening, Tick, open_account};
+pub use harrow_ledger::wallet::{Origin, SaleOpening, Tick, open_account};
 
 use self::bustle::Bustle;
 use self::clerk::{Assurance, Clerk, Handover};
@@ -58,7 +58,7 @@ pub use self::purse::day::{Calendar, Day, midnight_before};
 pub use self::purse::refunds::Refunds;
 pub use self::purse::restoring::{self, mark_as_restored};
 use self::purse::{Hearing, Purse};
-pub use self::sales::SALES_KEPT;
+pub use self::sales::{SALES_KEPT, SaleTerms};
 use self::strangers::Strangers;
 use self::today::Today;
 use crate::message::{Load, Message, Ticket};
@@ -479,14 +479,6 @@ impl Wallet {
     pub fn may_have_refunded(&self, taking: &Taking) -> bool {
         (self.purses.iter().filter(|purse| purse.member == taking.payee))
             .any(|purse| purse.may_have_refunded(taking.payer, taking.seq))
-    }
-
-    /// What a sale that is opened now must keep, to know its payment by. `None` for another handset's member.
-    pub fn open_sale(&mut self, turn: &mut Turn, seller: MemberId) -> Option<SaleOpening> {
-        self.purses
-            .iter_mut()
-            .find(|purse| purse.member == seller)
-            .map(|purse| purse.till.open_sale(turn, purse.payer.may_have_rival()))
     }
 
     /// Whatever the till hears from now on has this tick or a later one.

@@ -1,6 +1,6 @@
 //! A stallholder's sales, and which payment pays which.
 //!
-//! A sale is paid only by a certificate that its payer has tied to it: see [`SaleOpening`]. The pairing is worked out
+//! A sale is paid only by a certificate whose order bears its number: see [`SaleOpening`]. The pairing is worked out
 //! afresh each time from the sales, the links and the certificates, so no crash can leave it disagreeing with them.
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,6 @@ use alloc::{format, vec};
 
 use harrow_base::disk::Table;
 use harrow_base::{Duration, RequestId, Time};
-use harrow_charter::keys::{AgreementKey, PublicKey};
 use harrow_charter::{Amount, Charter, MemberId};
 use harrow_ledger::wallet::{Held, Tender};
 use serde::{Deserialize, Serialize};
@@ -18,15 +17,13 @@ use serde::{Deserialize, Serialize};
 pub use super::purse::day::cursors::{CURSORS, Cursors, OLD_CURSORS};
 pub use super::purse::day::{Booking, DayBook, DayLine, Entry, GivenBack, RefundTicks, Source, Sums};
 use super::today::STAMP_LEAD_MAX;
-use super::{LinkedOrder, Memory, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
-use crate::papers::{Certificate, Order, SaleNumber};
+use super::{LinkedOrder, Origin, SALES_KEPT, SaleOpening, Taking, Tick, Wallet};
+use crate::papers::{Certificate, Order, SaleNumber, Stamp};
 use crate::rules::Seq;
 
 pub const TABLE: u8 = 0x60;
 pub const SALES: Table<RequestId, Sale> = Table::new(TABLE);
 
-/// A full till passes over more of a request's draws than this about once in 180 million.
-const DRAWS_MAX: usize = 16;
 /// After this an unpaid sale leaves the list of those that are waiting.
 const LAPSE: Duration = Duration::from_secs(12 * 3600);
 
@@ -88,14 +85,7 @@ impl Sale {
 
     /// Its customer, if a lost disk may have sent them the same request.
     pub fn asked_before(&self) -> Option<MemberId> {
-        self.customer.filter(|_| self.opening.memory != Memory::FirstTry)
-    }
-
-    /// Those that a disk with this key may have given the request, whichever other sales it had.
-    pub fn possible_numbers(&self, key: &[u8; 32]) -> Vec<SaleNumber> {
-        let draws = self.customer.map(|it| draws_for_request(key, self.id, it, self.amount, &self.note));
-        let draws = draws.into_iter().flat_map(core::iter::repeat_with);
-        draws.take(DRAWS_MAX).map(|random| self.opening.number(random)).collect()
+        self.customer.filter(|_| self.opening.origin != Origin::New)
     }
 
     /// For an unpaid sale: lapses it if it is known to be old enough, and dates it if it has no date yet. Says whether it
@@ -121,56 +111,21 @@ impl Sale {
     /// A link can name only a sale that was open to be named.
     fn is_named_by(&self, linked: &LinkedOrder) -> bool {
         linked.order.payment().is_some_and(|(payee, _)| payee == self.seller)
-            && self.opening.tick <= linked.heard
+            && self.first_tick() <= linked.heard
     }
 
-    /// For an order that bears its number. A till that does not know of its replacement is sent that one's takings too, so
-    /// the sum must also fit.
+    /// For an order that bears its number.
     fn needs_no_link(&self, order: &Order) -> bool {
-        self.opening.goes_by_tag_alone() && order.amount() == i128::from(self.amount)
+        self.opening.needs_no_link(self.number, order.amount() == i128::from(self.amount))
+    }
+
+    fn first_tick(&self) -> Tick {
+        self.opening.first_tick(self.number)
     }
 
     /// Sorts the oldest first. The clock only parts those between which the till heard nothing.
     pub fn age(&self) -> impl Ord + use<> {
         (self.opening.tick, self.opened_at)
-    }
-}
-
-/// A number that none of the till's sales has. It is drawn at random, since a restored handset that counted upwards would
-/// give out the very numbers that it has forgotten.
-pub fn free_number<'a>(
-    sales: impl Iterator<Item = &'a Sale>,
-    mut draw: impl FnMut() -> SaleNumber,
-) -> SaleNumber {
-    let taken: BTreeSet<_> = sales.map(|sale| sale.number).collect();
-    loop {
-        let number = draw();
-        if !taken.contains(&number) {
-            return number;
-        }
-    }
-}
-
-/// For [`draws_for_request`], from a key of the seller's.
-pub fn sale_number_key(secret: &AgreementKey, public: &PublicKey) -> [u8; 32] {
-    secret.shared_with(public, "harrow 2027 sale number")
-}
-
-/// The draws for a sale that asks its customer by radio. They are the same on every disk, so a request that is repeated after a
-/// restore names the same sale. No payer can foresee them without the seller's key.
-pub fn draws_for_request(
-    key: &[u8; 32],
-    id: RequestId,
-    customer: MemberId,
-    amount: Amount,
-    note: &str,
-) -> impl FnMut() -> u16 + use<> {
-    let terms = postcard::to_extend(&(id, customer, amount, note), Vec::new()).expect("a vector has room");
-    let mut stream = blake3::Hasher::new_keyed(key).update(&terms).finalize_xof();
-    move || {
-        let mut bytes = [0; 2];
-        stream.fill(&mut bytes);
-        u16::from_le_bytes(bytes)
     }
 }
 
@@ -181,13 +136,13 @@ pub struct Paid {
     pub sale: Option<Sale>,
     /// The sale that it was made for, even if it was too little or the sale was paid already.
     pub for_sale: Option<SaleNumber>,
-    /// The id of that sale. Two disks that have been merged may each have given out its number.
+    /// The id of that sale. Under an earlier release, another may have had its number.
     pub for_id: Option<RequestId>,
     /// Who rang that sale up.
     pub server: Option<String>,
     /// The price of that sale.
     pub price: Option<Amount>,
-    /// Only its stamp says that it is newer than that sale, so the till must not call the sale paid.
+    /// Nothing proves that it is newer than that sale, so the till must not call the sale paid.
     pub is_only_received: bool,
     /// It gives back the member's own payment at this number.
     pub refund_of: Option<Seq>,
@@ -234,17 +189,17 @@ pub(super) fn order_of(taking: &Taking, charter: &Charter) -> Option<Order> {
     certificate.order_of(taking.payer, taking.seq).map(|(_, order)| *order)
 }
 
-/// The number of the sale whose tag the taking's order bears.
-pub fn tag_of(taking: &Taking, charter: &Charter) -> Option<SaleNumber> {
-    SaleNumber::tag_of(&order_of(taking, charter)?)
+/// The number of the sale that the taking's order bears.
+pub fn number_borne_by(taking: &Taking, charter: &Charter) -> Option<SaleNumber> {
+    SaleNumber::borne_by(&order_of(taking, charter)?)
 }
 
-/// Finds the place of a sale by its number. Two disks that have been merged may each have given out the same.
+/// Finds the place of a sale by its number. An earlier release may have merged two disks that gave out the same.
 struct Numbers(BTreeSet<(SaleNumber, Tick, usize)>);
 
 impl Numbers {
     fn of(sales: &[Sale]) -> Self {
-        Self(sales.iter().enumerate().map(|(at, sale)| (sale.number, sale.opening.tick, at)).collect())
+        Self(sales.iter().enumerate().map(|(at, sale)| (sale.number, sale.first_tick(), at)).collect())
     }
 
     /// The last that had been opened by then.
@@ -302,7 +257,7 @@ impl Till {
         }
 
         // An earlier release dropped the sale from the link of an order whose random mark looked like a tag.
-        let is_clear = |it: &LinkedOrder| it.sale().is_some() || !SaleNumber::is_any_borne_by(&it.order);
+        let is_clear = |it: &LinkedOrder| it.sale().is_some() || SaleNumber::borne_by(&it.order).is_none();
         let is_linked = |it: &Taking| link_of(it).is_some_and(is_clear);
         // A link may be late, or lost with its payer's handset. These are the takings with none, oldest first.
         let (mut unlinked, first) = (BTreeMap::<_, Vec<_>>::new(), till.unpaid.first());
@@ -313,7 +268,7 @@ impl Till {
                 come_back += i128::from(held.taking.amount);
             }
             unlinked.entry(Clue::Sum(held.taking.amount)).or_default().push(held);
-            if let Some(tag) = tag_of(&held.taking, charter) {
+            if let Some(tag) = number_borne_by(&held.taking, charter) {
                 unlinked.entry(Clue::Tag(tag)).or_default().push(held);
             }
         }
@@ -322,23 +277,24 @@ impl Till {
         for Unpaid { sale, order_from, may_be_paid } in &mut till.unpaid {
             // At the least, since a part may have been given back only after the last had come.
             let owed = (i128::from(sale.amount) - parts.get(&Some(sale.id)).unwrap_or(&0)).max(1);
-            let clue =
-                if sale.number.is_challenge() { Clue::Tag(sale.number) } else { Clue::Sum(sale.amount) };
+            let clue = if sale.number.is_borne() { Clue::Tag(sale.number) } else { Clue::Sum(sale.amount) };
             let newest_first = unlinked.get(&clue).into_iter().flatten().rev();
             let since = newest_first.take_while(|held| sale.opening.tick <= held.arrived);
             // A busy stall always has such takings. Once an order names the sale, only that customer's count.
             let may_pay_it = |taking: &Taking| order_from.is_none_or(|customer| customer == taking.payer);
-            // A sale whose request is repeated after a restore has the number of its first try.
+            // A request that an earlier release repeated after a restore has the tag of its first try.
             let may_have_paid_first_try = |held: &&Held| {
                 Some(held.taking.payer) == sale.customer
                     && held.arrived <= sale.opening.tick
-                    && tag_of(&held.taking, charter) == Some(sale.number)
+                    && number_borne_by(&held.taking, charter) == Some(sale.number)
             };
             // Nothing but their lost links told the parts of a sale that asked for no tag.
             *may_be_paid |=
-                !sale.number.is_challenge() && Some(sale.opening.tick) < replaced_at && come_back >= owed;
+                !sale.number.is_borne() && Some(sale.opening.tick) < replaced_at && come_back >= owed;
             *may_be_paid |= since.map(|held| &held.taking).any(may_pay_it)
-                || sale.customer.is_some() && takings.iter().any(may_have_paid_first_try)
+                || sale.customer.is_some()
+                    && !sale.number.is_unique()
+                    && takings.iter().any(may_have_paid_first_try)
                 || own.is_some_and(|purse| {
                     purse.till.may_have_forgotten(sale, owed, purse.whole_from(), replaced_at, charter)
                 });
@@ -402,11 +358,13 @@ impl Till {
             tie.linked = Some(linked);
             let Some(at) = named else { continue };
             let (sale, account) = (&sales[at], &mut accounts[at]);
-            let (order, recovered_from) = (&linked.order, recovered_from(held));
+            let (order, recovered_from) = (&linked.order, recovered_from(held).map(Stamp::at));
             let given_back = |it: &Order| refunds_of.get(&(it.payer, it.seq)).into_iter().flatten();
             let refunds = given_back(order).map(|&(ticks, amount)| (asked_at(ticks, at), amount)).collect();
-            let tender = Tender { order, certified, stamp: held.stamp, recovered_from, refunds };
-            if sale.opening.accepts(sale.number, &tender) {
+            let tender = Tender { order, certified, recovered_from, refunds };
+            let verdict = sale.opening.accepts(sale.number, sale.opened_on, &tender);
+            account.may_be_paid |= verdict.is_none();
+            if verdict == Some(true) {
                 let makes_up = || {
                     let is_just_before = |ticks: RefundTicks| {
                         asked_at(ticks, at) == tied_at(linked)
@@ -419,9 +377,8 @@ impl Till {
                 };
                 (tie.sale, tie.settles) = (Some(at), !account.is_paid && makes_up());
                 account.is_paid |= tie.settles;
+                tie.is_only_received = sale.opening.is_only_received(tied_at(linked));
                 account.parts.push(tender);
-            } else {
-                account.may_be_paid |= sale.opening.may_accept(&tender);
             }
         }
         // An order that would leave some of the price unpaid must not look like one that settles it.
@@ -435,6 +392,8 @@ impl Till {
         for (sale, account) in sales.iter().zip(&mut accounts) {
             if !account.is_paid && whole_from <= Some(sale.opening.tick) {
                 let Account { order_from, may_be_paid, .. } = *account;
+                let may_be_paid =
+                    may_be_paid || matches!(sale.opening.origin, Origin::Untagged { may_be_paid: true, .. });
                 unpaid.push(Unpaid { sale: sale.clone(), order_from, may_be_paid });
                 account.is_listed = true;
             }
@@ -477,6 +436,7 @@ struct Tie<'a> {
     sale: Option<usize>,
     /// It has made up that sale's price.
     settles: bool,
+    is_only_received: bool,
     is_wanted: bool,
 }
 
@@ -491,7 +451,7 @@ impl Tie<'_> {
             for_id: sale.map(|sale| sale.id),
             server: sale.and_then(|sale| sale.server.clone()),
             price: sale.map(|sale| sale.amount),
-            is_only_received: sale.is_some_and(|sale| sale.opening.goes_by_stamps()),
+            is_only_received: self.is_only_received,
             refund_of: memo.and_then(|memo| memo.paid_for.refund_of()),
             payers_note: memo.map(|memo| memo.note.clone()).unwrap_or_default(),
             is_recovered: held.is_recovered && sale.is_none(),

@@ -1,11 +1,18 @@
-//! The counter that orders a till's sales, links, takings and refunds, whatever its clock does.
+//! Opening a sale, and the counter that orders a till's sales, links, takings and refunds, whatever its clock does.
 
 use alloc::collections::BTreeMap;
+use alloc::string::String;
+use alloc::vec::Vec;
 
+use harrow_base::RequestId;
 use harrow_base::disk::{Damaged, Disk, Table};
-use harrow_charter::MemberId;
-use harrow_ledger::wallet::Tick;
+use harrow_charter::{Amount, MemberId};
+use harrow_ledger::wallet::{Novelty, Origin, SaleOpening, Tick};
+use rand::Rng;
 
+use super::Wallet;
+use super::pairing::Sale;
+use crate::papers::{Leased, SaleNumber};
 use crate::turn::Turn;
 
 /// Each till's next tick.
@@ -14,6 +21,52 @@ pub const TICKS: Table<MemberId, Tick> = Table::new(0x28);
 /// A till keeps so many sales, and at least so many of the takings that name one, however old they are.
 /// It is five market days at the busiest stall.
 pub const SALES_KEPT: usize = 10_000;
+
+/// What a stallholder rings up.
+#[derive(Clone, Debug)]
+pub struct SaleTerms {
+    pub id: RequestId,
+    pub seller: MemberId,
+    pub amount: Amount,
+    /// Whom to ask by radio, and whether a lost disk may have asked them.
+    pub customer: Option<(MemberId, Novelty)>,
+    pub note: String,
+}
+
+impl SaleTerms {
+    /// For a sale that is asked for by a code, and has no note.
+    pub fn new(id: RequestId, seller: MemberId, amount: Amount) -> Self {
+        Self { id, seller, amount, customer: None, note: String::new() }
+    }
+
+    /// That of a request by radio is drawn from the request itself, so a repeat on any disk is the same sale. Customers hold
+    /// such numbers, so the way to work one out must never change.
+    fn number_of_request(&self) -> Option<SaleNumber> {
+        let request = (self.id, self.seller, self.customer?.0, self.amount, &self.note);
+        let bytes = postcard::to_extend(&request, Vec::new()).expect("a vector has room");
+        let [a, b, c, d, e, f, g, h, ..] = blake3::derive_key("harrow 2027 sale number", &bytes);
+        Some(SaleNumber::drawn(u64::from_be_bytes([a, b, c, d, e, f, g, h])))
+    }
+}
+
+impl Wallet {
+    /// Numbers a sale, which the caller must save before it shows the number. `None` for another handset's member.
+    pub fn open_sale(&mut self, turn: &mut Turn, terms: SaleTerms) -> Option<Sale> {
+        let purse = self.purse_of_mut(terms.seller)?;
+        let opened_on = turn.carrier.has_time().then(|| turn.date());
+        let number = (terms.number_of_request())
+            .or_else(|| purse.payer.take_sale_number(Leased::hour_of(opened_on?), terms.amount))
+            .unwrap_or_else(|| SaleNumber::drawn(turn.dice.random()));
+        let SaleTerms { id, seller, amount, customer, note } = terms;
+        let (customer, novelty) = customer.unzip();
+        let origin = if novelty == Some(Novelty::MayBeRepeat) { Origin::MayBeRepeat } else { Origin::New };
+        let opening = SaleOpening { tick: purse.till.tick(turn), origin };
+        if purse.payer.wants_lease() {
+            self.handle_timeout(turn);
+        }
+        Some(Sale { customer, note, opened_on, ..Sale::new(id, number, seller, amount, opening, turn.now) })
+    }
+}
 
 pub struct Ticker {
     member: MemberId,

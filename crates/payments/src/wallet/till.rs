@@ -13,6 +13,7 @@ use harrow_charter::{Address, Charter, MemberId, Urgency};
 use harrow_ledger::wallet::{Arrival, Counted, Held, Labels, NewTaking, Takings, TakingsBounds, Tick};
 use rand::Rng;
 
+use super::Heard;
 use super::archive::NeedsCheck;
 use super::bustle::Bustle;
 use super::checker::{Checker, Demand, Standing};
@@ -25,9 +26,8 @@ use super::shortfall::are_fetched;
 use super::showings::Showings;
 use super::suspicion::Suspicion;
 use super::today::Today;
-use super::{Heard, Memory, SaleOpening};
 use crate::message::Message;
-use crate::papers::{Certificate, Order, PaidFor, Record, SaleLink, Stamp};
+use crate::papers::{Certificate, Order, Record, SaleLink, SaleNumber, Stamp};
 use crate::parameters::checks::PROMPTED_GAP;
 use crate::rules::Seq;
 use crate::turn::{Turn, earliest};
@@ -113,15 +113,6 @@ impl Till {
     /// The first since the start.
     pub fn first_tick(&self) -> Tick {
         self.ticker.first
-    }
-
-    pub fn open_sale(&mut self, turn: &mut Turn, may_have_rival: bool) -> SaleOpening {
-        if !self.is_whole() && !may_have_rival {
-            // Until it is checked, each sale must wait for its link.
-            self.checker.want(Demand::Fresh, turn.now).hurry(turn.now);
-        }
-        let memory = if self.is_whole() && !may_have_rival { Memory::Alone } else { Memory::InDoubt };
-        SaleOpening { tick: self.ticker.tick(turn), memory }
     }
 
     /// Whether a life that the disk has forgotten may have been paid what is `owed` for this sale. Its payers will not say
@@ -223,11 +214,7 @@ impl Till {
 
     /// Keeps a link to an order that pays this member, if it is true and the order can still be paid.
     pub fn hear_link(&mut self, turn: &mut Turn, secret: &AgreementKey, order: &Order, link: &SaleLink) {
-        let Some((mut memo, head)) = link.check(order, secret, turn.charter) else { return };
-        // What the order says stands, whatever its payer tells this till.
-        if order.paid_for != PaidFor::Anything {
-            memo.paid_for = order.paid_for;
-        }
+        let Some((memo, head)) = link.check(order, secret, turn.charter) else { return };
         let is_true = |it: Certificate| {
             it.order_of(order.payer, order.seq).is_some_and(|(_, it)| it == order)
                 && is_borne_out(&it, order, head)
@@ -351,11 +338,13 @@ impl Till {
             may_be_refunded: self.suspicion.may_have_paid(order.payer)
                 && (is_old || !self.suspicion.is_cleared(ward)),
         };
-        // Beside a tag, a link says only that the payment is being made now. What backfill brings from the relays may be an
-        // old payment, or another handset's, of a sale with the same number.
+        // Beside an earlier release's tag, a link says that the payment is being made now. What backfill brings from the
+        // relays may be an old payment, or another handset's, of a sale with the same tag.
         let is_since_start = Stamp::at(turn.carrier.date(self.started_at)) <= stamp;
         let is_asked_after = drawer.shortfall.note_arrival((order.payer, order.seq));
-        if is_since_start && (is_asked_after || !matches!(heard.from, Address::Relay(_))) {
+        if order.paid_for.sale().is_some_and(SaleNumber::is_unique)
+            || is_since_start && (is_asked_after || !matches!(heard.from, Address::Relay(_)))
+        {
             self.links.imply(turn.writes(), order, arrived);
         }
         if drawer.backfill.note_arrival(turn.now, (order.payer, order.seq)) {

@@ -384,7 +384,7 @@ fn play_at_a_large_market(seed: u64) {
             0..9 => {
                 let sum = [300, 300, 400 + step, LIMIT + 1, LIMIT + 2 + step][dice.random_range(0..5)];
                 let paid_for = match dice.random_range(0..6) {
-                    0 => PaidFor::Sale(SaleNumber::new(step as u16, dice.random())),
+                    0 => PaidFor::Sale(SaleNumber(step | u64::from(dice.random::<bool>()) << 15)),
                     _ => PaidFor::Anything,
                 };
                 requests

@@ -18,7 +18,8 @@ use harrow_ledger::papers::{Order, Record, SaleNumber, Stamp, Submission, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Sale, Till};
 use harrow_payments::wallet::{
-    Notice, Outcome, PaidFor, PayError, Payment, Purchase, SaleOpening, Taking, Terms, Wallet,
+    Notice, Origin, Outcome, PaidFor, PayError, Payment, Purchase, SaleOpening, SaleTerms, Taking, Terms,
+    Wallet,
 };
 use harrow_payments::{Carrier, Effects, Turn, Witness};
 use rand::{Rng, SeedableRng};
@@ -572,10 +573,19 @@ impl Exchange {
         assert!(self.wallet(member).balance_checked_at(member) >= Some(asked_at));
     }
 
-    /// As a till would, with a number whose random part is 7.
+    /// One of 4.50, by a code.
     pub fn open_sale(&mut self, seller: MemberId) -> (SaleOpening, SaleNumber) {
-        let opening = self.with_wallet(seller, |wallet, turn| wallet.open_sale(turn, seller)).unwrap();
-        (opening, opening.number(7))
+        let sale = self.ring_up(SaleTerms::new(RequestId(0), seller, amount(450)));
+        (sale.opening, sale.number)
+    }
+
+    pub fn ring_up(&mut self, terms: SaleTerms) -> Sale {
+        self.with_wallet(terms.seller, |wallet, turn| wallet.open_sale(turn, terms)).unwrap()
+    }
+
+    /// As an earlier release opened it at the vendor's till, with a tag whose random part is this.
+    pub fn open_tagged_sale(&mut self, origin: Origin, random: u64) -> (SaleOpening, SaleNumber) {
+        (SaleOpening { origin, ..self.open_sale(VENDOR).0 }, SaleNumber(1 << 15 | random))
     }
 
     /// Whether the till shows a sale of this price as paid or received, or `None` where it says that it cannot tell.

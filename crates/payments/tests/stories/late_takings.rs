@@ -17,11 +17,11 @@ fn jam_after_the_close() -> (Exchange, Vec<RequestId>, (SaleOpening, SaleNumber)
     let mut exchange = large_market();
     exchange.lose(|_, _, _| true);
     let (payers, sale) = ([ANN, BEN, CAT, DAN], exchange.open_sale(VENDOR));
-    let buy = |(&payer, random): (&MemberId, u16)| {
-        let paid_for = PaidFor::Sale(sale.0.number(random));
+    let buy = |(&payer, random): (&MemberId, u64)| {
+        let paid_for = PaidFor::Sale(SaleNumber(sale.1.0 ^ random));
         exchange.key_in(handset(payer), purchase(payer, VENDOR, 100, paid_for)).unwrap()
     };
-    let requests = payers.iter().cycle().zip(7..19).map(buy).collect();
+    let requests = payers.iter().cycle().zip(0..12).map(buy).collect();
     be_at_home(&mut exchange, &payers);
     (exchange.market, exchange.is_jammed) = (None, true);
     exchange.wait_s(2 * HOUR);

@@ -96,10 +96,8 @@ fn a_sale_that_was_paid_stays_so_when_the_takings_of_its_day_are_dropped() {
 #[test]
 fn so_does_one_whose_link_never_came_and_one_that_may_be_paid_stays_in_doubt() {
     let mut exchange = Exchange::new();
-    let sales = [1, 2].map(|random| {
-        let opening = exchange.open_sale(VENDOR).0;
-        (opening, opening.number(random))
-    });
+    let sales =
+        [1, 2].map(|random| exchange.open_tagged_sale(harrow_payments::wallet::Origin::Alone, random));
     exchange.switch_off(handset(VENDOR));
     exchange.lose(|_, _, it| matches!(it, Message::Link { .. }));
     for (sale, sum) in sales.iter().zip([450, 500]) {

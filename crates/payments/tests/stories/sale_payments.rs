@@ -1,7 +1,7 @@
 //! A sale shows every payment that was made for it, and no order that has come to nothing.
 
 use harrow_charter::{Address, MemberId};
-use harrow_ledger::papers::{Batch, Deed, Mark, Order, Reason, SaleNumber, Wire};
+use harrow_ledger::papers::{Batch, Deed, Lease, Leased, Mark, Order, Reason, SaleNumber, Wire};
 use harrow_ledger::rules::Round;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::{Outcome, PaidFor};
@@ -93,7 +93,7 @@ fn a_till_that_was_told_of_no_order_is_shown_no_void() {
 }
 
 #[test]
-fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
+fn in_a_crowd_a_sale_is_paid_whether_or_not_its_till_is_checked() {
     for is_checked in [true, false] {
         let mut exchange = Exchange::with_market(150);
         exchange.pay(VENDOR, BEN, 0);
@@ -105,15 +105,13 @@ fn in_a_crowd_an_unchecked_till_asks_for_a_tag_and_has_itself_checked() {
         exchange.wait_s(600);
         let sale = exchange.open_sale(VENDOR);
         buy(&mut exchange, ANN, 450, sale.1);
-        assert_eq!((sale.1.is_challenge(), sale.0.goes_by_tag_alone()), (true, is_checked));
         assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(true));
         assert!(exchange.is_sale_proven(VENDOR, sale, 450));
-        assert!(exchange.open_sale(VENDOR).0.goes_by_tag_alone(), "its sales go on waiting for their links");
     }
 }
 
 #[test]
-fn a_tag_takes_fifteen_bits_of_a_batch_on_the_air() {
+fn a_leased_number_takes_two_bits_of_a_batch_on_the_air_and_a_drawn_one_fifty() {
     let charter = charter();
     let batch_for = |subjects: [PaidFor; 8]| {
         let deed = Deed::Pay { payee: VENDOR, amount: amount(450) };
@@ -129,9 +127,18 @@ fn a_tag_takes_fifteen_bits_of_a_batch_on_the_air() {
         bytes.len()
     };
     let sale = |number| PaidFor::Sale(SaleNumber(number));
-    assert_eq!(batch_for([sale(u16::MAX); 8]) - batch_for([PaidFor::Anything; 8]), 15);
-    let [none, refund] = [PaidFor::Anything, PaidFor::Refund(3)];
-    batch_for([sale(32_768), none, sale(7), refund, sale(40_000), refund, none, sale(u16::MAX)]);
+    let leased = |hour, price, ordinal, lane| {
+        PaidFor::Sale(
+            Leased { hour, class: Leased::class_of(amount(price)), ordinal, lane }.number().unwrap(),
+        )
+    };
+    let [none, refund, drawn] =
+        [PaidFor::Anything, PaidFor::Refund(3), PaidFor::Sale(SaleNumber::drawn(u64::MAX))];
+    let bytes_for_eight = |subjects| batch_for(subjects) - batch_for([none; 8]);
+    assert_eq!(bytes_for_eight([0, 1, 0, 0, 2, 0, 0, 0].map(|ordinal| leased(0, 450, ordinal, 0))), 2);
+    assert_eq!(bytes_for_eight([drawn; 8]), 51);
+    let [odd, tipped] = [leased(900_000, 450, 511, 8000), leased(1, 400, 0, 1)];
+    batch_for([sale(32_768), none, sale(7), refund, drawn, odd, tipped, leased(0, 450, 3, 0)]);
 }
 
 #[test]
@@ -144,9 +151,17 @@ fn every_kind_of_entry_crosses_the_air_beside_every_other() {
         for mark in [None, Some(own), Some(guests)] {
             let order = Order { all_receipted, round, mark, ..plain };
             kinds.extend(
-                [plain.deed, Deed::Claim, Deed::Void(Reason::Fence)].map(|deed| Order { deed, ..order }),
+                [
+                    plain.deed,
+                    Deed::Claim,
+                    Deed::Void(Reason::Fence),
+                    Deed::Lease(Lease { from: 500_000, lane: 2 }),
+                ]
+                .map(|deed| Order { deed, ..order }),
             );
-            let subjects = [PaidFor::Sale(SaleNumber(40_000)), PaidFor::Refund(3)];
+            let subjects =
+                [40_000, 1 << 16, (1 << 49) - 1, (3 << 48) - 1].map(|it| PaidFor::Sale(SaleNumber(it)));
+            kinds.push(Order { paid_for: PaidFor::Refund(3), ..order });
             kinds.extend(subjects.map(|paid_for| Order { paid_for, ..order }));
         }
     }

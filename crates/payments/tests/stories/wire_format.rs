@@ -108,7 +108,7 @@ fn assortment(charter: &Charter, is_extended: bool) -> impl Iterator<Item = Cert
                     match below(4) {
                         0 => order.deed = Deed::Claim,
                         1 if order.payment().is_some() => {
-                            order.paid_for = PaidFor::Sale(SaleNumber(below(1 << 16) as u16))
+                            order.paid_for = PaidFor::Sale(SaleNumber(below(1 << 16) as u64))
                         }
                         2 if order.payment().is_some() => {
                             order.paid_for = PaidFor::Refund(below(usize::MAX) as u32)

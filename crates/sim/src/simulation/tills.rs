@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use harrow_base::RequestId;
-use harrow_base::disk::Writes;
 use harrow_charter::MemberId;
-use harrow_node::pairing::{SALES, Sale, Till, free_number};
-use harrow_node::{PaidFor, Purchase, Refunds, Request};
+use harrow_node::pairing::{SALES, Sale, Till};
+use harrow_node::{PaidFor, Purchase, Refunds, Request, SaleTerms};
 use harrow_scenario::{Action, Event, NodeId};
-use rand::Rng;
+use harrow_tape::Entry;
 
 use super::Simulation;
 use crate::Watcher;
@@ -43,27 +42,33 @@ impl<W: Watcher> Simulation<'_, W> {
     }
 
     pub(super) fn sell(&mut self, node: NodeId, Offer { id, seller, amount }: Offer) {
-        let (sales, station) = (self.sales_on(node), &mut self.stations[node.index()]);
-        let opened_at = station.clock(self.now);
+        let station = &mut self.stations[node.index()];
+        let clock = station.clock(self.now);
+        if station.running().is_some() {
+            station.record(clock, |_| Entry::Sale { id, seller, amount });
+        }
         let Some(Machine::Handset(handset)) = station.running() else { return };
-        let Some(opening) = handset.open_sale(seller, opened_at) else { return };
-        let number = free_number(sales.iter(), || opening.number(self.dice.random()));
-        handset.note_sale(seller, number);
-        let sale = Sale::new(id, number, seller, amount, opening, opened_at);
-        let mut writes = Writes::default();
-        SALES.put(&mut writes, &id, &sale);
-        writes.apply_to(&mut station.disk);
+        let Some(sale) = handset.open_sale(clock, SaleTerms::new(id, seller, amount)) else { return };
+        handset.save_sale(clock, &sale, None);
+        let started = station.started;
         self.drive(node);
         // A till that stopped dead has shown no code.
-        self.trade.sales.extend(self.handset(node).is_some().then_some((id, sale)));
+        let is_shown = self.handset(node).is_some() && self.stations[node.index()].started == started;
+        self.trade.sales.extend(is_shown.then_some((id, sale)));
     }
 
-    /// The customer reads the sale's number off the till's code, if it has shown one.
+    /// The payee rings up a sale, unless a prank has, and the customer reads its number off the code. A payee whose handset
+    /// is off is paid by name.
     pub(super) fn name_sale(&mut self, request: &Request) -> Request {
         let mut request = request.clone();
-        if let Request::Pay(id, purchase) = &mut request
-            && let Some(sale) = self.trade.sales.get(id)
-        {
+        let Request::Pay(id, purchase @ Purchase { paid_for: PaidFor::Anything, .. }) = &mut request else {
+            return request;
+        };
+        if !self.trade.sales.contains_key(id) && purchase.payer != purchase.payee {
+            let offer = Offer { id: *id, seller: purchase.payee, amount: purchase.amount };
+            self.sell(self.scenario.handset_of(offer.seller), offer);
+        }
+        if let Some(sale) = self.trade.sales.get(id) {
             purchase.paid_for = PaidFor::Sale(sale.number);
             self.trade.purchases.push(*id);
         }

@@ -153,15 +153,12 @@ impl Tills {
                 let stays = sightings.get(place + 1).is_none_or(|&(by, _)| has_forgotten(scenario, till, by));
                 demand(stays, "a sale that is shown as paid stays so", id);
             }
-            let Some(payment) = payment.filter(|_| alike.iter().all(|it| it.arrived.is_some())) else {
+            if payment.is_none() || alike.iter().any(|it| it.arrived.is_none()) {
                 continue;
-            };
+            }
             let last = self.last_shown(id);
             demand(last != Some(Shown::Unpaid), "a sale that was paid is not left as unpaid", id);
-            // The sale and its link are on no other disks than these.
-            let may_be_lost =
-                [till, payment.node].iter().any(|&it| has_forgotten(scenario, it, self.looked_at));
-            let may_not_know = may_be_lost && (last.is_none() || !sale.opening.goes_by_tag_alone());
+            let may_not_know = has_forgotten(scenario, till, self.looked_at) && last.is_none();
             demand(
                 may_not_know || matches!(last, Some(Shown::PaidBy(..))),
                 "a sale that was paid shows as paid",

@@ -68,12 +68,12 @@ pub struct Sale {
     /// `None` for a payment that the till did not ask for.
     pub id: Option<u64>,
     /// What the payer gives as `sale`.
-    pub number: Option<u16>,
+    pub number: Option<u64>,
     /// The price, but in the till's list of payments the sum of that payment.
     pub amount: u64,
     pub price: Option<u64>,
     /// The number of the sale that this payment was made for, even if it was too little or came second.
-    pub for_sale: Option<u16>,
+    pub for_sale: Option<u64>,
     /// All that were made for that sale, oldest first.
     pub payments: Vec<SalePayment>,
     /// What is still to pay of a sale that is not paid.
@@ -315,7 +315,7 @@ pub struct TillRefund {
     pub customer: String,
     pub seq: u32,
     pub amount: u64,
-    pub for_sale: Option<u16>,
+    pub for_sale: Option<u64>,
     pub server: Option<String>,
     pub at_s: Option<f64>,
     /// Another handset made it, of a payment that no day here counts.

@@ -1,14 +1,11 @@
-//! What a till can learn of the first try of a request by radio, which a lost disk may have made under another number.
+//! What a till can learn of the first try of a request by radio, which a lost disk may have made.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use harrow_node::pairing::{Sale, Unpaid, tag_of};
-use harrow_node::{Handset, IdempotencyKey, SaleNumber, Tick};
+use harrow_node::pairing::{Sale, Unpaid, number_borne_by};
+use harrow_node::{Handset, IdempotencyKey, SaleNumber};
 
-use crate::driver::Turn;
-use crate::sale_keys;
-
-/// It leaves out the sale's number, so the customer is asked once whichever a disk draws.
+/// It leaves out the sale's number, so the customer is asked once even if an earlier release made the first try.
 pub fn key_of(sale: &Sale) -> IdempotencyKey {
     IdempotencyKey::of(sale.id, &format!("{} {}", sale.amount.hundredths(), sale.note))
 }
@@ -19,29 +16,22 @@ pub fn was_cancelled(handset: &Handset, sale: &Sale) -> bool {
     asked.is_some_and(|(post, customer)| post.was_withdrawn(sale.seller, customer, key_of(sale)))
 }
 
-/// A request may be paid if its customer has paid a number that it could have drawn, and that no sale had at the time.
-/// `opened` has the number and the tick of each of the till's sales.
-pub fn doubt_other_numbers(turn: &Turn<Handset>, unpaid: &mut [Unpaid], opened: Vec<(SaleNumber, Tick)>) {
-    let asked =
-        BTreeSet::from_iter(unpaid.iter().filter_map(|it| Some((it.sale.seller, it.sale.asked_before()?))));
+/// An earlier release gave the first try a tag, where this one gives a longer number. So a request may be paid if its customer
+/// has paid its price under a tag that none of the `known` sales has.
+pub fn doubt_tagged_tries(handset: &Handset, unpaid: &mut [Unpaid], known: Vec<SaleNumber>) {
+    let terms = |sale: &Sale| Some((sale.seller, sale.asked_before()?, sale.amount));
+    let asked = BTreeSet::from_iter(unpaid.iter().filter_map(|it| terms(&it.sale)));
     if asked.is_empty() {
         return;
     }
-    let (opened, mut strays) = (BTreeSet::from_iter(opened), BTreeMap::<_, BTreeSet<_>>::new());
-    for held in turn.node.held_takings() {
-        if asked.contains(&(held.taking.payee, held.taking.payer))
-            && let Some(tag) = tag_of(&held.taking, turn.node.charter())
-            && opened.range((tag, Tick::default())..=(tag, held.arrived)).next().is_none()
-        {
-            strays.entry(held.taking.payer).or_default().insert(tag);
-        }
-    }
-    let mut keys = None;
-    for Unpaid { sale, may_be_paid, .. } in unpaid {
-        if let Some(tags) = sale.asked_before().and_then(|customer| strays.get(&customer)) {
-            let load = || turn.node.sale_number_key(sale.seller).map(|it| sale_keys::all(turn.folder, it));
-            let keys = keys.get_or_insert_with(load).iter().flatten();
-            *may_be_paid |= keys.flat_map(|key| sale.possible_numbers(key)).any(|it| tags.contains(&it));
-        }
-    }
+    let known = BTreeSet::from_iter(known);
+    let is_stray = |tag: SaleNumber| !tag.is_unique() && !known.contains(&tag);
+    let takings = handset.held_takings().into_iter().map(|held| &held.taking);
+    let strays = takings.filter_map(|it| {
+        let terms = (it.payee, it.payer, it.amount);
+        (asked.contains(&terms) && number_borne_by(it, handset.charter()).is_some_and(is_stray))
+            .then_some(terms)
+    });
+    let strays = BTreeSet::from_iter(strays);
+    unpaid.iter_mut().for_each(|it| it.may_be_paid |= terms(&it.sale).is_some_and(|it| strays.contains(&it)));
 }

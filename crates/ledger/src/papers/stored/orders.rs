@@ -4,21 +4,23 @@ use harrow_base::bits::{Malformed, Reader, Writer};
 use harrow_charter::{Amount, Charter, MemberId};
 
 use super::Columns;
-use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SaleNumber};
+use crate::papers::{Deed, Mark, Order, PaidFor, Reason, SaleNumber, Wire};
 
 /// Prices are mostly round, so an amount is written as digits times one of these, the commonest first. Beside each is
 /// the order of its digits' code.
 const SCALES: [(u64, u32); 3] = [(10, 6), (100, 3), (1, 9)];
 const REASONS: [Reason; 3] = [Reason::Refused, Reason::Released, Reason::Fence];
 
-/// The kinds of extended order, the commonest first.
+/// The kinds of extended order.
 const PAYS: u64 = 0;
-const PAYS_SALE: u64 = 1;
+const PAYS_TAGGED_SALE: u64 = 1;
 const CLAIMS: u64 = 2;
 const REFUNDS: u64 = 3;
 const PAYS_NOTHING: u64 = 4;
 /// Goes before the kind of a payment whose mark is derived.
 const DERIVED: u64 = 5;
+const PAYS_SALE: u64 = 6;
+const LEASES: u64 = 7;
 
 impl Order {
     /// Whether it is a payment with no optional field, as nearly all are.
@@ -33,13 +35,14 @@ impl Order {
             to.flag(self.is_plain());
         }
         if self.is_extended() {
-            self.emit_extension(to);
+            self.emit_extension(to, charter);
         } else if !self.is_plain() {
             emit_mark(to, self.mark);
             to.flag(self.payment().is_some());
         }
         match self.deed {
             Deed::Claim => {}
+            Deed::Lease(lease) => lease.emit(to, charter),
             Deed::Void(reason) => to.index(reason as usize, REASONS.len() + 1),
             Deed::Heed { amendment, limit } => {
                 to.index(REASONS.len(), REASONS.len() + 1);
@@ -54,7 +57,7 @@ impl Order {
     }
 
     /// It begins as would an unmarked payment that is not plain, which no release has written.
-    fn emit_extension(&self, to: &mut Writer) {
+    fn emit_extension(&self, to: &mut Writer, charter: &Charter) {
         emit_mark(to, None);
         to.flag(true);
         to.number(self.round.into(), 0);
@@ -64,15 +67,20 @@ impl Order {
         }
         match (self.deed, self.paid_for) {
             (Deed::Pay { .. }, PaidFor::Anything) => to.number(PAYS, 0),
-            (Deed::Pay { .. }, PaidFor::Sale(sale)) => {
+            (Deed::Pay { .. }, PaidFor::Sale(sale)) if sale.is_unique() => {
                 to.number(PAYS_SALE, 0);
-                to.fixed(sale.0.into(), u16::BITS);
+                sale.emit(to, charter);
+            }
+            (Deed::Pay { .. }, PaidFor::Sale(sale)) => {
+                to.number(PAYS_TAGGED_SALE, 0);
+                to.fixed(sale.0, u16::BITS);
             }
             (Deed::Pay { .. }, PaidFor::Refund(seq)) => {
                 to.number(REFUNDS, 0);
                 to.number(seq.into(), 5);
             }
             (Deed::Claim, _) => to.number(CLAIMS, 0),
+            (Deed::Lease(_), _) => to.number(LEASES, 0),
             (Deed::Void(_) | Deed::Heed { .. }, _) => to.number(PAYS_NOTHING, 0),
         }
     }
@@ -95,19 +103,24 @@ impl Order {
         }
         if kind == DERIVED {
             kind = from.number(0)?;
-            let pays = matches!(kind, PAYS | PAYS_SALE | REFUNDS);
+            let pays = matches!(kind, PAYS | PAYS_TAGGED_SALE | PAYS_SALE | REFUNDS);
             mark.as_mut().filter(|_| pays).ok_or(Malformed)?.is_derived = true;
         }
         let paid_for = match kind {
-            PAYS_SALE => PaidFor::Sale(SaleNumber(from.fixed(u16::BITS)? as u16)),
+            PAYS_TAGGED_SALE => PaidFor::Sale(SaleNumber(from.fixed(u16::BITS)?)),
+            PAYS_SALE => match SaleNumber::parse(from, charter)? {
+                sale if sale.is_unique() => PaidFor::Sale(sale),
+                _ => return Err(Malformed),
+            },
             REFUNDS => PaidFor::Refund(from.small(5)?),
             _ => PaidFor::Anything,
         };
         let deed = match kind {
-            PAYS | PAYS_SALE | REFUNDS => {
+            PAYS | PAYS_TAGGED_SALE | PAYS_SALE | REFUNDS => {
                 Deed::Pay { payee: columns.parse_payee(from, charter)?, amount: parse_amount(from)? }
             }
             CLAIMS => Deed::Claim,
+            LEASES => Deed::Lease(Wire::parse(from, charter)?),
             PAYS_NOTHING => match REASONS.get(from.index(REASONS.len() + 1)?) {
                 Some(&reason) => Deed::Void(reason),
                 None => Deed::Heed { amendment: from.small(4)?, limit: from.small(12)? },

@@ -46,6 +46,9 @@ impl Payer {
                 unknown.push(order);
             }
         }
+        if bypass.undecided().iter().any(|order| order.lease().is_some()) {
+            self.leases.note_unseen(cx.writes);
+        }
         // A request whose order may have a certificate is never signed again.
         requests.iter().for_each(|&request| self.payments.move_to(cx, request, Stage::Lapsing));
         BYPASSES.put(cx.writes, &self.member, bypass);

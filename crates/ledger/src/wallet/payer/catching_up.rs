@@ -71,6 +71,9 @@ impl Payer {
         };
         // A page that lists only fences may have skipped a payment.
         self.rests_on_fence &= page.spent == self.account.spent;
+        if matches!(gap, Gap::Lost | Gap::OutOfReach) {
+            self.leases.note_unseen(cx.writes);
+        }
         self.mind_gap(cx, gap, first);
         self.skip_to(cx, first, &mut news);
         for (&order, dates) in page.orders.iter().zip(dates) {

@@ -18,6 +18,7 @@ mod bypassing;
 mod catching_up;
 mod claiming;
 mod holding;
+mod leasing;
 mod past;
 mod rivals;
 mod rounds;
@@ -47,7 +48,7 @@ pub use self::terms::{Inquiry, TakingsBounds};
 pub(super) use self::tracing::Trace;
 use super::payments::{Payments, Stage};
 use super::receipts::ReceiptTags;
-use super::{Binding, Context, Deliveries, Epoch, HistoryReader, Outcome, Purchase, Receipted};
+use super::{Binding, Context, Deliveries, Epoch, HistoryReader, Leases, Outcome, Purchase, Receipted};
 use crate::papers::{Bypass, Certificate, Nonce, Order, Record};
 use crate::rules::{Round, Seq};
 
@@ -110,6 +111,7 @@ pub struct Payer {
     /// See [`Payer::found_paid`].
     found: BTreeMap<Seq, Option<RequestId>>,
     past: Past,
+    leases: Leases,
     /// While it is catching up.
     reader: Option<HistoryReader>,
     /// While it is tracing requests.
@@ -182,6 +184,7 @@ impl Payer {
             secret,
             found: own_rows(member, catching_up::FOUND.load(disk)?),
             past: Past::load(member, disk)?,
+            leases: Leases::load(member, disk)?,
             reader: None,
             tracer: None,
             phase: None,

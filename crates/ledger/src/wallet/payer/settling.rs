@@ -53,8 +53,9 @@ impl Payer {
         let known =
             self.request_for(&order).map(|(request, keyed)| (request, is_of_this_run(request, keyed)));
         let request = known.map(|(request, _)| request);
-        let is_own_fence = matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. })
-            && self.account.signed == Some(order);
+        let is_own_fence =
+            matches!(order.deed, Deed::Void(Reason::Fence) | Deed::Heed { .. } | Deed::Lease(_))
+                && self.account.signed == Some(order);
         let bears_fence_mark = order.mark.is_some_and(|mark| Some(mark.random) == self.fence_mark);
         let is_fresh = known.map_or(bears_fence_mark, |(_, is_fresh)| is_fresh);
         let is_foreign = known.is_none() && !is_own_fence;
@@ -62,6 +63,7 @@ impl Payer {
         self.rests_on_fence =
             order.deed == Deed::Void(Reason::Fence) && (bears_fence_mark || self.rests_on_fence);
         self.note_heeded(cx, &order);
+        self.leases.note_settled(cx.writes, &order);
         if is_foreign {
             self.lapse_look_alikes(cx, &order);
             self.past.note(cx, order, dates.likely, has_payee_left);

@@ -72,7 +72,7 @@ impl Payer {
         let mark = Mark { is_derived: is_payment && keyed.may_be_repeat(request), ..self.mark(keyed.mark) };
         let id = (!is_payment || slot != Some(keyed.binding)).then_some(mark);
         let paid_for = match keyed.purchase.paid_for {
-            PaidFor::Sale(sale) if !sale.is_challenge() => PaidFor::Anything,
+            PaidFor::Sale(sale) if !sale.is_borne() => PaidFor::Anything,
             _ if !is_payment => PaidFor::Anything,
             named => named,
         };
@@ -103,7 +103,7 @@ impl Payer {
         self.sign_upkeep(cx, Deed::Heed { amendment, limit })
     }
 
-    fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
+    pub(super) fn sign_upkeep(&mut self, cx: &mut Context, deed: Deed) -> Option<Order> {
         self.may_begin_chain().then(|| {
             let mark = self.draw_fence_mark(cx);
             self.append(cx, deed, Some(self.mark(mark)), PaidFor::Anything)

@@ -88,7 +88,7 @@ impl Payer {
     pub(super) fn seek_duplicates(&self, request: RequestId, keyed: &Keyed, query: &mut HistoryQuery) {
         let Purchase { payee, amount, .. } = keyed.purchase;
         query.alike.extend(self.may_be_repeat(request, keyed).then_some((payee, amount.into())));
-        query.sales.extend(keyed.purchase.tag().map(|sale| (payee, sale.0)));
+        query.sales.extend(keyed.purchase.tag().map(|sale| (payee, sale)));
     }
 
     /// The stage of a request that may have ended between the open number and this one, which the device is about to skip.

@@ -257,8 +257,9 @@ impl Purse {
 
     /// A claim that nothing gave cause for is upkeep, and counts only once it has had to be tried again.
     pub fn is_settled(&self) -> bool {
-        let is_upkeep =
-            |order: Order| matches!(order.deed, Deed::Claim | Deed::Void(Reason::Fence)) && !self.is_stuck();
+        let is_upkeep = |order: Order| {
+            matches!(order.deed, Deed::Claim | Deed::Lease(_) | Deed::Void(Reason::Fence)) && !self.is_stuck()
+        };
         let is_idle =
             self.payer.payments().first_in_line().is_none() && self.payer.in_hand().is_none_or(is_upkeep);
         is_idle

@@ -22,7 +22,9 @@ impl Purse {
         self.give_way(turn);
         let is_lapsing = self.payer.payments().lapsing().next().is_some();
         let has_request = self.payer.payments().first_in_line().is_some();
-        if self.payer.lacks_epoch() && (is_lapsing || has_request || self.can_heed(turn)) {
+        if self.payer.lacks_epoch()
+            && (is_lapsing || has_request || self.payer.wants_lease() || self.can_heed(turn))
+        {
             self.claims.cancel_appointment();
             self.payer.claim(&mut turn.context());
             #[cfg(feature = "lying")]
@@ -40,6 +42,8 @@ impl Purse {
             self.payer.claim(&mut turn.context());
         } else if self.can_heed(turn) {
             self.payer.sign_heed(&mut turn.context());
+        } else if self.payer.wants_lease() {
+            self.payer.sign_lease(&mut turn.context());
         }
         if !self.payer.is_open_number_free() {
             self.account_check.note_signing(turn.now);

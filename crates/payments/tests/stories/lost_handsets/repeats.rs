@@ -275,7 +275,7 @@ fn a_sale_that_a_lost_disk_has_paid_is_not_paid_again_unasked() {
     let buy = |exchange: &mut Exchange, number| {
         exchange.key_in(handset(ANN), purchase(ANN, CAT, 100, PaidFor::Sale(number))).unwrap()
     };
-    let mut tagged = (0..=u16::MAX).map(SaleNumber).filter(|it| it.is_challenge());
+    let mut tagged = (0..).map(SaleNumber::drawn);
     let [paid, unpaid] = [(); 2].map(|()| tagged.next().unwrap());
     after_each_loss(
         |exchange| _ = buy(exchange, paid),
@@ -291,7 +291,7 @@ fn a_sale_that_a_lost_disk_has_paid_is_not_paid_again_unasked() {
 
 #[test]
 fn nor_if_the_client_then_repeats_the_payment_that_paid_it() {
-    let sale = (0..=u16::MAX).map(SaleNumber).find(|it| it.is_challenge()).unwrap();
+    let sale = SaleNumber::drawn(0);
     let buy = || purchase(ANN, CAT, 100, PaidFor::Sale(sale));
     after_each_loss(
         |exchange| send(exchange, ID, buy()),

@@ -4,9 +4,9 @@ use harrow_base::disk::Disk;
 use harrow_base::{Duration, Time};
 use harrow_ledger::papers::{Deed, Mark, Order, Record, SaleLink, SaleNumber, Stamp};
 use harrow_payments::message::Message;
-use harrow_payments::wallet::{Memory, PaidFor, SaleOpening, mark_as_restored};
+use harrow_payments::wallet::{PaidFor, SaleOpening, mark_as_restored};
 
-use super::{anns_order, buy, links, memo, open_sale_among, open_untagged_sale, tell};
+use super::{NO_SALE, anns_order, buy, links, memo, open_sale_among, open_untagged_sale, tell};
 use crate::exchange::*;
 use crate::kinds::*;
 
@@ -48,7 +48,7 @@ fn a_cheat_cannot_move_a_payment_to_another_sale_nor_pass_an_old_one_off_as_new(
     tell(&mut exchange, anns_order(0), sale.1.0);
     exchange.say(from, to, certificate);
     exchange.settle();
-    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert_eq!(links(&mut exchange), [(0, NO_SALE, true)]);
     assert!(!exchange.is_sale_paid(VENDOR, sale));
     let till = exchange.wallet(VENDOR);
     assert!(till.is_recovered(&till.takings()[0]));
@@ -71,7 +71,7 @@ fn a_certificate_that_was_stamped_ahead_does_not_pay_a_blank_tills_new_sale() {
         tell(&mut exchange, anns_order(0), sale.1.0);
         exchange.say(handset(ANN), handset(VENDOR), show);
         exchange.wait_s(3600);
-        assert_eq!((exchange.balance(VENDOR), links(&mut exchange)), (450, vec![(0, sale.1.0, true)]));
+        assert_eq!((exchange.balance(VENDOR), links(&mut exchange)), (450, vec![(0, NO_SALE, true)]));
         assert!(!exchange.is_sale_paid(VENDOR, sale), "with a stamp {hours_ahead} h ahead");
         let till = exchange.wallet(VENDOR);
         assert_eq!(
@@ -98,11 +98,10 @@ fn cheat_an_unchecked_old_disk(stamp_ahead_s: u64, is_busy: bool) -> (Exchange, 
     exchange.wait_s(600);
 
     let sale = open_sale_among(&mut exchange, VENDOR, is_busy);
-    assert!(sale.1.is_challenge());
     tell(&mut exchange, anns_order(0), sale.1.0);
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(60);
-    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert_eq!(links(&mut exchange), [(0, NO_SALE, true)]);
     (exchange, sale)
 }
 
@@ -129,7 +128,7 @@ fn a_busy_till_whose_rollback_is_noticed_takes_no_old_payment_whatever_its_stamp
     tell(&mut exchange, anns_order(0), sale.1.0);
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(60);
-    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert_eq!(links(&mut exchange), [(0, NO_SALE, true)]);
     assert!(!exchange.is_sale_paid(VENDOR, sale));
 }
 
@@ -162,9 +161,8 @@ fn verdict_while_the_date_moves(hours_behind: [u64; 4], is_busy: bool) -> Option
     exchange.switch_on(handset(BEN));
     exchange.wait_s(600);
     let sale = open_sale_among(&mut exchange, BEN, is_busy);
-    assert_eq!(sale.0.memory, Memory::InDoubt);
 
-    let paid_for = if sale.1.is_challenge() { PaidFor::Sale(sale.1) } else { PaidFor::Anything };
+    let paid_for = PaidFor::Sale(sale.1);
     let order = Order { deed: Deed::Pay { payee: BEN, amount: amount(450) }, paid_for, ..anns_order(0) };
     let link = SaleLink::make(&order, &memo(sale.1.0, ""), &secret(ANN), &exchange.charter).unwrap();
     exchange.say(handset(ANN), handset(BEN), Message::Link { order, link, wants_receipt: false });
@@ -255,7 +253,7 @@ fn a_till_that_has_lost_the_date_does_not_take_an_old_payment_for_a_new_sale() {
 
     let sale = exchange.open_sale(VENDOR);
     tell(&mut exchange, anns_order(0), sale.1.0);
-    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
+    assert_eq!(links(&mut exchange), [(0, NO_SALE, true)]);
     assert!(!exchange.is_sale_paid(VENDOR, sale));
 }
 
@@ -275,7 +273,6 @@ fn a_sale_is_paid_and_counted_whatever_the_tills_clock_says_and_however_sure_it_
             exchange.restart_from(handset(BEN), disk);
             exchange.wait_s(started_s);
             let sale = open_sale_among(&mut exchange, BEN, true);
-            assert_eq!(sale.0.memory, if is_blank { Memory::InDoubt } else { Memory::Alone });
             if lag_at_paying != lag_at_opening {
                 exchange.clock_lags.insert(handset(BEN), hour * lag_at_paying);
                 exchange.switch_on(handset(BEN));

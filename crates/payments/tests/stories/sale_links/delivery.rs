@@ -6,7 +6,7 @@ use harrow_charter::Address;
 use harrow_ledger::papers::{Deed, Mark, Memo, Order, SaleLink, SaleNumber, Stamp, Wire};
 use harrow_payments::message::Message;
 use harrow_payments::wallet::Outcome::Completed;
-use harrow_payments::wallet::{PaidFor, Purchase};
+use harrow_payments::wallet::{Origin, PaidFor, Purchase};
 
 use super::{anns_order, buy, links, memo, open_four_sales, open_untagged_sale, tell};
 use crate::exchange::*;
@@ -46,7 +46,7 @@ fn a_link_opens_only_for_its_payee_beside_its_own_order_and_unaltered() {
 #[test]
 fn a_link_with_no_note_takes_seven_bytes_and_its_whole_message_thirteen() {
     let (charter, order) = (charter(), anns_order(20));
-    let link = SaleLink::make(&order, &memo(u16::MAX, ""), &secret(ANN), &charter).unwrap();
+    let link = SaleLink::make(&order, &memo(u16::MAX.into(), ""), &secret(ANN), &charter).unwrap();
     assert_eq!(link.to_bytes(&charter).len(), 7);
     assert_eq!(Message::Link { order, link, wants_receipt: false }.to_bytes(&charter).len(), 13);
 }
@@ -128,11 +128,12 @@ fn a_tag_from_before_a_blank_tills_start_does_not_stand_for_a_link() {
     for seconds_before in [60, 7200] {
         let mut exchange = Exchange::new();
         exchange.switch_off(handset(ANN));
-        let order = Order { paid_for: PaidFor::Sale(exchange.open_sale(VENDOR).1), ..anns_order(0) };
+        let order =
+            Order { paid_for: PaidFor::Sale(exchange.open_tagged_sale(Origin::Alone, 7).1), ..anns_order(0) };
         let show = exchange.certify_as_ann(order, Stamp::at(exchange.now));
         exchange.wait_s(seconds_before);
         exchange.restart_from(handset(VENDOR), Disk::new());
-        let sale = exchange.open_sale(VENDOR);
+        let sale = exchange.open_tagged_sale(Origin::MayBeRepeat, 7);
         exchange.say(handset(ANN), handset(VENDOR), show);
         exchange.wait_s(600);
         assert_eq!(exchange.verdict_on(VENDOR, sale, 450), None);
@@ -145,7 +146,7 @@ fn nor_does_one_that_a_witness_shows_it() {
     let mut exchange = Exchange::new();
     exchange.switch_off(handset(ANN));
     exchange.restart_from(handset(VENDOR), Disk::new());
-    let sale = exchange.open_sale(VENDOR);
+    let sale = exchange.open_tagged_sale(Origin::MayBeRepeat, 7);
     exchange.lose(|_, to, _| to == handset(VENDOR));
     exchange.wait_s(60);
     let order = Order { paid_for: PaidFor::Sale(sale.1), ..anns_order(0) };
@@ -250,7 +251,6 @@ fn and_is_shown_as_paid_though_it_was_opened_before_the_till_was_checked() {
 }
 
 #[test]
-#[should_panic(expected = "the till cannot tell")]
 fn and_though_the_till_has_restarted_since_the_payment_was_certified() {
     let mut exchange = Exchange::new();
     exchange.switch_on(handset(VENDOR));

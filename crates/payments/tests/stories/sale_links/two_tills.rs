@@ -4,7 +4,7 @@ use harrow_base::Duration;
 use harrow_base::disk::Disk;
 use harrow_ledger::papers::{Order, SaleNumber, Stamp};
 use harrow_payments::message::{Message, Request};
-use harrow_payments::wallet::{Memory, PaidFor, SaleOpening, mark_as_restored};
+use harrow_payments::wallet::{Origin, PaidFor, SaleOpening, mark_as_restored};
 
 use super::{anns_order, buy, links, open_sale_among, open_untagged_sale, tell};
 use crate::exchange::*;
@@ -12,11 +12,10 @@ use crate::kinds::*;
 use crate::restarting_handsets::first_disk;
 
 /// Ann opens a sale at the vendor's first handset and at a second that starts from `disk`, and links one order to both. It bears
-/// the number of the sale at one of them, or none. The first till draws 7. Returns what each till says.
+/// the number of the sale at one of them, or none. Returns what each till says.
 fn cheat_two_tills(
     mut exchange: Exchange,
     disk: Disk,
-    draw: u16,
     is_busy: bool,
     borne: Option<usize>,
 ) -> [Option<bool>; 2] {
@@ -26,8 +25,8 @@ fn cheat_two_tills(
     let first = exchange.pause(till);
     exchange.restart_from(till, disk);
     exchange.wait_s(if is_busy { 7200 } else { 3600 });
-    let second = open_sale_among(&mut exchange, VENDOR, is_busy).0;
-    let sales = [first_sale, (second, second.number(draw))];
+    let second = open_sale_among(&mut exchange, VENDOR, is_busy);
+    let sales = [first_sale, second];
     let replacement = exchange.pause(till);
     let paid_for = borne.map_or(PaidFor::Anything, |at| PaidFor::Sale(sales[at].1));
     let order = Order { paid_for, ..anns_order(0) };
@@ -48,9 +47,7 @@ fn assert_only_the_tagged_sale_is_paid(cheat: impl FnMut(Option<usize>) -> [Opti
 
 #[test]
 fn one_payment_does_not_pay_a_sale_at_a_handset_and_another_at_its_replacement() {
-    assert_only_the_tagged_sale_is_paid(|borne| {
-        cheat_two_tills(Exchange::new(), Disk::new(), 8, false, borne)
-    });
+    assert_only_the_tagged_sale_is_paid(|borne| cheat_two_tills(Exchange::new(), Disk::new(), false, borne));
 }
 
 #[test]
@@ -64,6 +61,16 @@ fn a_tagged_order_pays_no_sale_that_was_open_at_the_upgrade() {
     exchange.say(handset(ANN), handset(VENDOR), show);
     exchange.wait_s(60);
     assert_eq!([old, new].map(|sale| exchange.verdict_on(VENDOR, sale, 450)), [Some(false), Some(true)]);
+}
+
+#[test]
+fn a_tagged_sale_is_paid_by_no_link_to_another_order() {
+    let mut exchange = Exchange::new();
+    exchange.switch_off(handset(ANN));
+    let sale = exchange.open_tagged_sale(Origin::Alone, 7);
+    let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now));
+    assert_eq!(verdict_on_anns(&mut exchange, 0, show, sale), Some(false));
+    assert_eq!(links(&mut exchange), [(0, sale.1.0, true)]);
 }
 
 /// Ann has paid by name since the backup, which the restored till cannot know.
@@ -88,7 +95,6 @@ fn replace_a_market_stall(ahead_s: u64, restarts: bool) -> (Exchange, Message, (
     let show = exchange.certify_as_ann(anns_order(0), Stamp::at(exchange.now + Duration::from_secs(ahead_s)));
     exchange.restart_from(handset(VENDOR), Disk::new());
     exchange.wait_s(7200);
-    assert_eq!(exchange.open_sale(VENDOR).0.memory, Memory::InDoubt);
     if restarts {
         exchange.lose(|_, to, _| to == handset(VENDOR));
         exchange.switch_on(handset(VENDOR));
@@ -174,13 +180,19 @@ fn nor_if_it_was_restarted_while_a_payment_to_it_was_open() {
     exchange.switch_on(handset(VENDOR));
     exchange.wait_s(600);
     assert_eq!(exchange.balance(VENDOR), 0);
-    assert_eq!(open_sale_among(&mut exchange, VENDOR, true).0.memory, Memory::InDoubt);
+    let sale = open_sale_among(&mut exchange, VENDOR, true);
+    exchange.heal();
+    exchange.switch_on(handset(ANN));
+    exchange.wait_s(3600);
+    assert_eq!(exchange.balance(VENDOR), 450);
+    tell(&mut exchange, anns_order(0), sale.1.0);
+    assert_eq!(exchange.verdict_on(VENDOR, sale, 450), Some(false));
 }
 
 #[test]
 fn a_lost_till_and_its_replacement_at_one_market_do_not_both_call_a_sale_paid_by_one_payment() {
     assert_only_the_tagged_sale_is_paid(|borne| {
-        cheat_two_tills(Exchange::with_market(150), Disk::new(), 8, true, borne)
+        cheat_two_tills(Exchange::with_market(150), Disk::new(), true, borne)
     });
 }
 
@@ -192,7 +204,6 @@ fn an_honest_order_that_is_marked_pays_a_sale_that_is_no_challenge() {
         let sale = open_untagged_sale(&mut exchange, 7);
         buy(&mut exchange, handset(ANN), sale.1.0);
         exchange.wait_s(300);
-        assert!(!sale.1.is_challenge());
     }
     assert_eq!(links(&mut exchange), Vec::from_iter((0..12).map(|seq| (seq, 7, true))));
 }
@@ -201,23 +212,14 @@ fn an_honest_order_that_is_marked_pays_a_sale_that_is_no_challenge() {
 #[test]
 fn a_payment_that_one_of_two_tills_with_one_key_has_taken_pays_no_sale_at_the_other() {
     assert_only_the_tagged_sale_is_paid(|borne| {
-        cheat_two_tills(Exchange::new(), first_disk(VENDOR), 8, false, borne)
+        cheat_two_tills(Exchange::new(), first_disk(VENDOR), false, borne)
     });
 }
 
 #[test]
 fn nor_does_it_if_the_copy_is_noticed() {
     let copy = noticed(first_disk(VENDOR));
-    assert_only_the_tagged_sale_is_paid(|borne| {
-        cheat_two_tills(Exchange::new(), copy.clone(), 8, false, borne)
-    });
-}
-
-#[test]
-#[should_panic(expected = "one payment paid a sale at each")]
-fn nor_if_both_tills_draw_the_same_number() {
-    let verdicts = cheat_two_tills(Exchange::new(), first_disk(VENDOR), 7, false, Some(0));
-    assert_ne!(verdicts, [Some(true); 2], "one payment paid a sale at each");
+    assert_only_the_tagged_sale_is_paid(|borne| cheat_two_tills(Exchange::new(), copy.clone(), false, borne));
 }
 
 #[test]

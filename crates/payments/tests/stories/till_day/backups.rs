@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use harrow_base::disk::Disk;
 use harrow_base::{Duration, RequestId, Time};
 use harrow_charter::MemberId;
+use harrow_ledger::papers::SaleNumber;
 use harrow_payments::message::Message;
 use harrow_payments::wallet::pairing::{Booking, DayLine, Entry, SALES, Sale, Till};
-use harrow_payments::wallet::{Memory, PaidFor, midnight_before};
+use harrow_payments::wallet::{Origin, PaidFor, SaleOpening, Tick, midnight_before};
 
 use super::books::{nets, stall};
 use super::shelves::add_backup;
@@ -30,9 +31,11 @@ fn save(exchange: &mut Exchange, sale: Sale) -> Sale {
     sale
 }
 
-pub fn ring_up(exchange: &mut Exchange, id: u64, random: u16) -> Sale {
-    let (opening, now) = (exchange.open_sale(BEN).0, exchange.now);
-    let sale = Sale::new(RequestId(id), opening.number(random), BEN, amount(PRICE), opening, now);
+/// With an earlier release's tag, so that two sales can have one number.
+pub fn ring_up(exchange: &mut Exchange, id: u64, random: u64) -> Sale {
+    let (opening, now) =
+        (SaleOpening { origin: Origin::MayBeRepeat, ..exchange.open_sale(BEN).0 }, exchange.now);
+    let sale = Sale::new(RequestId(id), SaleNumber(1 << 15 | random), BEN, amount(PRICE), opening, now);
     exchange.wait_s(10);
     save(exchange, Sale { opened_on: Some(now), ..sale })
 }
@@ -212,8 +215,8 @@ fn a_sale_that_asked_for_no_tag_may_be_paid_by_any_parts_that_come_back_without_
     {
         let mut exchange = stall();
         let mut sale = ring_up(&mut exchange, 1, 1);
-        sale.opening.memory = Memory::Whole;
-        sale.number = sale.opening.number(1);
+        sale.opening.origin = Origin::Untagged { proven_until: Tick(u64::MAX), may_be_paid: false };
+        sale.number = SaleNumber(1);
         save(&mut exchange, sale.clone());
         pay_for(&mut exchange, ANN, &sale, 6);
         let backup = exchange.copy_disk(BEN);
@@ -245,7 +248,10 @@ fn a_repeated_request_may_be_paid_though_its_payment_came_back_only_in_a_sum() {
     assert_ne!(states(&mut exchange)[&1], State::Waiting, "it is called unpaid");
 
     let new = ring_up(&mut exchange, 2, 8);
-    let new = save(&mut exchange, Sale { customer: Some(ANN), opening: new.opening.for_first_try(), ..new });
+    let new = save(
+        &mut exchange,
+        Sale { customer: Some(ANN), opening: SaleOpening { origin: Origin::New, ..new.opening }, ..new },
+    );
     let beyond_the_sum = ring_up(&mut exchange, 3, 9);
     save(&mut exchange, Sale { customer: Some(ANN), amount: amount(100), ..beyond_the_sum });
     assert_eq!(states(&mut exchange).split_off(&2), [(2, State::Waiting), (3, State::Waiting)].into());

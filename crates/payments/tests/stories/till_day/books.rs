@@ -185,10 +185,9 @@ fn a_replacement_that_notices_a_later_rollback_counts_no_forgotten_day_today() {
 }
 
 /// Customers pay a sale in parts, some of which are given back.
-fn sell(exchange: &mut Exchange, dice: &mut Dice, random: u16) {
+fn sell(exchange: &mut Exchange, dice: &mut Dice) {
     exchange.settle();
-    let opening = exchange.open_sale(BEN).0;
-    let (sale, mut held, mut is_paid) = ((opening, opening.number(random)), 0, false);
+    let (sale, mut held, mut is_paid) = (exchange.open_sale(BEN), 0, false);
     for _ in 0..dice.random_range(1..4) {
         let (customer, sum) = (*[ANN, CAT].choose(dice).unwrap(), *[4, 6, 10].choose(dice).unwrap());
         exchange.key_in(handset(customer), purchase(customer, BEN, sum, PaidFor::Sale(sale.1))).unwrap();
@@ -213,7 +212,7 @@ fn play(seed: u64, kinds: i32) {
     let (mut asked, mut first_listed) = (Vec::new(), BTreeMap::new());
     for step in 0..40 {
         match dice.random_range(0..kinds) {
-            0..3 => sell(&mut exchange, &mut dice, step),
+            0..3 => sell(&mut exchange, &mut dice),
             3..5 => take(&mut exchange, CAT, 9),
             5..8 => {
                 let Some(taking) = exchange.wallet(BEN).takings().choose(&mut dice).cloned() else {
@@ -248,7 +247,7 @@ fn play(seed: u64, kinds: i32) {
             16..19 => {
                 let taking = exchange.wallet(BEN).takings().pop();
                 let refund = taking.map(|it| purchase(BEN, it.payer, 1, PaidFor::Refund(it.seq)));
-                asked.extend(refund.map(|it| (RequestId(9000 + u64::from(step)), it)));
+                asked.extend(refund.map(|it| (RequestId(9000 + step), it)));
                 for (id, refund) in asked.clone() {
                     _ = exchange.with_wallet(BEN, |it, turn| {
                         it.pay_as(turn, id, refund, Terms::Current, Novelty::MayBeRepeat)

@@ -180,7 +180,7 @@ fn trade(exchange: &mut Exchange, dice: &mut Dice) -> Vec<(Disk, usize)> {
     for step in 0..=40 {
         match if step == 40 { 0 } else { dice.random_range(0..16) } {
             0..3 => backups.push((exchange.copy_disk(BEN), exchange.wallet(BEN).takings().len())),
-            3..5 => sales.push(ring_up(exchange, step.into(), step)),
+            3..5 => sales.push(ring_up(exchange, step, step)),
             5..9 => {
                 if let Some(sale) = sales.choose(dice) {
                     pay_for(

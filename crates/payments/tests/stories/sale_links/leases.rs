@@ -1,0 +1,245 @@
+//! No two lives of a till give out one number, so any disk that holds a sale can tell its payment.
+
+use std::collections::BTreeSet;
+
+use harrow_base::RequestId;
+use harrow_base::disk::Disk;
+use harrow_charter::Address;
+use harrow_ledger::papers::{Leased, Order, SaleNumber, Stamp};
+use harrow_payments::message::Message;
+use harrow_payments::wallet::pairing::{Sale, Till};
+use harrow_payments::wallet::{Novelty, Outcome, PaidFor, SaleTerms};
+
+use super::{anns_order, buy, tell};
+use crate::closing_the_books::{WEEK_S, trade};
+use crate::exchange::*;
+use crate::history::forget;
+use crate::kinds::*;
+
+fn sell(exchange: &mut Exchange) -> Sale {
+    let sale = exchange.ring_up(SaleTerms::new(RequestId(0), VENDOR, amount(450)));
+    Sale { id: RequestId(sale.number.0), ..sale }
+}
+
+/// Rings up sales until one has a leased number.
+fn sell_under_lease(exchange: &mut Exchange) -> Sale {
+    let next = |_| {
+        exchange.wait_s(20);
+        sell(exchange)
+    };
+    (0..200).map(next).find(|sale| sale.number.leased().is_some()).expect("the till takes no lease")
+}
+
+fn lane(sale: &Sale) -> u32 {
+    sale.number.leased().unwrap().lane
+}
+
+/// For each of these sales, at a till that holds them all: whether it is paid, or `None` if the till cannot tell.
+fn verdicts<const N: usize>(exchange: &mut Exchange, sales: [&Sale; N]) -> [Option<bool>; N] {
+    let charter = exchange.charter.clone();
+    let till = Till::of(exchange.wallet(VENDOR), VENDOR, sales.map(Sale::clone).into(), &charter);
+    let unpaid = |sale: &Sale| till.unpaid.iter().find(|it| it.sale.id == sale.id);
+    sales.map(|sale| unpaid(sale).map_or(Some(true), |it| (!it.may_be_paid).then_some(false)))
+}
+
+/// Ann's altered handset pays this number.
+fn pay_by_hand(exchange: &mut Exchange, number: SaleNumber) -> (Order, Message) {
+    exchange.switch_off(handset(ANN));
+    let order = Order { paid_for: PaidFor::Sale(number), ..anns_order(0) };
+    (order, exchange.certify_as_ann(order, Stamp::at(exchange.now)))
+}
+
+fn show(exchange: &mut Exchange, certificate: &Message) {
+    exchange.say(handset(ANN), handset(VENDOR), certificate.clone());
+    exchange.wait_s(60);
+}
+
+#[test]
+fn two_sales_of_one_price_are_told_apart_though_no_link_arrives() {
+    let mut exchange = Exchange::new();
+    let [first, second] = [sell_under_lease(&mut exchange), sell(&mut exchange)];
+    exchange.lose(|_, _, it| matches!(it, Message::Link { .. }));
+    buy(&mut exchange, handset(ANN), second.number.0);
+    exchange.wait_s(30);
+    assert_eq!(verdicts(&mut exchange, [&first, &second]), [Some(false), Some(true)]);
+}
+
+/// Both run from one image, and ring up the same price in the same hour. Ann links one payment to a sale at each.
+#[test]
+fn two_copies_of_a_disk_never_give_out_one_number() {
+    for is_copied_under_lease in [false, true] {
+        let mut exchange = Exchange::new();
+        if is_copied_under_lease {
+            sell_under_lease(&mut exchange);
+        }
+        let image = exchange.copy_disk(VENDOR);
+        let at_first = sell_under_lease(&mut exchange);
+        let mut numbers = Vec::from_iter((0..50).map(|_| sell(&mut exchange).number));
+        let first = exchange.pause(handset(VENDOR));
+        exchange.restart_from(handset(VENDOR), image);
+        let at_copy = sell_under_lease(&mut exchange);
+        numbers.extend((0..50).map(|_| sell(&mut exchange).number).chain([at_first.number, at_copy.number]));
+        assert_eq!(BTreeSet::from_iter(&numbers).len(), numbers.len());
+
+        let (order, certificate) = pay_by_hand(&mut exchange, at_first.number);
+        let copy = exchange.pause(handset(VENDOR));
+        let said = [(first, &at_first), (copy, &at_copy)].map(|(till, sale)| {
+            exchange.resume(till);
+            tell(&mut exchange, order, sale.number.0);
+            show(&mut exchange, &certificate);
+            verdicts(&mut exchange, [sale])
+        });
+        assert_eq!(said, [[Some(true)], [Some(false)]], "one payment paid a sale at each");
+    }
+}
+
+#[test]
+fn a_lease_that_was_signed_before_the_start_is_not_held() {
+    let mut exchange = Exchange::new();
+    exchange.lose(|_, to, _| matches!(to, Address::Relay(_)));
+    (0..3).for_each(|_| _ = sell(&mut exchange));
+    let image = exchange.copy_disk(VENDOR);
+    exchange.heal();
+    let at_first = sell_under_lease(&mut exchange);
+    exchange.restart_from(handset(VENDOR), image);
+    exchange.wait_s(600);
+    assert_eq!([lane(&at_first), lane(&sell_under_lease(&mut exchange))], [0, 1]);
+}
+
+#[test]
+fn a_blank_till_finds_the_last_lease_among_the_numbers_that_it_skips() {
+    let mut exchange = Exchange::new();
+    exchange.pay(ANN, VENDOR, 100);
+    let pay_five = |exchange: &mut Exchange| {
+        for _ in 0..5 {
+            exchange.pay(VENDOR, BEN, 1);
+            exchange.wait_s(60);
+        }
+    };
+    pay_five(&mut exchange);
+    let lost = sell_under_lease(&mut exchange);
+    pay_five(&mut exchange);
+    exchange.restart_from(handset(VENDOR), Disk::new());
+    assert_eq!([lane(&lost), lane(&sell_under_lease(&mut exchange))], [0, 1]);
+}
+
+#[test]
+fn a_till_that_restarts_sells_at_once_and_its_open_sales_are_paid() {
+    let mut exchange = Exchange::new();
+    let [paid_while_off, paid_later, unpaid] = [(); 3].map(|()| sell_under_lease(&mut exchange));
+    exchange.switch_off(handset(VENDOR));
+    exchange.lose(|_, _, it| {
+        matches!(it, Message::Link { .. }) && !matches!(it, Message::Link { wants_receipt: true, .. })
+    });
+    buy(&mut exchange, handset(ANN), paid_while_off.number.0);
+    exchange.wait_s(60);
+    exchange.switch_on(handset(VENDOR));
+    let new = sell(&mut exchange);
+    assert!(new.number.is_drawn());
+    for sale in [&paid_later, &new] {
+        buy(&mut exchange, handset(ANN), sale.number.0);
+    }
+    exchange.wait_s(600);
+    let said = verdicts(&mut exchange, [&paid_while_off, &paid_later, &new, &unpaid]);
+    assert_eq!(said, [true, true, true, false].map(Some));
+}
+
+#[test]
+fn it_sells_while_its_own_ward_is_out_of_reach() {
+    let mut exchange = Exchange::new();
+    let ward = exchange.witnesses(VENDOR);
+    exchange.lose(move |_, to, _| ward.contains(&to));
+    let sale = (0..5).map(|_| sell(&mut exchange)).last().unwrap();
+    buy(&mut exchange, handset(ANN), sale.number.0);
+    exchange.wait_s(60);
+    assert_eq!(verdicts(&mut exchange, [&sale]), [Some(true)]);
+}
+
+#[test]
+fn its_lane_grows_with_each_start_and_is_the_first_again_the_next_day() {
+    let mut exchange = Exchange::new();
+    let lanes = [0, 0, 0, 24, 24].map(|hours_off| {
+        exchange.switch_off(handset(VENDOR));
+        exchange.wait_s(hours_off * 3600);
+        exchange.switch_on(handset(VENDOR));
+        lane(&sell_under_lease(&mut exchange))
+    });
+    assert_eq!(lanes, [0, 1, 2, 0, 0]);
+}
+
+#[test]
+fn a_till_with_two_sales_an_hour_signs_nothing() {
+    let mut exchange = Exchange::new();
+    for _ in 0..6 {
+        sell(&mut exchange);
+        exchange.wait_s(1800);
+    }
+    assert!(exchange.said.iter().all(|(.., it)| !matches!(it, Message::Submit { .. })));
+}
+
+/// She foresees a number, and pays it before it is given out. The till may then forget that payment.
+#[test]
+fn a_payment_that_was_made_ahead_of_its_sale_does_not_pay_it() {
+    for is_forgotten in [false, true] {
+        let mut exchange = Exchange::new();
+        let seen = sell_under_lease(&mut exchange).number.leased().unwrap();
+        let image = exchange.copy_disk(VENDOR);
+        let foreseen = Leased { lane: 1, ..seen }.number().unwrap();
+        let (_, certificate) = pay_by_hand(&mut exchange, foreseen);
+        show(&mut exchange, &certificate);
+        let disk = if is_forgotten { image } else { exchange.copy_disk(VENDOR) };
+        exchange.lose(|_, _, it| answers_check(it));
+        exchange.restart_from(handset(VENDOR), disk);
+        let sale = sell_under_lease(&mut exchange);
+        assert_eq!(sale.number, foreseen);
+        show(&mut exchange, &certificate);
+        assert_eq!(verdicts(&mut exchange, [&sale]), [(!is_forgotten).then_some(false)]);
+    }
+}
+
+#[test]
+fn a_request_has_one_number_on_every_disk_and_its_repeat_is_paid_by_the_payment_of_its_first_try() {
+    for is_back_before_repeat in [false, true] {
+        let mut exchange = Exchange::new();
+        let request = |novelty| SaleTerms {
+            customer: Some((ANN, novelty)),
+            note: "cheese".into(),
+            ..SaleTerms::new(RequestId(4242), VENDOR, amount(450))
+        };
+        sell_under_lease(&mut exchange);
+        let first_try = exchange.ring_up(request(Novelty::New));
+        // Customers hold numbers that were worked out in this way.
+        assert_eq!(first_try.number, SaleNumber(757_286_115_462_572));
+        let payment = buy(&mut exchange, handset(ANN), first_try.number.0);
+        exchange.settle();
+        assert_eq!(exchange.outcome(payment), Some(Outcome::Completed));
+
+        exchange.restart_from(handset(VENDOR), Disk::new());
+        if is_back_before_repeat {
+            exchange.settle();
+        }
+        let repeat = exchange.ring_up(request(Novelty::MayBeRepeat));
+        assert_eq!(repeat.number, first_try.number, "the repeat has another number");
+        assert_eq!(verdicts(&mut exchange, [&repeat]), [is_back_before_repeat.then_some(true)]);
+        exchange.settle();
+        assert_eq!(verdicts(&mut exchange, [&repeat]), [Some(true)]);
+    }
+}
+
+#[test]
+fn a_till_that_cannot_read_its_history_takes_a_lane_of_its_own() {
+    let mut exchange = Exchange::new();
+    let sell_as_ann = |exchange: &mut Exchange| {
+        let next = |_| {
+            exchange.wait_s(60);
+            exchange.open_sale(ANN).1.leased()
+        };
+        (0..60).find_map(next).expect("the till takes no lease").lane
+    };
+    assert_eq!(sell_as_ann(&mut exchange), 0);
+    trade(&mut exchange, ANN, BEN);
+    exchange.wait_s(WEEK_S);
+    forget(&mut exchange, &[0, 1, 2, 3, 4], false);
+    exchange.restart_from(handset(ANN), Disk::new());
+    assert!(sell_as_ann(&mut exchange) > 16);
+}
