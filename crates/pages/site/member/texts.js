@@ -10,6 +10,7 @@ import { me, nameToday, personRow, time } from "./me.js";
 import { paymentsTo } from "./paid.js";
 import { answer, isRequest, standingOf } from "./requests.js";
 import { unreadTexts } from "./unread.js";
+import { markSentAgain, sendButton } from "./unsent.js";
 
 const TEXTS_SHOWN = 200;
 /** A text counts as read once so many have come after it. */
@@ -28,8 +29,9 @@ export function showUnread(opened) {
   document.querySelector("nav [data-view=texts]").dataset.count = unreadNumbers.size || "";
 }
 
-function progress({ delivered, overtaken, recipient_left, on_its_way }) {
-  if (overtaken) return "Given up before it was confirmed, since it can no longer arrive in order. Write it again if it still matters.";
+function progress({ delivered, overtaken, held, recipient_left, on_its_way }) {
+  if (overtaken) return "Given up before it was confirmed, since it can no longer arrive in order.";
+  if (held) return "Held: they may have a later text of yours, from another handset or disk.";
   if (recipient_left) return "Not confirmed: they have left the exchange.";
   if (delivered) return "Delivered";
   return on_its_way && me.account.radio_answering ? "On its way" : "Waiting";
@@ -45,10 +47,11 @@ function textFollower(query) {
     const [inbox, outbox] = await Promise.all(lists.map((list) => list()));
     const got = inbox.items.map((text) => ({
       number: text.number, place: text.number, name: text.sender, body: text.body, at_s: text.stored_s, unordered: text.unordered,
+      written_s: text.written_s,
     }));
     const sent = outbox.items.map((text) => ({
       id: text.id, place: text.written_after - 0.5, name: text.recipient, body: text.body, at_s: text.written_s,
-      progress: progress(text), isOver: text.delivered || text.overtaken,
+      progress: progress(text), isOver: text.delivered || text.overtaken, held: text.held, overtaken: text.overtaken,
     }));
     // An empty name is left out of the request, and must not stand for everyone.
     const all = (query.with === "" ? [] : [...got, ...sent]).sort((one, other) => one.place - other.place);
@@ -94,13 +97,16 @@ export const write = () => ({
   ...directory("Who is it for?", ["texted", "paid"], (name) => link("chat", { name })),
 });
 
-function bubble({ name, body, at_s, progress, request, unordered }) {
+function bubble(text) {
+  const { name, body, at_s, written_s, progress, request, unordered } = text;
   return h(`div.bubble.${progress ? "mine" : "yours"}`, {},
     h("span.unseen", {}, progress ? "You:" : [theirs(name), ":"]),
     h("p", { dir: "auto" }, body),
     request && answer(name, request),
     unordered && h("p", {}, h("small", {}, h("span.undelivered", {}, "May be out of order, or a repeat: a handset was replaced or restored, or two are in use."))),
-    h("small", {}, time(at_s), progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]));
+    h("small", {}, written_s != null && `Written about ${time(written_s)} · arrived `, time(at_s),
+      progress && [" · ", h(`span.${progress === "Delivered" ? "delivered" : "undelivered"}`, {}, progress)]),
+    sendButton(text, me.account.stood_down));
 }
 
 export function chat({ name = "", archived }) {
@@ -126,6 +132,7 @@ export function chat({ name = "", archived }) {
       const { all, hasOlder } = await next();
       if (!archived) showUnread(all[0]?.name);
       writing.see(all);
+      markSentAgain(all);
       if (all.some(isRequest)) {
         const [payments, { items }] = [await paymentsTo(name), await otherFolder()];
         const heard = [...items, ...all].filter(({ progress }) => !progress).map(({ body }) => body);
